@@ -156,6 +156,7 @@ func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 		}
 	}
 	r.noteUsable(m, wasUsable, now)
+	r.notePlannable(m, now)
 }
 
 func (m *member) pass(outcome Outcome, now time.Time) {

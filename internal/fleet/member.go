@@ -62,7 +62,7 @@ func hashOf(name string) uint64 {
 func (m *member) record(report Report, now time.Time) {
 	m.reviseChecks(report, now)
 	report.Earlier = nil
-	report.Received, report.Waited, report.PassedOver = nil, nil, nil
+	report.Received, report.Waited, report.PassedOver, report.Sources = nil, nil, nil, nil
 	m.Report = report
 	m.seen = now
 	m.expected = now

@@ -53,7 +53,7 @@ func (r *Register) arrange(now time.Time) {
 			m.assigned = Share{}
 		}
 	}
-	next := mesh{arranged: now, centres: findCentres(relays, r.mesh.centres), byURL: map[string]*member{}}
+	next := mesh{arranged: now, centres: findCentres(mapped(relays, func(m *member) time.Duration { return m.OriginRTT }), r.mesh.centres), byURL: map[string]*member{}}
 	for i := range next.centres {
 		next.regions = append(next.regions, new(region))
 		if len(next.centres) == len(r.mesh.regions) {
@@ -143,7 +143,7 @@ func (g *region) findStrong(due uint64) {
 
 // bestFew returns a value that the best few members reach: so many that a
 // handful of liars can't set it, or a quarter of a small set.
-func bestFew[T cmp.Ordered](members []*member, value func(*member) T) T {
+func bestFew[M any, T cmp.Ordered](members []M, value func(M) T) T {
 	values := make([]T, len(members))
 	for i, m := range members {
 		values[i] = value(m)

@@ -22,6 +22,7 @@ type world struct {
 	mirrors  []*simulated
 	byURL    map[string]*simulated
 	version  uint64
+	traffic  bool           // mirrors report what their sources gave
 	list     []trust.Mirror // as last signed
 }
 
@@ -41,6 +42,8 @@ type simulated struct {
 	advice  Advice
 	sources []string
 	next    time.Time
+	plan    Plan
+	started bool // on its first copy
 }
 
 // groupSize lets a world of a few hundred relays have more strong ones than seeds, as a large fleet has.
@@ -71,10 +74,11 @@ func newWorld(t testing.TB, n int) *world {
 
 func (w *world) elect() {
 	var told Told
+	var memory Memory
 	if w.register != nil {
-		told = w.register.Told()
+		told, memory = w.register.Told(), w.register.Memory()
 	}
-	w.register = NewRegister([]string{"http://origin"}, trust.Root{Version: w.version, Stamp: w.now.Unix()}, told, w.now)
+	w.register = NewRegister([]string{"http://origin"}, trust.Root{Version: w.version, Stamp: w.now.Unix()}, told, memory, w.now)
 	w.register.groupSize = groupSize
 }
 
@@ -131,7 +135,10 @@ func (w *world) checkIn(m *simulated) {
 	default:
 		m.Link.Down = units.Rate(10e6 + w.random.Int64N(2.5e6))
 	}
-	advice, err := w.register.CheckIn(m.name, m.Report, w.now)
+	if m.Mesh {
+		m.PlanSum, m.Sources = m.plan.Sum(), m.plan.Sources()
+	}
+	advice, err := w.register.CheckIn(m.name, w.withTraffic(m), w.now)
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -145,6 +152,31 @@ func (w *world) checkIn(m *simulated) {
 		m.SourcesSum = SumOf(m.sources)
 	}
 	m.next = w.now.Add(time.Duration((0.6 + 0.4*w.random.Float64()) * float64(advice.Next)))
+	m.plan = *cmp.Or(advice.Plan, &m.plan)
+	if m.started = m.started || !advice.Forming; !m.started {
+		m.next = w.now.Add(300 * time.Millisecond)
+	}
+}
+
+// withTraffic returns m's report, as if it had fetched for a second since its last. A fast source gives it four times what another does.
+func (w *world) withTraffic(m *simulated) Report {
+	report := m.Report
+	if !w.traffic || m.cold || !m.started {
+		return report
+	}
+	report.Received, report.Waited = map[string]uint64{}, map[string]time.Duration{}
+	for _, url := range m.Sources {
+		report.Waited[url] = time.Second
+		switch source := w.byURL[url]; {
+		case source.dead:
+			report.PassedOver = append(report.PassedOver, url)
+		case source.fast:
+			report.Received[url] = 3e6 + w.random.Uint64N(1e6)
+		default:
+			report.Received[url] = 0.8e6
+		}
+	}
+	return report
 }
 
 func (w *world) seeds() []*simulated {
@@ -193,11 +225,12 @@ func (w *world) wantNoHole() {
 type placement struct {
 	share   Share
 	sources [12]string
+	plan    uint64
 }
 
 func (w *world) advice() (all []placement) {
 	for _, m := range w.mirrors {
-		all = append(all, placement{m.Share, [12]string(m.sources)})
+		all = append(all, placement{m.Share, [12]string(m.sources), m.plan.Sum()})
 	}
 	return all
 }

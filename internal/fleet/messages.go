@@ -76,7 +76,10 @@ type Report struct {
 	Waited map[string]time.Duration `json:"waited,omitempty"`
 	// PassedOver names the relays that it has given up on since then, as silent, slow or wrong.
 	PassedOver []string `json:"passed_over,omitempty"`
-	// PlanSum is [Plan.Sum] of the plan that it follows.
+	// Sources are the other holders, or the feeders, in its plan.
+	Sources []string `json:"sources,omitempty"`
+	// PlanSum is [Plan.Sum] of the plan that it follows, or of the zero Plan. It is
+	// zero only if the mirror's release follows no plans.
 	PlanSum uint64 `json:"plan_sum,omitempty"`
 }
 
@@ -84,6 +87,9 @@ type Report struct {
 type Advice struct {
 	// Plan replaces the mirror's last one. It is nil when that stands.
 	Plan *Plan `json:"plan,omitempty"`
+	// Forming says that the mirror's plan is about to change. One that has had none
+	// before waits for that, or all of a new fleet would start on the origin.
+	Forming bool `json:"forming,omitempty"`
 	// Sources are the relays to fetch from, best first. If there are none, the
 	// mirror keeps those that it has. They are left out when they haven't changed.
 	Sources []string `json:"sources,omitempty"`

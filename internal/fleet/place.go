@@ -55,11 +55,15 @@ func (r rank) compare(other rank) int {
 // score is weighted rendezvous hashing: of several seeds, each has the least score for a
 // share of the keys that is in proportion to its weight. Mirrors of all releases must agree on it.
 func score(key, seed uint64, weight float64) float64 {
-	x := key ^ seed // mixed as SplitMix64 does
+	uniform := (float64(mix(key^seed)>>12) + 0.5) / (1 << 52)
+	return -math.Log(uniform) / weight
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
-	uniform := (float64((x^x>>31)>>12) + 0.5) / (1 << 52)
-	return -math.Log(uniform) / weight
+	return x ^ x>>31
 }
 
 const placeFormat = "%d.%d.%x"

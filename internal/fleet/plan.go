@@ -72,6 +72,16 @@ func (p Plan) FromOrigin() bool {
 	return len(p.Holders)+len(p.Feeders) == 0 || p.Share() > 0
 }
 
+// Sources returns the URLs of the other holders, or of the feeders.
+func (p Plan) Sources() (urls []string) {
+	for _, relay := range slices.Concat(p.Holders, p.Feeders) {
+		if relay.Place != p.Self {
+			urls = append(urls, relay.URL)
+		}
+	}
+	return urls
+}
+
 // Sum tells two plans apart in a few bytes. A plan is about 1 kB, and sending each
 // mirror's at every check-in would cost the origin more than the versions do.
 func (p Plan) Sum() uint64 { return hashOf(fmt.Sprint(p)) }

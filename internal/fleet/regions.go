@@ -54,12 +54,12 @@ func (h *rttCounts) distance(c centres) time.Duration {
 
 // findCentres divides the relays into at most seedGroups regions, by greedy
 // k-medians. It returns old if that is nearly as good, and never returns none.
-func findCentres(relays []*member, old centres) centres {
+func findCentres(roundTrips []time.Duration, old centres) centres {
 	var counts rttCounts
 	measured := 0
-	for _, m := range relays {
-		if m.OriginRTT > 0 {
-			counts[m.OriginRTT.Round(rttStep)/rttStep]++
+	for _, rtt := range roundTrips {
+		if rtt > 0 {
+			counts[rtt.Round(rttStep)/rttStep]++
 			measured++
 		}
 	}

@@ -41,19 +41,23 @@ type Register struct {
 	spreads []*spread          // of the latest versions, oldest first
 	due     uint64             // the newest version that every mirror has had time to get
 
-	mesh mesh
+	mesh    mesh
+	planner *planner
 	// takedownInForce keeps the mirrors that can't comply off the list.
 	takedownInForce bool
 	// grown is when a relay last appeared, or became usable.
 	grown time.Time
+	// relayDue is when every relay that has lately appeared should be in use.
+	relayDue time.Time
 	// inherited says that some mirror had advice from an earlier leader.
 	inherited bool
 }
 
 // NewRegister starts a register. origins are the origin nodes' public URLs, head
-// is the newest version, and told is what the last leader's register had.
-func NewRegister(origins []string, head trust.Root, told Told, now time.Time) *Register {
-	return &Register{groupSize: maxGroupSize, started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
+// is the newest version, and told and memory are what the last leader's register had.
+func NewRegister(origins []string, head trust.Root, told Told, memory Memory, now time.Time) *Register {
+	planner := newPlanner(memory, told, now.Add(checkInEvery+lateAfter), now)
+	return &Register{planner: planner, groupSize: maxGroupSize, started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -96,12 +100,54 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		r.arrange(now)
 	}
 	advice := r.advise(m, now)
+	if report.PlanSum != 0 {
+		r.addPlan(&advice, m, report, now)
+	}
 	m.expected = now.Add(advice.Next)
 	m.given = advice.Share
 	if SumOf(advice.Sources) == report.SourcesSum {
 		advice.Sources = nil
 	}
 	return advice, nil
+}
+
+// addPlan completes the advice for a mirror that follows plans.
+func (r *Register) addPlan(advice *Advice, m *member, report Report, now time.Time) {
+	n := r.planner.record(m.name, report, now)
+	r.notePlannable(m, now)
+	r.planner.refresh(r.due, now)
+	if m.Relay && !n.relay && (m.awaitsCheck() || n.roundTrip == 0) {
+		r.relayDue = now.Add(checkInSoon)
+	}
+	plan, final := r.planner.plan(n, r.Settled(now) || !r.inherited, now)
+	if plan == nil && now.Before(r.relayDue) {
+		final = false
+	}
+	if plan == nil && final { // no relay follows plans
+		plan = new(DrawnPlan(m.URL, advice.Sources[:min(len(advice.Sources), feedersEach)]))
+		n.told = Place{}
+		n.follow(nil)
+	}
+	advice.Forming = !final && len(r.sorted)+len(r.unheard) > 1
+	switch {
+	case !final:
+		advice.Next = checkInSoon
+	case n.level <= 2 || len(report.PassedOver) > 0:
+		advice.Next = min(advice.Next, seedCheckInEvery)
+	}
+	n.overdueAt = now.Add(advice.Next + lateAfter)
+	if plan != nil && plan.Sum() != report.PlanSum {
+		advice.Plan = plan
+	}
+}
+
+// notePlannable tells the planner whether others can fetch from m. A relay that the
+// last leader used stays in use while this one checks it.
+func (r *Register) notePlannable(m *member, now time.Time) {
+	if n := r.planner.nodes[m.name]; n != nil {
+		inherited := n.relay && m.awaitsCheck() && !m.checks.harmful && m.Relay && !m.Stopped && !m.Leaving
+		r.planner.setRelay(n, m.usable(now) || inherited)
+	}
 }
 
 // noteUsable has the mesh arranged again if m has joined or left it.
@@ -178,6 +224,7 @@ func (r *Register) Forget(name string) {
 	defer r.mu.Unlock()
 	r.drop(func(m *member) bool { return m.name == name })
 	delete(r.unheard, name)
+	r.planner.forget(name)
 	r.mesh.arranged = time.Time{}
 }
 
@@ -185,6 +232,7 @@ func (r *Register) drop(gone func(*member) bool) {
 	r.sorted = slices.DeleteFunc(r.sorted, func(m *member) bool {
 		if gone(m) {
 			delete(r.members, m.name)
+			r.planner.forget(m.name)
 			return true
 		}
 		return false
@@ -198,6 +246,9 @@ func (r *Register) Settled(now time.Time) bool { return now.Sub(r.started) > 3*c
 func (r *Register) age(now time.Time) {
 	r.drop(func(m *member) bool { return now.Sub(m.seen) > forgetAfter })
 	if now.Sub(r.started) > forgetAfter {
+		for name := range r.unheard {
+			r.planner.forget(name)
+		}
 		clear(r.unheard)
 	}
 	for _, s := range r.spreads {

@@ -148,7 +148,7 @@ func New(o Options) *Fleet {
 		f.byURL[node.url] = node
 		urls = append(urls, node.url)
 	}
-	f.register = fleet.NewRegister(urls, trust.Root{}, nil, f.now())
+	f.register = fleet.NewRegister(urls, trust.Root{}, nil, nil, f.now())
 	for i, spec := range o.Mirrors {
 		m := f.newMirror(fmt.Sprint("mirror-", i), spec)
 		f.mirrors = append(f.mirrors, m)

@@ -24,6 +24,10 @@ const (
 	// firstAdviceWait is how long after starting a mirror holds back its current
 	// version, in case the origin says that its disk has gone back.
 	firstAdviceWait = 600 * time.Millisecond
+	// A mirror with no plan waits up to firstPlanWait for one before it fetches
+	// anything, and meanwhile checks in every awaitingPlanEvery.
+	firstPlanWait     = 6 * time.Second
+	awaitingPlanEvery = 300 * time.Millisecond
 	// afterSwitch is the typical delay of the check-in that follows a switch. It
 	// keeps 600 reports clear of the origin's sending of that version.
 	afterSwitch = 400 * time.Millisecond
@@ -38,6 +42,8 @@ type membership struct {
 	newest      atomic.Uint64 // the origin's version, as of the last advice
 	advised     chan struct{} // closed once the first advice has come, or is late
 	markAdvised func()
+	planned     chan struct{} // closed once the mirror has a plan to start on, or none is to be had
+	markPlanned func()
 	news        chan struct{} // there is something to report
 
 	// These belong to checkIns.
@@ -56,7 +62,25 @@ type membership struct {
 func newMembership(origin *control.Client) *membership {
 	f := &membership{origin: origin, advised: make(chan struct{}), news: make(chan struct{}, 1), switchedAt: time.Now(), unreported: map[uint64]time.Time{}}
 	f.markAdvised = sync.OnceFunc(func() { close(f.advised) })
+	f.planned = make(chan struct{})
+	f.markPlanned = sync.OnceFunc(func() { close(f.planned) })
 	return f
+}
+
+func (f *membership) awaitFirstPlan(ctx context.Context) {
+	select {
+	case <-f.planned:
+	case <-ctx.Done():
+	}
+}
+
+func (f *membership) awaitsPlan() bool {
+	select {
+	case <-f.planned:
+		return false
+	default:
+		return true
+	}
 }
 
 func (f *membership) awaitFirstAdvice(ctx context.Context) {
@@ -94,6 +118,11 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	f := m.fleet
 	defer time.AfterFunc(firstAdviceWait, f.markAdvised).Stop()
 	defer f.markAdvised()
+	planWait := firstPlanWait
+	if f.place.Plan != nil { // only this goroutine changes it
+		planWait = firstAdviceWait
+	}
+	defer time.AfterFunc(planWait, f.markPlanned).Stop()
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
 	for timeoutFactor := 1; ; {
 		began := time.Now()
@@ -119,6 +148,11 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
 		f.markAdvised()
+		if !advice.Forming {
+			f.markPlanned()
+		} else if f.awaitsPlan() {
+			next = jitter(awaitingPlanEvery)
+		}
 
 		select {
 		case <-time.After(next):

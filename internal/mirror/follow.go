@@ -51,7 +51,7 @@ func (m *Mirror) follow(ctx context.Context) {
 	f := m.newFollower()
 	// Learning of relays first keeps a whole copy from beginning at the origin.
 	if m.fleet != nil {
-		m.fleet.awaitFirstAdvice(ctx)
+		m.fleet.awaitFirstPlan(ctx)
 	} else if m.board.State().MirrorsNote == nil {
 		m.takeOriginsList(ctx, askTimeout)
 	}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,7 +14,8 @@ type placement struct {
 	Sources []string    `json:"sources,omitempty"`
 	Share   fleet.Share `json:"share,omitzero"`
 
-	advised bool // since the mirror started
+	Plan    *fleet.Plan `json:"plan,omitempty"`
+	advised bool        // since the mirror started
 }
 
 // applyPlacement follows the origin's advice.
@@ -24,7 +26,8 @@ func (m *Mirror) applyPlacement(advice fleet.Advice) {
 	if len(next.Sources) == 0 {
 		next.Sources = f.place.Sources
 	}
-	moved := next.Share != f.place.Share || !slices.Equal(next.Sources, f.place.Sources)
+	next.Plan = cmp.Or(advice.Plan, f.place.Plan)
+	moved := next.Plan != f.place.Plan || next.Share != f.place.Share || !slices.Equal(next.Sources, f.place.Sources)
 	f.place = next
 	f.mu.Unlock()
 	if moved {
@@ -44,6 +47,8 @@ func (f *membership) timing(ctx context.Context) context.Context {
 func (m *Mirror) describeLink(report *fleet.Report) {
 	f := m.fleet
 	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.server.CurrentUploadLimit()}
+	plan := cmp.Or(f.place.Plan, &fleet.Plan{})
+	report.PlanSum, report.Sources = plan.Sum(), plan.Sources()
 	report.OriginRTT = f.roundTrips.least()
 	report.Received = map[string]uint64{}
 	verified := map[string]uint64{}

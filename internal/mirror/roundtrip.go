@@ -33,7 +33,7 @@ func (r *roundTrips) add(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	kept := r.samples[max(0, len(r.samples)+1-roundTripSamples):]
-	r.samples = append(kept, took)
+	r.samples = append(kept, max(took, 1)) // zero would say that there is none
 }
 
 // least returns the shortest sample, or zero if there is none.

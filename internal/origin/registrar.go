@@ -2,8 +2,8 @@ package origin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,12 +25,13 @@ const (
 
 	// fleetCall gets the leader's view of the mirrors.
 	fleetCall control.Call[control.None, fleet.View] = "/v1/peer/fleet"
-	// reportedCall gets the highest version that each mirror has reported to the
-	// leader, or nil if that table has the given checksum.
-	reportedCall control.Call[uint64, fleet.Told] = "/v1/peer/told"
-	// reportedKey is where a node saves that table, as JSON, every saveReportedEvery.
-	reportedKey       = "origin/told/1"
-	saveReportedEvery = 5 * time.Second
+)
+
+var (
+	// reportedTable has the highest version that each mirror has reported. It is a lower bound.
+	reportedTable = savedTable[fleet.Told]{"/v1/peer/told", "origin/told/1", (*fleet.Register).Told}
+	// relayTable has the relays' ratings and places.
+	relayTable = savedTable[fleet.Memory]{"/v1/peer/relays", "origin/relays/1", (*fleet.Register).Memory}
 )
 
 // The registrar connects the leader's [fleet.Register], which has no socket, disk
@@ -46,14 +47,15 @@ type registrar struct {
 
 // newRegister returns the register for a new term as leader.
 func (r *registrar) newRegister() *fleet.Register {
-	reported := r.loadReported()
+	reported, relays := reportedTable.load(r), relayTable.load(r)
 	granted := r.replica.grantedMirrors()
-	for name := range reported {
-		if !granted[name] {
-			delete(reported, name)
-		}
-	}
-	return fleet.NewRegister(r.originURLs(), r.replica.head().Root, reported, time.Now())
+	keepGranted(reported, granted)
+	keepGranted(relays, granted)
+	return fleet.NewRegister(r.originURLs(), r.replica.head().Root, reported, relays, time.Now())
+}
+
+func keepGranted[V any](table map[string]V, granted map[string]bool) {
+	maps.DeleteFunc(table, func(name string, _ V) bool { return !granted[name] })
 }
 
 // originURLs lists the voters with this node first, as a leader has each version soonest.
@@ -127,41 +129,4 @@ func (r *registrar) serveView(context.Context, control.Caller, control.None) (fl
 		return fleet.View{}, errors.New("the origin has no leader")
 	}
 	return leader.register.View(time.Now()), nil
-}
-
-// saveReported keeps a copy of the leader's table on this node, which may lead next, until
-// ctx ends. The table is a lower bound, so one that is old or missing is never wrong.
-func (r *registrar) saveReported(ctx context.Context) {
-	savedSum := r.loadReported().Sum()
-	every(ctx, saveReportedEvery, func() {
-		reported, err := r.serveReported(ctx, control.Caller{}, savedSum)
-		if leader, remote := r.members.RemoteLeader(); remote {
-			reported, err = reportedCall.Do(ctx, r.peers.Control(leader), savedSum)
-		}
-		if err != nil || reported == nil {
-			return
-		}
-		encoded, _ := json.Marshal(reported) // a map of strings to numbers always encodes
-		if err := r.replica.store.SetMeta(reportedKey, encoded); err == nil {
-			savedSum = reported.Sum()
-		}
-	})
-}
-
-// serveReported answers a reportedCall.
-func (r *registrar) serveReported(_ context.Context, _ control.Caller, sum uint64) (fleet.Told, error) {
-	leader := r.gateway.leader.Load()
-	if leader == nil {
-		return nil, errNotLeader
-	}
-	if reported := leader.register.Told(); reported.Sum() != sum {
-		return reported, nil
-	}
-	return nil, nil
-}
-
-func (r *registrar) loadReported() (reported fleet.Told) {
-	encoded, _ := r.replica.store.Meta(reportedKey)
-	_ = json.Unmarshal(encoded, &reported) // none is saved at first
-	return reported
 }

@@ -1,0 +1,133 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+const (
+	// feedersEach is how many feeders a fast mirror has. A slow one has one, since more connections would overrun its link's queue.
+	feedersEach = 4
+	standbyEach = 2
+	// A mirror is slow if it receives at under slowRate, and under a slowFactor'th of what its
+	// region's best relays send at. So a fleet that is slow all over has no slow mirrors.
+	slowRate   = units.Rate(2e6)
+	slowFactor = 8
+	// slowEach is how many slow mirrors a weak relay feeds at most.
+	slowEach = 3
+)
+
+// classify decides whether n is slow. It stays so until it receives half as fast again.
+func (n *node) classify(best units.Rate, now time.Time) {
+	limit := min(slowRate, best/slowFactor)
+	if n.slow {
+		limit += limit / 2
+	}
+	n.slow = n.down > 0 && n.down < limit
+	if n.level >= fedLevel {
+		n.moveTo(n.lowestLevel(), now)
+	}
+}
+
+// sourcesFor returns n's holders or feeders. all is false if some are left out because they have yet to hear of their places.
+func (z *zone) sourcesFor(n *node, balance bool) (sources []*node, all bool) {
+	switch {
+	case n.level <= 2:
+		if !slices.Contains(z.top, n) {
+			return nil, false // it has changed regions since the last arrangement
+		}
+		sources = slices.Clone(z.groups[n.group])
+	case n.slow && n.level >= fedLevel:
+		if sources = n.choose(z.weakRelaysFor(n), 1, false); len(sources) == 0 {
+			sources = n.choose(z.feedersFor(n), 1, false)
+		}
+	default:
+		sources = n.choose(z.feedersFor(n), feedersEach, balance)
+	}
+	count := len(sources)
+	sources = slices.DeleteFunc(sources, func(source *node) bool { return source != n && !source.ready(max(n.level, 2)) })
+	return sources, len(sources) == count
+}
+
+// feedersFor returns the feeders above n, without those that lack a version which it has long held.
+func (z *zone) feedersFor(n *node) []*node {
+	above := slices.DeleteFunc(slices.Clone(z.feeders), func(f *node) bool { return f.level >= n.level })
+	if current := slices.DeleteFunc(slices.Clone(above), n.aheadOf); len(current) > 0 {
+		return current
+	}
+	return above
+}
+
+// weakRelaysFor returns the relays that feed no fast mirror, and can feed the slow mirror n.
+func (z *zone) weakRelaysFor(n *node) (weak []*node) {
+	for _, relay := range z.relays {
+		others := relay.followers
+		if slices.Contains(n.sources, relay) {
+			others--
+		}
+		// A rating is about twice what a relay has sent at.
+		room := others < slowEach && relay.rating.rate() >= 2*slowRate*units.Rate(others+1)
+		if room && relay.level == fedLevel && !n.aheadOf(relay) {
+			weak = append(weak, relay)
+		}
+	}
+	return weak
+}
+
+func (n *node) aheadOf(relay *node) bool { return relay.late && relay.version < n.version }
+
+// choose returns up to count of the candidates: those that n has, and then the least loaded.
+// To balance them, it swaps one that is far more loaded than another would be.
+func (n *node) choose(candidates []*node, count int, balance bool) []*node {
+	var chosen, others []*node
+	for _, c := range candidates {
+		if len(chosen) < count && slices.Contains(n.sources, c) {
+			chosen = append(chosen, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	for len(others) > 0 && (len(chosen) < count || balance) {
+		idlest := slices.MinFunc(others, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(a.loadWith(1), b.loadWith(1)), cmp.Compare(n.liking(a), n.liking(b)))
+		})
+		if len(chosen) == count {
+			busiest := slices.MaxFunc(chosen, func(a, b *node) int { return cmp.Compare(a.loadWith(0), b.loadWith(0)) })
+			if busiest.loadWith(-1) <= idlest.loadWith(1) {
+				break
+			}
+			chosen = slices.DeleteFunc(chosen, func(c *node) bool { return c == busiest })
+		}
+		chosen = append(chosen, idlest)
+		others = slices.DeleteFunc(others, func(c *node) bool { return c == idlest })
+	}
+	slices.SortFunc(chosen, bySeed)
+	return chosen
+}
+
+// loadWith is how many copies a relay would send for each unit of its weight, if it were a feeder of so many more fast mirrors.
+func (n *node) loadWith(more int) float64 {
+	return (n.copies + float64(more)/feedersEach) / float64(n.weight)
+}
+
+// liking gives each mirror a lasting order of the relays that is its own.
+func (n *node) liking(relay *node) uint64 { return mix(n.seed ^ mix(relay.seed)) }
+
+// follow replaces n's sources.
+func (n *node) follow(sources []*node) {
+	for _, source := range n.sources {
+		source.followers--
+		source.copies -= n.demand()
+	}
+	n.sources = sources
+	for _, source := range n.sources {
+		source.followers++
+		source.copies += n.demand()
+	}
+}
+
+// demand is the part of a copy that n takes from each source. It is a multiple of 1/64, so that sums are exact.
+func (n *node) demand() float64 { return float64(64/max(len(n.sources), feedersEach)) / 64 }
