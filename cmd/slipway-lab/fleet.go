@@ -36,7 +36,13 @@ func newFleetCommand() *cobra.Command {
 	flags.DurationVar(&o.Seeding.Stagger, "stagger", 0, "spread the mirrors' starts over this time")
 	flags.IntVar(&o.Strikes.Every, "kill-every", 0, "kill the origin's leader and a tenth of the relays during every `N`th publish")
 	flags.DurationVar(&o.Strikes.Within, "kill-within", time.Second, "the span after a publish is due in which they die")
-	flags.IntVar(&o.Tricklers, "tricklers", 0, "put this many gigabit relays behind a proxy that trickles their content")
+	flags.IntVar(&o.Bad.Tricklers, "tricklers", 0, "put this many gigabit relays behind a proxy that trickles their content")
+	flags.IntVar(&o.Bad.Withholders, "withholders", 0, "and this many behind one that starts their replies and never ends them")
+	flags.IntVar(&o.Bad.Liars, "liars", 0, "and this many behind one that alters their content")
+	flags.BoolVar(&o.Nginx, "nginx", false, "have mirrors reach each other through nginx, with TLS")
+	flags.StringVar(&o.OldBinary, "old-binary", "", "the `path` of an earlier release, for some of the mirrors")
+	flags.Float64Var(&o.OldShare, "old-share", 0.5, "the share of the mirrors that run --old-binary")
+	flags.BoolVar(&o.Strikes.StallLeader, "stall-leader", false, "with --kill-every, stop the leader with SIGSTOP instead")
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
@@ -45,6 +51,9 @@ func newFleetCommand() *cobra.Command {
 		o.Strikes.Stall = *signal == "STOP"
 		if !o.Strikes.Stall && *signal != "KILL" {
 			return errors.New("--kill-signal must be KILL or STOP")
+		}
+		if min(o.Bad.Tricklers, o.Bad.Withholders, o.Bad.Liars) < 0 {
+			return errors.New("a number of bad relays can't be negative")
 		}
 		o.MirrorEnv = append(o.MirrorEnv, "GOMAXPROCS="+*cores)
 		return o.Run(ctx, site, report)

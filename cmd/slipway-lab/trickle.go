@@ -26,12 +26,21 @@ func newTrickleCommand() *cobra.Command {
 	prefixes := flags.StringSlice("slow", []string{"/objects", "/parts/"}, "how the `paths` of slow replies begin")
 	rate := units.Rate(600_000)
 	flags.Var(&rate, "rate", "what each caller gets")
+	fault := flags.String("fault", "trickle", "what befalls those replies: trickle, withhold or lie")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		target, err := url.Parse(*mirror)
 		if err := errors.Join(err, trust.CheckURL(*mirror)); err != nil {
 			return err
 		}
-		return serve(cmd.Context(), *listen, trickle.Proxy(target, *prefixes, rate))
+		switch *fault {
+		case "trickle":
+			return serve(cmd.Context(), *listen, trickle.Proxy(target, *prefixes, rate))
+		case "withhold":
+			return serve(cmd.Context(), *listen, trickle.Withholder(target, *prefixes))
+		case "lie":
+			return serve(cmd.Context(), *listen, trickle.Liar(target, *prefixes))
+		}
+		return errors.New("--fault must be trickle, withhold or lie")
 	}
 	return cmd
 }

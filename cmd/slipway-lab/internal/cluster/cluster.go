@@ -23,6 +23,7 @@ type Options struct {
 	Logs      string   // a folder for each node's log
 	Origins   []string // HOST:PORT
 	Retention time.Duration
+	Env       []string      // NAME=VALUE, for every server
 	Place     process.Place // of the origin nodes and the admin
 }
 
@@ -105,7 +106,7 @@ func (c *Cluster) add(name, addr string, place process.Place, key string, args .
 	s.Marks = s.Data + "-marks"
 	user := CLI{Binary: c.Binary, Repo: c.Repo, Key: key, State: s.Data + "-state", Place: place}
 	s.Command = user.Command(append(args, "--data", s.Data)...)
-	s.Env = append(s.Env, "SLIPWAY_MARK_DIR="+s.Marks)
+	s.Env = slices.Concat(s.Env, c.options.Env, []string{"SLIPWAY_MARK_DIR=" + s.Marks})
 	s.Log = filepath.Join(c.options.Logs, name+".log")
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -70,7 +70,8 @@ func (o Apt) Run(ctx context.Context, site *Site, out io.Writer) error {
 		return err
 	}
 	for i, host := range site.Hosts {
-		nginx, err := startNginx(ctx, site, fmt.Sprintf("%s:%d", host.Addr, nginxPort), tree, host.Do)
+		addr := fmt.Sprintf("%s:%d", host.Addr, nginxPort)
+		nginx, err := startNginx(ctx, site, addr, host.Do, fmt.Sprintf("listen %s; root %s;", addr, tree))
 		if err != nil {
 			return err
 		}
@@ -122,17 +123,6 @@ func seedApt(ctx context.Context, site *Site, c *cluster.Cluster, tree string) (
 	const listing = 40 * time.Second // for the origin to check the last of them, and sign a list
 	delay.For(ctx, listing)
 	return mirrors, ctx.Err()
-}
-
-func startNginx(ctx context.Context, site *Site, addr, root string, place process.Place) (*process.Process, error) {
-	conf := filepath.Join(site.Scratch, "nginx-"+addr)
-	settings := fmt.Sprintf(`daemon off; master_process off; pid %s.pid; events {}
-		http { access_log off; sendfile on; tcp_nopush on; server { listen %s; root %s; } }`, conf, addr, root)
-	if err := os.WriteFile(conf, []byte(settings), 0o644); err != nil {
-		return nil, err
-	}
-	nginx := &process.Process{Log: conf + ".log", Command: process.Command{Path: "nginx", Args: []string{"-c", conf, "-e", "stderr"}, Place: place}}
-	return nginx, nginx.Serve(ctx, addr)
 }
 
 func (o Apt) setUps(site *Site, repo string, region roster.Region) []aptSetUp {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/internal/delay"
@@ -22,6 +23,7 @@ import (
 type Role struct {
 	Name      string
 	Processes []*process.Process
+	Hosts     []*network.Host // whose uploads are counted
 }
 
 // Cost is what the counted publishes took, from when the first was due until
@@ -35,6 +37,7 @@ type Cost struct {
 	// Received is what a fast mirror's link carried to it for each publish, at the median and at most.
 	MedianReceived uint64     `json:"median_received_bytes"`
 	MaxReceived    uint64     `json:"max_received_bytes"`
+	Publishes      int        `json:"publishes"`
 	Payload        uint64     `json:"mean_payload_bytes"`
 	Roles          []RoleCost `json:"roles"`
 	// MeanCores and PeakCores are the whole machine's, the peak over half a
@@ -49,6 +52,7 @@ type RoleCost struct {
 	Name       string  `json:"name"`
 	Processes  int     `json:"processes"`
 	CPUSeconds float64 `json:"cpu_seconds"` // of all together
+	SentBytes  uint64  `json:"sent_bytes"`  // likewise
 	MedianRSS  uint64  `json:"median_peak_rss"`
 	MaxRSS     uint64  `json:"max_peak_rss"`
 	Crashes    int     `json:"crashes"`
@@ -61,7 +65,7 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 			return nil
 		}
 		start := time.Now()
-		before := usage(roles)
+		before, usedBeforeErr := usage(roles)
 		sentBefore, firstErr := s.Origin.Sent()
 		receivedBefore, beforeErr := s.received()
 		machineErr := cost.watchMachine(ctx, s.Scratch)
@@ -70,16 +74,19 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 
 		cost.Seconds = time.Since(start).Seconds()
 		cost.OriginBytes = sentAfter - sentBefore
-		cost.Roles = usage(roles)
+		var usedErr error
+		cost.Roles, usedErr = usage(roles)
 		for i := range cost.Roles {
 			cost.Roles[i].CPUSeconds -= before[i].CPUSeconds
+			cost.Roles[i].SentBytes -= before[i].SentBytes
 		}
 		var payload int64
 		for _, p := range r.Counted() {
 			payload += p.Size()
 		}
 		cost.Copies = float64(cost.OriginBytes) / float64(payload)
-		publishes := uint64(len(r.Counted()))
+		cost.Publishes = len(r.Counted())
+		publishes := uint64(cost.Publishes)
 		for i := range received {
 			received[i] = (received[i] - receivedBefore[i]) / publishes
 		}
@@ -87,7 +94,7 @@ func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 		cost.MedianReceived = received[len(received)/2]
 		cost.MaxReceived = slices.Max(received)
 		cost.Payload = uint64(payload) / publishes
-		return errors.Join(firstErr, beforeErr, machineErr, lastErr, afterErr)
+		return errors.Join(usedBeforeErr, usedErr, firstErr, beforeErr, machineErr, lastErr, afterErr)
 	}
 }
 
@@ -104,7 +111,7 @@ func (s *Site) received() (counts []uint64, err error) {
 	return counts, err
 }
 
-func usage(roles []Role) (costs []RoleCost) {
+func usage(roles []Role) (costs []RoleCost, err error) {
 	for _, role := range roles {
 		cost := RoleCost{Name: role.Name, Processes: len(role.Processes)}
 		var peaks []uint64
@@ -114,6 +121,11 @@ func usage(roles []Role) (costs []RoleCost) {
 			cost.Crashes += p.Crashes()
 			peaks = append(peaks, used.PeakRSS)
 		}
+		for _, host := range role.Hosts {
+			sent, sentErr := host.Sent()
+			cost.SentBytes += sent
+			err = errors.Join(err, sentErr)
+		}
 		slices.Sort(peaks)
 		if len(peaks) > 0 {
 			cost.MedianRSS = peaks[len(peaks)/2]
@@ -122,7 +134,7 @@ func usage(roles []Role) (costs []RoleCost) {
 		}
 	}
 	lab := process.UsageOf(os.Getpid())
-	return append(costs, RoleCost{Name: "lab and clients", Processes: 1, CPUSeconds: lab.CPU.Seconds(), MedianRSS: lab.PeakRSS, MaxRSS: lab.PeakRSS})
+	return append(costs, RoleCost{Name: "lab and clients", Processes: 1, CPUSeconds: lab.CPU.Seconds(), MedianRSS: lab.PeakRSS, MaxRSS: lab.PeakRSS}), err
 }
 
 // watchMachine samples the processors and the tmpfs until ctx ends.
@@ -163,6 +175,11 @@ func (c Cost) String() string {
 	for _, r := range c.Roles {
 		text += fmt.Sprintf("%s (%d): %.2f cores in all; peak RSS %d MiB at the median, %d MiB at most\n",
 			r.Name, r.Processes, r.CPUSeconds/c.Seconds, r.MedianRSS>>20, r.MaxRSS>>20)
+		if r.SentBytes > 0 {
+			pairs := float64(r.Processes * c.Publishes)
+			payload := pairs * float64(c.Payload)
+			text += fmt.Sprintf("  each took %.3f s of CPU a publish, or %.1f s/GB, and sent %.2f copies\n", r.CPUSeconds/pairs, r.CPUSeconds/payload*1e9, float64(r.SentBytes)/payload)
+		}
 	}
 	return text + fmt.Sprintf("machine: %.1f cores busy, %.1f at the peak; %v of data at the peak\n", c.MeanCores, c.PeakCores, units.Bytes(c.PeakData))
 }

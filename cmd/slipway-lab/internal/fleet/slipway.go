@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -34,7 +33,11 @@ type Slipway struct {
 	Clients    load.Options // the rate and the choice of mirrors; the rest is filled in
 	Strikes    Strikes
 	Packages   lag.Packages
-	Tricklers  int // gigabit relays that trickle
+	Bad        BadRelays
+	Nginx      bool // other mirrors reach each one through nginx, with TLS
+	// OldShare of the mirrors run OldBinary, if that is set.
+	OldBinary string
+	OldShare  float64
 }
 
 // Run starts the servers, seeds the mirrors, and measures the schedule.
@@ -42,6 +45,14 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 	options := cluster.Options{Binary: o.Binary, Dir: site.Scratch, Logs: site.Logs, Retention: o.Retention, Place: site.Origin.Do}
 	for i := range o.Origins {
 		options.Origins = append(options.Origins, fmt.Sprintf("%s:%d", site.Origin.Addr, originPort+2*i))
+	}
+	var certificate string
+	if o.Nginx {
+		var err error
+		if certificate, err = makeCertificate(ctx, site); err != nil {
+			return err
+		}
+		options.Env = []string{"SSL_CERT_FILE=" + certificate}
 	}
 	c, err := cluster.Init(ctx, options)
 	if err != nil {
@@ -55,12 +66,18 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 	if err != nil {
 		return err
 	}
-	proxies, err := o.startTricklers(site, mirrors)
-	for _, proxy := range proxies {
-		defer proxy.Kill()
-	}
+	proxies, err := o.Bad.start(site, mirrors)
+	defer killAll(proxies)
 	if err != nil {
 		return err
+	}
+	var nginxes []*process.Process
+	if o.Nginx {
+		nginxes, err = startTLSProxies(ctx, site, mirrors, certificate)
+		defer killAll(nginxes)
+		if err != nil {
+			return err
+		}
 	}
 	first, seeding, err := o.Seeding.run(ctx, site, c, mirrors)
 	if err != nil {
@@ -78,7 +95,8 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		report.Loads, err = o.runClients(running, ctx, site, c.Repo)
 		return err
 	}
-	if err := site.Measure(ctx, report, system, roles(site, c, mirrors), clients, o.Strikes.sideshow(site, c, mirrors)); err != nil {
+	roles := append(o.roles(site, c, mirrors), Role{Name: "nginx", Processes: nginxes})
+	if err := site.Measure(ctx, report, system, roles, clients, o.Strikes.sideshow(site, c, mirrors)); err != nil {
 		return err
 	}
 	status, err := c.Run(ctx, "status", "--json", "--timeout", "3s")
@@ -115,31 +133,6 @@ func (o Slipway) runClients(ctx, abort context.Context, site *Site, repo string)
 	return reports, group.Wait()
 }
 
-// startTricklers moves some gigabit relays to another port, behind the lab's trickle command.
-func (o Slipway) startTricklers(site *Site, mirrors []*cluster.Server) (proxies []*process.Process, err error) {
-	lab, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	for i, m := range site.Roster {
-		if m.Mbit < 1000 || !m.Relay || len(proxies) == o.Tricklers {
-			continue
-		}
-		hidden := fmt.Sprintf("%s:%d", site.Hosts[i].Addr, MirrorPort+1)
-		mirrors[i].Args[slices.Index(mirrors[i].Args, "--listen")+1] = hidden
-		proxy := &process.Process{Log: filepath.Join(site.Logs, m.Name+"-trickle.log"), Command: process.Command{
-			Path: lab, Args: []string{"trickle", "--listen", site.Addr(i), "--mirror", "http://" + hidden}, Place: site.Hosts[i].Do}}
-		proxies = append(proxies, proxy)
-		if err := proxy.Start(); err != nil {
-			return proxies, err
-		}
-	}
-	if len(proxies) != o.Tricklers {
-		return proxies, fmt.Errorf("the fleet has %d gigabit relays, not %d", len(proxies), o.Tricklers)
-	}
-	return proxies, nil
-}
-
 // addMirrors tells each mirror its address and whether to relay, and no more.
 func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster) ([]*cluster.Server, error) {
 	mirrors := make([]*cluster.Server, len(site.Roster))
@@ -154,6 +147,9 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 		}
 		m := mirrors[i]
 		m.Env = append(m.Env, o.MirrorEnv...)
+		if o.runsOld(site, i) {
+			m.Path = o.OldBinary
+		}
 		if o.MirrorNice != 0 {
 			m.Args = append([]string{"-n", strconv.Itoa(o.MirrorNice), m.Path}, m.Args...)
 			m.Path = "nice"
@@ -162,19 +158,48 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 	})
 }
 
-func roles(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) []Role {
+// runsOld spreads the old release evenly over each kind of mirror.
+func (o Slipway) runsOld(site *Site, mirror int) bool {
+	var before float64
+	for _, m := range site.Roster[:mirror] {
+		if kindOf(m) == kindOf(site.Roster[mirror]) {
+			before++
+		}
+	}
+	return o.OldBinary != "" && int((before+1)*o.OldShare) > int(before*o.OldShare)
+}
+
+var kindNames = []string{"gigabit relays", "other relays", "other fast mirrors", "slow mirrors"}
+
+// kindOf returns an index of kindNames.
+func kindOf(m roster.Mirror) int {
+	switch {
+	case m.Relay && m.Mbit >= 1000:
+		return 0
+	case m.Relay:
+		return 1
+	case m.Fast():
+		return 2
+	}
+	return 3
+}
+
+func (o Slipway) roles(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) []Role {
 	origins := Role{Name: "origin nodes"}
-	relays := Role{Name: "relays"}
-	leaves := Role{Name: "other mirrors"}
 	for _, origin := range c.Origins {
 		origins.Processes = append(origins.Processes, &origin.Process)
 	}
+	var current, old []Role
+	for _, name := range kindNames {
+		current, old = append(current, Role{Name: name}), append(old, Role{Name: name + " of the old release"})
+	}
 	for i, mirror := range mirrors {
-		role := &leaves
-		if site.Roster[i].Relay {
-			role = &relays
+		role := &current[kindOf(site.Roster[i])]
+		if o.runsOld(site, i) {
+			role = &old[kindOf(site.Roster[i])]
 		}
 		role.Processes = append(role.Processes, &mirror.Process)
+		role.Hosts = append(role.Hosts, site.Hosts[i])
 	}
-	return []Role{origins, relays, leaves}
+	return append(append([]Role{origins}, current...), old...)
 }

@@ -19,8 +19,9 @@ type Strikes struct {
 	Every int // publishes from one strike to the next, starting with the first counted; 0 for none
 	// Within is the span after a publish is due in which its strike falls, at
 	// random, so that strikes meet the upload, the commit and the spread alike.
-	Within time.Duration
-	Stall  bool // pause the relays instead, so that their connections stay open
+	Within      time.Duration
+	Stall       bool // pause the relays instead, so that their connections stay open
+	StallLeader bool // and the leader too
 }
 
 func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) lag.Sideshow {
@@ -52,7 +53,7 @@ func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Ser
 			r.Strike(n, chosen, time.Now().Add(outage))
 			var killing sync.WaitGroup
 			for _, victim := range victims {
-				if s.Stall && victim != leader {
+				if (s.Stall && victim != leader) || (s.StallLeader && victim == leader) {
 					victim.Pause()
 				} else {
 					killing.Go(victim.Kill)
