@@ -99,6 +99,29 @@ func TestTheAdminsCopyKeepsAnOrderThatTheOriginHasLost(t *testing.T) {
 	})
 }
 
+func TestAnOrderThatARecoveryFindsCoversTheFileAsItWasPublishedSince(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, node := t.Context(), c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		restore := backUp(t, node)
+		c.Publish(files{"bad": "backdoor"})
+		takeDownBad(t, c)
+		restore()
+		node.Reboot()
+		node.Start()
+		time.Sleep(time.Minute)
+		c.Publish(files{"again": "backdoor"})
+		node.Stop()
+		testrepo.Must(recoveryOf(c, node).Run(ctx))
+		node.Start()
+		awaitStatus(t, node.URL+"/v/1000000001/again", http.StatusUnavailableForLegalReasons)
+		time.Sleep(time.Minute)
+		if report := testrepo.Must(c.Admin.Compliance(ctx, 0)); len(report.Contained) > 0 || report.Servers[0].State != control.Complied {
+			t.Errorf("the file isn't erased: %+v", report)
+		}
+	})
+}
+
 func TestARecoveryRefusesAnAdminKeyThatLeadsNowhere(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/backup"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -96,6 +98,32 @@ func TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecoveryRefusesAConfigThatOnlyACheckpointShowsToBeVoid(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, removed := t.Context(), follower(c)
+		fromInit, saved := t.TempDir(), t.TempDir()
+		for _, file := range []string{c.RootKey, c.RepoFile, removed.ConfigFile, c.Leader().ConfigFile} {
+			check(t, os.WriteFile(filepath.Join(fromInit, filepath.Base(file)), testrepo.Must(os.ReadFile(file)), 0o600))
+		}
+		check(t, c.Admin.RemoveMember(ctx, removed.Address))
+		removed.Stop()
+		c.Publish(files{"f": "one"})
+		testrepo.Must(backup.Update(ctx, saved, backup.Options{Repo: c.Repo, Origin: c.Client(c.AdminKey), Timeout: time.Minute}))
+		reader := testrepo.Must(backup.Open(saved, nil))
+		defer reader.Close()
+		o := recovery.Options{
+			ConfigFile: filepath.Join(fromInit, filepath.Base(removed.ConfigFile)), RootKeyFile: filepath.Join(fromInit, filepath.Base(c.RootKey)),
+			DataDir: t.TempDir(), Sources: []recovery.Source{reader},
+		}
+		for _, node := range c.Nodes {
+			node.Stop()
+			o.Without = append(o.Without, node.Address)
+		}
+		_, err := o.Run(ctx)
+		wantRefusal(t, err, "a checkpoint says")
+	})
 }
 
 func TestAKeyThatAGrantReplacedStaysRevokedThroughASecondRecovery(t *testing.T) {

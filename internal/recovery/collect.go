@@ -37,6 +37,9 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	if e.Log, err = r.chooseLog(); err != nil {
 		return e, err
 	}
+	if err := r.checkStillAMember(); err != nil {
+		return e, err
+	}
 	if err := r.CheckServers(s.report()); err != nil {
 		return e, err
 	}
@@ -92,6 +95,27 @@ func (r *run) chooseLog() (plan.Log, error) {
 		log.Complete = false // it has gone on since it was copied
 	}
 	return log, err
+}
+
+// checkStillAMember refuses a config whose credential a checkpoint has voided, unless
+// all those beside it are void too: only a running origin can give out another.
+func (r *run) checkStillAMember() error {
+	var removed []uint64
+	for _, account := range r.servers.accounts {
+		if account.KeySeq == r.servers.chain.Seq() && !account.Shown {
+			removed = append(removed, account.Cluster.Removed...)
+		}
+	}
+	if r.Stolen || !slices.Contains(removed, r.node.ID) {
+		return nil
+	}
+	for _, other := range admin.NodeConfigsBeside(r.ConfigFile, r.repo.RootKey) {
+		if !slices.Contains(removed, other.ID) {
+			return r.errRemoved("a checkpoint")
+		}
+	}
+	r.Logger.Warn("this config is a removed node's, so its credential comes into force again, and every publisher and mirror needs the new repo.toml")
+	return nil
 }
 
 // membersAtHand returns the nodes that the config, repo.toml and the checkpoints name, and those

@@ -55,6 +55,7 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 // fetch makes a plan's trees whole, and decides again for as long as it finds one that nobody has.
 func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.Plan, error) {
 	e.Incomplete = map[object.ID]plan.Damage{}
+	e.Republished = trees.republished
 	tried := map[object.ID]bool{}
 	for {
 		e.Now = time.Now()

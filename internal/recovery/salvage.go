@@ -38,26 +38,45 @@ type salvage struct {
 	store *store.Store
 	pool  *fetch.Pool
 
-	sources   int
-	takenDown func(manifest.Ref) bool
-	whole     map[object.ID]bool // nodes with all that lies beneath them
-	lacked    map[object.ID]bool // objects that no source gave
-	holed     []refs.Ref         // trees that can't be sealed until the orders are in force
+	sources     int
+	withdrawn   func(manifest.Ref) bool
+	banned      map[object.ID]bool        // files whose last order is in force
+	republished map[object.ID][]object.ID // for plan.Evidence
+	whole       map[object.ID]bool        // nodes with all that lies beneath them
+	lacked      map[object.ID]bool        // objects that no source gave
+	holed       []refs.Ref                // trees that can't be sealed until the orders are in force
 }
 
 func newSalvage(objects *store.Store, sources []fetch.Source, log *slog.Logger) *salvage {
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: log})
 	pool.SetSources(sources)
-	return &salvage{store: objects, pool: pool, sources: len(sources), whole: map[object.ID]bool{}, lacked: map[object.ID]bool{}}
+	return &salvage{
+		store: objects, pool: pool, sources: len(sources), whole: map[object.ID]bool{}, lacked: map[object.ID]bool{},
+		banned: map[object.ID]bool{}, republished: map[object.ID][]object.ID{},
+	}
 }
 
 // begin hashes the store, which from then on denies having any damaged object.
 func (s *salvage) begin(ctx context.Context, orders []trust.Order) error {
-	s.takenDown = store.WithdrawnBy(orders)
+	s.withdrawn = store.WithdrawnBy(orders)
+	for _, order := range orders {
+		s.banned[order.File] = !order.Lifted && len(order.Objects) > 0 // the first leader replaces one with none
+	}
 	if err := s.store.Verify(ctx, func(store.Problem) {}); err != nil && !errors.Is(err, fail.ErrCorrupt) {
 		return fmt.Errorf("check the store: %w", err)
 	}
 	return nil
+}
+
+// takenDown reports whether an entry's content is to be left out, and notes one that no order covers yet.
+func (s *salvage) takenDown(ref manifest.Ref) bool {
+	if s.withdrawn(ref) {
+		return true
+	}
+	if s.banned[ref.File] && !slices.Contains(s.republished[ref.File], ref.ID) {
+		s.republished[ref.File] = append(s.republished[ref.File], ref.ID)
+	}
+	return s.banned[ref.File]
 }
 
 // obtain makes a tree whole, and gives it a ref, which lasts until the node has started.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -28,9 +29,41 @@ func (d *decision) openAccounts() error {
 			newestKey = max(newestKey, account.KeySeq)
 		}
 	}
-	d.Accounts = slices.DeleteFunc(all, func(a Account) bool { return a.Shown && a.KeySeq < newestKey })
+	superseded := func(a Account) bool { return a.Shown && a.KeySeq < newestKey }
+	d.Accounts = slices.DeleteFunc(slices.Clone(all), superseded)
+	d.Accounts = append(d.Accounts, d.lateNews(slices.DeleteFunc(all, func(a Account) bool { return !superseded(a) }))...)
 	slices.SortStableFunc(d.Accounts, newestAccountFirst)
 	return nil
+}
+
+// lateNews returns the revocations and takedowns that the origin would still have taken from
+// checkpoints of before its last recovery. They count like the admin's notes. A mirror keeps only one
+// displaced checkpoint, so it won't show these again.
+func (d *decision) lateNews(displaced []Account) (news []Account) {
+	if d.Stolen || len(d.DropOrders) > 0 {
+		return nil
+	}
+	var recoveries []checkpoint.Recovery
+	ordered := map[object.ID]bool{}
+	for _, a := range append([]Account{d.log.Account}, d.Accounts...) {
+		if d.keyIsSound(a) {
+			recoveries = append(recoveries, a.Recoveries...)
+		}
+		for _, order := range a.orders() {
+			ordered[order.File] = true
+		}
+	}
+	first := d.firstHeeded(recoveries)
+	for _, a := range displaced {
+		if a.Seq == 0 || a.KeySeq < first {
+			continue
+		}
+		var late Account
+		late.Takedowns.Orders = slices.DeleteFunc(slices.Clone(a.orders()), func(o trust.Order) bool { return o.Lifted || ordered[o.File] })
+		late.Grants = slices.DeleteFunc(slices.Clone(a.Grants), func(g checkpoint.Grant) bool { return g.State != checkpoint.Revoked })
+		news = append(news, late)
+	}
+	return news
 }
 
 // accountOfNames reads the ids that release 0.5.0 stored with each root.

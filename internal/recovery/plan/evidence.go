@@ -29,6 +29,9 @@ type Evidence struct {
 	StateErr error
 	// Incomplete are the trees that were fetched, and that nobody gave whole.
 	Incomplete map[object.ID]Damage
+	// Republished are the files that a tree has with a later stamp than the takedown in force, by
+	// SHA-256, as when a history didn't know of the order. The values are what those entries point to.
+	Republished map[object.ID][]object.ID
 }
 
 // A Server is another origin node or a mirror. One that is silent may have anything.

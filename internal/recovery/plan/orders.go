@@ -40,7 +40,7 @@ func (s *orderSet) add(orders []trust.Order, believed bool) {
 			s.places[id] = append(s.places[id], len(s.found))
 			found := foundOrder{Order: order, doubtful: !believed}
 			// The last order against a file decides, so its lift is weighed below like any other.
-			found.Lifted = order.Lifted && lastAgainst[order.File] != i
+			found.Lifted = lastAgainst[order.File] != i
 			s.found = append(s.found, found)
 		}
 		if known := &s.found[s.places[id][met[id]]]; order.Lifted && !known.Lifted {
@@ -111,6 +111,34 @@ func (d *decision) mergeOrders() error {
 	if err := d.ask(questions...); err != nil {
 		return err
 	}
+	d.renewOrders()
 	p.FoundOrders = p.Takedowns[len(d.log.orders()):]
 	return nil
+}
+
+// renewOrders restores what servers rely on, and a merger of histories may break: an order in force
+// is the last against its file, and covers every entry of that file. Any other is replaced.
+func (d *decision) renewOrders() {
+	p := &d.plan
+	for i := range len(p.Takedowns) {
+		order := p.Takedowns[i]
+		if order.Lifted {
+			continue
+		}
+		latest, _ := trust.Takedowns{Orders: p.Takedowns}.Latest(order.File)
+		republished := d.Republished[order.File]
+		if latest.ID == order.ID && len(republished) == 0 {
+			continue
+		}
+		p.Takedowns[i].Lifted = true
+		if latest.ID != order.ID && !latest.Lifted {
+			continue
+		}
+		order.ID = uint64(len(p.Takedowns)) + 1
+		order.Stamp = max(order.Stamp, p.Content.Stamp)
+		if len(republished) > 0 {
+			order.Objects = republished
+		}
+		p.Takedowns = append(p.Takedowns, order)
+	}
 }

@@ -266,6 +266,27 @@ func TestABackupsRecordGainsTheTakedownsOfTheOtherHistory(t *testing.T) {
 	}
 }
 
+func TestNoOtherHistoryUndoesATakedown(t *testing.T) {
+	a, b := twoHistories()
+	file := b[3].takeDown()
+	lost := b[3].clone()
+	b[3].lift(1)
+	a[4].do(state.Command{Takedown: &state.Takedown{Order: lost.Takedowns().Orders[0], Head: 4}})
+	displacedAfter := func(first *scene) *scene {
+		s := onBackup(first.execute(must(plan.Decide(first.Evidence, first.Choices))))
+		account := must(plan.AccountOf(lost.Checkpoint()))
+		account.Shown = true
+		s.Accounts = append(s.Accounts, account)
+		return s
+	}
+	rows{
+		"it lifted an order of its own":        {onBackup(a[4]).withBackup(b[3]), "true"},
+		"the first recovery had yet to hear":   {displacedAfter(onBackup(a[2])), "true"},
+		"unless that was told of a theft":      {displacedAfter(onBackup(a[2]).with("--stolen")), "false"},
+		"or the second recovery is told of it": {displacedAfter(onBackup(a[2])).with("--stolen"), "false"},
+	}.check(t, func(_ plan.Plan, after origin) string { return fmt.Sprint(after.Takedowns().Check(file) != nil) })
+}
+
 func TestItSaysWhenKeysAreUnknown(t *testing.T) {
 	a, _ := twoHistories()
 	rows{

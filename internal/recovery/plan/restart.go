@@ -43,7 +43,7 @@ func (d *decision) firstHeeded(earlier []checkpoint.Recovery) uint64 {
 		return d.believeFrom
 	}
 	for _, r := range earlier {
-		if r.Epoch == d.epochOf(d.believeFrom) && r.HeedsFrom > 0 && state.InLateWindow(r.Stamp, d.plan.Time) {
+		if r.Epoch == d.epochOf(d.believeFrom) && r.HeedsFrom > 0 && state.InLateWindow(r.Stamp, d.Now) {
 			return r.HeedsFrom
 		}
 	}
