@@ -229,7 +229,7 @@ func TestMemoryAndOpenFilesDecideTheConnections(t *testing.T) {
 	for _, c := range []struct {
 		memory      units.Bytes
 		files, want int
-	}{{0, 1024, 576}, {0, 256, 144}, {0, 1 << 20, 2560}, {2e9, 20_000, 19_552}, {2e9, 1 << 20, 24_414}} {
+	}{{0, 1024, 576}, {0, 256, 144}, {0, 1 << 20, 2560}, {2e9, 20_000, 19_398}, {2e9, 1 << 20, 24_414}} {
 		if got := sizeWithin(Config{Memory: c.memory}, c.files).connections; got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}

@@ -16,9 +16,9 @@ const (
 	// A download holds about plainBytes in stacks and buffers, or tlsBytes under TLS.
 	plainBytes = 40 << 10
 	tlsBytes   = 80 << 10
-	// ownFiles is what a mirror keeps of its limit on open files: for its store's 96 packs,
-	// and for its own 128 requests, 192 idle connections and streams of offers.
-	ownFiles = 448
+	// ownFiles is what a mirror keeps of its limit on open files beside its open packs:
+	// for its own 128 requests, 192 idle connections and streams of offers.
+	ownFiles = 352
 	// originConnections is the most for an origin node, which leaves half of its files for its control port and the rest.
 	originConnections = 8192
 	minCacheBytes     = 8 << 20
@@ -34,15 +34,22 @@ type size struct {
 	scale int64
 }
 
-func sizeFor(c Config) size {
+func openFileLimit() int {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
-	return sizeWithin(c, int(min(files.Cur, math.MaxInt32)))
+	return int(min(files.Cur, math.MaxInt32))
 }
+
+// OpenPacks is how many files a mirror's Server leaves for its store's packs.
+func OpenPacks() int { return openPacks(openFileLimit()) }
+
+func openPacks(files int) int { return min(max(files/80, 96), 8192) }
+
+func sizeFor(c Config) size { return sizeWithin(c, openFileLimit()) }
 
 func sizeWithin(c Config, files int) size {
 	usual := DefaultMemory
-	sockets := max(files-ownFiles, files/16*9)
+	sockets := max(files-ownFiles-openPacks(files), files/16*9)
 	if c.Fleet != nil {
 		usual *= 4
 		sockets = min(files/2, originConnections)

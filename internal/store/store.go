@@ -81,6 +81,8 @@ type Options struct {
 	// MemoryBudget is shared by the node cache and the index's table. It is
 	// taken only as needed. The default is 32 MiB.
 	MemoryBudget units.Bytes
+	// OpenPacks is how many finished packs may be open at once; by default 96.
+	OpenPacks int
 	// TakesUploads says that objects are put which no version may come to list. Nothing tells whose
 	// bytes those hold, so while an order is in force they are erased as soon as they are freed.
 	TakesUploads bool
@@ -196,6 +198,7 @@ func newStore(dir string, o Options, minPack int64) *Store {
 		helpers:    make(chan struct{}, parallelism()-1),
 		arrivals:   map[object.ID]*arrival{},
 	}
+	s.packs.finished.Size = o.OpenPacks
 	s.SetDiskLimit(o.DiskLimit)
 	s.packDir = s.dir.Sub(packDirName)
 	s.nodes = manifest.NewCache(s, budget/2)

@@ -1,16 +1,22 @@
 package disk
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+)
 
-// MaxPooled is how many descriptors a Pool keeps. A 400 GB store has over 3,000
+// MaxPooled is how many descriptors a Pool keeps by default. A 400 GB store has over 3,000
 // packs, and a host may allow a process 1,024 files in all.
 const MaxPooled = 96
 
 // Pool bounds the descriptors of files that are only read. The one opened longest
 // ago is closed, and opened again at its next use. The zero value is ready.
 type Pool struct {
+	// Size replaces MaxPooled. It must be set before the first use.
+	Size int
+
 	mu   sync.Mutex
-	ring [MaxPooled]*File
+	ring []*File
 	next int
 }
 
@@ -29,9 +35,12 @@ func (p *Pool) Add(f *File) *File {
 // opened takes account of a descriptor. The caller holds no file's lock.
 func (p *Pool) opened(f *File) {
 	p.mu.Lock()
+	if p.ring == nil {
+		p.ring = make([]*File, cmp.Or(p.Size, MaxPooled))
+	}
 	oldest := p.ring[p.next]
 	p.ring[p.next] = f
-	p.next = (p.next + 1) % MaxPooled
+	p.next = (p.next + 1) % len(p.ring)
 	p.mu.Unlock()
 	if oldest == nil {
 		return
