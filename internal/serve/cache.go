@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -41,6 +42,7 @@ func newCache(room func() int) *cache {
 func (c *cache) get(key cacheKey) (value []byte, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.trim() // a crowd that only reads what is cached needs the memory too
 	return c.entries.Get(key)
 }
 
@@ -49,6 +51,20 @@ func (c *cache) clear() {
 	defer c.mu.Unlock()
 	c.entries.Purge()
 	c.size = 0
+}
+
+// admitOneIn is how many values a full cache is offered for each that it takes.
+const admitOneIn = 32
+
+// offer is put for a piece of a large file. Files are read from end to end, so a full cache that took
+// every piece would drop each just before its next use. One that takes few keeps what it has, and what is read most gets in.
+func (c *cache) offer(key cacheKey, value []byte) {
+	c.mu.Lock()
+	fits := c.size+entryBytes+len(value) <= c.room()
+	c.mu.Unlock()
+	if fits || rand.N(admitOneIn) == 0 {
+		c.put(key, value)
+	}
 }
 
 // put keeps a copy of value, and returns the copy.
@@ -61,9 +77,13 @@ func (c *cache) put(key cacheKey, value []byte) []byte {
 	}
 	c.entries.Add(key, value)
 	c.size += entryBytes + cap(value)
+	c.trim()
+	return value
+}
+
+func (c *cache) trim() {
 	for room := c.room(); c.size > room; {
 		_, oldest, _ := c.entries.RemoveOldest()
 		c.size -= entryBytes + cap(oldest)
 	}
-	return value
 }

@@ -83,7 +83,7 @@ func TestTheCacheYieldsToACrowd(t *testing.T) {
 		t.Fatalf("with no crowd it kept %d bytes", c.size)
 	}
 	downloads = 800
-	c.put(keyOf(object.ID{}, keptChunk), value)
+	c.get(keyOf(object.ID{}, keptChunk))
 	if c.size < 8<<20 || c.size > 25<<20 {
 		t.Errorf("beside 800 downloads it kept %d bytes", c.size)
 	}
@@ -111,19 +111,20 @@ func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
 	}
 }
 
-func TestAChunkIsCachedOnlyIfReadAgainSoon(t *testing.T) {
-	s := newSite(t)
-	content := indexText(7000)
-	s.publish(files{"f": content})
-	fromStore := func() int {
-		before := s.server.chunkBytesRead.Load()
-		s.wantBody(s.do("/v/1/f"), 200, content)
-		return int(s.server.chunkBytesRead.Load() - before)
+func TestFilesTwiceTheCachesSizeStillHitIt(t *testing.T) {
+	const pieces, passes = 2000, 10
+	c := newCache(func() int { return pieces / 2 * (entryBytes + 1024) })
+	hits := 0
+	for n := range pieces * passes {
+		key := keyOf(object.Sum(fmt.Append(nil, n%pieces)), keptChunk)
+		if _, ok := c.get(key); ok {
+			hits++
+		} else {
+			c.offer(key, make([]byte, 1024))
+		}
 	}
-	fromStore()
-	s.server.chunkBytesRead.Add(1 << 30)
-	if got := []int{fromStore(), fromStore(), fromStore()}; !slices.Equal(got, []int{len(content), len(content), 0}) {
-		t.Errorf("three reads took %v bytes from the store", got)
+	if hits < pieces*passes/3 {
+		t.Errorf("%d of %d reads were hits", hits, pieces*passes)
 	}
 }
 
@@ -138,7 +139,6 @@ func TestAnyChunksMayBeMissingFromTheCache(t *testing.T) {
 		}
 	}
 	for range 100 {
-		s.server.chunkBytesRead.Add(1 << 30) // so that no gap is filled
 		from := random.IntN(len(content))
 		to := from + 1 + random.IntN(len(content)-from)
 		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])

@@ -3,7 +3,6 @@ package serve
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -36,18 +35,6 @@ func checkChunkSize(c manifest.Chunk, size int) error {
 		return fail.As(fail.ErrCorrupt, "chunk %s holds %d bytes, not %d", c.ID, size, c.Size)
 	}
 	return nil
-}
-
-// noteRead caches a decompressed chunk if it was last read so recently that it would
-// have been there still. A download larger than the cache so displaces nothing.
-func (s *Server) noteRead(id object.ID, plain []byte) {
-	now := s.chunkBytesRead.Add(uint64(len(plain)))
-	key := keyOf(id, keptLastRead)
-	if last, ok := s.cache.get(key); ok && now-binary.LittleEndian.Uint64(last) < uint64(s.cache.room())*3/4 {
-		s.cache.put(keyOf(id, keptChunk), plain)
-	} else {
-		s.cache.put(key, binary.LittleEndian.AppendUint64(nil, now))
-	}
 }
 
 // sendCached writes a part of the file that lies in one chunk for as long as the
@@ -131,7 +118,7 @@ func (s *sender) sendChunk(chunk manifest.Chunk, part extent) (err error) {
 			return piece{}, err
 		}
 		if p.at.Pack == nil {
-			s.server.noteRead(chunk.ID, p.data)
+			s.server.cache.offer(keyOf(chunk.ID, keptChunk), p.data)
 		}
 		return p.slice(int(part.from-chunk.Offset), int(part.to-chunk.Offset)), nil
 	})

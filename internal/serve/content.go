@@ -30,10 +30,8 @@ const (
 	keptFile
 	// keptFrame is a small file under zstd.
 	keptFrame
-	// keptChunk is the plain bytes of a large file's chunk.
+	// keptChunk is the plain bytes of a chunk that is stored compressed.
 	keptChunk
-	// keptLastRead is chunkBytesRead as of a chunk's last reading from the store.
-	keptLastRead
 	// keptDeflated is a piece of a chunk, deflated.
 	keptDeflated
 	// keptSearched is the version up to which a search of the versions found nothing, by the hash of its question.

@@ -125,8 +125,6 @@ type Server struct {
 	public    *Server
 	accessLog *os.File     // or nil
 	drain     atomic.Int64 // a time.Duration
-	// chunkBytesRead counts the bytes of large files that the cache didn't have.
-	chunkBytesRead atomic.Uint64
 	// stopping ends long polls when Run is told to stop.
 	stopping context.Context
 	stop     context.CancelFunc
