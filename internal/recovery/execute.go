@@ -86,6 +86,11 @@ func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.
 		if len(tried) == before {
 			return p, nil
 		}
+		for _, root := range p.Kept {
+			if _, incomplete := e.Incomplete[root.Tree]; incomplete && r.servers.hasExpired(ctx, root.Version) {
+				e.Expired = append(e.Expired, root.Version)
+			}
+		}
 	}
 }
 

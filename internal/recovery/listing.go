@@ -160,7 +160,20 @@ func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) e
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	s.listedBy[version] = ask
+	s.mu.Unlock()
 	return s.addRoot(s.chain, note)
+}
+
+// hasExpired reports whether the server that listed a version says that it has expired since.
+func (s *survey) hasExpired(ctx context.Context, version uint64) bool {
+	ask, listed := s.listedBy[version]
+	if !listed {
+		return false
+	}
+	_, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
+	return errors.Is(err, fail.ErrExpired)
 }
 
 // wantsRoot reports whether another server's root of a version could add anything.

@@ -50,6 +50,8 @@ type survey struct {
 	chain   *trust.Chain // as far as any server has announced it
 	servers map[string]*server
 	roots   map[uint64][]trust.SignedRoot // by version; several only after a fork
+	// listedBy has, for each version that a listing found, the server that gave its root.
+	listedBy map[uint64]rootSource
 	// retired are the roots that lie beyond their keys' ranges.
 	retired  []trust.SignedRoot
 	accounts map[accountID]plan.Account
@@ -92,7 +94,7 @@ func (r *run) newSurvey() (*survey, error) {
 	s := &survey{
 		self: r.node.Address(), origins: config.Repo{Origins: r.origins()}.OriginURLs(), nodes: nodes, Choices: r.Choices, chain: r.folder.Board.Chain(),
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, accounts: map[accountID]plan.Account{},
-		downloads: make(chan struct{}, checkpointsAtOnce),
+		listedBy: map[uint64]rootSource{}, downloads: make(chan struct{}, checkpointsAtOnce),
 	}
 	s.addNodes(r.origins()...)
 	for _, url := range r.Mirrors {

@@ -453,6 +453,7 @@ Those that had no page above.
 
 | Bug | State |
 |---|---|
+| [`recover` takes a version that expires meanwhile for damage](v6-recover-asks-about-expired-versions.md) | fixed |
 | [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
 | [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
 

@@ -32,6 +32,8 @@ type Evidence struct {
 	// Republished are the files that a tree has with a later stamp than the takedown in force, by
 	// SHA-256, as when a history didn't know of the order. The values are what those entries point to.
 	Republished map[object.ID][]object.ID
+	// Expired are the incomplete versions whose retention has ended since they were listed.
+	Expired []uint64
 }
 
 // A Server is another origin node or a mirror. One that is silent may have anything.

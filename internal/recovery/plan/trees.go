@@ -61,8 +61,9 @@ func (d *decision) chooseTrees() error {
 	}
 
 	var questions []Question
-	if len(p.Unreadable) > 0 {
-		questions = append(questions, missing(DamagedFiles, "no server gave all of these earlier versions, which would expire: %v", p.Unreadable))
+	early := slices.DeleteFunc(slices.Clone(p.Unreadable), func(version uint64) bool { return slices.Contains(d.Expired, version) })
+	if len(early) > 0 {
+		questions = append(questions, missing(DamagedFiles, "no server gave all of these earlier versions, which would expire: %v", early))
 	}
 	if d.Log.Cut && !d.Log.Elected {
 		questions = append(questions, missing(DamagedFiles, "the best log is damaged, so the permanent record would lack its later acts, and any that no checkpoint has are lost"))
