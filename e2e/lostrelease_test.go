@@ -7,6 +7,12 @@ import (
 )
 
 func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { aptLeavesALostRelease(t, "true") })
+	t.Run("after a download", func(t *testing.T) { aptLeavesALostRelease(t, "! apt-get download demo") })
+}
+
+// aptLeavesALostRelease runs a command between the recovery and the next update.
+func aptLeavesALostRelease(t *testing.T, meanwhile string) {
 	m := managers["apt"]
 	need(t, m.programs...)
 	d := &disaster{site: newLoneSite(t, time.Hour)}
@@ -35,7 +41,7 @@ func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	d.recover(true, "content of version 1", "--up-to 1")
 	node.Start()
 	node.AwaitVersion(1000000001)
-	d.sh("%s", m.update)
+	d.sh("%s; %s", meanwhile, m.update)
 	wantCandidate("1")
 
 	// From then on, apt's own guard against an older Release holds again.

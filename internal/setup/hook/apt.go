@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // aptMethod serves slipway://NAME/PATH. apt starts one for each of its commands.
@@ -126,11 +127,12 @@ func (m *aptMethod) renew(ctx context.Context, source setup.Source, folder *pin.
 	if err != nil {
 		return pin.List{}, err
 	}
-	var list pin.List
-	if unix.Access(filepath.Dir(file), unix.W_OK) == nil {
-		list, err = folder.Renew(ctx, file, pin.Newest, m.notices)
-	} else { // any user may run "apt-get download"
-		list, _, err = folder.Renewal(ctx, file, pin.Newest, m.notices)
+	list, changed, err := folder.Renewal(ctx, file, pin.Newest, m.notices)
+	// Only an update moves the file past a recovery, since that is its sign to drop lost Releases.
+	sameEpoch := trust.Epoch(list.Version) == trust.Epoch(old.Version)
+	writable := unix.Access(filepath.Dir(file), unix.W_OK) == nil // any user may run "apt-get download"
+	if err == nil && changed && sameEpoch && writable {
+		err = folder.Save(file, list)
 	}
 	if err == nil {
 		return list, nil
