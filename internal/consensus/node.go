@@ -212,16 +212,23 @@ func (n *Node) Changed() <-chan struct{} {
 // what Apply made of it. An error that is [fail.ErrUnknownOutcome] means that
 // the entry may yet commit; after any other, such as [*NotLeaderError], it never will.
 func (n *Node) Propose(ctx context.Context, data []byte) (any, error) {
-	if len(data) > MaxEntrySize {
-		return nil, fail.As(fail.ErrUsage, "entry of %d bytes is over the limit of %d", len(data), MaxEntrySize)
-	}
-	return n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.Propose(data, done) })
+	return n.Append(ctx, data)()
+}
+
+// Append is Propose that returns once data has its place in the log, if it gets one. Call wait once for the rest.
+func (n *Node) Append(ctx context.Context, data []byte) (wait func() (any, error)) {
+	return n.begin(ctx, func(r *replica.Replica, done func(any, error)) error {
+		if len(data) > MaxEntrySize {
+			return fail.As(fail.ErrUsage, "entry of %d bytes is over the limit of %d", len(data), MaxEntrySize)
+		}
+		return r.Propose(data, done)
+	})
 }
 
 // AddMember has the leader admit m without a vote. It gets one by itself once
 // it has started, caught up and been proven. Adding a member again is harmless.
 func (n *Node) AddMember(ctx context.Context, m Member) error {
-	_, err := n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.AddMember(m, done) })
+	_, err := n.begin(ctx, func(r *replica.Replica, done func(any, error)) error { return r.AddMember(m, done) })()
 	return err
 }
 
@@ -229,36 +236,38 @@ func (n *Node) AddMember(ctx context.Context, m Member) error {
 // leave no quorum. Asked to remove itself, a leader steps down and returns a
 // [*NotLeaderError], so that the next one does it.
 func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
-	_, err := n.commit(ctx, func(r *replica.Replica, done func(any, error)) error { return r.RemoveMember(id, done) })
+	_, err := n.begin(ctx, func(r *replica.Replica, done func(any, error)) error { return r.RemoveMember(id, done) })()
 	return err
 }
 
 // Yield has a leader step down and let another stand first. The sole voter stays.
 func (n *Node) Yield() { n.do((*replica.Replica).Yield) }
 
-func (n *Node) commit(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (any, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
+func (n *Node) begin(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (wait func() (any, error)) {
 	type outcome struct {
 		result any
 		err    error
 	}
 	decided := make(chan outcome, 1)
-	err := ErrStopped
-	n.do(func(r *replica.Replica) {
-		err = propose(r, func(result any, err error) { decided <- outcome{result, err} })
-	})
-	if err != nil {
-		return nil, err
+	err := ctx.Err()
+	if err == nil {
+		err = ErrStopped
+		n.do(func(r *replica.Replica) {
+			err = propose(r, func(result any, err error) { decided <- outcome{result, err} })
+		})
 	}
-	select {
-	case o := <-decided:
-		return o.result, o.err
-	case <-ctx.Done():
-		return nil, fail.As(fail.ErrUnknownOutcome, "entry is not yet committed: %w", ctx.Err())
-	case <-n.ctx.Done():
-		return nil, fail.As(fail.ErrUnknownOutcome, "node stopped before the entry committed")
+	return func() (any, error) {
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case o := <-decided:
+			return o.result, o.err
+		case <-ctx.Done():
+			return nil, fail.As(fail.ErrUnknownOutcome, "entry is not yet committed: %w", ctx.Err())
+		case <-n.ctx.Done():
+			return nil, fail.As(fail.ErrUnknownOutcome, "node stopped before the entry committed")
+		}
 	}
 }
 

@@ -73,13 +73,31 @@ func (c *Client) Upload(ctx context.Context, request string, records []object.Re
 // each is valid only until the next.
 func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, records iter.Seq2[object.Record, error]) error) {
 	handle(mux, uploadPath, func(r *http.Request, from Caller) (any, error) {
-		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), func(yield func(object.Record, error) bool) {
-			body := bufio.NewReaderSize(http.MaxBytesReader(nil, r.Body, MaxUpload), 64<<10)
-			buffer := object.BorrowBuffer()
-			defer buffer.Return()
-			Stream(body, func(in *bufio.Reader) (object.Record, error) { return object.ReadRecordInto(in, buffer[:]) })(yield)
-		})
+		return None{}, serve(r.Context(), from, r.URL.Query().Get("id"), readRecords(http.MaxBytesReader(nil, r.Body, MaxUpload)))
 	})
+}
+
+// A RecordCall names an endpoint between nodes, whose request is any number of records.
+type RecordCall string
+
+// Do sends encoded records. They can't be sent twice, so the client must be from [NewPeer].
+func (c RecordCall) Do(ctx context.Context, peer *Client, records io.Reader) error {
+	return peer.do(ctx, string(c), func() io.Reader { return records }, &None{})
+}
+
+// Handle serves the call on mux. The records are as for [HandleUpload].
+func (c RecordCall) Handle(mux *http.ServeMux, serve func(context.Context, Caller, iter.Seq2[object.Record, error]) error) {
+	handle(mux, string(c), func(r *http.Request, from Caller) (any, error) {
+		return None{}, serve(r.Context(), from, readRecords(r.Body))
+	})
+}
+
+func readRecords(body io.Reader) iter.Seq2[object.Record, error] {
+	return func(yield func(object.Record, error) bool) {
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		Stream(bufio.NewReaderSize(body, 64<<10), func(in *bufio.Reader) (object.Record, error) { return object.ReadRecordInto(in, buffer[:]) })(yield)
+	}
 }
 
 // Stream yields what read takes from r, up to its end or the first error.

@@ -36,6 +36,11 @@ type ApplyOptions struct {
 	// Deleted, if set, sees each file and symlink that goes and leaves nothing in its
 	// place, once: by itself, or within a directory that goes whole.
 	Deleted func(Item) error
+	// Read, if set, sees each named path on which the result depends in a way that a diff wouldn't
+	// show, and is told whether that goes for all beneath it too.
+	Read func(path string, beneath bool)
+
+	verbatim bool // each change's New is put in place as it is, with its stamp and subtree
 }
 
 // A Fate is what [ApplyOptions.Spare] does with an entry.
@@ -145,6 +150,12 @@ func (a *applier) put(node object.Object) error {
 		return nil
 	}
 	return a.Put(node)
+}
+
+func (a *applier) read(path string, beneath bool) {
+	if a.Read != nil {
+		a.Read(path, beneath)
+	}
 }
 
 // rewriteDir applies the pending changes beneath path to dir.
@@ -276,12 +287,16 @@ func (a *applier) applyAt(ctx context.Context, path string, held Entry, how poli
 	if err := a.advance(ctx); err != nil {
 		return Entry{}, err
 	}
+	if a.verbatim {
+		return c.New, nil
+	}
 	if unseen && a.Spare != nil && held.Kind != Absent && a.pendingIn(path) == "" {
 		fate, err := a.Spare(Item{path, held})
 		if err != nil {
 			return Entry{}, err
 		}
 		if fate != Delete {
+			a.read(path, true)
 			return a.remove(ctx, Item{path, held}, fate, how.force)
 		}
 	}
@@ -337,6 +352,10 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, c C
 		after.Stamp = min(c.New.Stamp, a.Stamp)
 	}
 
+	if refilled := c.New.Kind != Dir && after.Kind == Dir; named && (refilled || held.Same(after)) {
+		a.read(path, refilled)
+	}
+
 	// A real change is a conflict unless the path holds what was expected.
 	switch {
 	case held.Kind == Dir && after.Kind == Dir:
@@ -388,7 +407,7 @@ func (a *applier) remove(ctx context.Context, held Item, fate Fate, force bool) 
 		if err != nil {
 			return Entry{}, err
 		}
-		force = a.stillHolds(held.Entry, expected) // a directory's stamp covers all beneath it
+		force = a.stillHolds(held.Entry, expected)
 	}
 	if fate == Descend && held.Kind == Dir {
 		conflicts := a.conflicts
@@ -418,8 +437,9 @@ func (a *applier) remove(ctx context.Context, held Item, fate Fate, force bool) 
 	return Entry{}, a.Admit(Change{Path: held.Path, Old: held.Entry})
 }
 
+// stillHolds also compares a directory's content, since versions may share a stamp.
 func (a *applier) stillHolds(held, expected Entry) bool {
-	return held.Same(expected) && (a.Base == nil || held.Stamp == expected.Stamp)
+	return held.Same(expected) && (a.Base == nil || (held.Stamp == expected.Stamp && held.subtree() == expected.subtree()))
 }
 
 func (r *Result) count(before, after Entry) {

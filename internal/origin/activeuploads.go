@@ -11,65 +11,76 @@ import (
 	"github.com/harborline/slipway/internal/origin/replication"
 )
 
-// maxActiveUploads bounds the memory that abandoned uploads hold. Past it, the upload
-// that has been quiet longest loses its head start, but none of its objects.
-const maxActiveUploads = 32
+// These bound the memory that abandoned uploads hold. Past them, the upload that has been
+// quiet longest loses its head start, but none of its objects.
+const (
+	maxForwarded = 1024
+	maxPrehashed = 32
+)
 
-// An activeUpload is the work that a leader does on an upload while it arrives.
+// activeUploads is the work that a leader does on uploads while they arrive, in one term.
 // All of it is a head start: the publish does whatever is left.
-type activeUpload struct {
-	name      string // see [lease.UploadName]
-	forwarder *replication.Forwarder
-	prehasher *filecheck.Prehasher
-	stop      context.CancelFunc
-}
-
-// activeUploads are those of one term as leader.
 type activeUploads struct {
-	term       context.Context // ends when the node stops leading
 	leases     *lease.Table
-	replicator *replication.Leader
-	checker    *filecheck.Checker
-
-	adding sync.Mutex
-	byName *lru.Cache[string, *activeUpload]
+	forwarders *headStarts[*replication.Forwarder]
+	prehashers *headStarts[*filecheck.Prehasher]
 }
 
 func newActiveUploads(term context.Context, leases *lease.Table, replicator *replication.Leader, checker *filecheck.Checker) *activeUploads {
-	onEvict := func(_ string, upload *activeUpload) { upload.stop() }
-	byName, _ := lru.NewWithEvict(maxActiveUploads, onEvict) // fails only for a size below 1
-	return &activeUploads{term: term, leases: leases, replicator: replicator, checker: checker, byName: byName}
-}
-
-// get returns the named upload, and starts it if it is not active.
-func (a *activeUploads) get(name string) *activeUpload {
-	a.adding.Lock()
-	defer a.adding.Unlock()
-	if upload, active := a.byName.Get(name); active {
-		return upload
+	return &activeUploads{
+		leases: leases,
+		forwarders: newHeadStarts(term, maxForwarded, func(ctx context.Context, name string) *replication.Forwarder {
+			return replicator.NewForwarder(term, ctx, name)
+		}),
+		prehashers: newHeadStarts(term, maxPrehashed, func(ctx context.Context, _ string) *filecheck.Prehasher {
+			return checker.NewPrehasher(ctx, replicator.Go)
+		}),
 	}
-	ctx, stop := context.WithCancel(a.term)
-	upload := &activeUpload{
-		name:      name,
-		forwarder: a.replicator.NewForwarder(a.term, ctx, name),
-		prehasher: a.checker.NewPrehasher(ctx, a.replicator.Go),
-		stop:      stop,
-	}
-	a.byName.Add(name, upload)
-	return upload
 }
 
 // remove stops the work on an upload.
-func (a *activeUploads) remove(name string) { a.byName.Remove(name) }
+func (a *activeUploads) remove(name string) {
+	a.forwarders.byName.Remove(name)
+	a.prehashers.byName.Remove(name)
+}
 
-// prune removes the uploads that have been dropped or abandoned, and names the others.
-func (a *activeUploads) prune() (left []string) {
-	for _, name := range a.byName.Keys() {
-		if a.leases.Unfinished(name) {
-			left = append(left, name)
-		} else {
+// prune removes the uploads that have been dropped or abandoned.
+func (a *activeUploads) prune() {
+	for _, name := range append(a.forwarders.byName.Keys(), a.prehashers.byName.Keys()...) {
+		if !a.leases.Unfinished(name) {
 			a.remove(name)
 		}
 	}
-	return left
+}
+
+// headStarts holds one kind of that work, by [lease.UploadName].
+type headStarts[T any] struct {
+	term  context.Context
+	start func(ctx context.Context, name string) T
+
+	adding sync.Mutex
+	byName *lru.Cache[string, headStart[T]]
+}
+
+type headStart[T any] struct {
+	work T
+	stop context.CancelFunc
+}
+
+func newHeadStarts[T any](term context.Context, limit int, start func(context.Context, string) T) *headStarts[T] {
+	byName, _ := lru.NewWithEvict(limit, func(_ string, h headStart[T]) { h.stop() }) // fails only for a size below 1
+	return &headStarts[T]{term: term, start: start, byName: byName}
+}
+
+// get returns the work on an upload, and starts it if need be.
+func (h *headStarts[T]) get(name string) T {
+	h.adding.Lock()
+	defer h.adding.Unlock()
+	if begun, active := h.byName.Get(name); active {
+		return begun.work
+	}
+	ctx, stop := context.WithCancel(h.term)
+	work := h.start(ctx, name)
+	h.byName.Add(name, headStart[T]{work, stop})
+	return work
 }

@@ -104,7 +104,7 @@ func (s *adminService) readKeys(ctx context.Context, from control.Caller, q cont
 	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
 		return control.Keys{}, err
 	}
-	unlock, err := s.gateway.lockHead(ctx)
+	unlock, err := s.gateway.sequencer.Hold(ctx)
 	if err != nil {
 		return control.Keys{}, err
 	}

@@ -23,7 +23,7 @@ type changeSeq = iter.Seq2[manifest.Change, error]
 // openChanges finds the request's changes and its base.
 func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if p.Revert != 0 {
-		p.judge = p.newJudge(nil)
+		p.draft.judge = p.newJudge(nil)
 		return p.openRevert(ctx)
 	}
 	// A mirror may have kept it for longer, but the origin needs its content.
@@ -41,7 +41,7 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if err := p.receiveChanges(ctx, body); err != nil {
 		return err
 	}
-	p.judge = p.newJudge(base)
+	p.draft.judge = p.newJudge(base)
 	return nil
 }
 
@@ -51,8 +51,8 @@ func (p *publication) receiveChanges(ctx context.Context, body io.Reader) error 
 		return err
 	}
 	spool, err := openSpool(p.spoolDir, body, func(bytes int) error {
-		p.replica.leases.Charge(p.upload.name, bytes)
-		return p.replica.leases.CheckQuota(p.upload.name)
+		p.replica.leases.Charge(p.upload, bytes)
+		return p.replica.leases.CheckQuota(p.upload)
 	})
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
@@ -115,7 +115,7 @@ func (p *publication) acquire(ctx context.Context, version uint64) (trust.Signed
 }
 
 // whileGranted ends the changes with a refusal once the publisher's key is revoked. The log
-// would refuse them anyway, but only after they had held up other publishes.
+// would refuse them anyway, but only after the work of judging them.
 func (p *publication) whileGranted(changes func(context.Context) changeSeq) func(context.Context) changeSeq {
 	return func(ctx context.Context) changeSeq {
 		return func(yield func(manifest.Change, error) bool) {

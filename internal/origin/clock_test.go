@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
 )
@@ -46,11 +45,9 @@ func TestABurstOfVersionsKeepsStampsNearTheClock(t *testing.T) {
 		for i := range burst {
 			c.Publish(files{fmt.Sprint(i): "new"})
 		}
-		var fault error
 		if ahead := time.Until(lastModified(t, fmt.Sprintf("%s/v/%d/%d", c.Nodes[0].URL, burst, burst-1))); ahead > 5*time.Second {
-			fault = fmt.Errorf("a new file's time is %v ahead", ahead)
+			t.Errorf("a new file's time is %v ahead", ahead)
 		}
-		testbug.Known(t, "limit-burst-runs-stamps-ahead", fault)
 	})
 }
 

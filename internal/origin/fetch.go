@@ -31,60 +31,89 @@ func (r *replica) keepPrefetched(request replication.Request) error {
 	return r.pins.pinUntil(0, request.Tree)
 }
 
-// noteFetch records how a job's fetch ended. On a full disk the job gives up what it has
-// stored, since its lease also keeps all that has expired or been abandoned since it began.
-func (r *replica) noteFetch(job string, err error) {
+// noteFetch records how a fetch ended. On a full disk its jobs give up what they have
+// stored, since their leases also keep all that has expired or been abandoned since they began.
+func (r *replica) noteFetch(err error, jobs ...string) {
 	r.disk.NoteFetch(err)
-	if errors.Is(err, store.ErrFull) {
+	if !errors.Is(err, store.ErrFull) {
+		return
+	}
+	for _, job := range jobs {
 		r.leases.Evict(job)
 	}
 }
 
 // FetchEntries makes the trees that entries name whole and durable. The log calls it on a
 // follower before it stores them, so no node acknowledges a version that it lacks.
-func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entries []consensus.Entry) (err error) {
-	commands := make([]state.Command, len(entries))
-	for i, e := range entries {
-		if commands[i], err = state.DecodeCommand(e.Data); err != nil {
+func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entries []consensus.Entry) error {
+	r.peers.Prefer(from)
+	var publishes state.Command
+	for _, e := range entries {
+		command, err := state.DecodeCommand(e.Data)
+		if err != nil {
+			return err
+		}
+		publishes.Group = append(publishes.Group, command.Verdicts()...)
+		if command.Archive == nil {
+			continue
+		}
+		if err := r.fetchRecord(ctx, command.Archive.Tree, e.Index); err != nil {
 			return err
 		}
 	}
-	if trees, orders := publishedBy(commands); len(trees) > 1 {
-		defer r.leases.Drop(catchUp)
-		defer r.leases.Use(catchUp)()
-		r.peers.Prefer(from)
-		if err := r.gather(ctx, trees, orders); err != nil {
-			return err
-		}
+	trees := publishes.Trees()
+	if len(trees) == 0 {
+		return nil
 	}
-	for i, command := range commands {
-		if err := r.fetchEntry(ctx, from, entries[i].Index, command); err != nil {
-			return err
-		}
+	var uploads []string
+	for _, v := range publishes.Group {
+		upload := lease.UploadName(v.By, v.ID)
+		uploads = append(uploads, upload)
+		defer r.leases.Use(upload)()
+	}
+	if len(entries) == 1 { // any more have waited already
+		r.inbox.Await(ctx, trees[len(trees)-1])
+	}
+	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].Index)
+	r.noteFetch(err, uploads...)
+	if err != nil {
+		return err
+	}
+	for _, upload := range uploads {
+		r.leases.Drop(upload)
 	}
 	return nil
 }
 
-// publishedBy returns the trees of the publishes among commands, and the serial of the latest orders that one was checked against.
-func publishedBy(commands []state.Command) (trees []object.ID, orders uint64) {
-	for _, command := range commands {
-		if tree := command.Tree(); command.Publish != nil && !tree.IsZero() {
-			trees = append(trees, tree)
-			orders = max(orders, command.Publish.Takedowns)
+// fetchPublished makes trees whole, given the serial of the orders that they were checked against, and pins them until a log index.
+func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, trees []object.ID, orders, until uint64) error {
+	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
+		return err
+	}
+	lacking := trees
+	for len(lacking) > 0 && r.store.Seal(ctx, lacking[0]) == nil { // the fetch meets any error again
+		lacking = lacking[1:]
+	}
+	if len(lacking) > 1 {
+		if err := r.gather(ctx, lacking); err != nil {
+			return err
 		}
 	}
-	return trees, orders
+	for _, tree := range lacking {
+		if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
+			return err
+		}
+	}
+	if err := r.pins.pinUntil(until, trees...); err != nil {
+		return err
+	}
+	return r.replaceDamaged(ctx, leader)
 }
 
 // gather fetches for many trees in the round trips of two: first the newest, which has most
 // of the bytes, and then what the others had in place of its objects, a level of all at a time.
-func (r *replica) gather(ctx context.Context, trees []object.ID, orders uint64) error {
-	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
-		return err
-	}
-	err := r.fetcher.Tree(ctx, trees[len(trees)-1], r.peers.Pool)
-	r.noteFetch(catchUp, err)
-	if err != nil {
+func (r *replica) gather(ctx context.Context, trees []object.ID) error {
+	if err := r.fetcher.Tree(ctx, trees[len(trees)-1], r.peers.Pool); err != nil {
 		return err
 	}
 	var runs errgroup.Group
@@ -96,32 +125,6 @@ func (r *replica) gather(ctx context.Context, trees []object.ID, orders uint64) 
 		})
 	}
 	return runs.Wait()
-}
-
-func (r *replica) fetchEntry(ctx context.Context, from consensus.Member, index uint64, command state.Command) error {
-	tree := command.Tree()
-	if tree.IsZero() {
-		return nil
-	}
-	r.peers.Prefer(from)
-	if command.Archive != nil {
-		return r.fetchRecord(ctx, tree, index)
-	}
-	if err := r.fetcher.RequireTakedowns(ctx, command.Publish.Takedowns); err != nil {
-		return err
-	}
-	upload := lease.UploadName(command.By, command.Publish.ID)
-	defer r.leases.Use(upload)()
-	err := r.fetchAndPin(ctx, tree, index)
-	if err == nil {
-		err = r.replaceDamaged(ctx, from)
-	}
-	r.noteFetch(upload, err)
-	if err != nil {
-		return err
-	}
-	r.leases.Drop(upload)
-	return nil
 }
 
 // replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at
@@ -171,7 +174,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	if err == nil {
 		err = r.pins.pinUntil(until, treesOf(lacking)...)
 	}
-	r.noteFetch(catchUp, err)
+	r.noteFetch(err, catchUp)
 	if err != nil {
 		return err
 	}
@@ -226,11 +229,4 @@ func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) er
 		})
 	}
 	return group.Wait()
-}
-
-func (r *replica) fetchAndPin(ctx context.Context, tree object.ID, until uint64) error {
-	if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
-		return err
-	}
-	return r.pins.pinUntil(until, tree)
 }

@@ -23,15 +23,21 @@ type fileFinder struct {
 	file  object.ID // its SHA-256
 
 	visited  map[object.ID]struct{}
-	objects  []object.ID   // that its entries point to
-	path     string        // of one of those entries
-	stamps   []int64       // of those entries
-	versions []uint64      // in which each stamp was first met; 0 for a ref of another kind
+	objects  []object.ID // that its entries point to
+	path     string      // of one of those entries
+	entries  map[placedEntry]bool
+	versions []uint64      // in which each entry was first met; 0 for a ref of another kind
 	waited   time.Duration // for repairs
 }
 
+// A placedEntry tells a file's entries apart. Versions may share a stamp, but then not a path.
+type placedEntry struct {
+	path  string
+	stamp int64
+}
+
 func newFileFinder(s *store.Store, file object.ID, objects []object.ID) *fileFinder {
-	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, objects: slices.Clone(objects)}
+	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, entries: map[placedEntry]bool{}, objects: slices.Clone(objects)}
 }
 
 // search looks through what it has not yet seen of the refs, which must include the retained
@@ -102,8 +108,8 @@ func (f *fileFinder) follow(ctx context.Context, id object.ID, dir string, versi
 	for _, entry := range node.Entries {
 		child, _ := entry.Ref()
 		if entry.Kind == manifest.File && entry.Sum == f.file {
-			f.note(child, version)
 			f.path = dir + entry.Name
+			f.note(child, version)
 		}
 		if entry.Kind != manifest.Dir {
 			continue
@@ -134,8 +140,8 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 	if !slices.Contains(f.objects, entry.ID) {
 		f.objects = append(f.objects, entry.ID)
 	}
-	if !slices.Contains(f.stamps, entry.Stamp) {
-		f.stamps = append(f.stamps, entry.Stamp)
+	if placed := (placedEntry{f.path, entry.Stamp}); !f.entries[placed] {
+		f.entries[placed] = true
 		f.versions = slices.Compact(append(f.versions, version))
 	}
 }

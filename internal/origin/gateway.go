@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,9 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -34,8 +35,9 @@ type gateway struct {
 	clock    *clock
 	running  context.Context // ends when the node stops
 
-	leader   atomic.Pointer[leaderState] // nil unless this node leads
-	headLock chan struct{}               // see lockHead
+	leader    atomic.Pointer[leaderState] // nil unless this node leads
+	sequencer *sequencer.Sequencer        // through which publishes come
+	requests  keylock.Set[requestKey]
 }
 
 // checkLeads fails unless this node leads.
@@ -111,7 +113,7 @@ func (g *gateway) checkConfirmed(ctx context.Context, action standing.Action) er
 
 func actionOf(command state.Command) standing.Action {
 	switch {
-	case command.Publish != nil:
+	case command.Verdicts() != nil:
 		return standing.Publish
 	case command.Rotate != nil:
 		return standing.Rotate
@@ -139,34 +141,58 @@ func (g *gateway) redirect(why error) error {
 // end with its caller's request, so that the caller's locks and pins stay in place
 // until the log has decided.
 func (g *gateway) propose(command state.Command) state.Result {
-	if err := g.checkConfirmed(g.running, actionOf(command)); err != nil {
-		return state.Result{Err: err}
-	}
-	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
-	data, err := command.Encode()
-	if err != nil {
-		return state.Result{Err: err}
-	}
-	result, err := g.raft.Propose(g.running, data)
-	if errors.Is(err, fail.ErrUsage) { // no node would take it
-		return state.Result{Err: err}
-	}
-	if err != nil {
-		return state.Result{Err: g.redirect(err)}
-	}
-	return result.(state.Result)
+	return g.append(command)()
 }
 
-// lockHead keeps publishes from moving the head until unlock is called, which may
-// be done more than once. The lock only spares wasted work: a command names the
-// head that it was made for, and the state refuses it if that has moved.
-func (g *gateway) lockHead(ctx context.Context) (unlock func(), err error) {
-	select {
-	case g.headLock <- struct{}{}:
-		return sync.OnceFunc(func() { <-g.headLock }), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// append is propose that returns once the command has its place in the log.
+func (g *gateway) append(command state.Command) (wait func() state.Result) {
+	data, err := g.encode(command)
+	if err != nil {
+		return func() state.Result { return state.Result{Err: err} }
 	}
+	committed := g.raft.Append(g.running, data)
+	return func() state.Result {
+		result, err := committed()
+		if errors.Is(err, fail.ErrUsage) { // no node would take it
+			return state.Result{Err: err}
+		}
+		if err != nil {
+			return state.Result{Err: g.redirect(err)}
+		}
+		return result.(state.Result)
+	}
+}
+
+// encode dates a command, if this node may propose it.
+func (g *gateway) encode(command state.Command) ([]byte, error) {
+	if err := g.checkConfirmed(g.running, actionOf(command)); err != nil {
+		return nil, err
+	}
+	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
+	return command.Encode()
+}
+
+type requestKey struct{ publisher, id, name string }
+
+// lockRequest waits until no other command is on its way for a request, or for one with its name. The
+// state would pass over the second, and every verdict that was built on that one would be stale.
+func (g *gateway) lockRequest(ctx context.Context, by credential.Identity, id, name string) (unlock func(), err error) {
+	unlockID, err := g.requests.Lock(ctx, requestKey{publisher: by.Name, id: id})
+	if err != nil {
+		return nil, err
+	}
+	if name == "" {
+		return unlockID, nil
+	}
+	unlockName, err := g.requests.Lock(ctx, requestKey{publisher: by.Name, name: name})
+	if err != nil {
+		unlockID()
+		return nil, err
+	}
+	return func() {
+		unlockName()
+		unlockID()
+	}, nil
 }
 
 // waitingFor says what holds a node up, and names the commands that would end

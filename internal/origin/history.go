@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"sort"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -19,7 +20,8 @@ import (
 // whatever a client last fetched from the same paths.
 func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err error) {
 	roots := view(s.replica, (*state.State).Roots)
-	for _, root := range roots {
+	seen := sort.Search(len(roots), func(i int) bool { return roots[i].Version > s.unfilled[dir] })
+	for _, root := range roots[seen:] {
 		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost
 			return false, nil
 		}
@@ -35,7 +37,14 @@ func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err e
 			return false, nil
 		}
 	}
-	if len(roots) == 0 || roots[0].Parent.IsZero() { // none has expired
+	if len(roots) == 0 {
+		return true, nil
+	}
+	if through, asked := s.unfilled[dir]; asked && roots[len(roots)-1].Version-through != uint64(len(roots)-seen) {
+		s.histories = nil // a version has come and gone since the record was read
+	}
+	s.unfilled[dir] = roots[len(roots)-1].Version
+	if roots[0].Parent.IsZero() { // none has expired
 		return true, nil
 	}
 	if s.histories == nil {

@@ -61,7 +61,9 @@ func (h *housekeeper) treesInTransit() (map[object.ID]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		trees[command.Tree()] = true
+		for _, tree := range command.Trees() {
+			trees[tree] = true
+		}
 	}
 	trees[view(h.replica, (*state.State).RecordSoFar).Tree] = true
 	roots := view(h.replica, (*state.State).Roots)

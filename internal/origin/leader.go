@@ -13,16 +13,18 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // leaderState is what a node keeps only while it leads. Each Raft term gets a new one.
 type leaderState struct {
-	ctx       context.Context // ends when the node stops leading
-	register  *fleet.Register
-	announcer *announcer
-	uploads   *activeUploads
-	fruitless fruitlessLimit
+	ctx          context.Context // ends when the node stops leading
+	register     *fleet.Register
+	announcer    *announcer
+	uploads      *activeUploads
+	fruitless    fruitlessLimit
+	reservations sequencer.Reservations
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.
@@ -103,6 +105,7 @@ func (l *leadership) lead(ctx context.Context) {
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
+	duties.Go(func() { l.push(ctx) })
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
 	duties.Go(func() { l.keepClusterCurrent(ctx) })
@@ -110,9 +113,18 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
-	duties.Go(func() { every(ctx, time.Minute, func() { leader.uploads.prune() }) })
+	duties.Go(func() { every(ctx, announceEvery, leader.uploads.prune) })
 	warn := warnOnce(l.replica.log, "can't sign the heartbeat or the mirror list")
 	every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })
+}
+
+// push runs the pusher, from when every member can take its call.
+func (l *leadership) push(ctx context.Context) {
+	every(ctx, reviewEvery, func() {
+		if l.replica.hasGroups() {
+			l.replicator.Pusher.Run(ctx)
+		}
+	})
 }
 
 // initialize repeats tryInitialize until it succeeds, and reports false if ctx ends first.

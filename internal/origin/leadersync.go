@@ -13,6 +13,9 @@ import (
 // It gives the leader a follower's holds.
 const syncCall control.Call[[]uint64, leaderNews] = "/v1/peer/relay"
 
+// renewedUploads bounds those that a syncCall names.
+const renewedUploads = 256
+
 // leaderNews is the reply to a syncCall.
 type leaderNews struct {
 	Heartbeat []byte `json:"heartbeat,omitempty"`
@@ -36,7 +39,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 	return leaderNews{
 		Heartbeat: posted.HeartbeatNote,
 		Mirrors:   posted.MirrorsNote,
-		Uploads:   leader.uploads.prune(),
+		Uploads:   l.replica.leases.Largest(renewedUploads),
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
 	}, nil
 }

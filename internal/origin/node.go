@@ -6,7 +6,7 @@
 //   - A tree is whole, synced and pinned on a node before that node counts for
 //     the log entry which names it. So an acknowledged version is whole on a majority.
 //   - Publishes are checked and copied to a majority side by side, and while they
-//     are uploaded. Only the last step, against the head, is taken one at a time.
+//     are uploaded. Only their turns against the head come one at a time, and they commit in groups.
 //   - A node votes, publishes and answers only as package standing allows.
 //
 // A node is made of parts that each have one job. [newNode] connects them, and
@@ -19,7 +19,8 @@
 //	clock           holds the leader's time against the other members'
 //	orderWatcher    takes takedown orders from any member, ahead of the log
 //	uploadService   stores a publisher's objects
-//	publishService  turns a publisher's changes into a version
+//	publishService  turns a publisher's changes into a version, by way of a publication,
+//	                its draft, and a contender for the sequencer's turns
 //	adminService    keys, grants, members, takedowns and searches of the record
 //	registrar       takes mirrors' check-ins
 //	lateReader      takes in checkpoints from before a recovery
@@ -29,9 +30,9 @@
 //	leadership      starts and stops the leader's duties
 //	housekeeper     releases what is no longer needed
 //
-// The subpackages lease, disk, peer, replication and filecheck know nothing of these.
+// The subpackages lease, disk, peer, replication, sequencer and filecheck know nothing of these.
 //
-// To follow a publish, read upload.go, publish.go, and then [replica.Apply].
+// To follow a publish, read upload.go, publication.go, turns.go, and then [replica.Apply].
 package origin
 
 import (
@@ -57,6 +58,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
@@ -180,10 +182,12 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
 	checker := filecheck.New(r.store)
 	probe := &memberProbe{replica: r, members: members, peers: r.peers}
-	replicator := &replication.Leader{Members: members, Clients: r.peers, Go: n.background.Go}
+	pusher := &replication.Pusher{Members: members, Clients: r.peers, Store: r.store}
+	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Go: n.background.Go}
 
 	n.fence = newFence(r, members)
-	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, headLock: make(chan struct{}, 1)}
+	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running}
+	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, pusher: pusher})
 	n.activity = &activity{disk: r.disk, head: r.head}
 	n.expirer = &expirer{
 		retention: time.Duration(c.Retention), replica: r, gateway: n.gateway,
@@ -194,14 +198,15 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		disk: r.disk, leases: r.leases,
 	}
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
-	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Leases: r.leases, Keep: r.keepPrefetched}
+	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
 		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
 		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
 	}
 	n.publishes = &publishService{
 		config: c, spoolDir: host.Dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
-		replica: r, members: members, checker: checker, compressors: compressors, calls: perPublisher{limit: publishesAtOnce},
+		replica: r, members: members, checker: checker, compressors: compressors,
+		calls: perPublisher{limit: publishesAtOnce}, turns: perPublisher{limit: publishesAtOnce},
 	}
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}

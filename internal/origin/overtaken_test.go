@@ -1,14 +1,13 @@
 package origin_test
 
 import (
-	"context"
+	"bytes"
 	"fmt"
-	"runtime/debug"
-	"strings"
+	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -16,88 +15,131 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
-const overtakenIndexes = 50
+const slowFolders = 50
 
-// An overtakenPublish is one of builder's that the origin is working out again, since another
-// came first. Each pass reads its indexes, and a paused read stands in for millions of changes.
-type overtakenPublish struct {
-	*openPublish
-	resume                  func()
-	firstReads, secondReads atomic.Int64
+// A slowOrigin has folders with ignore files, which are read each time that a deletion there is judged.
+// A paused read stands in for millions of changes.
+type slowOrigin struct {
+	*cluster
+	deletions change
+	read      sync.Map // the offsets of those files
+	pauses    atomic.Bool
+	resume    func()
 }
 
-// pauseSecondPass runs on the real clock, since the store's probe waits for a read on a lock.
-func pauseSecondPass(t *testing.T) (*cluster, *overtakenPublish) {
+// startSlowOrigin runs on the real clock, since the store's probe waits for a read on a lock.
+func startSlowOrigin(t *testing.T) *slowOrigin {
+	t.Parallel()
+	const pattern = "watched-pattern"
 	resumed := make(chan struct{})
-	p := &overtakenPublish{resume: sync.OnceFunc(func() { close(resumed) })}
+	o := &slowOrigin{resume: sync.OnceFunc(func() { close(resumed) })}
 	watchReads := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind != errorfs.OpFileReadAt {
-			return nil
-		}
-		switch stack := string(debug.Stack()); {
-		case !strings.Contains(stack, ".checkIndexDate("):
-		case strings.Contains(stack, ".refresh("):
-			p.secondReads.Add(1)
-			<-resumed
-		default:
-			p.firstReads.Add(1)
+		if op.Kind == errorfs.OpFileReadAt && bytes.Contains(startOfRead(op), []byte(pattern)) {
+			pauses := o.pauses.Load()
+			if o.read.Store(op.Offset, true); pauses {
+				<-resumed
+			}
 		}
 		return nil
 	})
-	c := testcluster.Start(t, testcluster.Options{FS: func() vfs.FS { return errorfs.Wrap(vfs.Default, watchReads) }})
-	t.Cleanup(p.resume)
-	awaitRead := func(reads *atomic.Int64) {
-		testcluster.Eventually(t, func() error {
-			if reads.Load() == 0 {
-				return fmt.Errorf("no index has been read, and %d results are in", len(p.result))
-			}
-			return nil
-		})
+	o.cluster = testcluster.Start(t, testcluster.Options{FS: func() vfs.FS { return errorfs.Wrap(vfs.Default, watchReads) }})
+	t.Cleanup(o.resume)
+	before := files{}
+	for i := range slowFolders {
+		before[fmt.Sprintf("d/%02d/.slipwayignore", i)] = fmt.Sprint(pattern, i)
+		before[fmt.Sprintf("d/%02d/f", i)] = "doomed"
+		o.deletions.Delete = append(o.deletions.Delete, fmt.Sprintf("d/%02d/f", i))
 	}
+	o.deletions.Request = request{Base: o.Publish(before), Intent: &control.Intent{Exclusions: new(control.Exclusions)}}
+	return o
+}
 
-	before, after := files{}, files{}
-	for i := range overtakenIndexes {
-		path := fmt.Sprint("dists/", i, "/Release")
-		before[path] = fmt.Sprint("before ", i)
-		after[path] = fmt.Sprint("after ", i)
+// startOfRead is enough for a frame's header and the first words of its object.
+func startOfRead(op errorfs.Op) []byte {
+	start := make([]byte, 80)
+	if file, err := os.Open(op.Path); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(start, op.Offset)
 	}
-	builder := c.Client(c.Grant(credential.Publisher, "builder"))
-	long, changes := startPublishOn(t, builder, c.Publish(before), after)
-	p.openPublish = long
-	for _, change := range changes {
-		long.changes <- change
+	return start
+}
+
+func (o *slowOrigin) reads() (count int64) {
+	for range o.read.Range {
+		count++
+	}
+	return count
+}
+
+func (o *slowOrigin) awaitReads(t *testing.T, want int64) {
+	testcluster.Eventually(t, func() error {
+		if reads := o.reads(); reads < want {
+			return fmt.Errorf("%d ignore files have been read, not %d", reads, want)
+		}
+		return nil
+	})
+}
+
+// pauseSecondPass returns a publish of builder's that is being judged again, since another has made one of its changes first.
+func (o *slowOrigin) pauseSecondPass(t *testing.T) *openPublish {
+	long, changes := startPublishOn(t, o.Client(o.Grant(credential.Publisher, "builder")), o.deletions.Request, files{"both": "the same"})
+	long.changes <- changes[0]
+	for _, path := range o.deletions.Delete {
+		long.changes <- manifest.Change{Path: path}
 	}
 	long.send(manifest.Change{Path: "e"})
-	awaitRead(&p.firstReads)
-	c.Publish(files{"first": "overtakes"})
+	o.awaitReads(t, slowFolders)
+	o.Publish(files{"both": "the same"})
+	o.read.Clear()
+	o.pauses.Store(true)
 	close(long.changes)
-	awaitRead(&p.secondReads)
-	return c, p
+	o.awaitReads(t, 1)
+	return long
 }
 
 func TestARevocationEndsAnOvertakenPublishsSecondPass(t *testing.T) {
-	t.Parallel()
-	c, long := pauseSecondPass(t)
-	check(t, c.Admin.Revoke(t.Context(), "builder"))
-	long.resume()
+	o := startSlowOrigin(t)
+	long := o.pauseSecondPass(t)
+	check(t, o.Admin.Revoke(t.Context(), "builder"))
+	o.resume()
 	wantError(t, <-long.result, control.ErrDenied)
-	if reads := long.secondReads.Load(); reads >= overtakenIndexes {
+	if reads := o.reads(); reads >= slowFolders {
 		t.Errorf("it went on for %d reads", reads)
 	}
-	c.Publish(files{"next": "publish"})
+	o.Publish(files{"next": "publish"})
 }
 
-func TestKnownAnOvertakenPublishHoldsUpNobody(t *testing.T) {
-	t.Parallel()
-	c, long := pauseSecondPass(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, fault := change{Files: files{"small": "publish"}}.Send(ctx, c.Client(c.AdminKey))
-	long.resume()
+func TestAnOvertakenPublishHoldsUpNobody(t *testing.T) {
+	o := startSlowOrigin(t)
+	long := o.pauseSecondPass(t)
+	o.Publish(files{"small": "publish"})
+	o.resume()
 	check(t, <-long.result)
-	testbug.Known(t, "new-long-stream-redone-under-head-lock", fault)
+	o.wantBoth(t, o.deletions.Base+3)
+}
+
+func TestAPublishThatStallsInItsTurnHoldsUpNobody(t *testing.T) {
+	o := startSlowOrigin(t)
+	o.pauses.Store(true)
+	stalled := make(chan error, 1)
+	client := o.Client(o.AdminKey)
+	go func() {
+		_, err := o.deletions.Send(t.Context(), client)
+		stalled <- err
+	}()
+	o.awaitReads(t, 1)
+	o.Publish(files{"small": "publish"})
+	o.resume()
+	check(t, <-stalled)
+	o.wantBoth(t, o.deletions.Base+2)
+}
+
+func (o *slowOrigin) wantBoth(t *testing.T, version uint64) {
+	wantFiles(t, o.Nodes[0], version, files{"small": "publish"})
+	if status, _ := get(fmt.Sprint(o.Nodes[0].URL, "/v/", version, "/d/07/f")); status != http.StatusNotFound {
+		t.Errorf("a deleted file gives %d", status)
+	}
 }

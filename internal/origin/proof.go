@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
@@ -104,38 +103,33 @@ func (r *replica) repairRefs(ctx context.Context, peers []consensus.Member) erro
 	return nil
 }
 
-// FetchLogged makes the tree of an entry whole, which is in the log but may not be committed.
+// FetchLogged makes the trees of an entry whole, which is in the log but may not be committed.
 func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, data []byte) error {
 	command, err := state.DecodeCommand(data)
 	if err != nil {
 		return err
 	}
-	tree := command.Tree()
-	if tree.IsZero() || len(peers) == 0 {
+	trees := command.Trees()
+	if len(trees) == 0 || len(peers) == 0 {
 		return nil // a sole member commits the entry in any case, and FetchRetained then checks it
 	}
-	upload := archiving
-	if command.Publish != nil {
-		upload = lease.UploadName(command.By, command.Publish.ID)
-	}
-	defer r.leases.Drop(upload)
-	defer r.leases.Use(upload)()
-	r.peers.Prefer(peers...) // for their takedowns
-	if command.Publish != nil {
-		_ = r.fetcher.RequireTakedowns(ctx, command.Publish.Takedowns) // a sound store passes with the peers down
-	}
+	defer r.leases.UseOnce()()
+	r.peers.Prefer(peers...)                                     // for their takedowns
+	_ = r.fetcher.RequireTakedowns(ctx, command.TakedownsSeen()) // a sound store passes with the peers down
 	pool := r.poolOf(peers)
-	err = r.fetchTree(ctx, tree, pool)
-	if err == nil && r.store.Stats().Damaged > 0 {
-		err = r.repairTree(ctx, tree, pool)
+	for _, tree := range trees {
+		err = r.fetchTree(ctx, tree, pool)
+		if err == nil && r.store.Stats().Damaged > 0 {
+			err = r.repairTree(ctx, tree, pool)
+		}
+		if replication.Refusals(err) == len(peers) {
+			return fmt.Errorf("%w: %w", consensus.ErrLost, err)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if replication.Refusals(err) == len(peers) {
-		return fmt.Errorf("%w: %w", consensus.ErrLost, err)
-	}
-	if err != nil {
-		return err
-	}
-	return r.pins.pinUntil(0, tree)
+	return r.pins.pinUntil(0, trees...)
 }
 
 // repairTree replaces the damaged objects of a sealed tree. Only a walk through all

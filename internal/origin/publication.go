@@ -1,9 +1,11 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +15,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -27,19 +29,17 @@ type publication struct {
 	control.Request
 	by     credential.Identity
 	grant  control.Grant
-	upload *activeUpload
+	upload string // see [lease.UploadName]
 	leader *leaderState
 	sent   reading // of the publisher's clock
 
-	// openChanges sets these two.
-	changes func(context.Context) changeSeq // each call starts from the first change
-	judge   *commit.Commit
+	slot *slot // among its publisher's calls
 
-	// buildTree sets these two.
-	result   commit.Result
-	newNodes []object.ID // the first manifest nodes that it made
+	changes func(context.Context) changeSeq // set by openChanges; each call starts from the first change
+	draft   *draft
 
-	histories folderHistories // nil until NeverFilled needs them
+	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
+	histories folderHistories   // nil until NeverFilled needs them
 
 	mu      sync.Mutex
 	cleanup []func()
@@ -54,7 +54,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 		result = p.recall(ctx, result)
 	}
 	if !result.Outcome.Repeated {
-		result.Outcome.Notes = p.notes()
+		result.Outcome.Notes = p.draft.notes()
 		return result
 	}
 	if err := p.checkRepeat(ctx, body, result.Outcome); err != nil {
@@ -63,17 +63,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 	return result
 }
 
-// notes returns those of the last tree that was built, or nil.
-func (p *publication) notes() *control.Notes {
-	notes := p.result.Notes
-	if notes.Absent.Total+notes.StillPublic.Total == 0 && !notes.Unsearched {
-		return nil
-	}
-	return &notes
-}
-
-// runNew takes a publish through its two phases. prepare does the slow work beside
-// other publishes, and commit does the rest one publish at a time.
+// runNew gets the request's content checked and on its way to the followers, and then has a [contender] commit it.
 func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
 		return state.Result{Err: err}
@@ -81,17 +71,28 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if p.DryRun {
 		return p.dryRun(ctx)
 	}
-	verdict, err := p.prepare(ctx)
-	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
-		verdict, err = p.prepare(ctx)
+	if !p.prepareSmall(ctx) {
+		err := p.prepare(ctx)
+		if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
+			err = p.prepare(ctx)
+		}
+		if err != nil {
+			return state.Result{Err: err}
+		}
 	}
-	if err == nil && verdict.Next == nil {
-		err = p.leader.fruitless.wait(ctx, p.by)
+	return (&contender{publication: p}).commit(ctx)
+}
+
+func (p *publication) now() int64 { return p.gateway.clock.now(p.sent).Unix() }
+
+// smallIntent is the largest with which a publish may wait beyond its publisher's share of calls.
+const smallIntent = 64 << 10
+
+// yieldSlot lets in another of the publisher's calls while this one waits, unless it holds much memory.
+func (p *publication) yieldSlot() {
+	if !p.draft.slow && p.IntentSize <= smallIntent {
+		p.slot.release()
 	}
-	if err != nil {
-		return state.Result{Err: err}
-	}
-	return p.commit(ctx, verdict)
 }
 
 // earlierResult returns the outcome of this request, if it is a retry of one that the log has decided.
@@ -101,45 +102,80 @@ func (p *publication) earlierResult() (state.Result, bool) {
 	return p.replica.state.Decision(p.by, p.ID, p.Name)
 }
 
-// prepare checks the files' hashes. Meanwhile it builds the tree on the present
-// head, and has that made durable on this node and on a majority. Unless the verdict
-// is a refusal, every change has then arrived and passed the check.
-func (p *publication) prepare(ctx context.Context) (verdict state.Publish, err error) {
-	group, groupCtx := errgroup.WithContext(ctx)
-	if p.Revert == 0 { // a revert's files were checked when they were first published
-		group.Go(func() error {
-			defer p.activity.begin()()
-			p.upload.prehasher.Stop()
-			return p.checker.CheckFiles(groupCtx, p.changes(groupCtx))
-		})
-	}
-	group.Go(func() (err error) {
-		verdict, err = p.decide(groupCtx, p.replica.head())
-		if err != nil || verdict.Next == nil {
-			return err
-		}
-		p.replica.patches.Prepare(p.replica.head().Tree, verdict.Next.Tree)
-		group.Go(func() error { return p.pin(verdict) })
-		// Not groupCtx, so that the slower followers carry on after the majority is done.
-		return p.replicate(ctx, verdict, p.upload.forwarder.SendTree)
-	})
-	err = group.Wait()
-	if verdict.Refusal != nil && errors.Is(verdict.Refusal.Err(), fail.ErrTakenDown) {
-		return verdict, nil // the check may have failed only because those bytes were erased again
-	}
-	return verdict, err
-}
-
-// replicate has a quorum fetch a tree, without which its entry would hold up the log.
-func (p *publication) replicate(ctx context.Context, verdict state.Publish, send func(context.Context, object.ID, []object.ID, uint64) error) error {
-	if verdict.Next == nil {
-		return nil
+// prepareSmall reports whether the request's content is sound, and little enough to travel beside its entry.
+// It leaves anything doubtful to prepare, and so does an origin that is short of room: an entry that the
+// followers can't store would block the log, and with it the expiry that could make some.
+func (p *publication) prepareSmall(ctx context.Context) bool {
+	if !p.replica.hasGroups() || !p.succession.quorumHasRoom() {
+		return false
 	}
 	defer p.activity.begin()()
-	err := send(ctx, verdict.Next.Tree, p.newNodes, verdict.Takedowns)
-	if err != nil && p.replica.store.Stats().Damaged > 0 { // the damage may be to the only copy
-		return filecheck.Incomplete(errors.New("its disk has damaged some"))
+	content, small := p.listContent(ctx)
+	if !small || p.checker.CheckFiles(ctx, p.changes(ctx)) != nil {
+		return false
 	}
+	p.draft.unsentContent = content
+	return true
+}
+
+// listContent returns the objects of the request's files, if they are few and the store has them all.
+func (p *publication) listContent(ctx context.Context) (ids []object.ID, ok bool) {
+	var changes int
+	var size uint64
+	for c, err := range p.changes(ctx) {
+		changes++
+		if err != nil || changes > maxTurnChanges {
+			return nil, false
+		}
+		if c.New.Kind != manifest.File {
+			continue
+		}
+		size += min(c.New.Size, manifest.MaxFileSize)
+		if size > replication.PushBytes {
+			return nil, false
+		}
+		objects, err := filecheck.Uploaded{Store: p.replica.store}.Objects(ctx, c.New)
+		if err != nil {
+			return nil, false
+		}
+		ids = append(ids, objects...)
+	}
+	return ids, !slices.ContainsFunc(ids, func(id object.ID) bool { return !p.replica.store.Holds(id) })
+}
+
+// prepare checks the files' hashes. Meanwhile it builds the tree on the newest version,
+// and has that made durable on this node and on a majority. Unless the draft
+// is a refusal, every change has then arrived and passed the check.
+func (p *publication) prepare(ctx context.Context) error {
+	if err := p.slot.take(ctx); err != nil {
+		return err
+	}
+	d := p.draft
+	var storing errgroup.Group
+	local, localCtx := errgroup.WithContext(ctx)
+	if p.Revert == 0 { // a revert's files were checked when they were first published
+		local.Go(func() error {
+			defer p.activity.begin()()
+			p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
+			return p.checker.CheckFiles(localCtx, p.changes(localCtx))
+		})
+	}
+	local.Go(func() error {
+		if err := d.decide(localCtx, p.gateway.sequencer.Committed(), p.now()); err != nil {
+			return err
+		}
+		if d.makesVersion() {
+			storing.Go(func() error { return d.store(ctx) })
+		}
+		return nil
+	})
+	err := local.Wait()
+	p.yieldSlot()
+	err = cmp.Or(err, storing.Wait())
+	if d.refusal != nil && errors.Is(d.refusal.Err(), fail.ErrTakenDown) {
+		err = nil // the check may have failed only because those bytes were erased again
+	}
+	d.refusalStands = d.refusal != nil
 	return err
 }
 
@@ -147,89 +183,33 @@ func (p *publication) replicate(ctx context.Context, verdict state.Publish, send
 // of the upload, which may have begun under another leader.
 func (p *publication) fetchMissing(ctx context.Context) bool {
 	defer p.activity.begin()()
-	verdict, err := p.buildTree(ctx, p.replica.head())
-	if err != nil || verdict.Next == nil {
+	if p.slot.take(ctx) != nil {
 		return false
 	}
-	return p.replica.fetcher.InterruptedUpload(ctx, p.members, verdict.Next.Tree, p.result.NewBytes) == nil
-}
-
-// commit proposes the verdict, as of the head at its turn.
-func (p *publication) commit(ctx context.Context, verdict state.Publish) state.Result {
-	unlock, err := p.gateway.lockHead(ctx)
-	if err != nil {
-		return state.Result{Err: err}
+	d := p.draft
+	if d.build(ctx, p.gateway.sequencer.Committed(), p.now()) != nil {
+		return false
 	}
-	defer unlock()
-	p.changes = p.whileGranted(p.changes)
-	for {
-		if result, decided := p.earlierResult(); decided { // a retry or a settle overtook it
-			return result
-		}
-		verdict, err = p.refresh(ctx, verdict)
-		if err != nil {
-			return state.Result{Err: err}
-		}
-		result := p.gateway.propose(state.Command{By: p.by, Publish: &verdict})
-		if !errors.Is(result.Err, state.ErrStale) {
-			return result
-		}
-	}
-}
-
-// refresh decides afresh if another publish or a takedown has come first. That remakes
-// the manifests, but checks and sends no content again.
-//
-// A refusal stands, since it was right at a moment during the call. It must not be decided
-// again: its changes may be unchecked, or still arriving while the head is locked.
-func (p *publication) refresh(ctx context.Context, verdict state.Publish) (state.Publish, error) {
-	head := p.replica.head()
-	orders := p.replica.takedowns().Serial
-	if verdict.Head == head.Version && verdict.Takedowns == orders {
-		return verdict, nil
-	}
-	if verdict.Refusal != nil {
-		verdict.Head = head.Version
-		verdict.Takedowns = orders
-		return verdict, ctx.Err() // a node that has lost the lead may have judged by an old head
-	}
-	verdict, err := p.decide(ctx, head)
-	if err != nil {
-		return verdict, err
-	}
-	var storing errgroup.Group
-	storing.Go(func() error { return p.pin(verdict) })
-	storing.Go(func() error { return p.replicate(ctx, verdict, p.upload.forwarder.SendTreeAgain) })
-	return verdict, storing.Wait()
-}
-
-// pin makes the verdict's tree durable on this node, and keeps it until the publish ends.
-func (p *publication) pin(verdict state.Publish) error {
-	if verdict.Next == nil {
-		return nil
-	}
-	defer p.activity.begin()()
-	release, err := p.replica.pins.pin(verdict.Next.Tree)
-	p.onClose(release)
-	return err
+	return d.makesVersion() && p.replica.fetcher.InterruptedUpload(ctx, p.members, d.tree(), d.result.NewBytes) == nil
 }
 
 func (p *publication) dryRun(ctx context.Context) state.Result {
 	if err := p.gateway.confirm(ctx); err != nil {
 		return state.Result{Err: err}
 	}
-	head := p.replica.head()
-	verdict, err := p.decide(ctx, head)
+	d := p.draft
+	root := p.replica.head()
+	err := d.decide(ctx, headAt(root, p.replica.takedowns()), p.now())
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	if verdict.Refusal != nil {
-		return state.Result{Err: verdict.Refusal.Err()}
+	if d.refusal != nil {
+		return state.Result{Err: d.refusal.Err()}
 	}
-	outcome := verdict.Counts.Outcome(head)
-	outcome.Notes = p.notes()
+	outcome := d.item().Counts.Outcome(root)
+	outcome.Notes = d.notes()
 	if p.Effects != nil {
-		err = p.Effects(outcome, manifest.Diff(ctx, p.replica.store.Nodes(), head.Tree, p.result.Root.Tree))
+		err = p.Effects(outcome, manifest.Diff(ctx, p.replica.store.Nodes(), root.Tree, d.tree()))
 	}
 	return state.Result{Err: err, Settlement: control.Settlement{Outcome: outcome}}
 }

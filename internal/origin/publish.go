@@ -35,6 +35,7 @@ type publishService struct {
 	checker     *filecheck.Checker
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
+	turns       perPublisher // awaited or in use, so that one key can't fill the sequencer's queue
 }
 
 // leads serves [control.Leads], with what a publisher needs to confirm its leader.
@@ -91,11 +92,11 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	defer cancel()
 	stopReporting := s.activity.reportTo(from)
 	defer stopReporting()
-	release, err := s.calls.acquire(ctx, from.Identity)
-	if err != nil {
+	slot := s.calls.slotFor(from.Identity)
+	if err := slot.take(ctx); err != nil {
 		return control.Outcome{}, s.gateway.redirect(errNotLeader) // or the caller has gone
 	}
-	defer release()
+	defer slot.release()
 	upload := lease.UploadName(from.Identity, request.ID)
 	pause := s.replica.leases.Use(upload)
 	defer pause()
@@ -106,8 +107,9 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	}
 	p := &publication{
 		publishService: s, Request: request, by: from.Identity, grant: grant,
-		upload: leader.uploads.get(upload), leader: leader, sent: sent,
+		upload: upload, leader: leader, sent: sent, slot: slot, unfilled: map[string]uint64{},
 	}
+	p.draft = &draft{publication: p}
 	defer p.close()
 	result := p.run(ctx, body)
 

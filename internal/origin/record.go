@@ -110,9 +110,9 @@ func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
 }
 
 func (a *archiver) archiveSegment(ctx context.Context, current state.Record) error {
-	// Those with no index can't be told apart, so they go together.
+	// Those with one index can't be told apart, so they go together.
 	count := min(len(current.Pending), maxSegmentActs)
-	for count < len(current.Pending) && current.Pending[count].Index == 0 {
+	for count < len(current.Pending) && current.Pending[count].Index == current.Pending[count-1].Index {
 		count++
 	}
 	defer a.replica.leases.Drop(archiving)

@@ -25,16 +25,16 @@ type openPublish struct {
 
 // startPublish uploads files, and returns their changes for the test to send.
 func startPublish(t *testing.T, client *control.Client, uploaded files) (*openPublish, []manifest.Change) {
-	return startPublishOn(t, client, 0, uploaded)
+	return startPublishOn(t, client, request{}, uploaded)
 }
 
-func startPublishOn(t *testing.T, client *control.Client, base uint64, uploaded files) (*openPublish, []manifest.Change) {
-	id := begin(t, client)
+func startPublishOn(t *testing.T, client *control.Client, r request, uploaded files) (*openPublish, []manifest.Change) {
+	r.ID = begin(t, client)
 	records, changes, err := change{Files: uploaded}.Build()
-	check(t, errors.Join(err, client.Upload(t.Context(), id, records)))
+	check(t, errors.Join(err, client.Upload(t.Context(), r.ID, records)))
 	p := &openPublish{changes: make(chan manifest.Change, 1<<16), result: make(chan error, 1)}
 	go func() {
-		_, err := client.Publish(t.Context(), request{ID: id, Base: base}, func(yield func(manifest.Change, error) bool) {
+		_, err := client.Publish(t.Context(), r, func(yield func(manifest.Change, error) bool) {
 			for c := range p.changes {
 				if !yield(c, nil) {
 					return

@@ -37,6 +37,7 @@ type replica struct {
 	board   *bulletin.Board
 	peers   *peer.Clients
 	fetcher *replication.Fetcher
+	inbox   *replication.Inbox
 	leases  *lease.Table
 	patches *patch.Maker
 	disk    *disk.Health
@@ -86,6 +87,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 	r := &replica{
 		store: objects, board: board, peers: peers, disk: health, log: log, repo: c.Repo, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
+		inbox:   &replication.Inbox{Store: objects, Leases: leases},
 		leases:  leases, pins: newPins(objects, refs.Entry), recordPins: newPins(objects, refs.Record), patches: patches,
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
@@ -110,6 +112,9 @@ func (r *replica) takedowns() trust.SignedTakedowns { return view(r, (*state.Sta
 func (r *replica) clusterVersion() state.ClusterVersion {
 	return view(r, (*state.State).ClusterVersion)
 }
+
+// hasGroups reports whether every member can follow groups, shared stamps and pushed objects.
+func (r *replica) hasGroups() bool { return r.clusterVersion() >= state.Version6 }
 
 // haltReason is empty unless publishing has halted because the origin has lost data.
 func (r *replica) haltReason() string {
@@ -144,12 +149,12 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 	}
 	var result state.Result
 	r.change(index, func() {
-		head := r.state.Head().Version
+		before := len(r.state.Roots())
 		segments := r.state.Record.Segments
 		result = r.state.ApplyAt(index, command)
-		// The tree of an entry that was refused, stale or repeated is soon freed.
-		adopted := r.state.Head().Version != head || r.state.Record.Segments != segments
-		if !adopted && !command.Tree().IsZero() {
+		// The tree of a publish that was refused, stale or repeated is soon freed.
+		adopted := len(r.state.Roots())-before == command.Drafts() && (command.Archive == nil || r.state.Record.Segments != segments)
+		if !adopted && command.Trees() != nil {
 			r.noteExpired(index)
 		}
 	})

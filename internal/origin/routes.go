@@ -64,6 +64,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	StoredRootCall.Handle(calls, n.serveStoredRoot)
 	ShownCall.Handle(calls, n.serveShown)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
+	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))

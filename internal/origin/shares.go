@@ -22,12 +22,35 @@ type perPublisher struct {
 }
 
 func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
+	s := p.slotFor(by)
+	return s.release, s.take(ctx)
+}
+
+func (p *perPublisher) slotFor(by credential.Identity) *slot {
 	found, _ := p.byKey.LoadOrStore(by.Key, semaphore.NewWeighted(p.limit))
-	own := found.(*semaphore.Weighted)
-	if err := own.Acquire(ctx, 1); err != nil {
-		return nil, err
+	return &slot{among: found.(*semaphore.Weighted)}
+}
+
+// A slot is one call's place under the limit, which it may give up and take again.
+type slot struct {
+	among *semaphore.Weighted
+	held  bool
+}
+
+func (s *slot) take(ctx context.Context) error {
+	if s.held {
+		return nil
 	}
-	return func() { own.Release(1) }, nil
+	err := s.among.Acquire(ctx, 1)
+	s.held = err == nil
+	return err
+}
+
+func (s *slot) release() {
+	if s.held {
+		s.held = false
+		s.among.Release(1)
+	}
 }
 
 const (
@@ -42,10 +65,11 @@ type fruitlessLimit struct {
 	byKey sync.Map // of *rate.Limiter
 }
 
-func (f *fruitlessLimit) wait(ctx context.Context, by credential.Identity) error {
+func (f *fruitlessLimit) of(by credential.Identity) *rate.Limiter {
+	limit := rate.Limit(fruitlessPerSecond)
 	if by.Role == credential.Admin {
-		return nil
+		limit = rate.Inf
 	}
-	found, _ := f.byKey.LoadOrStore(by.Key, rate.NewLimiter(fruitlessPerSecond, fruitlessBurst))
-	return found.(*rate.Limiter).Wait(ctx)
+	found, _ := f.byKey.LoadOrStore(by.Key, rate.NewLimiter(limit, fruitlessBurst))
+	return found.(*rate.Limiter)
 }

@@ -48,7 +48,7 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 func (n *node) Status() wire.Status {
 	cluster := n.members.Status()
 	behind := n.replica.behind()
-	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.Fetched(), DiskFull: errors.Is(behind, store.ErrFull)}
+	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.Fetched() + n.replica.inbox.Received(), DiskFull: errors.Is(behind, store.ErrFull)}
 	status.NewestKnown = n.newestInLog()
 	for _, problem := range []string{waitingFor(*cluster), n.replica.haltReason()} {
 		if problem != "" {

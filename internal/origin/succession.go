@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
@@ -47,6 +48,8 @@ type succession struct {
 
 	disk   *disk.Health
 	leases *lease.Table
+
+	short atomic.Bool // the last review found no majority with room
 }
 
 // watchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
@@ -98,7 +101,8 @@ func (s *succession) stepDown(ctx context.Context, why error, better question) b
 // review gives up the lead if the members that this node is in touch with can't
 // take publishes, and those of another node can.
 func (s *succession) review(ctx context.Context) {
-	if s.majorityHasRoom(ctx) || !s.poll(ctx, reviewTimeout, 1, agrees(fitCall)) {
+	s.short.Store(!s.majorityHasRoom(ctx))
+	if !s.short.Load() || !s.poll(ctx, reviewTimeout, 1, agrees(fitCall)) {
 		return
 	}
 	// A disk or a link may have come back while the others were asked.
@@ -108,6 +112,9 @@ func (s *succession) review(ctx context.Context) {
 	s.log.Warn("giving up the lead, as another node is in touch with a majority that has room and this one is not")
 	s.raft.Yield()
 }
+
+// quorumHasRoom is majorityHasRoom as of the last review.
+func (s *succession) quorumHasRoom() bool { return !s.short.Load() }
 
 // serveRoom answers a roomCall.
 func (s *succession) serveRoom(context.Context, control.Caller, control.None) (uint64, error) {

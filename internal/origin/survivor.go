@@ -153,9 +153,11 @@ func (n *node) newestInLog() (version uint64) {
 	}
 	entries, _ := n.raft.Unapplied() // a node that is stopping has none
 	for _, data := range entries {
-		command, err := state.DecodeCommand(data)
-		if err == nil && command.Publish != nil && command.Publish.Next != nil {
-			version = command.Publish.Head + 1
+		command, _ := state.DecodeCommand(data) // one that can't be read makes no version
+		for _, v := range command.Verdicts() {
+			if v.Next != nil {
+				version = v.Head + 1
+			}
 		}
 	}
 	return max(version, n.replica.head().Version)

@@ -94,7 +94,7 @@ func (s *uploadService) upload(ctx context.Context, from control.Caller, request
 	}
 	defer end()
 	name := lease.UploadName(from.Identity, request)
-	err = s.storeRecords(name, records, leader.uploads.get(name).forwarder)
+	err = s.storeRecords(name, records, leader.uploads.forwarders.get(name))
 	return s.succession.onUploadError(ctx, name, err)
 }
 
@@ -161,7 +161,7 @@ func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, req
 	// A hint may come after its publish is decided, so it opens no lease.
 	name := lease.UploadName(from.Identity, request)
 	if s.leases.Unfinished(name) {
-		leader.uploads.get(name).prehasher.Hint(leaves)
+		leader.uploads.prehashers.get(name).Hint(leaves)
 	}
 	return nil
 }
@@ -173,9 +173,14 @@ func (s *uploadService) settle(ctx context.Context, from control.Caller, request
 		return control.Settlement{}, err
 	}
 	defer end()
-	if err := leader.fruitless.wait(ctx, from.Identity); err != nil {
+	if err := leader.fruitless.of(from.Identity).Wait(ctx); err != nil {
 		return control.Settlement{}, err
 	}
+	unlock, err := s.gateway.lockRequest(ctx, from.Identity, request, "")
+	if err != nil {
+		return control.Settlement{}, err
+	}
+	defer unlock()
 	result := s.gateway.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
 		s.leases.Drop(lease.UploadName(from.Identity, request))

@@ -150,19 +150,17 @@ func TestFollowersAreToldToKeepAnUploadUntilItIsDecided(t *testing.T) {
 	})
 }
 
-func TestOnlyTheLatestOfManyAbandonedUploadsAreWorkedOn(t *testing.T) {
+func TestFollowersKeepOnlyTheLargestOfManyAbandonedUploads(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)
 		first := change{Request: request{ID: begin(t, client)}, Files: files{"f": "one"}}
 		records, changes, err := first.Build()
 		check(t, errors.Join(err, client.Upload(t.Context(), first.ID, records)))
-		var last string
-		for range 40 {
-			last = begin(t, client)
-			check(t, client.Upload(t.Context(), last, nil))
+		for range 1100 { // which also cost the first its head start
+			check(t, client.Upload(t.Context(), begin(t, client), []object.Record{object.New([]byte("x")).Record}))
 		}
-		if kept := uploadsKept(t, nodeClient(t, c, c.Nodes[0])); len(kept) != 32 || !strings.HasSuffix(kept[31], last) {
-			t.Errorf("the leader works on %d uploads: %q", len(kept), kept)
+		if kept := uploadsKept(t, nodeClient(t, c, c.Nodes[0])); len(kept) != 256 || !strings.HasSuffix(kept[0], first.ID) {
+			t.Errorf("the followers keep %d uploads: %.200q", len(kept), kept)
 		}
 		outcome, err := client.Publish(t.Context(), first.Request, testcluster.Sequence(changes))
 		check(t, err)

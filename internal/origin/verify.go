@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -53,8 +54,8 @@ func (l loggedTrees) Restore(_ uint64, snapshot []byte) error {
 
 func (l loggedTrees) Apply(_ uint64, data []byte) (any, error) {
 	command, err := state.DecodeCommand(data)
-	if err == nil && command.Publish != nil {
-		l.trees[command.Publish.Head+1] = command.Tree() // an earlier one on that head made no version
+	for _, v := range command.Verdicts() {
+		l.trees[v.Head+1] = cmp.Or(v.Next, &state.Draft{}).Tree // an earlier one on that head made no version
 	}
 	return nil, err
 }

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,6 +75,12 @@ func (n *Node) ThrottleAll(bytesPerSecond int) {
 // Delay holds up each read on the connections that this node makes, as distance would each reply.
 func (n *Node) Delay(roundTrip time.Duration) { n.latency.Store(int64(roundTrip)) }
 
+// Distance is [Node.Delay] that holds up what the node sends too, without making the sender wait.
+func (n *Node) Distance(oneWay time.Duration) {
+	n.Delay(oneWay)
+	n.distance.Store(int64(oneWay))
+}
+
 // packet is the most that a shared link lets through at once.
 const packet = 1500
 
@@ -81,7 +89,7 @@ func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return link{conn, n, address}, nil
+	return &link{Conn: conn, from: n, to: address}, nil
 }
 
 // A link is a connection that can be cut or throttled.
@@ -89,9 +97,10 @@ type link struct {
 	net.Conn
 	from *Node
 	to   string
+	last atomic.Pointer[sync.WaitGroup] // for the latest write that was held up
 }
 
-func (l link) Read(b []byte) (int, error) {
+func (l *link) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
 	time.Sleep(time.Duration(l.from.latency.Load() + int64(n)*l.from.perByte.Load()))
 	if shared := l.from.shared.Load(); shared != nil {
@@ -102,9 +111,23 @@ func (l link) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (l link) Write(b []byte) (int, error) {
+func (l *link) Write(b []byte) (int, error) {
 	if _, cut := l.from.cuts.Load(l.to); cut {
 		return len(b), nil
 	}
-	return l.Conn.Write(b)
+	distance := time.Duration(l.from.distance.Load())
+	if distance == 0 {
+		return l.Conn.Write(b)
+	}
+	b = slices.Clone(b)
+	writing := new(sync.WaitGroup)
+	before := l.last.Swap(writing)
+	writing.Go(func() {
+		time.Sleep(distance)
+		if before != nil {
+			before.Wait()
+		}
+		_, _ = l.Conn.Write(b) // the next read tells of a closed connection
+	})
+	return len(b), nil
 }

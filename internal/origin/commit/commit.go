@@ -2,7 +2,8 @@
 //
 // Every rule that looks at the repository is in [rules], and runs against the head that the
 // result would replace: for every kind of source, for reverts and for dry runs. The package
-// knows nothing of the log or the network. Its caller chooses the head, and asks again if that moves.
+// knows nothing of the log or the network. Its caller chooses the head. If that moves, it asks again,
+// or has the result carried over ([Commit.Rebase]).
 //
 // The work follows the change. No rule reads what the request leaves alone, but for the folder
 // of a changed ignore file, and a folder that a symlink is repointed to.
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -39,7 +41,13 @@ type Head struct {
 	Tree      object.ID
 	Count     uint64 // of the tree's entries
 	Stamp     int64  // no entry has a later one
+	Links     Links
 	Takedowns trust.Takedowns
+}
+
+// Same reports whether a result on one head holds on the other.
+func (h Head) Same(other Head) bool {
+	return h.Tree == other.Tree && h.Stamp == other.Stamp && h.Takedowns.Serial == other.Takedowns.Serial
 }
 
 // A Store holds the head, the base and the request's uploads.
@@ -73,7 +81,24 @@ type Writer interface {
 type Result struct {
 	manifest.Result
 	NewBytes uint64 // the size of the added and changed files
+	Asked    int    // the request's changes, whether or not they take effect
 	Notes    control.Notes
+	On       Head
+	Stamp    int64 // of whatever it changes
+
+	links Links
+	trial *trial // that passed it
+}
+
+// IsNoOp reports whether there was nothing to change.
+func (r Result) IsNoOp() bool { return r.Root.Tree == r.On.Tree }
+
+// Next returns the head that the result makes.
+func (r Result) Next() Head {
+	if r.IsNoOp() {
+		return r.On
+	}
+	return Head{Tree: r.Root.Tree, Count: r.Root.Count, Stamp: r.Stamp, Links: r.links, Takedowns: r.On.Takedowns}
 }
 
 // A Refusal is a verdict on a request. Any other error says only that none was reached.
@@ -102,10 +127,6 @@ type Commit struct {
 	intent control.Intent // zero if the request has none
 	// deletes are the paths that the user named for deletion.
 	deletes pathSet
-
-	// What earlier heads have shown. A later try holds up other publishes, so it reads only what has changed.
-	dates    dateMemo
-	searched surveyMemo
 }
 
 // New prepares a request.
@@ -118,21 +139,17 @@ func New(store Store, request Request) *Commit {
 	return c
 }
 
-// Apply returns what the request makes of a head, or a [Refusal]. Whatever changes gets the stamp.
-// It stores the new tree's nodes, but doesn't check that the store has its files.
-func (c *Commit) Apply(ctx context.Context, head Head, stamp int64) (Result, error) {
-	t := &trial{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
-	t.exclusions.trial = t
-	for _, newRule := range rules {
-		t.rules = append(t.rules, newRule(t))
-	}
-	err := t.run(ctx, stamp)
+// Apply returns what the request makes of a head, or a [Refusal]. Whatever changes is stamped now, or as soon
+// after as the head allows. It stores the new tree's nodes, but doesn't check that the store has its files.
+func (c *Commit) Apply(ctx context.Context, head Head, now int64) (Result, error) {
+	t, err := c.withStamp(ctx, head, now, rules)
 	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
 		return Result{}, Refusal{conflict}
 	}
 	if err != nil {
 		return Result{}, err
 	}
+	slices.Sort(t.reads.hashes)
 	return t.result, nil
 }
 
@@ -144,9 +161,24 @@ type trial struct {
 	rules         []rule
 	exclusions    exclusions
 	result        Result
+
+	reads     readSet
+	keptTimes []string // the folders whose entries have their source's times
+	// otherDateFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
+	otherDateFell bool
 }
 
-func (t *trial) run(ctx context.Context, stamp int64) (err error) {
+func (c *Commit) try(ctx context.Context, head Head, stamp int64, rules []func(*trial) rule) (*trial, error) {
+	t := &trial{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
+	t.result = Result{On: head, Stamp: stamp, trial: t}
+	t.exclusions.trial = t
+	for _, newRule := range rules {
+		t.rules = append(t.rules, newRule(t))
+	}
+	return t, t.run(ctx)
+}
+
+func (t *trial) run(ctx context.Context) error {
 	for _, r := range t.rules {
 		if r.first == nil {
 			continue
@@ -155,7 +187,7 @@ func (t *trial) run(ctx context.Context, stamp int64) (err error) {
 			return err
 		}
 	}
-	if t.result.Result, err = t.build(ctx, stamp); err != nil {
+	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, w) }); err != nil {
 		return err
 	}
 	t.after = manifest.Tree{Nodes: t.nodes, Root: t.result.Root.Tree}
@@ -171,28 +203,39 @@ func (t *trial) run(ctx context.Context, stamp int64) (err error) {
 }
 
 // build merges the changes into the head, and shows each step to the rules.
-func (t *trial) build(ctx context.Context, stamp int64) (manifest.Result, error) {
-	writer := t.store.NewWriter(ctx)
+func (t *trial) build(ctx context.Context, writer Writer) error {
 	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.changed })
 	options := manifest.ApplyOptions{
-		Stamp: stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,
+		Stamp: t.result.Stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,
 		Admit: func(c manifest.Change) error {
 			t.result.NewBytes += c.New.Size
 			return changed(c)
 		},
 		Deleted: each(ctx, t.rules, func(r rule) hook[manifest.Item] { return r.deleted }),
 		Spare:   func(held manifest.Item) (manifest.Fate, error) { return t.exclusions.fate(ctx, held) },
+		Read: func(path string, all bool) {
+			if _, inScope := beneath(path, string(t.Scope)); !t.Sync || !inScope { // a sync depends on all of its scope
+				t.reads.add(path, all)
+			}
+		},
 	}
 	if t.Sync {
 		options.Replace = new(string(t.Scope))
 	}
 	if t.KeepTimes {
-		options.KeepTimes = func(dir string) (bool, error) { return t.store.NeverFilled(ctx, dir) }
+		options.KeepTimes = func(dir string) (bool, error) {
+			unfilled, err := t.store.NeverFilled(ctx, dir)
+			if unfilled {
+				t.keptTimes = append(t.keptTimes, dir)
+			}
+			return unfilled, err
+		}
 	}
 	asked := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.asked })
 	result, err := t.before.Apply(ctx, func(yield func(manifest.Change, error) bool) {
 		for c, err := range t.Changes(ctx) {
 			if err == nil {
+				t.result.Asked++
 				err = asked(c)
 			}
 			if !yield(c, err) {
@@ -200,10 +243,18 @@ func (t *trial) build(ctx context.Context, stamp int64) (manifest.Result, error)
 			}
 		}
 	}, options)
+	t.result.Result = result
+	return err
+}
+
+// write stores the nodes of one new tree.
+func (c *Commit) write(ctx context.Context, build func(Writer) error) error {
+	writer := c.store.NewWriter(ctx)
+	err := build(writer)
 	if err := writer.Close(); err != nil {
-		return result, fmt.Errorf("store the new tree: %w", err)
+		return fmt.Errorf("store the new tree: %w", err)
 	}
-	return result, err
+	return err
 }
 
 // Retained returns a loader for nodes that must be there. It fails with [Damaged] for one that can't be read.

@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 )
 
 var errOlderIndex = errors.New("older index")
@@ -24,31 +23,30 @@ func indexDatesAdvance(t *trial) rule {
 	return rule{
 		changed: func(ctx context.Context, c manifest.Change) error {
 			relinked = relinked || relinks(c)
-			if c.Old.Stamp <= t.dates.readAt && !isRelease(c.Path) {
-				return nil
-			}
 			return t.checkIndexDate(ctx, c)
 		},
 		last: func(ctx context.Context) error {
-			if relinked || t.dates.otherFell {
-				if err := t.checkRelinkedDates(ctx); err != nil {
-					return err
-				}
+			if !relinked && !t.otherDateFell {
+				return nil
 			}
-			t.dates.readAt = t.Stamp
-			return nil
+			return t.checkRelinkedDates(ctx)
+		},
+		moved: func(ctx context.Context, m move) error {
+			if !relinked && !t.otherDateFell {
+				return nil
+			}
+			return m.overlaps(ctx, t.mayMoveAnIndex)
 		},
 	}
 }
 
-// A dateMemo is what earlier trials have learned of dates.
-type dateMemo struct {
-	// readAt is the stamp of the last head whose replaced files were read.
-	readAt int64
-	// otherFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
-	otherFell bool
-	// exitless are the folders in which [relinked.followExits] has found nothing.
-	exitless map[object.ID]bool
+// mayMoveAnIndex reports whether a change may alter the dates that are found through some symlink.
+func (t *trial) mayMoveAnIndex(ctx context.Context, c manifest.Change) (bool, error) {
+	if c.New.Kind != manifest.File {
+		return c.New.Kind == manifest.Symlink || relinks(c), nil
+	}
+	date, err := t.dateOf(ctx, c.New)
+	return date != nil || err != nil, nil
 }
 
 var releaseNames = []string{"InRelease", "Release"}
@@ -70,7 +68,7 @@ func (t *trial) checkIndexDate(ctx context.Context, c manifest.Change) error {
 	}
 	current, err := t.dateOf(ctx, c.Old)
 	if !isRelease(c.Path) && !next.Release {
-		t.dates.otherFell = t.dates.otherFell || current == nil || next.Unix < current.Unix // one that can't be read counts as later
+		t.otherDateFell = t.otherDateFell || current == nil || next.Unix < current.Unix // one that can't be read counts as later
 		return nil
 	}
 	if err != nil {

@@ -30,6 +30,8 @@ func (t *trial) checkPresent(ctx context.Context, path string) error {
 		return refuseThroughSymlink(path, found)
 	case found.Path != path || found.Kind == manifest.Absent:
 		t.result.Notes.Absent.Add(path)
+		t.reads.add(found.Path, false)
+		t.reads.add(parentOf(found.Path), false) // which goes if any folder above becomes a symlink
 	}
 	return nil
 }
@@ -57,6 +59,8 @@ func (t *trial) refusePutBack(ctx context.Context, c manifest.Change) error {
 // refuseMisspelt refuses a listed deletion that names nothing, and is plainly a mistake for a path that the head has.
 func (t *trial) refuseMisspelt(ctx context.Context) error {
 	for _, spelling := range t.intent.Spellings {
+		t.reads.add(string(spelling.Listed), false)
+		t.reads.add(string(spelling.Meant), false)
 		listed, err := t.before.Find(ctx, string(spelling.Listed))
 		if err != nil {
 			return err

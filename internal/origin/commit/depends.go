@@ -17,7 +17,8 @@ func scopeAsExpected(t *trial) rule {
 	if t.Expect == nil {
 		return rule{}
 	}
-	return rule{first: func(ctx context.Context) error {
+	onMove := func(ctx context.Context, m move) error { return m.overlaps(ctx, t.inScope(t.mattersToSource)) }
+	return rule{moved: onMove, first: func(ctx context.Context) error {
 		moved := func(path string) error {
 			return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
 		}
@@ -62,16 +63,29 @@ func dependenciesIntact(t *trial) rule {
 	if t.BaseTree == nil {
 		return rule{}
 	}
-	d := &dependencies{trial: t, base: manifest.Tree{Nodes: t.nodes, Root: *t.BaseTree}, compared: map[[2]object.ID]bool{}}
-	return rule{first: d.check, last: d.refuseMistyped}
+	d := t.newDependencies(manifest.Tree{Nodes: t.nodes, Root: *t.BaseTree}, t.before)
+	return rule{
+		first: d.check,
+		last:  func(ctx context.Context) error { return d.refuseMistyped(ctx, t.after) },
+		moved: func(ctx context.Context, m move) error {
+			if err := t.newDependencies(m.from, m.to).check(ctx); err != nil {
+				return err
+			}
+			return d.refuseMistyped(ctx, m.after)
+		},
+	}
+}
+
+func (t *trial) newDependencies(base, head manifest.Tree) *dependencies {
+	return &dependencies{trial: t, base: base, head: head, compared: map[[2]object.ID]bool{}}
 }
 
 type dependencies struct {
 	*trial
-	base      manifest.Tree
-	compared  map[[2]object.ID]bool // pairs of folders, so that naming one many times costs no more
-	conflicts manifest.ConflictError
-	absent    []string // from the base
+	base, head manifest.Tree
+	compared   map[[2]object.ID]bool // pairs of folders, so that naming one many times costs no more
+	conflicts  manifest.ConflictError
+	absent     []string // from the base
 }
 
 func (d *dependencies) check(ctx context.Context) error {
@@ -94,7 +108,7 @@ func (d *dependencies) check(ctx context.Context) error {
 }
 
 // compare looks at what a reader finds at a path, through any symlinks, in the base and in the head.
-func (d *dependencies) compare(ctx context.Context, path string, matters func(context.Context, manifest.Change) (bool, error)) error {
+func (d *dependencies) compare(ctx context.Context, path string, matters changeTest) error {
 	then, err := resolve(ctx, d.base, path)
 	if err != nil {
 		return err
@@ -103,7 +117,7 @@ func (d *dependencies) compare(ctx context.Context, path string, matters func(co
 		d.absent = append(d.absent, path)
 		return nil
 	}
-	now, err := resolve(ctx, d.before, path)
+	now, err := resolve(ctx, d.head, path)
 	if err != nil {
 		return err
 	}
@@ -136,9 +150,9 @@ func (d *dependencies) compare(ctx context.Context, path string, matters func(co
 }
 
 // refuseMistyped refuses a dependency that guards nothing, unless this is the job that first fills it.
-func (d *dependencies) refuseMistyped(ctx context.Context) error {
+func (d *dependencies) refuseMistyped(ctx context.Context, after manifest.Tree) error {
 	for _, path := range d.absent {
-		now, err := resolve(ctx, d.after, path)
+		now, err := resolve(ctx, after, path)
 		if err != nil {
 			return err
 		}

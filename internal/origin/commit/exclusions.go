@@ -65,27 +65,53 @@ func (e *exclusions) fate(ctx context.Context, held manifest.Item) (manifest.Fat
 // excludedPathsStay refuses to delete what the source, or a published ignore file that the source lacks, excludes.
 func excludedPathsStay(t *trial) rule {
 	e := &t.exclusions
-	return rule{deleted: func(ctx context.Context, top manifest.Item) error {
-		if !e.protects(top.Path) {
-			return nil
-		}
-		if err := e.refuseExcluded(ctx, top); err != nil {
+	return rule{deleted: e.refuseAnyExcluded, moved: func(ctx context.Context, m move) error {
+		return m.overlaps(ctx, func(_ context.Context, c manifest.Change) (bool, error) {
+			return e.intent.Exclusions != nil && manifest.Within(c.Path, string(t.Scope)) && path.Base(c.Path) == pathlist.IgnoreFile, nil
+		})
+	}}
+}
+
+// syncLeavesNothingElse has a sync judged again after any change to its scope, but for one that it would have left alone.
+func syncLeavesNothingElse(t *trial) rule {
+	if !t.Sync {
+		return rule{}
+	}
+	return rule{moved: func(ctx context.Context, m move) error {
+		return m.overlaps(ctx, t.inScope(func(ctx context.Context, c manifest.Change) (bool, error) {
+			if !t.exclusions.protects(c.Path) {
+				return true, nil
+			}
+			if c.Old.Kind == manifest.Absent || c.Old.Kind == c.New.Kind {
+				return t.mattersToSource(ctx, c)
+			}
+			// What has gone may be all that kept its folder.
+			excluded, err := t.exclusions.bySource(ctx, parentOf(c.Path), true)
+			return excluded == "", err
+		}))
+	}}
+}
+
+func (e *exclusions) refuseAnyExcluded(ctx context.Context, top manifest.Item) error {
+	if !e.protects(top.Path) {
+		return nil
+	}
+	if err := e.refuseExcluded(ctx, top); err != nil {
+		return err
+	}
+	if top.Kind != manifest.Dir {
+		return nil
+	}
+	for item, err := range (manifest.Tree{Nodes: e.nodes, Root: top.Tree}).Walk(ctx, "") {
+		if err != nil {
 			return err
 		}
-		if top.Kind != manifest.Dir {
-			return nil
+		item.Path = manifest.Join(top.Path, item.Path)
+		if err := e.refuseExcluded(ctx, item); err != nil {
+			return err
 		}
-		for item, err := range (manifest.Tree{Nodes: t.nodes, Root: top.Tree}).Walk(ctx, "") {
-			if err != nil {
-				return err
-			}
-			item.Path = manifest.Join(top.Path, item.Path)
-			if err := e.refuseExcluded(ctx, item); err != nil {
-				return err
-			}
-		}
-		return nil
-	}}
+	}
+	return nil
 }
 
 func (e *exclusions) refuseExcluded(ctx context.Context, deleted manifest.Item) error {

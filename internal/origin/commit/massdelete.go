@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -24,6 +25,17 @@ func noMassDelete(t *trial) rule {
 		},
 		deleted: g.note,
 		last:    func(ctx context.Context) error { return g.check(ctx, t.result.Deleted, renames.Count()) },
+		moved: func(ctx context.Context, m move) error {
+			shrunk, err := g.shrinks(ctx, m)
+			if err != nil {
+				return err
+			}
+			if !shrunk {
+				return nil
+			}
+			later := massDeleteGuard{head: m.to, count: m.count, covers: g.covers, files: g.files}
+			return later.check(ctx, t.result.Deleted, renames.Count())
+		},
 	}
 }
 
@@ -39,6 +51,32 @@ func (g *massDeleteGuard) note(ctx context.Context, deleted manifest.Item) error
 	files, err := g.countFiles(ctx, deleted.Entry, math.MaxUint64)
 	g.files += files
 	return err
+}
+
+// shrinks reports whether a move leaves fewer entries or files among those covered.
+func (g *massDeleteGuard) shrinks(ctx context.Context, m move) (bool, error) {
+	var entries, files int
+	count := func(e manifest.Entry, n int) {
+		if e.Kind != manifest.Absent {
+			entries += n
+		}
+		if isLeaf(e) {
+			files += n
+		}
+	}
+	for c, err := range m.changes(ctx) {
+		if err != nil {
+			return false, err
+		}
+		if slices.Contains(g.covers, control.Path(c.Path)) {
+			return true, nil
+		}
+		if slices.ContainsFunc(g.covers, func(dir control.Path) bool { return manifest.Within(c.Path, string(dir)) }) {
+			count(c.Old, -1)
+			count(c.New, +1)
+		}
+	}
+	return entries < 0 || files < 0, nil
 }
 
 // check judges a publish that deleted so many entries. Of its files, some are excused.

@@ -29,14 +29,11 @@ func relinks(c manifest.Change) bool {
 // checkRelinkedDates is [trial.checkIndexDate] for the files that readers reach
 // through a symlink, if the publish changes that or what it leads to.
 func (t *trial) checkRelinkedDates(ctx context.Context) error {
-	r := relinked{trial: t, compared: map[[2]object.ID]bool{}, followed: map[[2]string]bool{}}
-	if t.dates.exitless == nil {
-		t.dates.exitless = map[object.ID]bool{}
-	}
+	r := relinked{trial: t, compared: map[[2]object.ID]bool{}, followed: map[[2]string]bool{}, exitless: map[object.ID]bool{}}
 	if err := r.compare(ctx, "", t.before.Root, t.after.Root); err != nil {
 		return err
 	}
-	if t.dates.otherFell {
+	if t.otherDateFell {
 		r.toSearch = append(r.toSearch, manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: t.after.Root}})
 	}
 	return r.search(ctx)
@@ -46,6 +43,7 @@ type relinked struct {
 	*trial
 	compared map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
 	followed map[[2]string]bool    // the same, by their real paths
+	exitless map[object.ID]bool    // the folders in which followExits has found nothing
 	paths    int
 	toSearch []manifest.Item // folders, by the paths that readers use
 }
@@ -121,7 +119,7 @@ func sameParent(a, b string) bool {
 // followExits reads all that lies beneath a folder, for symlinks that may lead out of it.
 // The folder that it replaces may have the same ones, and from there they lead elsewhere.
 func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
-	if r.dates.exitless[dir.Tree] {
+	if r.exitless[dir.Tree] {
 		return nil
 	}
 	exitless := true
@@ -133,7 +131,7 @@ func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
 		case err != nil:
 		case e.Kind == manifest.Dir:
 			err = r.followExits(ctx, manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e})
-			exitless = exitless && r.dates.exitless[e.Tree]
+			exitless = exitless && r.exitless[e.Tree]
 		case e.Kind == manifest.Symlink && (isRelease(e.Name) || strings.Contains(e.Target, "..")):
 			err = r.followIfDifferent(ctx, manifest.Join(dir.Path, e.Name))
 			exitless = false
@@ -142,7 +140,7 @@ func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
 			return err
 		}
 	}
-	r.dates.exitless[dir.Tree] = exitless
+	r.exitless[dir.Tree] = exitless
 	return nil
 }
 

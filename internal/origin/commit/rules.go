@@ -19,6 +19,9 @@ var rules = []func(*trial) rule{
 	excludedPathsStay,
 	newlyExcludedPathsAreNamed,
 	noMassDelete,
+	syncLeavesNothingElse,
+	keptTimesStayFirst,
+	timesRise,
 }
 
 // A rule has a function for each step of a trial at which it has something to check.
@@ -31,6 +34,9 @@ type rule struct {
 	deleted hook[manifest.Item]
 	// last may read the new tree.
 	last func(context.Context) error
+	// moved fails unless the rule would also pass on another head, where the paths that the request names are
+	// as they were. A rule that reads any other path needs it, or must add that path to the trial's reads.
+	moved hook[move]
 }
 
 type hook[T any] func(context.Context, T) error

@@ -28,9 +28,9 @@ func newlyExcludedPathsAreNamed(t *trial) rule {
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
 		t.exclusions.kept = s.note
-		return rule{changed: s.noteEdit, last: s.refuseSync}
+		return rule{changed: s.noteEdit, last: s.refuseSync, moved: s.moved}
 	}
-	return rule{changed: s.noteEdit, last: s.search}
+	return rule{changed: s.noteEdit, last: s.search, moved: s.moved}
 }
 
 // A survey looks for the published paths that a source has newly excluded.
@@ -45,12 +45,15 @@ type survey struct {
 	byFiles control.PathList
 }
 
-// A surveyMemo is what the last search found.
-type surveyMemo struct {
-	folders []string
-	head    object.ID
-	found   control.PathList
-	gaveUp  bool
+// moved has the request judged again if its new rules exclude a path that somebody has added.
+func (s *survey) moved(ctx context.Context, m move) error {
+	return m.overlaps(ctx, func(ctx context.Context, c manifest.Change) (bool, error) {
+		if c.Old.Kind == c.New.Kind || !s.edited.covers(c.Path) {
+			return false, nil
+		}
+		excluded, err := s.exclusions.bySource(ctx, c.Path, c.New.Kind == manifest.Dir)
+		return excluded == c.Path, err
+	})
 }
 
 func (s *survey) noteEdit(_ context.Context, c manifest.Change) error {
@@ -91,53 +94,35 @@ func (s *survey) refuseSync(context.Context) error {
 		"remove each with publish --delete PATH --base N and no tree or, to keep it, name it with --exclude this once", paths[:min(len(paths), shown)])
 }
 
-// search goes through the folders whose rules have changed. Of a later head it reads only what is new.
+// search goes through the folders whose rules have changed.
 func (s *survey) search(ctx context.Context) error {
 	for _, dir := range s.given.Changed {
 		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
 	}
 	folders := slices.SortedFunc(maps.Keys(s.edited), manifest.ComparePaths)
 	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(parentOf(dir)) })
-	last := s.searched
-	if !slices.Equal(folders, last.folders) {
-		last = surveyMemo{}
-	}
-	notes := &s.result.Notes
-	notes.StillPublic = last.found
-	notes.Unsearched = last.gaveUp
-	if last.gaveUp {
-		return nil
-	}
 	source := s.newFilter(&s.budget, s.given, s.before)
 	for _, dir := range folders {
-		err := s.searchFolder(ctx, source, dir, last.head)
+		err := s.searchFolder(ctx, source, dir)
 		if errors.Is(err, pathlist.ErrTooCostly) { // which is no reason to refuse a publish that deletes nothing
-			notes.Unsearched = true
+			s.result.Notes.Unsearched = true
 			break
 		}
 		if err != nil {
 			return err
 		}
 	}
-	s.searched = surveyMemo{folders, s.before.Root, notes.StillPublic, notes.Unsearched}
 	return nil
 }
 
-func (s *survey) searchFolder(ctx context.Context, source *filter, dir string, searched object.ID) error {
-	from, err := manifest.Tree{Nodes: s.nodes, Root: searched}.Folder(ctx, dir)
+func (s *survey) searchFolder(ctx context.Context, source *filter, dir string) error {
+	folder, err := s.before.Folder(ctx, dir)
 	if err != nil {
 		return err
 	}
-	to, err := s.before.Folder(ctx, dir)
-	if err != nil {
-		return err
-	}
-	for c, err := range manifest.Diff(ctx, s.nodes, from, to) {
+	for c, err := range manifest.Diff(ctx, s.nodes, object.ID{}, folder) {
 		if err != nil {
 			return err
-		}
-		if c.Old.Kind != manifest.Absent {
-			continue
 		}
 		if err := s.visit(ctx, source, manifest.Item{Path: manifest.Join(dir, c.Path), Entry: c.New}); err != nil {
 			return err

@@ -18,7 +18,16 @@ func symlinkedFoldersStay(t *trial) rule {
 	}
 	unlinked := newPathSet(t.intent.Unlink)
 	last := "" // the folders at and above this one have been checked
-	return rule{asked: func(ctx context.Context, c manifest.Change) error {
+	var replaced []manifest.Item
+	onMove := func(ctx context.Context, m move) error {
+		for _, link := range replaced {
+			if err := t.refuseReplacing(ctx, m.to, link); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return rule{moved: onMove, asked: func(ctx context.Context, c manifest.Change) error {
 		folder := c.Path
 		if c.New.Kind != manifest.Dir {
 			folder = parentOf(c.Path)
@@ -36,15 +45,16 @@ func symlinkedFoldersStay(t *trial) rule {
 		if held.Kind != manifest.Symlink || meant {
 			return nil
 		}
-		return t.refuseReplacing(ctx, held)
+		replaced = append(replaced, held)
+		return t.refuseReplacing(ctx, t.before, held)
 	}}
 }
 
-func (t *trial) refuseReplacing(ctx context.Context, link manifest.Item) error {
+func (t *trial) refuseReplacing(ctx context.Context, head manifest.Tree, link manifest.Item) error {
 	if _, aboveScope := beneath(string(t.Scope), link.Path); aboveScope {
 		return refuseThroughSymlink(string(t.Scope), link)
 	}
-	target, err := resolve(ctx, t.before, link.Path)
+	target, err := resolve(ctx, head, link.Path)
 	if err != nil {
 		return err
 	}

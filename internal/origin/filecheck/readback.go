@@ -34,6 +34,18 @@ func (r Uploaded) readBack(ctx context.Context, file manifest.Entry) error {
 	return damage
 }
 
+// Objects lists a file's chunks and the nodes of its chunk list.
+func (r Uploaded) Objects(ctx context.Context, file manifest.Entry) (ids []object.ID, _ error) {
+	add := func(id object.ID) { ids = append(ids, id) }
+	for chunk, err := range manifest.Chunks(ctx, observedLoader{r, add}, file, 0) {
+		if err != nil {
+			return nil, err
+		}
+		add(chunk.ID)
+	}
+	return ids, nil
+}
+
 // An observedLoader tells of each node before it loads it.
 type observedLoader struct {
 	manifest.Loader

@@ -13,10 +13,12 @@
 package lease
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -155,7 +157,22 @@ func (t *Table) Unfinished(name string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j := t.jobs[name]
-	return j != nil && j.own && (!j.done || j.calls > 0)
+	return j != nil && j.unfinished()
+}
+
+func (j *job) unfinished() bool { return j.own && (!j.done || j.calls > 0) }
+
+// Largest names up to so many of the unfinished uploads, by the bytes that they have stored.
+func (t *Table) Largest(limit int) (names []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, j := range t.jobs {
+		if j.unfinished() && j.bytes > 0 {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(t.jobs[b].bytes, t.jobs[a].bytes) })
+	return names[:min(len(names), limit)]
 }
 
 // Renew records that the leader is still keeping the named uploads.

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
@@ -23,7 +24,7 @@ type Fetcher struct {
 	Board   *bulletin.Board
 	Clients *peer.Clients
 
-	inFlight sync.Map // tree ID -> channel that is closed when its fetch ends
+	inFlight keylock.Set[object.ID] // trees: an entry often arrives while its prefetch still runs
 }
 
 // Tree makes a tree whole in the store.
@@ -33,7 +34,7 @@ func (f *Fetcher) Tree(ctx context.Context, tree object.ID, pool *fetch.Pool) er
 
 // tree is Tree with a time for which a source may wait for an object that it lacks.
 func (f *Fetcher) tree(ctx context.Context, tree object.ID, pool *fetch.Pool, wait time.Duration) error {
-	unlock, err := f.lockTree(ctx, tree)
+	unlock, err := f.inFlight.Lock(ctx, tree)
 	if err != nil {
 		return err
 	}
@@ -45,26 +46,6 @@ func (f *Fetcher) tree(ctx context.Context, tree object.ID, pool *fetch.Pool, wa
 		return transfer.Sync(ctx, f.Store, pool, tree, transfer.SyncOptions{Wait: wait})
 	}
 	return err
-}
-
-// lockTree waits until nobody else is fetching a tree. An entry often arrives
-// while its prefetch still runs.
-func (f *Fetcher) lockTree(ctx context.Context, tree object.ID) (unlock func(), err error) {
-	done := make(chan struct{})
-	for {
-		other, locked := f.inFlight.LoadOrStore(tree, done)
-		if !locked {
-			return func() {
-				f.inFlight.Delete(tree)
-				close(done)
-			}, nil
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }
 
 // Refusals returns how many sources answered that they lack what a fetch failed to get.

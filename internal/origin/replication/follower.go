@@ -18,6 +18,7 @@ import (
 type Follower struct {
 	Members *peer.Membership
 	Fetcher *Fetcher
+	Inbox   *Inbox
 	Leases  *lease.Table
 	// Keep is given each request whose tree has become whole, and makes that durable.
 	Keep func(Request) error
@@ -68,6 +69,9 @@ func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.
 func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.Pool) error {
 	if err := f.Fetcher.RequireTakedowns(ctx, request.Takedowns); err != nil {
 		return err
+	}
+	if request.Pushed {
+		f.Inbox.Await(ctx, request.Tree)
 	}
 	_ = f.fetchObjects(ctx, request.Objects, pool) // the tree may not need them all, and its fetch says if it does
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {

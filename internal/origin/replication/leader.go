@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ const (
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
 	maxBacklog = 1024
+	// maxBacklogs is the same for all uploads together.
+	maxBacklogs = 8 * maxBacklog
 
 	// gracePeriod is how long the slower followers may go on fetching once a publish
 	// is over. Stopping them would close their connections, and they would fetch the
@@ -51,8 +54,11 @@ func (b *Batch) Full(bytes int) bool { return b.Bytes >= bytes || len(b.IDs) >= 
 type Leader struct {
 	Members *peer.Membership
 	Clients *peer.Clients
+	Pusher  *Pusher
 	// Go runs work that may outlast the call that began it.
 	Go func(func())
+
+	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -109,7 +115,6 @@ type Forwarder struct {
 	sending     context.Context // of the batches in flight
 	queueing    context.Context // of the batches that wait for a turn
 	dropBacklog context.CancelFunc
-	backlog     *semaphore.Weighted // counts the batches that have yet to reach the end of the chain
 
 	mu      sync.Mutex
 	pending Batch              // not yet full
@@ -135,7 +140,6 @@ func (l *Leader) NewForwarder(term, ctx context.Context, upload string) *Forward
 		upload:  upload,
 		term:    term,
 		sending: withGrace(term, ctx),
-		backlog: semaphore.NewWeighted(maxBacklog),
 		windows: map[uint64]*window{},
 	}
 	f.queueing, f.dropBacklog = context.WithCancel(f.sending)
@@ -167,18 +171,19 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	f.pending = Batch{}
 
 	chain := f.leader.chain()
-	if len(chain) == 0 || !f.backlog.TryAcquire(1) {
+	if len(chain) == 0 || f.leader.backlog.Load() >= maxBacklogs {
 		return
 	}
 	var hops []hop
 	for _, m := range chain {
 		window := f.window(m.ID)
-		if window.owed.TryAcquire(1) { // this fails only once SendTree is about to take over
+		if window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
 			hops = append(hops, hop{m, window})
 		}
 	}
+	f.leader.backlog.Add(1)
 	f.leader.Go(func() {
-		defer f.backlog.Release(1)
+		defer f.leader.backlog.Add(-1)
 		f.sendBatch(ids, hops)
 	})
 }
@@ -214,33 +219,23 @@ func (f *Forwarder) window(follower uint64) *window {
 // It returns nil once enough followers for a quorum hold the tree. The others
 // go on for a little after ctx ends.
 func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
-	return f.sendTree(ctx, tree, newNodes, takedowns, true)
-}
-
-// SendTreeAgain is SendTree for a tree that was remade on another head, while other publishes wait.
-// Little but its manifests is new, so each follower fetches from the leader, and waits for no other.
-func (f *Forwarder) SendTreeAgain(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
-	return f.sendTree(ctx, tree, newNodes, takedowns, false)
-}
-
-func (f *Forwarder) sendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64, chained bool) error {
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
 	objects := append(f.stopBatches(), newNodes...)
+	pushed := len(newNodes) > 0 && len(newNodes) <= PushNodes
+	if pushed {
+		f.leader.Pusher.Push(objects)
+	}
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
-		request := Request{Upload: f.upload, Objects: objects, Tree: tree, From: from, Takedowns: takedowns}
-		if chained {
-			from = []uint64{m.ID, leader}
-		}
+		request := Request{Upload: f.upload, Objects: objects, Pushed: pushed, Tree: tree, From: from, Takedowns: takedowns}
+		from = []uint64{m.ID, leader}
 		go func() {
-			if chained {
-				f.awaitBatches(sending, m.ID)
-			}
+			f.awaitBatches(sending, m.ID)
 			err := f.leader.send(sending, m, request)
 			if err != nil {
 				failures <- err

@@ -14,6 +14,9 @@
 // second fails on too many followers, nothing is proposed: the entry would block the log,
 // and with it the expiry that could make room. journal/replication.md has what each gains.
 //
+// A small publish skips both prefetches. Its objects are pushed beside its entry ([Pusher]), as
+// are the nodes that any publish remakes on a later head. So it commits in one round trip.
+//
 // Both prefetches use chain replication: the leader sends each follower a
 // [Request] to fetch from the follower before it, so the leader's link carries
 // only one copy.
@@ -38,6 +41,8 @@ type Request struct {
 	Upload string `json:"upload"`
 	// Objects are fetched first. With a Tree, they save a round trip for each of its levels.
 	Objects []object.ID `json:"objects,omitempty"`
+	// Pushed says that they are on their way already.
+	Pushed bool `json:"pushed,omitempty"`
 	// Tree is zero for a batch.
 	Tree object.ID `json:"tree,omitzero"`
 	// From are the members to ask, in order. The first may still be fetching too,

@@ -13,7 +13,7 @@ type ClusterVersion int
 const (
 	// Version5 is what release 0.5.0 can follow.
 	Version5 ClusterVersion = 3
-	// Version6 adds the checkpoint, in release 0.6.0. Every node must sign the same ones,
+	// Version6 adds groups, shared stamps and the checkpoint, in release 0.6.0. Every node must sign the same checkpoints,
 	// so any change to what they hold needs a new version.
 	Version6 ClusterVersion = 4
 	// NewestVersion is this release's.

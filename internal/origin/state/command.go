@@ -38,6 +38,7 @@ type Command struct {
 	Raise ClusterVersion `json:"raise,omitempty"`
 
 	// These need [Version6].
+	Group     []Verdict           `json:"group,omitempty"`   // publishes, each with its own outcome
 	Cluster   *checkpoint.Cluster `json:"cluster,omitempty"` // the log's members, for the checkpoint
 	LateGrant *LateGrant          `json:"late_grant,omitempty"`
 	// DateList asks for the date of a mirror list that is made at this time.
@@ -48,11 +49,42 @@ type Command struct {
 	Upgrade bool    `json:"upgrade,omitempty"`
 }
 
+// A Verdict is one publish of a group.
+type Verdict struct {
+	By credential.Identity `json:"by"`
+	Publish
+}
+
+// GroupOf returns the command for some verdicts. That for a single one needs no [Version6].
+func GroupOf(verdicts []Verdict) Command {
+	if len(verdicts) == 1 {
+		return Command{By: verdicts[0].By, Publish: &verdicts[0].Publish}
+	}
+	return Command{Group: verdicts}
+}
+
+// Verdicts undoes [GroupOf]. It returns none for any other command.
+func (c Command) Verdicts() []Verdict {
+	if c.Publish != nil {
+		return []Verdict{{c.By, *c.Publish}}
+	}
+	return c.Group
+}
+
+// A Basis is the content of the head that a publish was judged on. That head may have been on its
+// way into the log, and if it never arrived, another may have got its number.
+type Basis struct {
+	Tree  object.ID `json:"tree"`
+	Stamp int64     `json:"stamp"`
+}
+
 // A Publish is the leader's verdict on a request, given the head that it saw.
 type Publish struct {
 	ID   string `json:"id"`
 	Name string `json:"name,omitempty"`
 	Head uint64 `json:"head"`
+	// Basis is nil in the logs of earlier releases.
+	Basis *Basis `json:"basis,omitempty"`
 	// Takedowns is the serial of the orders that it saw.
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Undoes is as in [control.Request].
@@ -106,14 +138,33 @@ func DecodeCommand(data []byte) (Command, error) {
 	return c, checkFormat(c.Format)
 }
 
-// Tree returns the tree that a node must hold before it counts for the command,
-// or zero if there is none.
-func (c Command) Tree() object.ID {
+// Trees returns those that a node must hold before it counts for the command.
+func (c Command) Trees() (trees []object.ID) {
 	if c.Archive != nil {
-		return c.Archive.Tree
+		return []object.ID{c.Archive.Tree}
 	}
-	if c.Publish == nil || c.Publish.Next == nil {
-		return object.ID{}
+	for _, v := range c.Verdicts() {
+		if v.Next != nil && !v.Next.Tree.IsZero() {
+			trees = append(trees, v.Next.Tree)
+		}
 	}
-	return c.Publish.Next.Tree
+	return trees
+}
+
+// Drafts returns how many versions the command's publishes are to make.
+func (c Command) Drafts() (count int) {
+	for _, v := range c.Verdicts() {
+		if v.Next != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// TakedownsSeen returns the serial of the latest orders that one of the command's publishes was checked against.
+func (c Command) TakedownsSeen() (serial uint64) {
+	for _, v := range c.Verdicts() {
+		serial = max(serial, v.Takedowns)
+	}
+	return serial
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// NextStamp returns the stamp for a version made at Unix time now.
+// NextStamp returns a stamp of its own for a version made at Unix time now.
 func NextStamp(head trust.Root, now int64) int64 { return max(now, head.Stamp+1) }
 
 // Decision is the leader's answer to a request that it need not work out: one that has been
@@ -52,7 +52,9 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	if result, known := s.decision(by, p.ID, p.Name); known {
 		return result
 	}
-	if p.Head != s.Head().Version || p.Takedowns != s.takedowns.Serial {
+	head := s.Head()
+	otherBasis := p.Basis != nil && *p.Basis != Basis{head.Tree, head.Stamp}
+	if p.Head != head.Version || otherBasis || p.Takedowns != s.takedowns.Serial {
 		return Result{Err: ErrStale}
 	}
 	err := s.MayPublish(by)
@@ -114,8 +116,8 @@ func (s *State) addVersion(publisher string, d Draft) error {
 		return errors.New("the origin has no online key")
 	case root.Version > key.Last:
 		return fmt.Errorf("the online key's numbers end at %d: run slipway recover for a new range", key.Last)
-	case root.Stamp <= head.Stamp:
-		return errors.New("a version's stamp must be later than its parent's")
+	case root.Stamp < head.Stamp:
+		return errors.New("a version's stamp can't be earlier than its parent's")
 	}
 	signed, err := s.signer.SignRoot(root)
 	if err != nil {

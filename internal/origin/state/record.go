@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -24,7 +26,7 @@ type Record struct {
 // An Entry is an act that has yet to be archived.
 type Entry struct {
 	control.Act
-	// Index is its place in the log, or 0 if that was before a recovery.
+	// Index is its place in the log, or 0 if that was before a recovery. The acts of a group share one.
 	Index uint64 `json:"index"`
 	// From and To are the trees before and after a version.
 	From object.ID `json:"from,omitzero"`
@@ -38,14 +40,16 @@ type Archive struct {
 	Through uint64    `json:"through"`
 }
 
-// ApplyAt is [State.Apply] for the entry at a log index, and records any act.
-func (s *State) ApplyAt(index uint64, c Command) Result {
+func (s *State) executeAndRecord(index uint64, c Command) Result {
 	head := s.Head()
 	keys := s.chain.Seq()
 	orders := s.takedowns
 	grants := s.countGrants(c)
-	signed := s.checkpoint
-	result := s.Apply(c)
+	var beforeLate []checkpoint.Grant
+	if c.LateGrant != nil {
+		beforeLate = s.allGrants()
+	}
+	result := s.execute(c)
 
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
 	switch {
@@ -58,7 +62,7 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
 	case s.takedowns.Serial != orders.Serial:
 		s.describeOrder(&entry.Act, c)
-	case c.LateGrant != nil && s.checkpoint != signed:
+	case c.LateGrant != nil && !reflect.DeepEqual(beforeLate, s.allGrants()):
 		s.describeLateGrant(&entry.Act, c.LateGrant.Grant)
 	case s.countGrants(c) > grants:
 		entry.Action = control.Granted
@@ -84,7 +88,7 @@ func VersionEntry(parent, root trust.Root) Entry {
 }
 
 func (s *State) describeVersion(entry *Entry, c Command) {
-	entry.Time = cmp.Or(c.Time, entry.Time) // in a burst, stamps run ahead of the clock
+	entry.Time = cmp.Or(c.Time, entry.Time) // stamps may run ahead of the clock
 	if c.Publish != nil {
 		entry.ID = c.Publish.Name
 	}

@@ -3,8 +3,8 @@
 //
 // It has no socket, disk or clock. Equal logs give equal states, signatures
 // included. Invariants:
-//   - A version's number is above every earlier one's, and its stamp at least a
-//     second later. Roots and checkpoints are signed only here, so only once committed.
+//   - A version's number is above every earlier one's, and its stamp no earlier.
+//     Roots and checkpoints are signed only here, so only once committed.
 //   - A request is decided once, however often it is sent.
 //   - A command that is refused changes nothing but the record of its request.
 package state
@@ -162,6 +162,7 @@ type Result struct {
 	control.Settlement
 	ListDate time.Time // for [Command.DateList]
 	Err      error
+	Group    []Result // for [Command.Group]
 }
 
 // ErrStale is a command that was worked out against an earlier head or orders. Its
@@ -169,9 +170,21 @@ type Result struct {
 var ErrStale = errors.New("the head has moved")
 
 // Apply executes a committed command, and signs the checkpoint that follows from it.
-func (s *State) Apply(c Command) Result {
+func (s *State) Apply(c Command) Result { return s.apply(c, s.execute) }
+
+// ApplyAt is [State.Apply] for the entry at a log index, and records its acts.
+func (s *State) ApplyAt(index uint64, c Command) Result {
+	return s.apply(c, func(c Command) Result { return s.executeAndRecord(index, c) })
+}
+
+func (s *State) apply(c Command, execute func(Command) Result) (result Result) {
 	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
-	result := s.execute(c)
+	if c.Group == nil {
+		result = execute(c)
+	}
+	for _, v := range c.Group {
+		result.Group = append(result.Group, execute(Command{By: v.By, Time: c.Time, Publish: &v.Publish}))
+	}
 	if c.Recover != nil && result.Err == nil {
 		return Result{Err: s.restartCheckpoints(c.Recover.Checkpoint)}
 	}

@@ -90,8 +90,8 @@ func (t *trial) buildVersions() bool {
 	for number := t.versions.first; roots[number].Text != ""; number++ {
 		at := roots[number].At
 		v := &version{Note: history.ParseNote(roots[number].Text), files: previous.files, changedIn: previous.changedIn}
-		if previous.Version != 0 && (v.Parent != previous.ID || v.Stamp <= previous.Stamp) {
-			t.fail(at, OneNumber, "version %d doesn't follow version %d: its parent is %.16s, not %.16s, or its stamp %d is not above %d",
+		if previous.Version != 0 && (v.Parent != previous.ID || v.Stamp < previous.Stamp) {
+			t.fail(at, OneNumber, "version %d doesn't follow version %d: its parent is %.16s, not %.16s, or its stamp %d is below %d",
 				number, number-1, v.Parent, previous.ID, v.Stamp, previous.Stamp)
 		}
 		v.madeBy = attempts[v.Message]

@@ -10,25 +10,21 @@ import (
 // bugs are mistakes that the fault runner must catch.
 var bugs = map[string][]edit{
 	// A leader answers a publish at once, and replicates it 200 ms later.
-	"acknowledge-early": {{"origin/gateway.go", "func (g *gateway) propose(command state.Command) state.Result {", `
-		var replicating = make(chan struct{}, 1)
-
-		func (g *gateway) propose(command state.Command) state.Result {
-			if command.Publish == nil {
-				return g.reallyPropose(command)
-			}
+	"acknowledge-early": {{"origin/grouplog.go", "return l.gateway.append(command)\n}", `
 			replicating <- struct{}{}
-			snapshot, _ := g.replica.Snapshot()
-			guess, _ := state.Restore(g.replica.first, snapshot)
+			snapshot, _ := l.replica.Snapshot()
+			guess, _ := state.Restore(l.replica.first, snapshot)
 			result, lag := guess.Apply(command), time.Duration(0)
-			if result.Outcome.Made {
+			if guess.Head().Version > l.replica.head().Version {
 				lag = 200 * time.Millisecond
 			}
-			time.AfterFunc(lag, func() { g.reallyPropose(command); <-replicating })
-			return result
+			time.AfterFunc(lag, func() { l.gateway.propose(command); <-replicating })
+			return func() state.Result { return result }
 		}
 
-		func (g *gateway) reallyPropose(command state.Command) state.Result {`}},
+		var replicating = make(chan struct{}, 1)`},
+		{"origin/grouplog.go", "import (", `import ("time"`},
+	},
 	// Every node believes its disk, as in stock Raft.
 	"vote-while-unproven": {{"consensus/replica/proof.go", "p := proof{", "evidence.Marked = true\np := proof{"}},
 	// A server offers a version as soon as it hears of it.

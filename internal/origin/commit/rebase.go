@@ -1,0 +1,172 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// Rebase carries a result over to another head, with the same effect as [Commit.Apply] would have there.
+// It fails with a [manifest.OverlapError] if the difference between the heads could matter to the request.
+//
+// The work follows that difference, and not the request, unless the result is [Result.Overtaken].
+// Its entries then need a new stamp, which is now or later.
+func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ Result, err error) {
+	if head.Takedowns.Serial != r.On.Takedowns.Serial {
+		return Result{}, &manifest.OverlapError{}
+	}
+	m := move{
+		from: manifest.Tree{Nodes: c.nodes, Root: r.On.Tree}, to: manifest.Tree{Nodes: c.nodes, Root: head.Tree},
+		after: manifest.Tree{Nodes: c.nodes, Root: r.Root.Tree}, count: head.Count,
+	}
+	var madeByBoth uint64
+	err = c.write(ctx, func(w Writer) (err error) {
+		r.Root, madeByBoth, err = m.after.Graft(ctx, m.from.Root, m.to.Root, r.Stamp, w.Put)
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	m.after.Root = r.Root.Tree
+	if err := r.trial.checkMove(ctx, m); err != nil {
+		return Result{}, err
+	}
+	r.Added -= madeByBoth
+	r.On = head
+	if !r.Overtaken(head) && r.Added+r.Changed+r.Deleted > 0 {
+		return r, nil
+	}
+	return c.restamp(ctx, r, now)
+}
+
+// Overtaken reports whether a head has reached the result's stamp.
+func (r Result) Overtaken(head Head) bool { return r.Stamp <= head.Stamp }
+
+// restamp makes a result's changes again, under no rule but that for stamps.
+func (c *Commit) restamp(ctx context.Context, r Result, now int64) (Result, error) {
+	replay := New(c.store, Request{
+		Request: control.Request{Overwrite: true, KeepTimes: c.KeepTimes},
+		Changes: func(ctx context.Context) Changes { return manifest.Diff(ctx, c.nodes, r.On.Tree, r.Root.Tree) },
+	})
+	t, err := replay.withStamp(ctx, r.On, now, []func(*trial) rule{timesRise})
+	if err != nil {
+		return Result{}, err
+	}
+	r.Root = t.result.Root
+	r.Stamp = t.result.Stamp
+	r.links = t.result.links
+	return r, nil
+}
+
+// A move is the step from the head on which a request has passed, to another.
+type move struct {
+	from, to manifest.Tree
+	count    uint64        // of to's entries
+	after    manifest.Tree // to, with the request's changes
+}
+
+func (m move) changes(ctx context.Context) Changes {
+	return manifest.Diff(ctx, m.from.Nodes, m.from.Root, m.to.Root)
+}
+
+// A changeTest reports whether somebody else's change matters to a request.
+type changeTest func(context.Context, manifest.Change) (bool, error)
+
+// inScope limits a test to the request's scope.
+func (t *trial) inScope(matters changeTest) changeTest {
+	return func(ctx context.Context, c manifest.Change) (bool, error) {
+		if !manifest.Within(c.Path, string(t.Scope)) {
+			return false, nil
+		}
+		return matters(ctx, c)
+	}
+}
+
+// overlaps returns a [manifest.OverlapError] for the first of the move's changes that matters.
+func (m move) overlaps(ctx context.Context, matters changeTest) error {
+	for c, err := range m.changes(ctx) {
+		if err != nil {
+			return err
+		}
+		overlaps, err := matters(ctx, c)
+		if err != nil {
+			return err
+		}
+		if overlaps {
+			return &manifest.OverlapError{Path: c.Path}
+		}
+	}
+	return nil
+}
+
+// checkMove asks each rule whether its verdict still holds. One that would now refuse does so at the next full trial.
+func (t *trial) checkMove(ctx context.Context, m move) error {
+	err := each(ctx, t.rules, func(r rule) hook[move] { return r.moved })(m)
+	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
+		return &manifest.OverlapError{Path: conflict.Paths[0]}
+	}
+	if _, refused := errors.AsType[Refusal](err); refused {
+		return &manifest.OverlapError{Path: string(t.Scope)}
+	}
+	if err != nil {
+		return err
+	}
+	return m.overlaps(ctx, func(_ context.Context, c manifest.Change) (bool, error) { return t.reads.has(c.Path), nil })
+}
+
+// keptTimesStayFirst has a request judged again once somebody has filled a folder in which it kept its source's times.
+func keptTimesStayFirst(t *trial) rule {
+	return rule{moved: func(ctx context.Context, _ move) error {
+		for _, dir := range t.keptTimes {
+			unfilled, err := t.store.NeverFilled(ctx, dir)
+			if err != nil {
+				return err
+			}
+			if !unfilled {
+				return &manifest.OverlapError{Path: dir}
+			}
+		}
+		return nil
+	}}
+}
+
+// A readSet takes up to 32 MB for its hashes. Beyond that it counts as having every path.
+const maxReads = 4 << 20
+
+// A readSet is the paths on which a result depends, though it doesn't change them.
+type readSet struct{ hashes []uint64 }
+
+type read struct {
+	path    string
+	beneath bool
+}
+
+var readSeed = maphash.MakeSeed()
+
+// add is a [manifest.ApplyOptions.Read].
+func (s *readSet) add(path string, beneath bool) {
+	if len(s.hashes) < maxReads {
+		s.hashes = append(s.hashes, maphash.Comparable(readSeed, read{path, beneath}))
+	}
+}
+
+// has needs the hashes sorted.
+func (s *readSet) has(path string) bool {
+	contains := func(r read) bool {
+		_, found := slices.BinarySearch(s.hashes, maphash.Comparable(readSeed, r))
+		return found
+	}
+	if len(s.hashes) == maxReads || contains(read{path, false}) {
+		return true
+	}
+	for ; path != ""; path = parentOf(path) {
+		if contains(read{path, true}) {
+			return true
+		}
+	}
+	return false
+}

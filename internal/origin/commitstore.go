@@ -1,0 +1,44 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+)
+
+// newJudge prepares the request for package commit.
+func (p *publication) newJudge(base *object.ID) *commit.Commit {
+	return commit.New(commitStore{p}, commit.Request{
+		Request: p.Request, Grant: p.grant, BaseTree: base,
+		Changes: func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
+	})
+}
+
+// A commitStore is this node's store, as one publish uses it.
+type commitStore struct{ *publication }
+
+func (s commitStore) Nodes() manifest.Loader { return s.replica.store.Nodes() }
+
+func (s commitStore) Files() commit.Files { return filecheck.Uploaded{Store: s.replica.store} }
+
+func (s commitStore) NewWriter(ctx context.Context) commit.Writer {
+	return newNodeWriter(ctx, s.replica.store, s.compressors, s.draft.chargeNode)
+}
+
+func (s commitStore) Holds(file manifest.Entry) (bool, error) {
+	if file.Tree.IsZero() {
+		return s.replica.store.Has(file.Sum)
+	}
+	return s.replica.store.Whole(file.Tree)
+}
+
+func (s commitStore) Withdrawn(file manifest.Entry) bool {
+	ref, _ := file.Ref()
+	return s.replica.store.Withdrawn(ref)
+}
+
+// awaitRepair asks the caller to try again, by when the damage may have been repaired.
+func awaitRepair(damage error) error { return commit.Damaged(damage) }

@@ -1,0 +1,180 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/sequencer"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// maxTurnChanges is the most that are judged in a turn.
+const maxTurnChanges = 1000
+
+// A draft is what a request makes of the last head that it has met: a new tree, a refusal or no change at all.
+type draft struct {
+	*publication
+	judge *commit.Commit
+
+	on      *commit.Head // nil until it has met one
+	result  commit.Result
+	refusal *control.Failure
+	// refusalStands says that its head had committed, so that it was right at a moment during the call. It
+	// must not be decided again, as the changes may be unchecked or still arriving.
+	refusalStands bool
+
+	slow  bool // judging it takes too long for a turn
+	bulky bool // so does remaking its nodes, or sending them
+
+	// The followers have yet to be sent these. Only the first nodes are listed.
+	unsentContent, unsentNodes []object.ID
+}
+
+func (d *draft) tree() object.ID { return d.result.Root.Tree }
+
+func (d *draft) makesVersion() bool { return !d.result.IsNoOp() }
+
+func (d *draft) holdsOn(head sequencer.Head) bool {
+	return d.refusalStands || (d.on != nil && d.on.Same(head.Head))
+}
+
+func (d *draft) tooManyUnsent() bool { return len(d.unsentNodes) > replication.PushNodes }
+
+// decide applies the request to a head. Unless this is a dry run, the new tree is then whole in the store.
+func (d *draft) decide(ctx context.Context, head sequencer.Head, stamp int64) error {
+	defer d.activity.begin()()
+	if err := d.build(ctx, head, stamp); err != nil {
+		return err
+	}
+	return d.seal(ctx)
+}
+
+// build is decide without the proof that the store has the tree's content.
+func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (err error) {
+	on := d.keep(head)
+	d.on = &on
+	d.unsentNodes = nil
+	d.refusal = nil
+	d.result, err = d.judge.Apply(ctx, on, stamp)
+	if _, refused := errors.AsType[commit.Refusal](err); !refused {
+		return err
+	}
+	refusal, _ := control.Describe(err)
+	if len(refusal.Conflicts) > 0 {
+		refusal.Message = "" // it repeats the paths, and a log entry has no room for both
+	}
+	d.refusal = &refusal
+	return nil
+}
+
+// rebase is decide by way of [commit.Commit.Rebase].
+func (d *draft) rebase(ctx context.Context, head sequencer.Head, stamp int64) error {
+	defer d.activity.begin()()
+	result, err := d.judge.Rebase(ctx, d.result, d.keep(head), stamp)
+	if err != nil {
+		return err
+	}
+	d.on = &result.On
+	d.result = result
+	return d.seal(ctx)
+}
+
+// keep holds on to a head, which a long publish may outlast, and returns it as the rules may use it.
+func (d *draft) keep(head sequencer.Head) commit.Head {
+	if _, release, err := d.replica.store.Acquire(head.Version); err == nil {
+		d.onClose(release)
+	}
+	_, _ = d.replica.store.Whole(head.Tree) // so the lease has one that is no version yet; reading it tells of any failure
+	if !d.replica.hasGroups() {
+		head.Links = commit.Links{} // release 0.5.0 refuses a shared stamp
+	}
+	return head.Head
+}
+
+// seal proves that every object beneath the new tree is in the store.
+func (d *draft) seal(ctx context.Context) error {
+	d.bulky = d.bulky || d.tooManyUnsent()
+	d.slow = d.slow || d.bulky || d.result.Asked > maxTurnChanges
+	if !d.makesVersion() || d.DryRun {
+		return nil
+	}
+	err := d.replica.store.Seal(ctx, d.tree())
+	missing, lacks := errors.AsType[*store.MissingError](err)
+	if !lacks {
+		return err
+	}
+	damaged, _ := d.replica.store.Damaged()
+	if len(d.replica.store.Incomplete()) > 0 || slices.Contains(damaged, missing.IDs[0]) {
+		return awaitRepair(err)
+	}
+	return filecheck.Incomplete(err)
+}
+
+// store makes the new tree durable here and on a quorum, so that its entry won't hold up the log.
+func (d *draft) store(ctx context.Context) error {
+	defer d.activity.begin()()
+	d.replica.patches.Prepare(d.on.Tree, d.tree())
+	var storing errgroup.Group
+	storing.Go(func() error {
+		release, err := d.replica.pins.pin(d.tree())
+		d.onClose(release)
+		return err
+	})
+	storing.Go(func() error {
+		err := d.leader.uploads.forwarders.get(d.upload).SendTree(ctx, d.tree(), d.unsentNodes, d.on.Takedowns.Serial)
+		if err != nil && d.replica.store.Stats().Damaged > 0 { // the damage may be to the only copy
+			return filecheck.Incomplete(errors.New("its disk has damaged some"))
+		}
+		return err
+	})
+	err := storing.Wait()
+	d.unsentContent = nil
+	d.unsentNodes = nil
+	return err
+}
+
+// item returns the verdict for the log.
+func (d *draft) item() sequencer.Item {
+	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Undoes: d.Undoes, Refusal: d.refusal}}
+	if !d.makesVersion() {
+		return sequencer.Item{Verdict: verdict}
+	}
+	verdict.Counts = state.Counts{d.result.Added, d.result.Changed, d.result.Deleted}
+	verdict.Next = &state.Draft{
+		Tree: d.tree(), Size: d.result.Root.Size, Count: d.result.Root.Count,
+		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message,
+	}
+	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.unsentNodes)}
+}
+
+// notes returns the result's, or nil.
+func (d *draft) notes() *control.Notes {
+	notes := d.result.Notes
+	if notes.Absent.Total+notes.StillPublic.Total == 0 && !notes.Unsearched {
+		return nil
+	}
+	return &notes
+}
+
+// chargeNode counts a manifest node against the publisher's share of the disk, since a fold
+// or a revert makes any number from a short request. The first few always fit, so that a
+// publish which only deletes gets a hearing on a full disk.
+func (d *draft) chargeNode(node object.Object) error {
+	d.replica.leases.Charge(d.upload, node.Size)
+	if len(d.unsentNodes) < fetch.MaxBatch {
+		d.unsentNodes = append(d.unsentNodes, node.ID)
+		return nil
+	}
+	return d.replica.leases.CheckQuota(d.upload)
+}

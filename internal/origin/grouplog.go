@@ -1,0 +1,47 @@
+package origin
+
+import (
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/sequencer"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A groupLog is this node's store and log, as a [sequencer.Log].
+type groupLog struct {
+	replica *replica
+	gateway *gateway
+	pusher  *replication.Pusher
+}
+
+func (l groupLog) Head() sequencer.Head {
+	return view(l.replica, func(s *state.State) sequencer.Head { return headAt(s.Head(), s.Takedowns()) })
+}
+
+func headAt(root trust.SignedRoot, orders trust.SignedTakedowns) sequencer.Head {
+	return sequencer.Head{Version: root.Version, Head: commit.Head{Tree: root.Tree, Count: root.Count, Stamp: root.Stamp, Takedowns: orders.Takedowns}}
+}
+
+// Store first pushes the group's objects, so that they travel while this disk syncs.
+func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
+	var objects, trees []object.ID
+	var parent object.ID // of the last tree
+	for _, item := range group {
+		if item.Next != nil {
+			objects = append(objects, item.Objects...)
+			trees = append(trees, item.Next.Tree)
+			parent = item.Basis.Tree
+		}
+	}
+	if len(trees) > 0 {
+		l.pusher.Push(objects)
+		l.replica.patches.Prepare(parent, trees[len(trees)-1])
+	}
+	return l.replica.pins.pinAll(trees, 0)
+}
+
+func (l groupLog) Append(command state.Command) (wait func() state.Result) {
+	return l.gateway.append(command)
+}
