@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,11 @@ func TestJudge(t *testing.T) {
 		s.publish(span, "lab/4.1", ok, 4, nil, files{"c": "c4"})
 		s.land("lab/4.1")
 	}
+	shareStamp := func(s *story) {
+		root := &s.Roots[len(s.Roots)-1]
+		stamp := history.ParseNote(root.Text).Stamp
+		root.Text = strings.Replace(root.Text, fmt.Sprint("stamp ", stamp), fmt.Sprint("stamp ", stamp-1), 1)
+	}
 	takeDown := func(s *story, complied ...string) {
 		s.Takedowns = append(s.Takedowns, history.Takedown{Span: at(3, 3.1), Digest: "a2", Complied: complied})
 	}
@@ -99,6 +105,13 @@ func TestJudge(t *testing.T) {
 			undoneMeanwhile(s, 3)
 			s.publish(at(3.3, 3.4), "lab/6.1", ok, 5, nil, files{"c": "c5"})
 			s.land("lab/6.1")
+		}},
+		{"one stamp for two paths", "", func(s *story) { change(s, at(3, 3.1)); shareStamp(s) }},
+		{"one stamp for two contents", judge.OneNumber, func(s *story) {
+			change(s, at(3, 3.1))
+			s.publish(at(3.3, 3.4), "lab/5.1", ok, 5, files{"c": "c4"}, files{"c": "c5"})
+			s.land("lab/5.1")
+			shareStamp(s)
 		}},
 		{"two roots", judge.OneNumber, func(s *story) { s.Roots = slices.Insert(s.Roots, 0, history.Root{Text: "version 3\n"}) }},
 		{"refused and landed", judge.AppliesOnce, func(s *story) { s.Publishes[1].Outcome = history.Unavailable }},

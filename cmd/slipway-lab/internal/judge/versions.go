@@ -102,6 +102,11 @@ func (t *trial) buildVersions() bool {
 		} else if strings.HasPrefix(v.Message, t.Folder+"/") {
 			t.fail(at, AppliesOnce, "version %d comes from %s, which nobody sent", number, v.Message)
 		}
+		for path, last := range previous.changedIn {
+			if v.files[path] != previous.files[path] && t.versions.get(last).Stamp >= v.Stamp {
+				t.fail(at, OneNumber, "versions %d and %d both change %s under stamp %d", last, number, path, v.Stamp)
+			}
+		}
 		t.versions.list = append(t.versions.list, v)
 		previous = v
 	}
