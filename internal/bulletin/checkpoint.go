@@ -32,13 +32,23 @@ func (b *Board) AdoptCheckpoint(c *checkpoint.Checkpoint) error {
 		if !isNews(s) {
 			return false
 		}
-		if checkpoint.Compare(c, s.Checkpoint.Position()) != checkpoint.Behind {
+		if displaces(c, s) {
 			s.Displaced = s.Checkpoint
 		}
 		s.Checkpoint = c
 		return true
 	})
 	return nil
+}
+
+// displaces reports whether a state's checkpoint is worth keeping beside c. One of which a
+// recovery has lost nothing doesn't push out an earlier one, which the origin may have yet to see.
+func displaces(c *checkpoint.Checkpoint, s *State) bool {
+	relation := checkpoint.Compare(c, s.Checkpoint.Position())
+	if relation == checkpoint.Superseded && s.Displaced != nil {
+		return !c.Covers(s.Checkpoint)
+	}
+	return relation != checkpoint.Behind
 }
 
 // PostCheckpointChanges adopts the checkpoint in an announcement, if it has one. base is the one that the watch named.

@@ -117,6 +117,16 @@ func TestWhichCheckpointsABoardKeeps(t *testing.T) {
 	recovered := o.next(b, nil, granting("a"))
 	check(b.AdoptCheckpoint(recovered))
 	want("after a recovery", recovered, fork)
+
+	recoverWith := func(name string) *checkpoint.Checkpoint {
+		check(b.PostKeyList(o.rotate(0)))
+		c := o.next(b, nil, granting(name))
+		check(b.AdoptCheckpoint(c))
+		return c
+	}
+	again := recoverWith("a")
+	want("after another that lost nothing", again, fork)
+	want("after one that lost a key", recoverWith("b"), again)
 }
 
 func TestAVersionIsNeverOnDiskWithoutItsCheckpoint(t *testing.T) {

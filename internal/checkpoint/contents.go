@@ -259,6 +259,25 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	return all, nil
 }
 
+// Covers reports whether c has every key, revocation and takedown in force that another has.
+func (c *Checkpoint) Covers(other *Checkpoint) bool {
+	own, err := c.Contents()
+	its, itsErr := other.Contents()
+	if err != nil || itsErr != nil {
+		return false
+	}
+	states := map[KeyHash]GrantState{}
+	for _, g := range own.Grants {
+		states[g.Key] = g.State
+	}
+	for _, g := range its.Grants {
+		if state, known := states[g.Key]; !known || (g.State == Revoked && state != Revoked) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(its.Takedowns.Orders, func(o trust.Order) bool { return !o.Lifted && own.Takedowns.Check(o.File) == nil })
+}
+
 // SortGrants puts grants in the order of [Contents].
 func SortGrants(list []Grant) {
 	slices.SortFunc(list, func(a, b Grant) int {

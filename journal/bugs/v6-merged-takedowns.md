@@ -15,10 +15,11 @@ In the third case, `recover` dismissed displaced checkpoints of an earlier key, 
 
 **Fix** The walk that makes trees whole reports each entry that an order in force doesn't cover, and leaves it out of exports too. The plan replaces such an order, and any that isn't its file's last.
 It also takes revocations and new takedowns from the displaced checkpoints that the origin was still heeding.
+That alone left the real case failing: the mirror had never checked in, so `recover` didn't find it. A mirror now keeps its displaced checkpoint through a recovery that lost nothing of its own.
 
 **Options** Raising the order's stamp in place changes its identity, so the admin's notes would bring the old one back after a lift. Replacing every found order needs no walk, but renumbers them all in any recovery from a mirror.
 
-**Test** `TestAnOrderThatARecoveryFindsCoversTheFileAsItWasPublishedSince` and `TestNoOtherHistoryUndoesATakedown`, seen to fail without the fix.
+**Test** `TestAnOrderThatARecoveryFindsCoversTheFileAsItWasPublishedSince`, `TestNoOtherHistoryUndoesATakedown` and `TestWhichCheckpointsABoardKeeps`, seen to fail without the fix.
 
 **What is left** A mirror can't tell an order that a recovery missed from one that it dropped. So until it has reached the origin, it may fetch that file from a peer and serve it.
 
