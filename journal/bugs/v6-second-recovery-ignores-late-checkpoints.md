@@ -15,6 +15,6 @@ a backup or a mirror, unless a theft, a rotation or a week has come between.
 **Test** `TestALateCheckpointOutlastsFurtherRecoveries`, seen to fail without the fix.
 
 **What is left** A recovery of which only `repo.toml` or the state folder knows may have been told of a theft, so the keys before it aren't heeded.
-Only a log knows which late orders the admin has since lifted, and which names were revoked. Without one, a late checkpoint can give such an order or mirror's key again.
+Only a log knows which names the admin revoked between the two. Without one, a late checkpoint can bring in another mirror's key of such a name.
 
 **For the changelog** Nothing: it was never released.

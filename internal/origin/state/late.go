@@ -76,7 +76,9 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 	}
 	known := slices.Concat(identify(s.takedowns.Orders), s.Late.Orders)
 	for i, id := range identify(found.Takedowns.Orders) {
-		if order := found.Takedowns.Orders[i]; !order.Lifted && !slices.Contains(known, id) {
+		order := found.Takedowns.Orders[i]
+		own, _ := s.takedowns.Latest(order.File) // a later one has decided, even if it is lifted
+		if !order.Lifted && own.Stamp <= order.Stamp && !slices.Contains(known, id) {
 			commands = append(commands, Command{By: by, Takedown: &Takedown{Order: order, Late: &id}})
 		}
 	}

@@ -100,6 +100,11 @@ func TestALateCheckpointTakesFilesDownOnceAndLiftsNothing(t *testing.T) {
 	if f.isDown("new") {
 		t.Error("the order came back after the admin had lifted it")
 	}
+	f.Late.Orders = nil // as after another recovery with no log
+	f.heed(lost)
+	if f.isDown("new") {
+		t.Error("the order came back after a later one was lifted")
+	}
 }
 
 func TestARetiredKeyHasNoSayAfterATheftOrARotation(t *testing.T) {
