@@ -21,11 +21,12 @@ const replayReadLimit = 300
 // checkpointState is all that the store derives from its packs and catalog,
 // apart from the index's entries and rows, at the instant when those were frozen.
 type checkpointState struct {
-	Epoch      uint32
-	Damaged    int
-	Scrubbed   uint32
-	Miscounted bool `json:"Forgetting"`
-	Lost       lostNodes
+	Epoch        uint32
+	Damaged      int
+	Scrubbed     uint32
+	Defragmented uint64
+	Miscounted   bool `json:"Forgetting"`
+	Lost         lostNodes
 
 	Withdrawals withdrawals `json:",omitempty"`
 	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
@@ -97,11 +98,12 @@ func (s *Store) freeze() snapshot {
 	s.index.Freeze()
 	snap := snapshot{rows: index.Rows{}}
 	snap.state = checkpointState{
-		Epoch:      s.epoch.Load(),
-		Damaged:    s.damage.flagged,
-		Scrubbed:   s.damage.scrubbed,
-		Miscounted: s.miscounted,
-		Lost:       s.spares.lost.clone(),
+		Epoch:        s.epoch.Load(),
+		Damaged:      s.damage.flagged,
+		Scrubbed:     s.damage.scrubbed,
+		Defragmented: s.defragmented.Load(),
+		Miscounted:   s.miscounted,
+		Lost:         s.spares.lost.clone(),
 
 		Withdrawals: s.withdrawals(),
 		Overcounted: slices.Collect(maps.Keys(s.overcounted)),

@@ -117,20 +117,24 @@ func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err erro
 	return p.Objects, err
 }
 
-// move copies a frame to compaction's own pack, if the index still points to that frame.
+// move copies a frame to a pack of moved nodes or of moved content, if the index still points to that frame.
 func (s *Store) move(item pack.Item) error {
 	found, err := s.index.Get(item.ID)
 	if err != nil || found.Place != item.Place || found.Damaged {
 		return err
+	}
+	l := &s.lanes.movedContent
+	if found.Sealed {
+		l = &s.lanes.movedNodes
 	}
 	defer s.checkpointSoon()
 	return s.withReserve(func() error {
 		frame := batchPool.Get().(*batch)
 		defer frame.recycle()
 		frame.add(item.Record, found)
-		s.compactionWriter.Lock()
-		defer s.compactionWriter.Unlock()
-		return s.append(&s.compactionWriter, frame, func(old index.Item, stored index.Entry) {
+		l.Lock()
+		defer l.Unlock()
+		return s.append(l, frame, func(old index.Item, stored index.Entry) {
 			if moved := old.Entry; old.Place == item.Place {
 				moved.Place = stored.Place
 				s.set(old, moved)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
@@ -48,12 +49,12 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for number, size := range sizes {
+	for _, number := range slices.Sorted(maps.Keys(sizes)) {
 		p := s.packs.get(number)
 		if p == nil {
 			continue // a checkpoint has deleted it
 		}
-		found, err := mayHoldAny(ctx, p, gaps(live[number], size), parts)
+		found, err := mayHoldAny(ctx, p, gaps(live[number], sizes[number]), parts)
 		if err != nil {
 			return err
 		}

@@ -131,7 +131,7 @@ func (s *Store) abandonRotten(packs []*packFile) error {
 	if err != nil || len(rotten) == 0 {
 		return err
 	}
-	var empty packWriter
+	var empty lane
 	if err := s.withReserve(func() error { return s.startPack(&empty) }); err != nil {
 		return wrapStep("start a pack", err)
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
 )
 
 // An Extent is where a record's data lies in a pack, for a server that sends it from there.
@@ -23,18 +25,29 @@ type PackReader interface {
 }
 
 // A Cursor reads the objects of one response, one at a time, such as a file's chunks in order.
+//
+// In a file, it first looks for each chunk right after the last, which needs no index. And it asks
+// the disk for megabytes at a time, so that the head doesn't go to and fro between responses.
 type Cursor struct {
-	store *Store
+	store     *Store
+	withdrawn *withdrawals // when it began; after a takedown only the index says what may be read
+	left      uint64       // plain bytes of the file
+	last      index.Item
+	pieceFrom uint32 // where the frames that lead up to last begin
+	askedTo   int64  // how far last's pack has been asked of the disk
 }
 
-// NewCursor returns a cursor for a response of about that many bytes, or 0 if that is unknown.
-func (s *Store) NewCursor(_ uint64) *Cursor { return &Cursor{store: s} }
+// NewCursor returns a cursor for about that many bytes of a file, in a tree that the caller holds.
+// With 0 it is for any objects.
+func (s *Store) NewCursor(bytes uint64) *Cursor {
+	return &Cursor{store: s, withdrawn: s.withdrawn.Load(), left: bytes}
+}
 
 // Locate is [Store.Record], and also says where the data was read.
 func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error) {
 	s := c.store
 	for {
-		r, item, err := s.read(id, buf, nil)
+		r, item, err := c.read(id, buf)
 		if err != nil {
 			return object.Record{}, Extent{}, err
 		}
@@ -42,5 +55,53 @@ func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error)
 			end := int64(item.Offset) + int64(item.Length) - disk.ChecksumSize
 			return r, Extent{p.file, end - int64(len(r.Data))}, nil
 		}
+	}
+}
+
+func (c *Cursor) read(id object.ID, buf []byte) (object.Record, index.Item, error) {
+	s := c.store
+	if c.left > 0 && c.withdrawn == s.withdrawn.Load() {
+		if item, ok := c.advance(id); ok {
+			if r, err := s.readFrame(item, buf); err == nil {
+				c.left -= min(c.left, uint64(r.Size))
+				return r, item, nil
+			}
+		}
+	}
+	return s.read(id, buf, nil) // which explains any failure
+}
+
+// advance finds a chunk's frame, and has the disk read on from there.
+func (c *Cursor) advance(id object.ID) (item index.Item, ok bool) {
+	if p := c.store.packs.get(c.last.Pack); p != nil {
+		item = index.Item{ID: id, Entry: index.Entry{Place: c.last.End()}}
+		if item.Length, ok = pack.LengthAt(p.file, item.Offset, id); ok {
+			c.readAhead(item, 2*uint64(item.Offset-c.pieceFrom))
+			return item, true
+		}
+	}
+	item, err := c.store.index.Locate(id)
+	if err != nil {
+		return item, false
+	}
+	// A file is taken to be in one piece, and if not, its next piece to be as long as the last.
+	expected := uint64(pieceSize)
+	if c.last.Exists() {
+		expected = uint64(c.last.Offset - c.pieceFrom)
+	}
+	c.pieceFrom = item.Offset
+	c.askedTo = 0
+	c.readAhead(item, min(expected, c.left*uint64(item.Length)/uint64(max(item.Size, 1))+disk.Sector))
+	return item, item.Exists()
+}
+
+// readAhead moves to a frame. Unless the disk has been asked for that, it asks for up to so many bytes from there.
+func (c *Cursor) readAhead(item index.Item, bytes uint64) {
+	c.last = item
+	length := int64(min(bytes, c.left+disk.Sector, pieceSize)) // with room for the frames' headers
+	p := c.store.packs.get(item.Pack)
+	if p != nil && int64(item.End().Offset) > c.askedTo && length > int64(item.Length)+disk.Sector {
+		p.file.Prefetch(int64(item.Offset), length)
+		c.askedTo = int64(item.Offset) + length
 	}
 }

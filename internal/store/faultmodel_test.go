@@ -373,6 +373,14 @@ func (m *faultModel) erasedBlindly(id object.ID) bool { return m.hidden[id] && m
 
 func (m *faultModel) CleanUp(t *rapid.T) { m.attempt(t, m.cleanUp) }
 
+// Bulk has what is put next written as in a bulk load.
+func (m *faultModel) Bulk(*rapid.T) { m.store.lanes.unsynced.Store(2 * bulkBytes) }
+
+// ImproveLayout has work to do, since the samples share chunks.
+func (m *faultModel) ImproveLayout(t *rapid.T) {
+	m.attempt(t, func() error { return m.store.improveLayout(ctx, &dutyCycle{}) })
+}
+
 // Churn wants a tree's space back however damaged the other refs are.
 func (m *faultModel) Churn(t *rapid.T) {
 	if m.store.Sync() != nil {

@@ -35,13 +35,15 @@ const (
 	scrubbedKey = "scrubbed"
 )
 
-// Maintain collects garbage, compacts packs, rebuilds a damaged index and slowly
+// Maintain collects garbage, compacts and defragments packs, rebuilds a damaged index and slowly
 // reads everything in search of damage, until the context ends or the store
 // closes. It logs failures and tries again. It fails only with [ErrDeleted].
 func (s *Store) Maintain(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.collectLoop(ctx) })
 	g.Go(func() error { return s.scrubLoop(ctx) })
+	g.Go(func() error { return s.layoutLoop(ctx) })
+	g.Go(func() error { return s.warmer.run(ctx, s.index) })
 	if err := g.Wait(); errors.Is(err, ErrDeleted) {
 		return err
 	}

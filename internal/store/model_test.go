@@ -185,6 +185,10 @@ func (m *model) Collect(t *rapid.T) {
 	}
 }
 
+func (m *model) Bulk(*rapid.T) { m.store.lanes.unsynced.Store(2 * bulkBytes) }
+
+func (m *model) ImproveLayout(t *rapid.T) { check(t, m.store.improveLayout(ctx, &dutyCycle{})) }
+
 func (m *model) Restart(t *rapid.T) {
 	m.readers = nil
 	switch how := rapid.SampledFrom([]string{"close", "kill", "power cut", "lose the index"}).Draw(t, "how"); how {

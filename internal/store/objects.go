@@ -87,6 +87,7 @@ func (s *Store) readFrame(item index.Item, buf []byte) (object.Record, error) {
 	if p == nil {
 		return object.Record{}, fs.ErrClosed
 	}
+	s.warmer.note(int(item.Length))
 	buf = slices.Grow(buf[:0], int(item.Length))[:item.Length]
 	if _, err := p.file.ReadAt(buf, int64(item.Offset)); err != nil {
 		return object.Record{}, err

@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -54,7 +52,7 @@ type packFile struct {
 	file       *disk.File
 	synced     int64     // the bytes known to be durable
 	attempted  int64     // the furthest that any write may have reached; one that was given up leaves bytes past Size
-	open       bool      // a pack writer may append to it
+	open       bool      // a lane may append to it
 	syncFailed bool      // a sync failed, so it can never be trusted past synced
 	recounted  bool      // for the objects that it lost then; under [Store.syncing]
 	drained    bool      // compaction has moved all that it could read
@@ -76,48 +74,10 @@ func (s *Store) packSize() int64 {
 	return packSizeFor(s.packs.bytes.Load(), s.minPack)
 }
 
-// A packWriter appends to one pack at a time. The store has several, so that bulk loads can
-// write in parallel.
-type packWriter struct {
-	sync.Mutex
-	pack *packFile
-}
-
-// bulkBytes is how many bytes put without a sync make a bulk load.
-const bulkBytes = 32 << 20
-
-func (s *Store) inBulk() bool { return s.unsyncedBytes.Load() > bulkBytes }
-
-// writebackSize is how much of a pack is written before the kernel is asked to start flushing
-// it. A small change is about to be synced, and should leave little for the sync to do. In a
-// bulk load several packs are flushed in turn, and each turn costs a spinning disk a seek.
-func (s *Store) writebackSize() int64 {
-	if s.inBulk() {
-		return 16 << 20
-	}
-	return 2 << 20
-}
-
-// lockWriter returns a locked packWriter for new objects. A file takes one write at a time, so
-// bulk loads spread over several packs. Small changes keep to one, which needs only one sync.
-func (s *Store) lockWriter() *packWriter {
-	l := &s.writers[0]
-	if s.inBulk() {
-		for i := range s.writers {
-			if l := &s.writers[i]; l.TryLock() {
-				return l
-			}
-		}
-		l = &s.writers[rand.N(len(s.writers))]
-	}
-	l.Lock()
-	return l
-}
-
-// append writes a batch through a locked packWriter. Then, holding mu, it calls claim for each
+// append writes a batch through a locked lane. Then, holding mu, it calls claim for each
 // frame, with the object's present index entry and the entry for the new frame. If claim
 // doesn't point the index at the new frame, that is dead space.
-func (s *Store) append(l *packWriter, frames *batch, claim func(old index.Item, stored index.Entry)) error {
+func (s *Store) append(l *lane, frames *batch, claim func(old index.Item, stored index.Entry)) error {
 	for {
 		if l.pack == nil {
 			if err := s.startPack(l); err != nil {
@@ -125,9 +85,10 @@ func (s *Store) append(l *packWriter, frames *batch, claim func(old index.Item, 
 			}
 		}
 		p := l.pack
-		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this pack writer changes Size
+		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
 		frames.Bind(place)
-		err := p.file.Append(frames.Bytes, p.Size, s.writebackSize())
+		s.warmer.note(len(frames.Bytes))
+		err := p.file.Append(frames.Bytes, p.Size, s.lanes.writebackSize())
 		s.mu.Lock()
 		p.attempted = max(p.attempted, p.Size+int64(len(frames.Bytes)))
 		if p.open {
@@ -151,12 +112,12 @@ func (s *Store) append(l *packWriter, frames *batch, claim func(old index.Item, 
 			return nil
 		}
 		s.mu.Unlock()
-		frames.Bind(place) // the pack was closed under the pack writer: start another
+		frames.Bind(place) // the pack was closed under the lane: start another
 		l.pack = nil
 	}
 }
 
-func (s *Store) startPack(l *packWriter) error {
+func (s *Store) startPack(l *lane) error {
 	s.mu.Lock()
 	s.packs.last++
 	number := s.packs.last
@@ -183,6 +144,7 @@ func (s *Store) scan(p *packFile, each func(pack.Item) error) (intact bool, err 
 	s.mu.Lock()
 	size := p.Size
 	s.mu.Unlock()
+	s.warmer.note(int(size))
 	if intact, err = pack.Scan(p.file, p.Number, 0, size, each); err != nil {
 		err = fmt.Errorf("%s: %w", pack.Name(p.Number), err)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -30,13 +31,17 @@ func (s *Store) Put(o object.Object) error {
 // Writer puts a stream of objects with one write for many small ones. An object
 // counts as put only once Flush has succeeded, though it is readable within
 // moments. After a failure every call fails. It is safe for concurrent use.
+//
+// In a bulk load a stream's content stays together on the disk, so files should come whole and in order.
 type Writer struct {
 	store *Store
 
-	mu      sync.Mutex
-	pending *batch // nil while there is nothing to write
-	timer   *time.Timer
-	err     error
+	mu sync.Mutex
+	// A batch is nil while it has nothing to write. Only a bulk load has its nodes apart.
+	content, nodes *batch
+	lane           *lane // of the content in a bulk load, until Flush
+	timer          *time.Timer
+	err            error
 }
 
 // batch is the frames of one write.
@@ -57,6 +62,13 @@ func (p *batch) add(r object.Record, found index.Found) {
 	p.objects = append(p.objects, batchEntry{found, p.Add(r), uint32(r.Size)})
 }
 
+func (p *batch) size() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.Bytes)
+}
+
 func (p *batch) recycle() {
 	p.Reset()
 	p.objects = p.objects[:0]
@@ -73,12 +85,17 @@ func (w *Writer) Put(o object.Object) error {
 	if w.err == nil {
 		w.err = w.add(o)
 	}
-	switch {
-	case w.err != nil || w.pending == nil:
-	case len(w.pending.Bytes) >= writeSize:
+	switch gathered := w.content.size() + w.nodes.size(); {
+	case w.err != nil, gathered == 0:
+	case gathered >= writeSize:
 		w.write()
 	case w.timer == nil:
-		w.timer = time.AfterFunc(writeDelay, func() { _ = w.Flush() }) // the error stays
+		w.timer = time.AfterFunc(writeDelay, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.timer = nil
+			w.write()
+		})
 	}
 	return w.err
 }
@@ -91,8 +108,10 @@ func (w *Writer) Flush() error {
 		w.timer.Stop()
 		w.timer = nil
 	}
-	if w.pending != nil {
-		w.write()
+	w.write()
+	if w.lane != nil {
+		w.store.lanes.leave(w.lane)
+		w.lane = nil
 	}
 	return w.err
 }
@@ -102,21 +121,37 @@ func (w *Writer) add(o object.Object) error {
 	if err != nil || readable(found.Entry) {
 		return err
 	}
-	if w.pending == nil {
-		w.pending = batchPool.Get().(*batch)
+	pending := &w.content
+	if w.store.lanes.inBulk() && manifest.LooksLikeNode(o.Plain) {
+		pending = &w.nodes
 	}
-	w.pending.add(o.Record, found)
+	if *pending == nil {
+		*pending = batchPool.Get().(*batch)
+	}
+	(*pending).add(o.Record, found)
 	return nil
 }
 
 func (w *Writer) write() {
-	w.err = cmp.Or(w.err, w.store.writeBatch(w.pending))
-	w.pending.recycle()
-	w.pending = nil
+	lanes := &w.store.lanes
+	if w.content != nil && w.lane == nil && lanes.inBulk() {
+		w.lane = lanes.join()
+	}
+	w.writeTo(cmp.Or(w.lane, &lanes.small), w.content)
+	w.writeTo(&lanes.nodes, w.nodes)
+	w.content = nil
+	w.nodes = nil
+}
+
+func (w *Writer) writeTo(l *lane, objects *batch) {
+	if objects != nil {
+		w.err = cmp.Or(w.err, w.store.writeBatch(l, objects))
+		objects.recycle()
+	}
 }
 
 // writeBatch writes a batch of objects that were absent or damaged.
-func (s *Store) writeBatch(objects *batch) error {
+func (s *Store) writeBatch(l *lane, objects *batch) error {
 	if err := s.beginChange(); err != nil {
 		return err
 	}
@@ -127,8 +162,8 @@ func (s *Store) writeBatch(objects *batch) error {
 			return err
 		}
 	}
-	s.unsyncedBytes.Add(int64(len(objects.Bytes)))
-	l := s.lockWriter()
+	s.lanes.unsynced.Add(int64(len(objects.Bytes)))
+	l.Lock()
 	defer l.Unlock()
 	err := s.append(l, objects, func(old index.Item, stored index.Entry) {
 		if !readable(old.Entry) {

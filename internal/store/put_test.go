@@ -90,7 +90,7 @@ func TestBulkWritersKeepEveryCommitThroughFailuresAndPowerCuts(t *testing.T) {
 	commit := func(lease string, version uint64, tr *tree) error {
 		err := s.Lease(lease)
 		for some := range slices.Chunk(tr.objects, 4) {
-			s.unsyncedBytes.Store(2 * bulkBytes)
+			s.lanes.unsynced.Store(2 * bulkBytes)
 			w := s.NewWriter()
 			for _, o := range some {
 				err = errors.Join(err, w.Put(o))

@@ -102,6 +102,7 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 		}
 	}
 	s.garbage = nil
+	s.defragmented.Store(state.Defragmented)
 	s.miscounted = state.Miscounted
 	s.undercounted = state.Miscounted
 	s.spares = spares{lost: state.Lost.clone()}

@@ -48,7 +48,7 @@ func (s *Store) keep(trees []object.ID, name func() error) error {
 				return err
 			}
 		}
-		s.unsyncedBytes.Store(0)
+		s.lanes.unsynced.Store(0)
 		if err := s.syncPacks(); err != nil {
 			return err
 		}

@@ -127,19 +127,19 @@ type Store struct {
 	rebuilding atomic.Bool                 // a miss in the index proves nothing
 	withdrawn  atomic.Pointer[withdrawals] // changes under mu
 
-	collecting       sync.Mutex
-	checkpointing    sync.Mutex
-	postponed        atomic.Bool // no checkpoint is due until a recount has ended
-	flushing         atomic.Bool // a background checkpoint has been started
-	syncing          sync.Mutex
-	writers          [8]packWriter // for new objects
-	unsyncedBytes    atomic.Int64  // bytes put since a caller last asked for a sync
-	compactionWriter packWriter    // for objects moved by compaction, which tend to live long
-	reserve          *disk.Reserve // for clean-up on a full disk
-	diskLimit        atomic.Int64  // 0 for none
-	full             atomic.Bool   // the last new object found no room
-	leasing          sync.Mutex    // orders changes to leases
-	refs             *refs.List    // may be read under mu
+	collecting    sync.Mutex
+	checkpointing sync.Mutex
+	postponed     atomic.Bool // no checkpoint is due until a recount has ended
+	flushing      atomic.Bool // a background checkpoint has been started
+	syncing       sync.Mutex
+	lanes         lanes
+	warmer        indexWarmer
+	defragmented  atomic.Uint64 // the last version whose files were
+	reserve       *disk.Reserve // for clean-up on a full disk
+	diskLimit     atomic.Int64  // 0 for none
+	full          atomic.Bool   // the last new object found no room
+	leasing       sync.Mutex    // orders changes to leases
+	refs          *refs.List    // may be read under mu
 
 	// mu orders changes to index entries and guards what is derived from them.
 	mu             sync.Mutex
@@ -189,6 +189,7 @@ func newStore(dir string, o Options, minPack int64) *Store {
 	s := &Store{
 		options:    o,
 		minPack:    minPack,
+		warmer:     indexWarmer{limit: warmShare * int64(budget), due: make(chan struct{}, 1)},
 		budget:     budget,
 		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		dir:        disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir},

@@ -17,7 +17,7 @@ func (s *Store) Sync() error {
 		return err
 	}
 	defer s.endChange()
-	s.unsyncedBytes.Store(0)
+	s.lanes.unsynced.Store(0)
 	return s.syncAll()
 }
 
@@ -46,7 +46,7 @@ func (s *Store) syncPacks() error {
 	s.mu.Unlock()
 
 	var g errgroup.Group
-	g.SetLimit(2 * len(s.writers))
+	g.SetLimit(len(s.lanes.content))
 	for p, size := range sizes {
 		g.Go(func() error {
 			finished, err := s.syncPack(p, size)

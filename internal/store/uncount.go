@@ -64,6 +64,19 @@ func (s *Store) observe(id object.ID, node *manifest.Node) {
 	}
 }
 
+// concernsCensus reports whether observe may have anything to note of a node.
+func (s *Store) concernsCensus(node *manifest.Node) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	withdrawn := s.withdrawals()
+	for ref := range node.Refs() {
+		if _, ordered := withdrawn[ref.File]; ordered || s.carriers[ref.ID] || s.census.parents[ref.ID] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // applyWithdrawals takes a census if any file has been withdrawn since the last, and then shreds
 // what it lets go. The collector must be kept out.
 func (s *Store) applyWithdrawals(ctx context.Context) error {
@@ -93,7 +106,7 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 	for c.grew {
 		c.grew = false
 		s.mu.Unlock()
-		err := s.index.Each(func(item index.Item) error { return s.observeStored(ctx, item) })
+		err := s.eachSealed(ctx, s.concernsCensus, func(item index.Item) error { return s.observeStored(ctx, item) })
 		s.mu.Lock()
 		if err != nil {
 			return err
@@ -131,7 +144,7 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 // observeStored reads a node for the census. One that is damaged may be beyond repair, so it is
 // taken to count none of the objects, and checked if it ever comes back.
 func (s *Store) observeStored(ctx context.Context, item index.Item) error {
-	if !item.Sealed || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	node, err := s.storedNode(ctx, item.ID)

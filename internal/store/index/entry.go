@@ -21,6 +21,9 @@ type Entry struct {
 // Exists reports whether the entry describes an object.
 func (e Entry) Exists() bool { return e.Pack != 0 }
 
+// End returns the place that follows the frame.
+func (e Entry) End() pack.Place { return pack.Place{Pack: e.Pack, Offset: e.Offset + e.Length} }
+
 // BelowZero reports whether [Index.Add] has taken more references than there were.
 func (e Entry) BelowZero() bool { return int32(e.Refs) < 0 }
 

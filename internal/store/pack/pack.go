@@ -91,6 +91,28 @@ func Parse(b []byte, p Place) (r object.Record, length int, err error) {
 	return r, end + disk.ChecksumSize, nil
 }
 
+// RawFrameLength returns the length of an uncompressed object's frame.
+func RawFrameLength(size uint64) uint32 {
+	var number [binary.MaxVarintLen64]byte
+	return uint32(len(object.ID{})+1+2*binary.PutUvarint(number[:], size)+disk.ChecksumSize) + uint32(size)
+}
+
+// LengthAt returns the length of the frame at an offset, if its header says that it has an object.
+// Only [Parse] can tell whether that is true.
+func LengthAt(file io.ReaderAt, offset uint32, id object.ID) (length uint32, ok bool) {
+	var buf [object.MaxHeaderSize]byte
+	if _, err := file.ReadAt(buf[:], int64(offset)); err != nil {
+		return 0, false
+	}
+	numbers := buf[len(id)+1:]
+	_, first := binary.Uvarint(numbers)
+	data, second := binary.Uvarint(numbers[max(first, 0):])
+	if object.ID(buf[:]) != id || first <= 0 || second <= 0 || data > object.MaxSize {
+		return 0, false
+	}
+	return uint32(len(id)+1+first+second+disk.ChecksumSize) + uint32(data), true
+}
+
 // Item is a frame found by [Scan].
 type Item struct {
 	object.Record

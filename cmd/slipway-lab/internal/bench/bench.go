@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
@@ -42,6 +43,7 @@ type row struct {
 	name, about string
 	onStandIn   func(*slipway, context.Context) error
 	onEmpty     func(*slipway, context.Context) error
+	retention   time.Duration // of the empty one, if not ten seconds
 }
 
 var rows = []row{
@@ -65,6 +67,8 @@ var rows = []row{
 	{name: "wide", about: "a folder of 500,000 files: listed, all changed, renamed", onEmpty: (*slipway).wide},
 	{name: "huge", about: "a file of 5 GB, and ranges of it", onEmpty: (*slipway).huge},
 	{name: "duplicates", about: "200,000 copies of 100 files", onEmpty: (*slipway).duplicates},
+	{name: "slow-read", about: "cold packages on a spinning disk, beside a plain tree", onEmpty: onSlowDisk((*slowMirror).packages)},
+	{name: "slow-update", about: "cold updates, starts and a takedown on a spinning disk", onEmpty: onSlowDisk((*slowMirror).updates), retention: time.Hour},
 }
 
 // Rows returns the names of the rows, in the order that they run.

@@ -59,7 +59,7 @@ func (b *bench) runSlipway(ctx context.Context) error {
 	}
 	for _, r := range rows {
 		if r.onEmpty != nil && b.wants(r.name) {
-			if err := b.withRepository(ctx, r.name, 10*time.Second, r.onEmpty); err != nil {
+			if err := b.withRepository(ctx, r.name, cmp.Or(r.retention, 10*time.Second), r.onEmpty); err != nil {
 				return fmt.Errorf("%s: %w", r.name, err)
 			}
 		}
