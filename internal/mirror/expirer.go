@@ -22,6 +22,9 @@ type expirer struct {
 	// expiries counts the versions expired since the process began.
 	expiries atomic.Uint64
 
+	saving sync.Mutex
+	pages  *ledgerPages
+
 	mu sync.Mutex
 	retentionState
 }
@@ -37,28 +40,39 @@ type retentionState struct {
 }
 
 func openExpirer(s *store.Store) (*expirer, error) {
-	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime}
-	if err := loadMeta(s, retentionKey, &k.retentionState); err != nil {
+	pages, state, err := loadLedger(s)
+	if err != nil {
 		return nil, err
 	}
-	held := s.Versions()
-	for _, version := range k.Ledger.Versions() {
-		if !slices.ContainsFunc(held, func(root trust.SignedRoot) bool { return root.Version == version }) {
-			k.Ledger.Remove(version)
+	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime, pages: pages, retentionState: state}
+	held := s.VersionNumbers()
+	k.Ledger.Terms = slices.DeleteFunc(k.Ledger.Terms, func(t retention.Term) bool {
+		_, found := slices.BinarySearch(held, t.Version)
+		return !found
+	})
+	known := k.Ledger.Versions()
+	for _, version := range held {
+		if _, found := slices.BinarySearch(known, version); found {
+			continue
 		}
-	}
-	for _, root := range held {
-		k.Ledger.Add(root.Version, root.Retention)
+		root, release, err := s.Acquire(version)
+		if err != nil {
+			return nil, err
+		}
+		release()
+		k.Ledger.Add(version, root.Retention)
 	}
 	return k, nil
 }
 
 func (k *expirer) save() error {
+	k.saving.Lock()
+	defer k.saving.Unlock()
 	k.mu.Lock()
 	state := k.retentionState
 	state.Ledger.Terms = slices.Clone(state.Ledger.Terms)
 	k.mu.Unlock()
-	return saveMeta(k.store, retentionKey, state)
+	return k.pages.save(state)
 }
 
 func (k *expirer) wakeUp() {
@@ -120,10 +134,10 @@ func (k *expirer) advance(elapsed time.Duration) error {
 	k.Ledger.Advance(elapsed)
 	due := k.Ledger.Due()
 	k.mu.Unlock()
+	if err := k.store.Expire(due...); err != nil {
+		return err
+	}
 	for _, version := range due {
-		if err := k.store.Expire(version); err != nil {
-			return err
-		}
 		k.forget(version)
 	}
 	return k.save()

@@ -127,7 +127,10 @@ func (l *Ledger) Due() (versions []uint64) {
 
 // Remove forgets a version that has been expired.
 func (l *Ledger) Remove(version uint64) {
-	if i, found := l.search(version); found {
+	switch i, found := l.search(version); {
+	case found && i == 0: // the usual case, which moves nothing
+		l.Terms = l.Terms[1:]
+	case found:
 		l.Terms = slices.Delete(l.Terms, i, i+1)
 	}
 }

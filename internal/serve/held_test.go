@@ -23,9 +23,9 @@ type countingStore struct {
 	copies *atomic.Int32
 }
 
-func (c countingStore) Versions() []trust.SignedRoot {
+func (c countingStore) VersionsBefore(number uint64, limit int) []trust.SignedRoot {
 	c.copies.Add(1)
-	return c.Store.Versions()
+	return c.Store.VersionsBefore(number, limit)
 }
 
 func TestAPageWithNoPlaceGathersNothing(t *testing.T) {

@@ -1,9 +1,9 @@
 package serve
 
 import (
+	"cmp"
+	"math"
 	"net/http"
-	"slices"
-	"sort"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/serve/pages"
@@ -46,24 +46,12 @@ func (s *Server) homePage(w *reply, r *http.Request, _ string) error {
 		data := pages.HomeData{Frame: s.frame("Status", "./"), Limit: s.port.Link.Limit(), BaseURL: s.baseURL(r)}
 		data.Rate = s.port.Link.Rate()
 		data.Status, data.Root = s.status(r.Context())
-		data.Versions = newestFirst(s.Store.Versions(), recentVersions)
+		data.Versions = s.Store.VersionsBefore(math.MaxUint64, recentVersions)
 		if s.Fleet != nil {
 			data.Fleet = pages.Summarize(s.fleetView())
 		}
 		return data, nil
 	})
-}
-
-func newestFirst(versions []trust.SignedRoot, n int) []trust.SignedRoot {
-	last := slices.Clone(versions[max(0, len(versions)-n):])
-	slices.Reverse(last)
-	return last
-}
-
-// versionsBefore returns the retained versions below a number, oldest first.
-func (s *Server) versionsBefore(version uint64) []trust.SignedRoot {
-	all := s.Store.Versions()
-	return all[:sort.Search(len(all), func(i int) bool { return all[i].Version >= version })]
 }
 
 func (s *Server) versionsPage(w *reply, r *http.Request, _ string) error {
@@ -77,11 +65,8 @@ func (s *Server) versionsPage(w *reply, r *http.Request, _ string) error {
 			Versions []trust.SignedRoot
 			Older    uint64 // the next page's "before", if there is one
 		}{Frame: s.frame("Versions", "./")}
-		versions := s.Store.Versions()
-		if before > 0 {
-			versions = s.versionsBefore(before)
-		}
-		data.Versions = newestFirst(versions, versionsPerPage)
+		versions := s.Store.VersionsBefore(cmp.Or(before, math.MaxUint64), versionsPerPage+1)
+		data.Versions = versions[:min(len(versions), versionsPerPage)]
 		if len(versions) > versionsPerPage {
 			data.Older = data.Versions[versionsPerPage-1].Version
 		}
@@ -100,8 +85,8 @@ func (s *Server) changesPage(w *reply, r *http.Request, number string) error {
 	}
 	defer release()
 	data := pages.ChangesData{Frame: s.frame("Version "+number, "../"), Root: root}
-	if earlier := s.versionsBefore(version); len(earlier) > 0 {
-		if base, release, err := s.Store.AcquireWhole(earlier[len(earlier)-1].Version); err == nil {
+	if earlier := s.Store.VersionsBefore(version, 1); len(earlier) > 0 {
+		if base, release, err := s.Store.AcquireWhole(earlier[0].Version); err == nil {
 			defer release()
 			data.Base = base
 		}

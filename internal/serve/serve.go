@@ -69,7 +69,7 @@ type Store interface {
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader
 	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)
-	Versions() []trust.SignedRoot
+	VersionsBefore(number uint64, limit int) []trust.SignedRoot
 	VersionNumbers() []uint64
 	Kept() store.Kept
 	Stats() store.Stats

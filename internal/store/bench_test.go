@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -140,10 +141,7 @@ func BenchmarkLife(b *testing.B) {
 	kill(s.Store)
 	b.ReportMetric(ms(s.reopen(b)), "restart-ms")
 	b.ReportMetric(s.timeGets(), "get-µs")
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+	b.ReportMetric(heapMiB(), "heap-MiB")
 
 	began := time.Now()
 	banned := object.Sum(content(make([]byte, *benchBytes), *benchFiles-1, 0))
@@ -195,4 +193,53 @@ func BenchmarkChurn(b *testing.B) {
 	worst, put := churn(b, s, func() int64 { return fs.used("/") }, 20_000, 10_000, 40, 3000)
 	b.ReportMetric(worst, "disk/distinct")
 	b.ReportMetric(float64(fs.written)/float64(put), "written/put")
+}
+
+// BenchmarkVersions retains two days of versions, at one a second. Run it with -benchtime 1x.
+func BenchmarkVersions(b *testing.B) {
+	const versions, group = 170_000, 1000
+	s := &bench{path: b.TempDir()}
+	s.reopen(b)
+	defer func() { check(b, s.Close()) }()
+	var last trust.SignedRoot
+	commit := func(count int) {
+		roots := make([]trust.SignedRoot, count)
+		for i := range roots {
+			o := object.New(content(make([]byte, 16), 0, int(s.version)))
+			check(b, s.Put(o))
+			s.apply(b, sequence([]manifest.Change{change(rand.IntN(100), o)}))
+			var err error
+			last, err = signer().SignRoot(trust.Root{
+				Repository: "test", Version: s.version, Tree: s.tree, Parent: last.ID(), Size: rand.Uint64N(1 << 40),
+				Stamp: int64(18e8 + s.version), Retention: 48 * time.Hour, Publisher: "builder", Message: fmt.Sprint("Rebuild package ", rand.IntN(1e6)),
+			})
+			check(b, err)
+			roots[i] = last
+		}
+		check(b, s.CommitAll(roots))
+	}
+	for range versions / group {
+		commit(group)
+	}
+	timed := func(name string, work func()) {
+		began := time.Now()
+		work()
+		b.ReportMetric(ms(time.Since(began)), name+"-ms")
+	}
+	timed("expire", func() { check(b, errors.Join(s.Expire(s.VersionNumbers()[:60]...), s.Collect(ctx))) })
+	check(b, s.checkpoint())
+	commit(1)
+	timed("checkpoint", func() { check(b, s.checkpoint()) })
+	timed("idle", func() { check(b, s.Collect(ctx)) })
+	kill(s.Store)
+	timed("restart", func() { s.reopen(b) })
+	timed("first-commit", func() { commit(1) })
+	b.ReportMetric(heapMiB(), "heap-MiB")
+}
+
+func heapMiB() float64 {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc) / (1 << 20)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/object"
@@ -38,7 +39,7 @@ func (s *Store) CommitAll(roots []trust.SignedRoot) error {
 // ageNodeCache forgets the nodes that a new version has put more than cachedVersions back.
 func (s *Store) ageNodeCache(version uint64) {
 	next, _ := s.refs.Before(version, cachedVersions)
-	if aged, ok := s.refs.Before(next.Version, 1); ok {
+	if aged, ok := s.refs.Before(next.Number(), 1); ok {
 		s.background.Go(func() { s.nodes.ForgetReplaced(aged.Tree, next.Tree) })
 	}
 }
@@ -78,10 +79,19 @@ func (s *Store) AcquireWhole(version uint64) (root trust.SignedRoot, release fun
 	return s.refs.AcquireVersion(version, true)
 }
 
-// Versions returns the retained versions, oldest first.
-func (s *Store) Versions() []trust.SignedRoot { return s.refs.Versions() }
+// Versions returns the retained versions, oldest first. There may be very many, and it parses each.
+func (s *Store) Versions() []trust.SignedRoot {
+	roots := s.VersionsBefore(math.MaxUint64, math.MaxInt)
+	slices.Reverse(roots)
+	return roots
+}
 
-// VersionNumbers is Versions without the cost of copying the roots.
+// VersionsBefore returns up to so many of the retained versions below a number, newest first.
+func (s *Store) VersionsBefore(number uint64, limit int) []trust.SignedRoot {
+	return s.refs.VersionsBefore(number, limit)
+}
+
+// VersionNumbers is Versions without the cost of parsing the roots.
 func (s *Store) VersionNumbers() []uint64 { return s.refs.VersionNumbers() }
 
 // Newest returns the highest retained version, if there is one.

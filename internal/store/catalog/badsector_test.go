@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -62,7 +63,7 @@ func TestAnyOneBadSectorLosesNothing(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if diff := cmp.Diff(c.Under("k/"), again.Under("k/"), cmp.Comparer(bytes.Equal)); diff != "" {
+			if diff := cmp.Diff(maps.Collect(c.Under("k/")), maps.Collect(again.Under("k/")), cmp.Comparer(bytes.Equal)); diff != "" {
 				t.Fatalf("after %d changes, without sector %d: %s", i+1, sector, diff)
 			}
 		}

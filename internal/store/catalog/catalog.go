@@ -8,15 +8,15 @@
 package catalog
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -42,8 +42,7 @@ type Catalog struct {
 	log      *disk.Log
 	unsynced bool
 
-	mu     sync.RWMutex
-	values map[string][]byte // changed under both locks
+	values *table // changed under writing
 	size   atomic.Int64
 	stored atomic.Bool
 }
@@ -52,14 +51,10 @@ type Catalog struct {
 // it works on a full disk. damaged counts the lines that it had to skip.
 // The log is padded by a quarter of slack, and rewritten before it outgrows twice its content by an eighth.
 func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
-	c = &Catalog{slack: slack, log: disk.NewLog(dir, FileName, 0o666, slack/4), values: map[string][]byte{}}
+	c = &Catalog{slack: slack, log: disk.NewLog(dir, FileName, 0o666, slack/4), values: newTable()}
 	c.assign(formatKey, []byte(format))
-	data, badSector, err := readAroundBadSector(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return c, 0, nil
-	}
 	var spaced bool
-	for line := range bytes.FieldsSeq(disk.TrimPadding(data)) {
+	badSector, err := readLines(dir, func(line []byte) {
 		if key, value, ok := parseLine(line); ok {
 			c.assign(key, value)
 			c.stored.Store(true)
@@ -67,6 +62,9 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 		} else {
 			damaged++
 		}
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, 0, nil
 	}
 	if badSector != nil {
 		c.log.Retire()
@@ -82,7 +80,7 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if found := string(c.values[formatKey]); found != format {
+	if found := string(c.Get(formatKey)); found != format {
 		return nil, 0, fmt.Errorf("the store has format %q, and this program reads format %s", found, format)
 	}
 	// The last process may have died between a write and its sync.
@@ -90,52 +88,18 @@ func Open(dir disk.Dir, slack int64) (c *Catalog, damaged int, err error) {
 	return c, damaged, errors.Join(disk.UnlessReadOnly(log.Sync()), log.Close(), disk.UnlessReadOnly(dir.Sync()))
 }
 
-// readAroundBadSector returns the log's file, with newlines for one sector that can't be read,
-// and that sector's error. It fails at a second.
-func readAroundBadSector(dir disk.Dir) (data []byte, badSector, err error) {
-	if data, err = dir.ReadFile(FileName); !errors.Is(err, syscall.EIO) {
-		return data, nil, err
-	}
-	file := dir.File(FileName, nil)
-	defer file.Close()
-	size, err := file.Size()
-	if err != nil {
-		return nil, nil, err
-	}
-	data = make([]byte, size)
-	for at := int64(0); at < size; at += disk.Sector {
-		sector := data[at:min(size, at+disk.Sector)]
-		_, err := file.ReadAt(sector, at)
-		if err == nil {
-			continue
-		}
-		if badSector != nil || !errors.Is(err, syscall.EIO) {
-			return nil, nil, err
-		}
-		badSector = err
-		copy(sector, bytes.Repeat([]byte{'\n'}, len(sector)))
-	}
-	return data, badSector, nil
-}
-
 // Get returns a key's value, which must not be changed, or nil.
-func (c *Catalog) Get(key string) []byte {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.values[key]
-}
+func (c *Catalog) Get(key string) []byte { return c.values.get(key) }
 
-// Under returns the keys that have a prefix, without it, and their values.
-func (c *Catalog) Under(prefix string) map[string][]byte {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	found := map[string][]byte{}
-	for key, value := range c.values {
-		if name, ok := strings.CutPrefix(key, prefix); ok {
-			found[name] = value
+// Under yields the keys that have a prefix, without it, and their values.
+func (c *Catalog) Under(prefix string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for key, value := range c.values.under(prefix) {
+			if !yield(key[len(prefix):], value) {
+				return
+			}
 		}
 	}
-	return found
 }
 
 // Set durably gives a key a value; an empty one deletes it. After an error the
@@ -156,9 +120,7 @@ func (c *Catalog) set(values map[string][]byte, sync bool) error {
 	if err := c.write(values, sync); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for key, value := range values {
+	for key, value := range page(values).sorted() {
 		c.assign(key, bytes.Clone(value))
 	}
 	return nil
@@ -215,10 +177,22 @@ func (c *Catalog) Close() error {
 }
 
 func (c *Catalog) rewrite(changes map[string][]byte) error {
-	values := maps.Clone(c.values)
-	maps.Copy(values, changes)
-	values[spacedKey] = nil
-	if err := c.log.Rewrite(encode(values)); err != nil {
+	last := page{spacedKey: nil}
+	maps.Copy(last, changes)
+	values := func(yield func(string, []byte) bool) {
+		for key, value := range c.values.under("") {
+			if _, changed := last[key]; !changed && !yield(key, value) {
+				return
+			}
+		}
+		last.sorted()(yield)
+	}
+	err := c.log.RewriteWith(func(file io.Writer) error {
+		out := bufio.NewWriterSize(file, int(min(c.Size()+16*disk.Sector, bufferSize)))
+		writeTwice(out, values)
+		return out.Flush()
+	})
+	if err != nil {
 		c.unsynced = c.unsynced || errors.Is(err, disk.ErrInDoubt)
 		return err
 	}
@@ -229,41 +203,13 @@ func (c *Catalog) rewrite(changes map[string][]byte) error {
 }
 
 func (c *Catalog) assign(key string, value []byte) {
-	if old, ok := c.values[key]; ok {
-		c.size.Add(-linesSize(key, old))
-		delete(c.values, key)
-	}
-	if len(value) > 0 {
-		c.size.Add(linesSize(key, value))
-		c.values[key] = value
-	}
+	old := c.values.set(key, value)
+	c.size.Add(linesSize(key, value) - linesSize(key, old))
 }
 
 func linesSize(key string, value []byte) int64 {
+	if len(value) == 0 {
+		return 0
+	}
 	return 2 * int64(base64.StdEncoding.EncodedLen(2+len(key)+len(value)+disk.ChecksumSize)+2)
-}
-
-// encode returns the lines for some values, then a sector of newlines, and then the same lines again.
-func encode(values map[string][]byte) []byte {
-	var lines []byte
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		lines = appendLine(lines, key, values[key])
-	}
-	return slices.Concat(lines, bytes.Repeat([]byte{'\n'}, disk.Sector), lines)
-}
-
-// appendLine gives a line two newlines of its own, so that no single byte joins two lines.
-func appendLine(dst []byte, key string, value []byte) []byte {
-	unit := disk.AppendChecksum(slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), []byte(key), value))
-	return append(base64.StdEncoding.AppendEncode(append(dst, '\n'), unit), '\n')
-}
-
-func parseLine(line []byte) (key string, value []byte, ok bool) {
-	unit, err := base64.StdEncoding.AppendDecode(nil, line)
-	data, ok := disk.CutChecksum(unit)
-	length, n := binary.Uvarint(data)
-	if err != nil || !ok || n <= 0 || length > uint64(len(data)-n) {
-		return "", nil, false
-	}
-	return string(data[n:][:length]), data[n:][length:], true
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 
@@ -40,7 +41,7 @@ func TestAnyOneDamagedByteLosesNothing(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if diff := cmp.Diff(map[string][]byte{"\xff\n": []byte("\x00new\n")}, c.Under("k/")); diff != "" {
+			if diff := cmp.Diff(map[string][]byte{"\xff\n": []byte("\x00new\n")}, maps.Collect(c.Under("k/"))); diff != "" {
 				t.Fatalf("byte %d as %#x: %s", i, b, diff)
 			}
 		}

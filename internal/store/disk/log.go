@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"sync/atomic"
 
@@ -136,6 +137,14 @@ func (l *Log) Sync() error {
 
 // Rewrite gives the log new content, atomically and durably, and opens it.
 func (l *Log) Rewrite(data []byte) error {
+	return l.RewriteWith(func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// RewriteWith is Rewrite for content that is too large for memory.
+func (l *Log) RewriteWith(write func(io.Writer) error) error {
 	oldEnd := int64(-1)
 	if l.IsOpen() {
 		oldEnd = l.end
@@ -152,23 +161,24 @@ func (l *Log) Rewrite(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := l.install(spare, data, stale); err != nil {
+	if err := l.install(spare, write, stale); err != nil {
 		return errors.Join(err, spare.Close())
 	}
 	l.file = spare
 	l.retired = false
-	l.end = int64(len(data))
 	l.spareEnd = oldEnd
 	return nil
 }
 
 // install fills the spare and makes it the log. The old log becomes the spare, but
 // only once no crash can bring it back under the log's name.
-func (l *Log) install(spare Handle, data []byte, stale int64) error {
-	if _, err := spare.WriteAt(data, 0); err != nil {
+func (l *Log) install(spare Handle, write func(io.Writer) error, stale int64) error {
+	out := io.NewOffsetWriter(spare, 0)
+	if err := write(out); err != nil {
 		return err
 	}
-	if err := writeZeros(spare, int64(len(data)), stale); err != nil {
+	l.end, _ = out.Seek(0, io.SeekCurrent) // which can't fail
+	if err := writeZeros(spare, l.end, stale); err != nil {
 		return err
 	}
 	if err := spare.Sync(); err != nil {

@@ -2,9 +2,12 @@ package refs
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -13,8 +16,8 @@ import (
 // Catalog is the durable map in which a list is saved. An empty value deletes a key.
 type Catalog interface {
 	Get(key string) []byte
-	// Under returns the keys that have a prefix, without it.
-	Under(prefix string) map[string][]byte
+	// Under yields the keys that have a prefix, without it.
+	Under(prefix string) iter.Seq2[string, []byte]
 	// SetAll is durable when it returns.
 	SetAll(values map[string][]byte) error
 	// SetLazily may be undone by a power cut.
@@ -35,22 +38,25 @@ type List struct {
 
 	editing sync.Mutex // orders changes, and is held while the catalog is written
 
-	// mu is never held across I/O. The next three fields change under both locks.
+	// mu is never held across I/O. The next four fields change under both locks.
 	mu       sync.Mutex
-	refs     map[string]Ref     // by key, versions included
-	versions []trust.SignedRoot // the roots of those that are versions, in order
-	expired  uint64             // the highest version ever expired
+	refs     map[string]Ref   // by key, but for versions
+	versions []version        // in order; their roots stay in the catalog
+	newest   trust.SignedRoot // of the last
+	expired  uint64           // the highest version ever expired
 
-	freeing    []uint64           // ended versions that no collection has yet dealt with, in that order
-	holds      map[object.ID]int  // refs, readers and commits under way, by tree
-	unheld     map[object.ID]bool // trees that have lost their last hold since TakeReleased
-	incomplete map[object.ID]bool // held trees that were found to have lost objects
+	roots      *simplelru.LRU[uint64, trust.SignedRoot] // of versions in the list
+	freeing    []uint64                                 // ended versions that no collection has yet dealt with, in that order
+	holds      map[object.ID]int                        // refs, readers and commits under way, by tree
+	unheld     map[object.ID]bool                       // trees that have lost their last hold since TakeReleased
+	incomplete map[object.ID]bool                       // held trees that were found to have lost objects
 }
 
 // Load reads the list in a catalog. released is called whenever a tree loses its last hold, and
 // must neither block nor use the list.
 func Load(catalog Catalog, released func()) (*List, error) {
 	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, unheld: map[object.ID]bool{}, incomplete: map[object.ID]bool{}}
+	l.roots, _ = simplelru.NewLRU[uint64, trust.SignedRoot](cachedRoots, nil) // fails only for a size below 1
 	if err := l.loadVersions(); err != nil {
 		return nil, err
 	}
@@ -72,6 +78,11 @@ func (l *List) All(only ...Kind) []Ref {
 	for _, ref := range l.refs {
 		if len(only) == 0 || slices.Contains(only, ref.Kind) {
 			all = append(all, ref)
+		}
+	}
+	if len(only) == 0 || slices.Contains(only, Version) {
+		for _, v := range slices.Backward(l.versions) {
+			all = append(all, v.ref())
 		}
 	}
 	l.mu.Unlock()
@@ -117,7 +128,7 @@ func (l *List) RemoveDurably(ref Ref) error {
 func (l *List) remove(ref Ref, set func(key string, value []byte) error) error {
 	l.editing.Lock()
 	defer l.editing.Unlock()
-	if l.refs[ref.key()] != ref {
+	if !l.has(ref) {
 		return nil
 	}
 	if ref.Kind.Lifetime() == UntilExpired {
@@ -139,6 +150,15 @@ func (l *List) save(changes map[string][]byte) error {
 	return l.catalog.SetAll(changes)
 }
 
+// has needs either lock.
+func (l *List) has(ref Ref) bool {
+	if ref.Kind != Version {
+		return l.refs[ref.key()] == ref
+	}
+	i, exists := l.find(ref.Number())
+	return exists && l.versions[i].ref() == ref
+}
+
 // insert and delete are the only changes to refs. They need mu.
 func (l *List) insert(ref Ref) {
 	l.holds[ref.Tree]++
@@ -157,7 +177,7 @@ func (l *List) delete(ref Ref) {
 func (l *List) Acquire(ref Ref) (release func(), ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.refs[ref.key()] != ref {
+	if !l.has(ref) {
 		return nil, false
 	}
 	return l.hold(ref.Tree), true
@@ -224,11 +244,17 @@ func (l *List) Held() (trees []object.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	rest := maps.Clone(l.holds)
-	for _, ref := range slices.SortedFunc(maps.Values(l.refs), compare) {
-		if rest[ref.Tree] > 0 {
-			trees = append(trees, ref.Tree)
-			delete(rest, ref.Tree)
+	take := func(tree object.ID) {
+		if rest[tree] > 0 {
+			trees = append(trees, tree)
+			delete(rest, tree)
 		}
+	}
+	for _, v := range slices.Backward(l.versions) { // no kind has a higher priority
+		take(v.tree)
+	}
+	for _, ref := range slices.SortedFunc(maps.Values(l.refs), compare) {
+		take(ref.Tree)
 	}
 	return slices.AppendSeq(trees, maps.Keys(rest))
 }
@@ -254,6 +280,11 @@ func (l *List) Incomplete() (refs []Ref) {
 	for _, ref := range l.refs {
 		if l.incomplete[ref.Tree] {
 			refs = append(refs, ref)
+		}
+	}
+	for _, v := range l.versions {
+		if l.incomplete[v.tree] {
+			refs = append(refs, v.ref())
 		}
 	}
 	slices.SortFunc(refs, compare)

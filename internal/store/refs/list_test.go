@@ -2,6 +2,7 @@ package refs
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -18,14 +19,14 @@ type mapCatalog struct {
 
 func (c *mapCatalog) Get(key string) []byte { return c.values[key] }
 
-func (c *mapCatalog) Under(prefix string) map[string][]byte {
+func (c *mapCatalog) Under(prefix string) iter.Seq2[string, []byte] {
 	found := map[string][]byte{}
 	for key, value := range c.values {
 		if name, ok := strings.CutPrefix(key, prefix); ok && len(value) > 0 {
 			found[name] = value
 		}
 	}
-	return found
+	return maps.All(found)
 }
 
 func (c *mapCatalog) SetAll(values map[string][]byte) error {

@@ -1,7 +1,9 @@
 package refs
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -18,7 +20,46 @@ import (
 // ErrNotHeld is a version that the list does not have and has not seen expire.
 var ErrNotHeld = fail.As(fail.ErrUnavailable, "version not held")
 
-func refOf(root trust.SignedRoot) Ref { return Numbered(Version, root.Version, root.Tree) }
+// A version takes 40 bytes here, and about 60 among the holds.
+type version struct {
+	number uint64
+	tree   object.ID
+}
+
+func (v version) ref() Ref { return Numbered(Version, v.number, v.tree) }
+
+func versionKey(number uint64) string { return version{number: number}.ref().key() }
+
+// cachedRoots is how many roots are kept parsed.
+const cachedRoots = 256
+
+// root returns a version's root, unless it is not in the list, or has just left the catalog. It needs mu.
+func (l *List) root(number uint64) (trust.SignedRoot, bool) {
+	if number == l.newest.Version {
+		return l.newest, number > 0
+	}
+	if root, ok := l.roots.Get(number); ok {
+		return root, true
+	}
+	if _, exists := l.find(number); !exists {
+		return trust.SignedRoot{}, false
+	}
+	root, err := trust.ParseRoot(bytes.Clone(l.catalog.Get(versionKey(number))))
+	if err != nil {
+		return trust.SignedRoot{}, false
+	}
+	l.roots.Add(number, root)
+	return root, true
+}
+
+// findNewest follows each change to the versions. It needs both locks.
+func (l *List) findNewest() {
+	var number uint64
+	if len(l.versions) > 0 {
+		number = l.versions[len(l.versions)-1].number
+	}
+	l.newest, _ = l.root(number)
+}
 
 func (l *List) loadVersions() error {
 	if text := l.catalog.Get(expiredKey); text != nil {
@@ -29,20 +70,22 @@ func (l *List) loadVersions() error {
 		l.expired = expired
 	}
 	for name, note := range l.catalog.Under(versionPrefix) {
-		root, err := trust.ParseRoot(note)
-		if err != nil {
+		number, numberErr := strconv.ParseUint(name, 10, 64)
+		tree, treeErr := trust.TreeOfRoot(note)
+		if err := errors.Join(numberErr, treeErr); err != nil {
 			return fmt.Errorf("version %q: %w", name, err)
 		}
-		l.versions = append(l.versions, root)
-		l.insert(refOf(root))
+		l.versions = append(l.versions, version{number, tree})
+		l.holds[tree]++
 	}
-	slices.SortFunc(l.versions, func(a, b trust.SignedRoot) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortFunc(l.versions, func(a, b version) int { return cmp.Compare(a.number, b.number) })
+	l.findNewest()
 	return nil
 }
 
 // find needs either lock.
-func (l *List) find(version uint64) (int, bool) {
-	return slices.BinarySearchFunc(l.versions, version, func(v trust.SignedRoot, n uint64) int { return cmp.Compare(v.Version, n) })
+func (l *List) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.versions, number, func(v version, n uint64) int { return cmp.Compare(v.number, n) })
 }
 
 // AddVersions durably adds versions with distinct numbers, and returns those that are new. If it
@@ -52,8 +95,8 @@ func (l *List) AddVersions(roots []trust.SignedRoot) (added []trust.SignedRoot, 
 	defer l.editing.Unlock()
 	notes := map[string][]byte{}
 	for _, root := range roots {
-		i, exists := l.find(root.Version)
-		if exists && l.versions[i].ID() != root.ID() {
+		known, exists := l.Root(root.Version)
+		if exists && known.ID() != root.ID() {
 			return nil, fail.As(fail.ErrCorrupt, "the store already has a different root with the number %d", root.Version)
 		}
 		if exists {
@@ -63,7 +106,7 @@ func (l *List) AddVersions(roots []trust.SignedRoot) (added []trust.SignedRoot, 
 			return nil, err // it could not be read back
 		}
 		added = append(added, root)
-		notes[refOf(root).key()] = root.Note
+		notes[versionKey(root.Version)] = root.Note
 	}
 	if err := l.save(notes); err != nil {
 		return nil, err
@@ -72,9 +115,11 @@ func (l *List) AddVersions(roots []trust.SignedRoot) (added []trust.SignedRoot, 
 	defer l.mu.Unlock()
 	for _, root := range added {
 		i, _ := l.find(root.Version)
-		l.versions = slices.Insert(l.versions, i, root)
-		l.insert(refOf(root))
+		l.versions = slices.Insert(l.versions, i, version{root.Version, root.Tree})
+		l.roots.Add(root.Version, root)
+		l.holds[root.Tree]++
 	}
+	l.findNewest()
 	return added, nil
 }
 
@@ -108,8 +153,8 @@ func (l *List) Drop(versions ...uint64) error {
 func (l *List) removeVersions(versions []uint64) error {
 	deletions := map[string][]byte{}
 	for _, version := range versions {
-		if i, exists := l.find(version); exists {
-			deletions[refOf(l.versions[i]).key()] = nil
+		if _, exists := l.find(version); exists {
+			deletions[versionKey(version)] = nil
 		}
 	}
 	if err := l.save(deletions); err != nil {
@@ -117,13 +162,17 @@ func (l *List) removeVersions(versions []uint64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, version := range versions {
-		if i, exists := l.find(version); exists {
-			l.delete(refOf(l.versions[i])) // in the same step, so that a collection which sees it in freeing can free it
-			l.versions = slices.Delete(l.versions, i, i+1)
-			l.freeing = append(l.freeing, version)
+	ended := slices.Sorted(slices.Values(versions))
+	l.versions = slices.DeleteFunc(l.versions, func(v version) bool {
+		_, found := slices.BinarySearch(ended, v.number)
+		if found {
+			l.unhold(v.tree) // in the same step, so that a collection which sees it in freeing can free it
+			l.roots.Remove(v.number)
+			l.freeing = append(l.freeing, v.number)
 		}
-	}
+		return found
+	})
+	l.findNewest()
 	return nil
 }
 
@@ -132,32 +181,47 @@ func (l *List) removeVersions(versions []uint64) error {
 func (l *List) AcquireVersion(version uint64, whole bool) (root trust.SignedRoot, release func(), err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i, exists := l.find(version)
+	root, exists := l.root(version)
 	switch {
 	case !exists && version > 0 && version <= l.expired:
 		return trust.SignedRoot{}, nil, fail.As(fail.ErrExpired, "version %d has expired", version)
 	case !exists:
 		return trust.SignedRoot{}, nil, fail.As(ErrNotHeld, "this server does not hold version %d", version)
-	case whole && l.incomplete[l.versions[i].Tree]:
+	case whole && l.incomplete[root.Tree]:
 		return trust.SignedRoot{}, nil, fail.As(fail.ErrUnavailable, "the disk has lost part of it, so it is not offered until that has been fetched again")
 	}
-	return l.versions[i], l.hold(l.versions[i].Tree), nil
+	return root, l.hold(root.Tree), nil
 }
 
-// Versions returns the versions' roots, oldest first.
-func (l *List) Versions() []trust.SignedRoot {
+// Root returns a version's root, if it is in the list.
+func (l *List) Root(number uint64) (trust.SignedRoot, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.versions)
+	return l.root(number)
 }
 
-// VersionNumbers is Versions without the cost of copying the roots.
+// VersionsBefore returns the roots of up to so many versions below a number, newest first.
+func (l *List) VersionsBefore(number uint64, limit int) (roots []trust.SignedRoot) {
+	for len(roots) < limit {
+		ref, ok := l.Before(number, 1)
+		if !ok {
+			break
+		}
+		number = ref.Number()
+		if root, ok := l.Root(number); ok {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+// VersionNumbers is Versions without the cost of parsing the roots.
 func (l *List) VersionNumbers() []uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	numbers := make([]uint64, len(l.versions))
 	for i := range l.versions {
-		numbers[i] = l.versions[i].Version
+		numbers[i] = l.versions[i].number
 	}
 	return numbers
 }
@@ -166,10 +230,7 @@ func (l *List) VersionNumbers() []uint64 {
 func (l *List) Newest() (trust.SignedRoot, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.versions) == 0 {
-		return trust.SignedRoot{}, false
-	}
-	return l.versions[len(l.versions)-1], true
+	return l.newest, len(l.versions) > 0
 }
 
 // maxSearched bounds the versions that NewestTree and OldestTree look at.
@@ -189,24 +250,24 @@ func (l *List) OldestTree(suitable func(object.ID) bool) object.ID {
 	return firstTree(slices.All(l.versions[:min(len(l.versions), maxSearched)]), suitable)
 }
 
-func firstTree(versions iter.Seq2[int, trust.SignedRoot], suitable func(object.ID) bool) object.ID {
+func firstTree(versions iter.Seq2[int, version], suitable func(object.ID) bool) object.ID {
 	for _, v := range versions {
-		if suitable(v.Tree) {
-			return v.Tree
+		if suitable(v.tree) {
+			return v.tree
 		}
 	}
 	return object.ID{}
 }
 
-// Before returns the version that is so many places below another in the list, if there is one.
-func (l *List) Before(version uint64, places int) (trust.SignedRoot, bool) {
+// Before returns the version that is so many places below a number, if there is one.
+func (l *List) Before(number uint64, places int) (Ref, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i, exists := l.find(version)
-	if !exists || i < places {
-		return trust.SignedRoot{}, false
+	i, _ := l.find(number)
+	if i < places {
+		return Ref{}, false
 	}
-	return l.versions[i-places], true
+	return l.versions[i-places].ref(), true
 }
 
 // Kept describes the versions that take space on the disk.
@@ -224,7 +285,7 @@ func (l *List) Kept() Kept {
 	kept := Kept{Count: len(l.versions) + len(l.freeing), Freeing: len(l.freeing)}
 	numbers := slices.Clone(l.freeing)
 	if len(l.versions) > 0 {
-		numbers = append(numbers, l.versions[0].Version)
+		numbers = append(numbers, l.versions[0].number)
 	}
 	if len(numbers) > 0 {
 		kept.Oldest = slices.Min(numbers)
