@@ -119,7 +119,8 @@ func (m *Mirror) checkIns(ctx context.Context) {
 	defer time.AfterFunc(firstAdviceWait, f.markAdvised).Stop()
 	defer f.markAdvised()
 	planWait := firstPlanWait
-	if f.place.Plan != nil { // only this goroutine changes it
+	hadPlan := f.place.Plan != nil // only this goroutine changes it
+	if hadPlan {
 		planWait = firstAdviceWait
 	}
 	defer time.AfterFunc(planWait, f.markPlanned).Stop()
@@ -148,7 +149,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
 		f.markAdvised()
-		if !advice.Forming {
+		if hadPlan || !advice.Forming {
 			f.markPlanned()
 		} else if f.awaitsPlan() {
 			next = jitter(awaitingPlanEvery)
