@@ -16,7 +16,7 @@ the server says that it has not complied: it may be the only copy.
 
 **Test** `TestCopiesThatWereFreedEarlierAreErased`, `TestDamageToAnAbandonedUploadGoesAtOnce`, `TestATakedownLeavesAVersionWithARottenFileOnOffer`,
 `TestABadSectorHoldsUpNoTakedown` and `TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused`, seen to fail without their fixes. The three cases passed, with their variants.
-lone-damage-blocks-takedown no longer sets up, since `publish` now spools a piped tar before it uploads. With 0.4.0 as its publisher, and nothing else changed, it passes.
+lone-damage-blocks-takedown now fails its last check. The bytes and the damage go at once, but the node [stays `pending`](../refs.md#complied) until the abandoned upload has lapsed. With a lease of a minute, it then complies.
 The second and third tests cover it: damage under an open lease goes, and damage in the same pack holds up no erasure.
 
 **Cost** Each order reads the dead space, up to a tenth of the store. A server without the file's chunk list rewrites every pack that has dead space, which may
