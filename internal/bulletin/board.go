@@ -84,7 +84,6 @@ type Board struct {
 	store    Store
 	state    atomic.Pointer[State]
 	nodeSets nodeSetCache
-	arrivals arrivals
 	saved    checkpointLog
 
 	withdrawing sync.Mutex
@@ -245,9 +244,6 @@ func (b *Board) PostWhole(root trust.SignedRoot) {
 			return false
 		}
 		b.advanceNewest(s, root)
-		if root.Version == s.Newest.Version {
-			b.arrivals.supersede()
-		}
 		s.Whole = root.Version
 		s.BehindSince = time.Time{}
 		for _, seen := range b.recent {

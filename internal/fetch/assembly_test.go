@@ -20,7 +20,7 @@ func (f *fixture) farPeers() []*server {
 		peer.pipe = own
 		peer.roundTrip = 60 * time.Millisecond
 	}
-	f.usePeers(peers)
+	f.pool.Use(Sources{Peers: asSources(peers)})
 	return peers
 }
 
@@ -40,6 +40,27 @@ func (l partLiar) Parts(ctx context.Context, id object.ID, span object.Span, eac
 	return l.server.Parts(ctx, id, span, func(part object.Part) error {
 		part.Data = make([]byte, len(part.Data))
 		return each(part)
+	})
+}
+
+func TestARelayThatLiesIsNamedByItsFirstObject(t *testing.T) {
+	scenario(t, partedCount, partedSize, func(f *fixture) {
+		peers := f.farPeers()
+		f.usePeers(peers)
+		usual := f.fetchAll()
+		peers[1].tamper = spoil
+
+		before := f.pool.Received()
+		took := f.fetchAll()
+		ratio := float64(f.pool.Received()-before) / (partedCount * partedSize)
+		if took > 3*usual/2 || ratio > 1.25 || !slices.Equal(f.liars(), []string{"b"}) {
+			f.Errorf("took %v against %v, and %.2f times the bytes; banned: %v", took, usual, ratio, f.liars())
+		}
+		asked := peers[1].requests.Load()
+		f.fetchAll()
+		if peers[1].requests.Load() != asked {
+			f.Error("the liar was asked again")
+		}
 	})
 }
 

@@ -29,7 +29,12 @@ type (
 	Item = schedule.Item
 	// Batch is objects that are wanted together.
 	Batch = schedule.Batch
+	// Priority says whose objects go first.
+	Priority = schedule.Priority
 )
+
+// Staging is the priority of a tree that spreads before it is a version.
+const Staging = schedule.Staging
 
 // Unsized returns items for objects whose sizes are unknown. Each is then
 // fetched whole, over one connection.
@@ -92,7 +97,7 @@ func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), each func(ob
 	group.SetLimit(jobsAtOnce)
 	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
 		group.Go(func() error {
-			left := p.run(ctx, Batch{Items: items, Version: b.Version, Wait: b.Wait, Urgent: b.Urgent}, queued, deliver)
+			left := p.run(ctx, Batch{Items: items, Version: b.Version, Priority: b.Priority, Wait: b.Wait, Urgent: b.Urgent}, queued, deliver)
 			mu.Lock()
 			defer mu.Unlock()
 			if stopped != nil || left == nil {

@@ -59,6 +59,7 @@ type Pool struct {
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
 	sources   map[string]Source
+	place     string // see [wire.Spread]
 	jobs      map[*schedule.Job]*job
 	requests  map[*schedule.Request]*request
 	leftovers leftovers

@@ -34,6 +34,11 @@ func (p *Pool) start(planned *schedule.Request) {
 	r.pool = p
 	r.rate = p.scheduler.Rate()
 	ctx, cancel := context.WithCancel(r.job.ctx)
+	spread := wire.Spread{Stage: planned.Job.Priority == Staging}
+	if planned.Wait > 0 {
+		spread.Version, spread.Place = planned.Job.Version, p.place
+	}
+	ctx = wire.Spreading(ctx, spread)
 	r.cancel = cancel
 	p.requests[planned] = r
 	r.job.requests.Go(func() {
@@ -68,7 +73,7 @@ func (r *request) askForObjects(ctx context.Context) error {
 		ids[i] = want.ID
 		owed[want.ID] = want
 	}
-	err := r.from.Objects(ctx, ids, r.Job.Wait, func(record object.Record) error {
+	err := r.from.Objects(ctx, ids, r.Wait, func(record object.Record) error {
 		want := owed[record.ID]
 		if want == nil {
 			return fail.As(fail.ErrCorrupt, "sent object %s unasked", record.ID)

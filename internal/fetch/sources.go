@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
 )
 
@@ -15,7 +14,7 @@ type Sources struct {
 	Peers []Source
 	// Standbys, in their order, take what the peers lack or are slow to send.
 	Standbys []Source
-	// LastResorts are asked only for the pool's share, for what no other source
+	// LastResorts are asked only where a route leads to them, for what no other source
 	// has, and while the others send next to nothing.
 	LastResorts []Source
 }
@@ -49,9 +48,19 @@ func (p *Pool) SetSources(ordered []Source, lastResorts ...Source) {
 	p.Use(Sources{Peers: ordered[:first], Standbys: ordered[first:], LastResorts: lastResorts})
 }
 
-// SetShare sets the objects for which a last resort is as good as a peer.
-func (p *Pool) SetShare(share schedule.Arc) {
-	p.update(func(time.Time) { p.scheduler.SetShare(share) })
+// SetRoutes says which peers to ask for each object of a tree that is spreading. place is the
+// caller's own, by which they decide whether it may wait for them.
+func (p *Pool) SetRoutes(routes schedule.Routes, place string) {
+	p.update(func(time.Time) {
+		p.place = place
+		p.scheduler.SetRoutes(routes)
+	})
+}
+
+// FeedConnections is how many connections to the origin's nodes the pool will want at once, if they are distant.
+func (p *Pool) FeedConnections() (count int) {
+	p.note(func(time.Time) { count = p.scheduler.FeedConnections() })
+	return count
 }
 
 // SetRelays says whether the caller passes objects on, for which a rationing origin prefers it.
@@ -59,13 +68,15 @@ func (p *Pool) SetRelays(relays bool) { p.relays.Store(relays) }
 
 // SourceStats is what a pool has seen of one source.
 type SourceStats struct {
-	Source    Source
-	RoundTrip time.Duration // zero until one has been seen
-	Latency   time.Duration // how long a small request is expected to take
-	Verified  uint64        // bytes of right objects
-	Failures  int           // outages since it last answered well
-	Cramped   bool          // it allows few connections
-	Lied      bool          // it is backed off for sending wrong bytes
+	Source     Source
+	RoundTrip  time.Duration // zero until one has been seen
+	Latency    time.Duration // how long a small request is expected to take
+	Verified   uint64        // bytes of right objects
+	Waited     time.Duration // how long it has owed objects of trees that were spreading
+	PassedOver int           // how often it has lagged with those
+	Failures   int           // outages since it last answered well
+	Cramped    bool          // it allows few connections
+	Lied       bool          // it is backed off for sending wrong bytes
 }
 
 // Stats describes the sources in their order, except that those which have
@@ -74,23 +85,19 @@ func (p *Pool) Stats() (stats []SourceStats) {
 	p.note(func(now time.Time) {
 		for _, s := range p.scheduler.Ranked(now) {
 			stats = append(stats, SourceStats{
-				Source:    p.sources[s.Name],
-				RoundTrip: s.RoundTrip(),
-				Latency:   s.Latency(now),
-				Verified:  s.Verified,
-				Failures:  s.Failures(),
-				Cramped:   s.Cramped(now),
-				Lied:      s.Banned(now),
+				Source:     p.sources[s.Name],
+				RoundTrip:  s.RoundTrip(),
+				Latency:    s.Latency(now),
+				Verified:   s.Verified,
+				Waited:     s.Waited,
+				PassedOver: s.PassedOver,
+				Failures:   s.Failures(),
+				Cramped:    s.Cramped(now),
+				Lied:       s.Banned(now),
 			})
 		}
 	})
 	return stats
-}
-
-// Standings says how the peers have done.
-func (p *Pool) Standings() (standings []schedule.Standing) {
-	p.note(func(now time.Time) { standings = p.scheduler.Standings(now) })
-	return standings
 }
 
 // Sources returns the sources in the order of [Pool.Stats].
@@ -106,16 +113,6 @@ func (p *Pool) noteOf(source Source, event func(*schedule.Source, time.Time)) {
 	p.note(func(now time.Time) {
 		if s := p.scheduler.Source(source.String()); s != nil {
 			event(s, now)
-		}
-	})
-}
-
-// Offer notes what a peer says it holds: a version whole, and some objects that
-// it has just received.
-func (p *Pool) Offer(peer Source, whole uint64, hints []object.Hint) {
-	p.noteOf(peer, func(s *schedule.Source, now time.Time) {
-		if p.scheduler.Offer(s, whole, hints) {
-			p.step(now)
 		}
 	})
 }

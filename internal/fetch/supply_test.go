@@ -26,13 +26,10 @@ func asSources(servers []*server) (sources []Source) {
 	return sources
 }
 
-// usePeers makes the fixture a mirror whose peers say that they hold the version.
+// usePeers makes the fixture a mirror whose peers hold the version.
 func (f *fixture) usePeers(peers []*server, origins ...*server) {
 	f.version = 1
 	f.pool.Use(Sources{Peers: asSources(peers), LastResorts: asSources(origins)})
-	for _, peer := range peers {
-		f.pool.Offer(peer, f.version, nil)
-	}
 }
 
 // useEmptyRelay makes the fixture a mirror whose one peer has nothing.
@@ -42,16 +39,13 @@ func (f *fixture) useEmptyRelay() (relay *server) {
 	return relay
 }
 
-// give has a relay offer some of the objects.
+// give has a relay receive some of the objects.
 func (f *fixture) give(relay *server, items []Item) {
 	relay.mu.Lock()
-	var hints []object.Hint
 	for _, item := range items {
 		relay.objects[item.ID] = f.records[item.ID]
-		hints = append(hints, item.ID.Hint())
 	}
 	relay.mu.Unlock()
-	f.pool.Offer(relay, 0, hints)
 }
 
 func discard(object.Object) error { return nil }
@@ -125,21 +119,10 @@ func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
 	}
 }
 
-func TestAPeerThatKeepsOfferingWhatItLacksDoesNotPutTheOriginOff(t *testing.T) {
+func TestARelayThatLacksEverythingDoesNotPutTheOriginOff(t *testing.T) {
 	scenario(t, 1000, 100, func(f *fixture) {
 		relay := f.useEmptyRelay()
 		relay.pipe = &pipe{rate: 1e6}
-		var hints []object.Hint
-		for _, id := range f.ids {
-			hints = append(hints, id.Hint())
-		}
-		ctx, stop := context.WithCancel(f.Context())
-		defer stop()
-		go func() {
-			for sleep(ctx, 5*time.Millisecond) == nil {
-				f.pool.Offer(relay, 0, hints)
-			}
-		}()
 		if err := f.fetchWithin(originWait+time.Second, 1, f.items...); err != nil {
 			f.Error(err)
 		}

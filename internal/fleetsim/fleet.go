@@ -106,10 +106,12 @@ type host struct {
 	url      string
 	up, down *link
 	fault    Fault
+	place    fleet.Place
 
 	newest, whole  uint64
 	held           []bool // by index in Fleet.objects
 	followers      []*mirror
+	parked         []*request
 	sent, received int
 	ration         fleet.Ration // of an origin node
 }

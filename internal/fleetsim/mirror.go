@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -19,11 +17,11 @@ const (
 	fewRelays        = 8
 	stepBytes        = 4 << 20
 	aheadSteps       = 8
+	aheadWindows     = 64
+	mostSteps        = 128
+	newsSources      = 3
 	retryAfter       = 250 * ms
 	idleTimeout      = 20 * time.Second
-	warmRing         = 900
-	mostWarm         = 32
-	warmFrom         = 40 * ms
 )
 
 // mirror does what packages mirror, transfer and fetch do around a scheduler.
@@ -37,17 +35,14 @@ type mirror struct {
 	advised    bool
 	candidates []string
 	share      fleet.Share
-	peers      schedule.Peers
+	plan       fleet.Plan
 	followed   []*host
 	verified   map[string]uint64 // bytes from each source, since the last report
 
-	target      uint64
-	planned     int // objects that have been given to a job
-	jobs        int
-	switches    []time.Duration // when it first held each version, from 1
-	hints       []object.Hint   // not yet offered
-	offering    bool            // an offer has just gone out
-	behindSince time.Duration   // when it last heard of a version while it held the newest
+	target   uint64
+	planned  int // objects that have been given to a job
+	jobs     int
+	switches []time.Duration // when it first held each version, from 1
 
 	running []*request
 	idle    map[*host][]*connection
@@ -78,7 +73,7 @@ func (m *mirror) checkIn() {
 		URL: m.url, Relay: m.Relay, Mesh: true, Advised: m.advised, Version: m.whole,
 		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate())},
 		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
-		Share:     m.share, SourcesSum: fleet.SumOf(m.candidates), Received: m.verified,
+		Share:     m.share, SourcesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),
 	}
 	if m.boasts() {
 		report.Link.Down = 100_000 * mbit
@@ -94,7 +89,11 @@ func (m *mirror) checkIn() {
 		m.candidates = advice.Sources
 	}
 	m.share = advice.Share
-	m.scheduler.SetShare(schedule.Arc(m.share))
+	if advice.Plan != nil {
+		m.plan = *advice.Plan
+		m.place = m.plan.Self
+	}
+	m.scheduler.SetRoutes(m.plan.Routes())
 	if m.advised {
 		m.arrange()
 	} else {
@@ -107,16 +106,30 @@ func (m *mirror) checkIn() {
 	m.after(advice.Next*3/5+m.upTo(advice.Next*2/5), m.checkIn)
 }
 
-// arrange chooses the peers, and listens to their offers.
+// relays returns those in the plan and the spares, in the order in which they should hear of a version.
+func (m *mirror) relays() (urls []string) {
+	for _, tier := range [][]fleet.Relay{m.plan.Holders, m.plan.Feeders, m.plan.Standby} {
+		for i := range tier {
+			if url := tier[(i+int(m.number))%len(tier)].URL; url != "" && url != m.url {
+				urls = append(urls, url)
+			}
+		}
+	}
+	spares := slices.DeleteFunc(slices.Clone(m.candidates), func(url string) bool { return slices.Contains(urls, url) })
+	return append(urls, spares...)
+}
+
+// arrange tells the scheduler of the sources, and listens to the first few.
 func (m *mirror) arrange() {
-	m.peers.Review(m.scheduler.Standings(m.now()), m.now())
 	var specs []schedule.Spec
 	var followed []*host
-	for _, url := range m.peers.Choose(m.candidates, units.Rate(m.scheduler.Rate())) {
+	for _, url := range m.relays() {
 		specs = append(specs, schedule.Spec{Name: url, Role: schedule.Peer})
-		followed = append(followed, m.byURL[url])
+		if len(followed) < newsSources && m.byURL[url].fault != Dead {
+			followed = append(followed, m.byURL[url])
+		}
 	}
-	if !m.share.Empty() || len(m.candidates) < fewRelays {
+	if m.plan.FromOrigin() || len(specs) < fewRelays || len(followed) < newsSources {
 		followed = append(followed, m.origins...)
 	}
 	for _, node := range m.origins {
@@ -142,54 +155,37 @@ func (m *mirror) arrange() {
 }
 
 func (m *mirror) keepWarm(node *host) {
-	if m.share.Empty() || m.jobs > 0 || m.pathBetween(node, &m.host).roundTrip < warmFrom {
-		return
-	}
-	for len(m.idle[node]) < min(1+int(m.share.Width*warmRing)/originNodes, mostWarm) {
+	for m.jobs == 0 && len(m.idle[node]) < m.scheduler.FeedConnections()/originNodes {
 		m.idle[node] = append(m.idle[node], m.connect(node, &m.host))
 	}
 }
 
-// follow opens a stream of offers, whose first names all that has arrived since
-// the source's last whole version.
+// follow opens a stream of offers.
 func (m *mirror) follow(source *host) {
 	source.followers = append(source.followers, m)
 	if source.gone() {
 		return
 	}
 	m.scheduler.Source(source.url).SawRoundTrip(m.delay(&m.host, source)+m.delay(source, &m.host), m.now())
-	var hints []object.Hint
-	for i := m.versions[source.whole].objects; i < len(source.held); i++ {
-		if source.held[i] {
-			hints = append(hints, m.objects[i].ID.Hint())
-		}
-	}
-	m.offer(source, m, hints, 3*m.pathBetween(source, &m.host).roundTrip/2)
+	m.offer(source, m, 3*m.pathBetween(source, &m.host).roundTrip/2)
 }
 
-// announce tells a host's followers of its newest and whole versions.
+// announce tells a host's followers of its newest version.
 func (f *Fleet) announce(from *host) {
 	for _, follower := range from.followers {
-		f.offer(from, follower, nil, 0)
+		f.offer(from, follower, 0)
 	}
 }
 
 // offer sends one message of a stream of offers, after a wait.
-func (f *Fleet) offer(from *host, to *mirror, hints []object.Hint, wait time.Duration) {
+func (f *Fleet) offer(from *host, to *mirror, wait time.Duration) {
 	if from.gone() {
 		return
 	}
 	newest := from.newest
-	whole := from.whole
-	if from.boasts() {
-		whole = newest
-	}
 	f.after(wait+f.delay(from, &to.host), func() {
 		if !slices.Contains(to.followed, from) {
 			return
-		}
-		if to.scheduler.Offer(to.scheduler.Source(from.url), whole, hints) {
-			to.step()
 		}
 		switch {
 		case newest <= to.newest:
@@ -203,7 +199,7 @@ func (f *Fleet) offer(from *host, to *mirror, hints []object.Hint, wait time.Dur
 
 // announcer is the source whose announcements come unasked.
 func (m *mirror) announcer() *host {
-	if !m.share.Empty() {
+	if m.plan.FromOrigin() {
 		return m.origins[0]
 	}
 	return m.followed[0]
@@ -211,9 +207,6 @@ func (m *mirror) announcer() *host {
 
 func (m *mirror) hear(version uint64) {
 	if version > m.newest && !m.gone() {
-		if m.whole == m.newest {
-			m.behindSince = m.elapsed
-		}
 		m.newest = version
 		m.announce(&m.host)
 		m.advance()
@@ -227,11 +220,11 @@ func (m *mirror) advance() {
 		for ; m.whole < m.target; m.whole++ {
 			m.switches = append(m.switches, m.elapsed)
 		}
-		m.announce(&m.host)
+		m.wakeParked()
 		m.target = m.newest
 	}
 	end := m.versions[m.target].objects
-	for m.planned < end && m.jobs < max(aheadSteps, 3*m.scheduler.Window()/stepBytes) {
+	for m.planned < end && m.jobs < min(max(aheadSteps, aheadWindows*m.scheduler.Window()/stepBytes), mostSteps) {
 		first := m.planned
 		for bytes := 0; bytes < stepBytes && m.planned < end; m.planned++ {
 			bytes += m.objects[m.planned].Size
@@ -241,26 +234,17 @@ func (m *mirror) advance() {
 	}
 }
 
-// store keeps an object, and offers it at once unless an offer has just gone out.
+// store keeps an object, and sends it to those who wait for it.
 func (m *mirror) store(want *schedule.Want) {
 	m.held[indexOf(want)] = true
-	m.hints = append(m.hints, want.ID.Hint())
-	if !m.offering {
-		m.offerHints()
-	}
+	m.wakeParked()
 }
 
-// offerHints tells the followers what has arrived, and again after each gap until nothing has.
-func (m *mirror) offerHints() {
-	m.offering = len(m.hints) > 0
-	if !m.offering {
-		return
-	}
-	for _, follower := range m.followers {
-		m.offer(&m.host, follower, m.hints, 0)
-	}
-	m.hints = nil
-	m.after(bulletin.OfferGap(m.elapsed-m.behindSince), m.offerHints)
+func (m *mirror) wakeParked() {
+	m.parked = slices.DeleteFunc(m.parked, func(r *request) bool {
+		r.sendReady(&m.host, 0)
+		return len(r.absent) == 0 || r.ending
+	})
 }
 
 // retry wants again, after a pause, what a job failed to get.

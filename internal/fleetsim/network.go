@@ -100,12 +100,12 @@ func (f *Fleet) connect(from, to *host) *connection {
 	return &connection{Fleet: f, path: f.pathBetween(from, to), from: from, to: to, window: firstWindow, threshold: math.Inf(1)}
 }
 
-// write sends a reply, and calls arrived as its bytes do.
+// write sends some of a reply, and calls arrived as its bytes do.
 func (c *connection) write(bytes int, arrived func(bytes int)) {
 	// The window halves for each timeout that the connection has been idle.
 	timeouts := (c.elapsed - c.lastSent) / (c.roundTrip + minTimeout)
 	c.window = max(c.window/math.Exp2(float64(timeouts)), min(c.window, firstWindow))
-	c.unsent = bytes
+	c.unsent += bytes
 	c.arrived = arrived
 	c.fill()
 }

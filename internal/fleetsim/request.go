@@ -15,11 +15,14 @@ const headerSize = 200
 // request carries out one [schedule.Request] on a connection of its own.
 type request struct {
 	*schedule.Request
-	mirror     *mirror
-	connection *connection
-	progress   schedule.Progress
-	pieces     []piece // yet to arrive
-	ending     bool
+	mirror      *mirror
+	connection  *connection
+	progress    schedule.Progress
+	pieces      []piece          // yet to arrive
+	length      int              // of the reply so far
+	absent      []*schedule.Want // those that the source has yet to answer for
+	parkedUntil time.Duration
+	ending      bool
 }
 
 // piece is a part, a whole object, or word that one is missing.
@@ -62,17 +65,48 @@ func (r *request) answer(source *host) {
 		m.after(m.delay(source, &m.host), func() { r.end(schedule.Rationed) })
 		return
 	}
-	length := headerSize
+	// The reply's first packet is ahead of the rest of its burst.
+	m.after(m.delay(source, &m.host), func() {
+		if !r.ending && !source.gone() {
+			m.scheduler.Replied(r.Request, m.now().Sub(r.progress.Sent), m.now())
+		}
+	})
+	r.absent = slices.Clone(r.Wants)
+	r.parkedUntil = m.elapsed + r.Wait
+	r.sendReady(source, headerSize)
+	if len(r.absent) > 0 {
+		source.parked = append(source.parked, r)
+		r.expire(source)
+	}
+}
+
+// expire answers for what hasn't come when the wait is over.
+func (r *request) expire(source *host) {
+	r.mirror.after(r.parkedUntil-r.mirror.elapsed, func() {
+		if r.sendReady(source, 0); len(r.absent) > 0 {
+			r.expire(source)
+		}
+	})
+}
+
+// sendReady sends so many bytes of a header, and the answers for all the objects that the source won't wait for.
+func (r *request) sendReady(source *host, header int) {
+	m := r.mirror
+	before := r.length
+	r.length += header
 	add := func(p piece) {
-		length += p.size
-		p.end = length
+		r.length += p.size
+		p.end = r.length
 		r.pieces = append(r.pieces, p)
 	}
-	for _, want := range r.Wants {
+	parks := m.elapsed < r.parkedUntil && source.whole < r.Job.Version && source.fault != Withholding
+	r.absent = slices.DeleteFunc(r.absent, func(want *schedule.Want) bool {
 		i := indexOf(want)
 		size := m.objects[i].Size
 		held := source.held[i] || source.fault == Trickling
 		switch {
+		case !held && parks && source.place.Above(m.place, want.ID):
+			return false
 		case !held || source.fault == Withholding:
 			add(piece{want: want, missing: true, size: len(want.ID)})
 		case r.To == 0:
@@ -83,14 +117,12 @@ func (r *request) answer(source *host) {
 				add(piece{want: want, part: part, size: end - start})
 			}
 		}
-	}
-	// The reply's first packet is ahead of the rest of its burst.
-	m.after(m.delay(source, &m.host), func() {
-		if !r.ending && !source.gone() {
-			m.scheduler.Replied(r.Request, m.now().Sub(r.progress.Sent), m.now())
-		}
+		return true
 	})
-	r.connection.write(length, r.arrived)
+	if r.length > before {
+		r.parkedUntil = m.elapsed + r.Wait
+		r.connection.write(r.length-before, r.arrived)
+	}
 }
 
 // admitted asks an origin node's ration.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
@@ -172,7 +171,7 @@ func logTo(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Ou
 func start(t *testing.T, c Config, sources ...string) *running {
 	m, err := Open(c, logTo(t))
 	check(t, err)
-	m.sources.advise(sources, fleet.Share{})
+	m.sources.advise(sources, nil)
 	return run(t, m)
 }
 

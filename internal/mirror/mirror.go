@@ -77,6 +77,9 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		m.floor.bound(0)
 	}
 	m.sources = newSources(repo, c.DownloadLimit, log)
+	if c.relays() && !c.Once {
+		m.sources.self = string(c.Advertise)
+	}
 	if c.Key != "" && !c.Once {
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
@@ -126,7 +129,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
 			return err
 		}
-		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Share)
+		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Plan)
 	}
 	m.floor.noteHeld(m.version())
 	m.reviewSources()
@@ -154,7 +157,6 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 
-	m.store.OnArrival(m.board.Arrived)
 	// All else outlasts the server, so that takedowns still arrive while downloads finish.
 	stopping := ctx
 	ctx, stopped := context.WithCancel(context.WithoutCancel(ctx))

@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -23,19 +22,13 @@ const (
 	// spoken of, before that peer is asked. Each further peer waits as long again.
 	headStart = 100 * time.Millisecond
 
-	// A source's hints are read no faster than one for each bytesPerHint that the link
-	// carries, which is about 1% of it. So one that floods costs little, and one that
-	// is much faster than this mirror leaves some out. An offer itself counts as offerCost.
-	bytesPerHint  = 400
-	leastHintRate = 1000 // a second
-	offerCost     = 2
+	// A source's offers and hints are read no faster than so many a second, so one that floods costs little.
+	offerRate = 1000
+	// offerCost is what an offer itself counts for.
+	offerCost = 20
 
-	// A distant seed keeps connections open to the origin: its share of warmRing, and
-	// up to mostWarm to each node. A new one would cost every publish a round trip on
-	// its longest path. Proxies commonly close one that has been idle for a minute.
-	warmRing  = 900
-	mostWarm  = 32
-	warmFrom  = 40 * time.Millisecond
+	// A distant holder keeps connections open to the origin. A new one would cost every publish a
+	// round trip on its longest path. Proxies commonly close one that has been idle for a minute.
 	warmEvery = 50 * time.Second
 )
 
@@ -73,7 +66,7 @@ func (m *Mirror) followOffers(ctx context.Context) {
 	}
 }
 
-// listen passes one source's offers to the pool, until ctx ends.
+// listen hears of versions from one source's offers, and tells the pool whether it is alive, until ctx ends.
 func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 	pool := m.sources.pool
 	var newest atomic.Uint64
@@ -86,20 +79,18 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 	}
 
 	retry := backoff{longest: 2 * time.Second}
-	pace := rate.NewLimiter(leastHintRate, 2*wire.MaxHints)
+	pace := rate.NewLimiter(offerRate, 2*wire.MaxHints)
 	for {
 		began := time.Now()
 		recovered := sync.OnceFunc(func() { pool.Recovered(source) })
 		err := source.Offers(m.timing(ctx, source), func(offer wire.Offer) {
 			recovered()
-			pool.Offer(source, offer.Whole, offer.Hints)
 			if newest.Swap(offer.Newest) != offer.Newest {
 				select {
 				case spoke <- struct{}{}:
 				default:
 				}
 			}
-			pace.SetLimit(max(leastHintRate, rate.Limit(pool.Rate()/bytesPerHint)))
 			_ = pace.WaitN(ctx, len(offer.Hints)+offerCost) // fails only once ctx has ended
 		})
 		if ctx.Err() != nil {
@@ -162,7 +153,7 @@ func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *
 func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
 	var warmed time.Time
 	for open := 0; delay.For(ctx, reviewPeersEvery); {
-		wanted := m.sources.warmConnections(origin)
+		wanted := 1 + m.sources.pool.FeedConnections()/len(m.sources.origins())
 		if wanted <= open && time.Since(warmed) < warmEvery {
 			continue
 		}
@@ -174,17 +165,4 @@ func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
 		open = wanted
 		warmed = time.Now()
 	}
-}
-
-// warmConnections is how many to keep open to an origin node.
-func (s *sources) warmConnections(origin *wire.Client) int {
-	distant := slices.ContainsFunc(s.pool.Stats(), func(stat fetch.SourceStats) bool {
-		return stat.Source == origin && stat.RoundTrip > warmFrom
-	})
-	if !distant {
-		return 1
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return min(1+int(s.share.Width*warmRing)/len(s.originNodes), mostWarm)
 }

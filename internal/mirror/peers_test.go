@@ -69,7 +69,6 @@ func TestALiarStaysBehindTheOriginAndLosesItsPlace(t *testing.T) {
 		liar := s.ranked()[0]
 		s.pool.BackOff(liar, fail.ErrCorrupt)
 		for range 5 {
-			s.rest(time.Now())
 			s.draw(relays)
 			s.pool.ResetBackoffs()
 			ranked := s.ranked()

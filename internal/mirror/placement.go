@@ -31,7 +31,7 @@ func (m *Mirror) applyPlacement(advice fleet.Advice) {
 	f.place = next
 	f.mu.Unlock()
 	if moved {
-		m.sources.advise(next.Sources, next.Share)
+		m.sources.advise(next.Sources, next.Plan)
 		f.markAdvised()
 		_ = saveMeta(m.store, placementKey, next) // the origin repeats its advice
 	}

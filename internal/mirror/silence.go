@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
@@ -49,7 +50,7 @@ func (s *sources) onlyAnnouncer() *wire.Client {
 	followed := s.followed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(followed) > len(s.peers) {
+	if slices.Contains(followed, s.originNodes[0]) {
 		return nil
 	}
 	return s.announcer()

@@ -1,36 +1,34 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"hash/maphash"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 	"github.com/harborline/slipway/internal/wire"
 )
 
-const (
-	// drawnRelays is how many candidates a mirror picks for itself from the signed list.
-	drawnRelays = 12
-	// A fleet of under fewRelays is small enough for all of it to listen to the origin.
-	fewRelays = 8
-)
+// drawnRelays is how many relays a mirror picks for itself from the signed list.
+const drawnRelays = 8
 
-// sources are the servers that a mirror fetches from. Its peers are some of
-// the candidates, and the origin's nodes are its last resort.
+// sources are the servers that a mirror fetches from: the relays in its plan, some spares, and
+// the origin's nodes.
 type sources struct {
 	pool  *fetch.Pool
 	repo  config.Repo
+	self  string       // the mirror's URL, if it is a relay
+	seed  maphash.Seed // gives it an order of its own among equal relays
 	close func()
 	// originHTTP reaches the origin's nodes, and relayHTTP the addresses that mirrors chose.
 	originHTTP, relayHTTP *http.Client
@@ -38,13 +36,13 @@ type sources struct {
 	rearranged chan struct{}
 
 	mu sync.Mutex
-	// The candidates, best first: a relay found to hold what the others lack, those
-	// that the origin advises, and some drawn from the signed list if it advises none.
+	// The spares: a relay found to hold what the others lack, those that the origin advises, and
+	// some drawn from the signed list if none of those works.
 	found, advised, drawn []string
-	chooser               schedule.Peers
-	peers                 []*wire.Client
-	share                 fleet.Share // what it fetches from the origin, if it is a seed
-	listed                []string    // the origin's nodes in the signed list
+	given                 *fleet.Plan    // by the origin, or nil
+	plan                  fleet.Plan     // in use
+	peers                 []*wire.Client // the relays, those first that hear of a version before this mirror
+	listed                []string       // the origin's nodes in the signed list
 	originNodes           []*wire.Client
 	// The source that is being watched for announcements, and how to stop that.
 	watched     string
@@ -59,6 +57,7 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 		originHTTP: metered,
 		relayHTTP:  wire.Confine(metered, repo.Origins, wire.Literal(repo.Mirrors)),
 		repo:       repo,
+		seed:       maphash.MakeSeed(),
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
 	}
@@ -66,25 +65,27 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 	return s
 }
 
-// advise takes the origin's advice, in place of any before.
-func (s *sources) advise(urls []string, share fleet.Share) {
-	s.pool.SetShare(schedule.Arc(share))
+// advise takes the origin's advice, in place of any before. With no plan, the mirror makes one of its spares.
+func (s *sources) advise(spares []string, plan *fleet.Plan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.advised = urls
-	s.share = share
+	s.advised = spares
+	s.given = plan
 	s.arrange()
 }
 
-// draw keeps some of the listed relays as candidates. They serve a mirror that
+// draw keeps some of the listed relays as spares. They serve a mirror that
 // has no advice, or whose advised relays all fail while the origin is down.
 func (s *sources) draw(relays []trust.Mirror) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	failing := s.failing()
 	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
-		return s.chooser.Rested(url) || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
+		return failing[url] || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
 	})
-	for _, url := range trust.Draw(relays, 2*drawnRelays, rand.ExpFloat64) {
+	fresh := trust.Draw(relays, 2*drawnRelays, rand.ExpFloat64)
+	working := slices.DeleteFunc(slices.Clone(fresh), func(url string) bool { return failing[url] })
+	for _, url := range slices.Concat(working, fresh) {
 		if len(s.drawn) < drawnRelays && !slices.Contains(s.drawn, url) {
 			s.drawn = append(s.drawn, url)
 		}
@@ -100,11 +101,57 @@ func (s *sources) setFound(url string) {
 	s.arrange()
 }
 
-// arrange chooses the peers, and tells the pool. The caller holds mu.
+// failing returns the sources that have lied, or failed twice running.
+func (s *sources) failing() map[string]bool {
+	failing := map[string]bool{}
+	for _, stat := range s.pool.Stats() {
+		failing[stat.Source.String()] = stat.Lied || stat.Failures >= 2
+	}
+	return failing
+}
+
+// spares returns the relays to ask when those in the plan fail. The caller holds mu.
+func (s *sources) spares() []string {
+	failing := s.failing()
+	spares := slices.Concat(s.found, s.advised)
+	if !slices.ContainsFunc(s.advised, func(url string) bool { return !failing[url] }) {
+		spares = append(spares, s.drawn...)
+	}
+	return spares
+}
+
+// planned returns the relays in the plan, the standby last. The caller holds mu.
+func (s *sources) planned() (urls []string) {
+	for _, tier := range [][]fleet.Relay{s.plan.Holders, s.plan.Feeders, s.plan.Standby} {
+		start := len(urls)
+		for _, holder := range tier {
+			if holder.URL != "" && holder.Place != s.plan.Self {
+				urls = append(urls, holder.URL)
+			}
+		}
+		slices.SortFunc(urls[start:], func(a, b string) int { return cmp.Compare(maphash.String(s.seed, a), maphash.String(s.seed, b)) })
+	}
+	return urls
+}
+
+// place returns the mirror's own.
+func (s *sources) place() fleet.Place {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.plan.Self
+}
+
+// arrange tells the pool of the sources and the plan. The caller holds mu.
 func (s *sources) arrange() {
+	spares := s.spares()
+	s.plan = *cmp.Or(s.given, new(fleet.DrawnPlan(s.self, spares[:min(len(spares), drawnRelays)])))
+
 	previous := s.peers
 	s.peers = nil
-	for _, url := range s.chooser.Choose(s.candidates(), s.pool.Rate()) {
+	for _, url := range slices.Concat(s.planned(), spares) {
+		if slices.ContainsFunc(s.peers, named(url)) {
+			continue
+		}
 		if i := slices.IndexFunc(previous, named(url)); i >= 0 {
 			s.peers = append(s.peers, previous[i])
 		} else {
@@ -112,34 +159,12 @@ func (s *sources) arrange() {
 		}
 	}
 	s.pool.Use(fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)})
+	s.pool.SetRoutes(s.plan.Routes(), s.plan.Self.String())
 	s.moveWatch()
 	select {
 	case s.rearranged <- struct{}{}:
 	default:
 	}
-}
-
-// moveWatch ends the watch if it is not on the announcer. The caller holds mu.
-func (s *sources) moveWatch() {
-	if s.cancelWatch != nil && s.announcer().String() != s.watched {
-		s.cancelWatch()
-	}
-}
-
-// reviewWatch frees the watch's connection, if a transfer has found that it needs it.
-func (s *sources) reviewWatch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.moveWatch()
-}
-
-func (s *sources) candidates() []string {
-	working := func(url string) bool { return !s.chooser.Rested(url) }
-	candidates := slices.Concat(s.found, s.advised)
-	if !slices.ContainsFunc(s.advised, working) {
-		candidates = append(candidates, s.drawn...)
-	}
-	return candidates
 }
 
 func named(url string) func(*wire.Client) bool {
@@ -157,7 +182,6 @@ func asSources(clients []*wire.Client) []fetch.Source {
 // reviewSources follows a failure, a switch, a new mirror list or the passing of time.
 func (m *Mirror) reviewSources() {
 	m.followOrigins(m.board.State().Mirrors.Origins)
-	m.sources.rest(time.Now())
 	m.sources.draw(m.otherRelays())
 }
 
@@ -180,13 +204,6 @@ func (m *Mirror) configuredMirrors() (mirrors []trust.Mirror) {
 
 func (m *Mirror) isSelf(other trust.Mirror) bool { return other.URL == string(m.config.Advertise) }
 
-// rest passes over the peers that have let the mirror down.
-func (s *sources) rest(now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.chooser.Review(s.pool.Standings(), now)
-}
-
 // ranked returns the sources, best first as things stand.
 func (s *sources) ranked() []*wire.Client {
 	var clients []*wire.Client
@@ -201,40 +218,4 @@ func (s *sources) relays() []*wire.Client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.peers
-}
-
-// followed returns the sources whose offers the mirror listens to. A seed hears
-// each origin node too, so that no one node can keep a version from it. So does a
-// mirror that knows few relays, since they may all be out of touch at once.
-func (s *sources) followed() []*wire.Client {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.share.Empty() || len(s.candidates()) < fewRelays {
-		return slices.Concat(s.peers, s.originNodes)
-	}
-	return s.peers
-}
-
-// announcer is the source to watch for announcements: the first that works and
-// has a connection to spare, and for a seed an origin node. The caller holds mu.
-func (s *sources) announcer() *wire.Client {
-	stats := s.pool.Stats()
-	for _, stat := range stats {
-		source := stat.Source.(*wire.Client)
-		if stat.Failures == 0 && !stat.Cramped && (s.share.Empty() || slices.Contains(s.originNodes, source)) {
-			return source
-		}
-	}
-	return stats[0].Source.(*wire.Client)
-}
-
-// pickAnnouncer returns the announcer, and a context that ends once it is another.
-func (s *sources) pickAnnouncer(ctx context.Context) (*wire.Client, context.Context, context.CancelFunc) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ctx, cancel := context.WithCancel(ctx)
-	source := s.announcer()
-	s.watched = source.String()
-	s.cancelWatch = cancel
-	return source, ctx, cancel
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -87,7 +86,7 @@ func TestWithoutTheOriginTakesWhatAPeerThatSkippedTheTargetHolds(t *testing.T) {
 		relay.await(newest)
 
 		u.refuse()
-		m.sources.advise([]string{relay.url}, fleet.Share{})
+		m.sources.advise([]string{relay.url}, nil)
 		run(t, m).awaitSlowly(newest)
 	})
 }

@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -53,57 +51,6 @@ func TestManifestNodesDoNotWaitBehindContent(t *testing.T) {
 	b.expect(b.next()[0].Job == nodes, "content went first")
 }
 
-func TestAnOfferIsRememberedUntilItsObjectIsWanted(t *testing.T) {
-	b := onLink(t, gigabit)
-	peer := b.peer("peer", near)
-	items := b.items(2, 100)
-	b.Offer(peer, 0, []object.Hint{items[0].ID.Hint()})
-	b.Add(Batch{Items: items, Version: 1}, b.now)
-	wants := b.one().Wants
-	b.expect(len(wants) == 1 && wants[0].ID == items[0].ID, "it was asked for %d objects", len(wants))
-}
-
-func TestAPeersOffersTakeBoundedMemory(t *testing.T) {
-	b := newBench(t)
-	peer := b.peer("peer", near)
-	for _, item := range b.items(5*rememberedOffers, 1) {
-		b.Offer(peer, 0, []object.Hint{item.ID.Hint()})
-	}
-	n := len(peer.offers.newer) + len(peer.offers.older)
-	b.expect(n <= 2*rememberedOffers, "%d are kept", n)
-}
-
-func TestAPeerThatLacksWhatItOfferedIsPassedOverAndNotBelievedAgain(t *testing.T) {
-	b := onLink(t, gigabit)
-	boaster := b.peer("boaster", near)
-	job := b.await(1, 100)
-	b.Offer(boaster, 0, hints(job))
-	b.lack(b.one())
-	b.Offer(boaster, 1, hints(job))
-	b.expect(len(b.next()) == 0, "it was asked again")
-
-	b.Offer(b.peer("honest", far), 1, nil)
-	b.await(1, 100)
-	b.expect(len(to(boaster, b.next())) == 0, "it was asked for the next object")
-}
-
-func TestAProbeFindsAPeerThatHoldsWhatItNeverOffered(t *testing.T) {
-	b := onLink(t, gigabit)
-	b.peer("peer", far)
-	b.await(6, coldRequest)
-	probes := b.pass(probeHunger + 10*ms).Start
-	b.expect(len(probes) == 1, "%d probes", len(probes))
-	b.answer(probes...)
-	b.expect(len(b.next()) == 5, "it wasn't asked for the rest")
-}
-
-func TestReceiversStartAtDifferentObjects(t *testing.T) {
-	b := onLink(t, gigabit)
-	b.Offer(b.peer("peer", far), 1, nil)
-	job := b.await(1000, coldRequest)
-	b.expect(b.next()[0].Wants[0] != job.wants[0], "it began at the first")
-}
-
 func TestBackoffDoublesAndIsShortForTheOrigin(t *testing.T) {
 	b := newBench(t)
 	peer, origin := b.peer("peer", near), b.origin(near)
@@ -134,40 +81,4 @@ func TestSlownessIsForgotten(t *testing.T) {
 	peer.sawSlowness(20, b.now)
 	slowness := peer.Slowness(b.now.Add(2 * time.Minute))
 	b.expect(slowness < 1.1, "it is still %v", slowness)
-}
-
-func candidates(n int) (names []string) {
-	for i := range n {
-		names = append(names, strconv.Itoa(i))
-	}
-	return names
-}
-
-func TestASlowLinkHasFewPeers(t *testing.T) {
-	var p Peers
-	slow, fast := p.Choose(candidates(24), megabit), p.Choose(candidates(24), gigabit)
-	if len(slow) != fewPeers || len(fast) != manyPeers {
-		t.Errorf("%v and %v", slow, fast)
-	}
-}
-
-func TestPeersThatFailLieOrAreSlowLoseTheirPlacesForAWhile(t *testing.T) {
-	b := newBench(t)
-	for i, name := range candidates(manyPeers) {
-		b.peer(name, near+time.Duration(i/(manyPeers-3))*time.Duration(i)*far) // the last three are slow
-	}
-	b.Source("0").Lied(b.now)
-	b.Source("1").Failed(b.now.Add(-time.Second))
-	b.Source("1").Failed(b.now)
-	var p Peers
-	p.Review(b.Standings(b.now), b.now)
-	for _, step := range []struct {
-		after  time.Duration
-		rested []string
-	}{{0, []string{"0", "1", "8"}}, {time.Minute, []string{"0", "8"}}, {10 * time.Minute, []string{"0"}}, {2 * time.Hour, nil}} {
-		p.Review(nil, b.now.Add(step.after))
-		chosen := p.Choose(candidates(24), gigabit)
-		rested := slices.DeleteFunc(candidates(manyPeers), func(name string) bool { return slices.Contains(chosen, name) })
-		b.expect(slices.Equal(rested, step.rested), "after %v, %v are resting", step.after, rested)
-	}
 }

@@ -13,7 +13,6 @@ func fetchBeside(t *testing.T, rate float64, version uint64) time.Duration {
 	const step = 200 * ms
 	b := onLink(t, rate)
 	slow := b.peer("slow", near)
-	slow.whole = version
 	slow.sawSlowness(100, b.now)
 	origin := b.origin(near)
 	job := b.Add(Batch{Items: b.items(15, 30_000), Version: version}, b.now)

@@ -13,7 +13,7 @@ const forgiveEvery = 2 * time.Second
 func (s *Scheduler) forgive(now time.Time) {
 	for _, r := range s.requests {
 		job := r.Job
-		if r.state != released || r.cancelled || job.Version > 0 || job.forgiven&r.Source.bit != 0 || now.Sub(job.forgivenAt) < forgiveEvery {
+		if r.state != released || r.cancelled || job.spreading() || job.forgiven&r.Source.bit != 0 || now.Sub(job.forgivenAt) < forgiveEvery {
 			continue
 		}
 		job.forgivenAt = now

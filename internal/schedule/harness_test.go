@@ -4,10 +4,9 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
-
-	"github.com/harborline/slipway/internal/object"
 )
 
 const (
@@ -72,16 +71,16 @@ func (b *bench) items(count, size int) []Item {
 // want adds objects that every source should hold.
 func (b *bench) want(count, size int) *Job { return b.Add(Batch{Items: b.items(count, size)}, b.now) }
 
-// await adds objects of version 1, which peers must offer.
+// await adds objects of version 1, which is spreading.
 func (b *bench) await(count, size int) *Job {
 	return b.Add(Batch{Items: b.items(count, size), Version: 1}, b.now)
 }
 
-func hints(job *Job) (hints []object.Hint) {
-	for _, w := range job.wants {
-		hints = append(hints, w.ID.Hint())
+func candidates(n int) (names []string) {
+	for i := range n {
+		names = append(names, strconv.Itoa(i))
 	}
-	return hints
+	return names
 }
 
 func (b *bench) next() []*Request { return b.Next(b.now).Start }

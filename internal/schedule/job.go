@@ -28,14 +28,25 @@ type Item struct {
 	Size int
 }
 
+// Priority says whose objects go first.
+type Priority int
+
+const (
+	// Normal objects are a version's, or a reader's.
+	Normal Priority = iota
+	// Staging objects are those of a tree that spreads before it is a version. Their requests are
+	// cancelled while any version's objects are wanted, and servers send them last.
+	Staging
+)
+
 // Batch is objects that are wanted together.
 type Batch struct {
 	Items []Item
-	// Version, unless 0, says that the objects belong to a version that the peers
-	// may still be receiving. A peer is then asked for what it has offered, or for
-	// anything once it holds that version whole. Otherwise every source is
-	// expected to hold every object.
-	Version uint64
+	// Version, unless 0, says that the objects belong to a version that is spreading, so the
+	// peers may still be receiving them. Each is then asked for along its [Routes], as is a
+	// stage's. Otherwise every source is expected to hold every object.
+	Version  uint64
+	Priority Priority
 	// Wait lets a source hold back its answer that long for an object that it lacks.
 	Wait time.Duration
 	// Urgent puts it in line with the manifest nodes, ahead of other content.
@@ -44,16 +55,22 @@ type Batch struct {
 
 // Job is a Batch that is being fetched.
 type Job struct {
-	Version uint64
-	Wait    time.Duration
+	Version  uint64
+	Priority Priority
+	Wait     time.Duration
 
 	added   time.Time
 	leads   bool // it is urgent, or its objects' sizes are unknown, as those of manifest nodes are
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive
-	running int     // requests, probes apart
-	rescued bool    // the origin sent something from outside the share
+	rescued bool    // the origin sent something that the others should have
+
+	// While a tree spreads, open is only the origin's line. Its other objects that need asking for are in one of these.
+	lines    map[*Source][]*Want // of the relays; none is empty
+	unrouted []*Want
+	stranded []*Want // no relay has given them, and they wait until retryAt
+	retryAt  time.Time
 
 	requests  int // made so far
 	strikes   map[*Source]strikes
@@ -70,9 +87,10 @@ type Want struct {
 	Parts int
 
 	job   *Job
+	index int // in the job
 	size  int
 	place float64 // on the ring
-	open  bool    // it is in job.open
+	open  bool    // it is in one of the job's lines
 	whole bool    // its parts didn't fit together, so one source must send it all
 	cut   bool    // a reply broke off before it, so it is asked for in parts
 	done  bool
@@ -80,7 +98,10 @@ type Want struct {
 	got   partSet
 	asked partSet // by requests that haven't been released
 
-	offered sourceSet // peers that said they hold it
+	held    bool // no relay comes before the origin in its route
+	rescued bool // the origin comes first, since the relays starve the receiver
+	account *int // the bytes owed by whoever is to bring it, or nil
+
 	refused sourceSet // sources that lacked or spoiled it
 	sending sourceSet // sources that are sending it too slowly
 }
@@ -106,11 +127,19 @@ func (w *Want) divisible() bool { return w.Parts > 1 && !w.whole }
 // reopen puts the object first in line, if some of it needs asking for. Others may
 // be waiting for it, and if its parts didn't fit it will show who lied.
 func (w *Want) reopen() {
-	if !w.open && w.unasked() != 0 {
-		w.open = true
+	if w.open || w.unasked() == 0 {
+		return
+	}
+	w.open = true
+	if w.job.spreading() {
+		w.job.unrouted = append(w.job.unrouted, w)
+	} else {
 		w.job.open = slices.Insert(w.job.open, 0, w)
 	}
 }
+
+// spreading reports whether the job's objects belong to a tree that the peers may still be receiving.
+func (j *Job) spreading() bool { return j.Version > 0 || j.Priority == Staging }
 
 // prune takes out of line the objects that have been asked for.
 func (j *Job) prune() {
@@ -143,8 +172,14 @@ func (j *Job) Missing() (ids []object.ID) {
 }
 
 // hopeless reports whether objects are missing that nobody is sending or is left to ask.
-func (j *Job) hopeless(choice *choice) bool {
-	if j.Done() || j.running > 0 || choice.hoping(j) {
+func (s *Scheduler) hopeless(j *Job, choice *choice) bool {
+	if j.Done() || len(j.lines)+len(j.unrouted) > 0 || choice.hoping(j) {
+		return false
+	}
+	if slices.ContainsFunc(s.requests, func(r *Request) bool { return r.Job == j }) {
+		return false
+	}
+	if slices.ContainsFunc(j.stranded, func(w *Want) bool { return choice.origins(w) != 0 }) {
 		return false
 	}
 	return !slices.ContainsFunc(j.open, func(w *Want) bool { return !w.done && choice.holders(w) != 0 })
@@ -157,28 +192,38 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		s.supply.heard = false
 		s.supply.flowing = false
 	}
-	job := &Job{Version: b.Version, Wait: b.Wait, added: now, forgivenAt: now, strikes: map[*Source]strikes{}}
+	job := &Job{Version: b.Version, Priority: b.Priority, Wait: b.Wait, added: now, forgivenAt: now, strikes: map[*Source]strikes{}}
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {
 		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)
-		wants[i] = Want{ID: item.ID, Parts: ceilDiv(size, partSize), job: job, size: size, place: placeOf(item.ID), open: true}
+		wants[i] = Want{ID: item.ID, Parts: ceilDiv(size, partSize), job: job, index: i, size: size, place: placeOf(item.ID), open: true}
 		want := &wants[i]
 		job.wants = append(job.wants, want)
 		s.window.backlog += size
-		if job.Version > 0 {
-			s.await(want)
-		}
 	}
-	job.open = slices.Clone(job.wants)
-	if job.Version > 0 && slices.ContainsFunc(s.sources, isPeer) {
-		// Turned, and not shuffled, so that a source still reads neighbours together.
-		turn := s.random.IntN(len(job.open))
-		job.open = slices.Concat(job.open[turn:], job.open[:turn])
+	if job.spreading() {
+		s.spread(job, now)
+	} else {
+		job.open = slices.Clone(job.wants)
 	}
 	job.missing = len(job.wants)
 	job.leads = b.Urgent || b.Items[0].Size == 0
 	s.enqueue(job)
 	return job
+}
+
+// spread has a new job's objects routed, and counts it as part of a transfer.
+func (s *Scheduler) spread(job *Job, now time.Time) {
+	job.unrouted = slices.Clone(job.wants)
+	job.lines = map[*Source][]*Want{}
+	if job.Priority == Normal {
+		s.versionJobs++
+	}
+	if overtakes := s.versionJobs == 1 && job.Priority == Normal; overtakes || s.transfer.judgedAt.IsZero() {
+		s.endTransfer()
+		s.transfer.judgedAt = now
+		s.clockedAt = now
+	}
 }
 
 // enqueue puts a job last, except that manifest nodes go before content. They say
@@ -206,6 +251,12 @@ func (s *Scheduler) Remove(job *Job, now time.Time) {
 	for _, want := range job.wants {
 		s.finish(want)
 	}
+	if job.spreading() && job.Priority == Normal {
+		s.versionJobs--
+	}
+	if !slices.ContainsFunc(s.jobs, (*Job).spreading) {
+		s.endTransfer()
+	}
 	if len(s.jobs) == 0 {
 		s.window.pause()
 	}
@@ -218,14 +269,10 @@ func (s *Scheduler) finish(w *Want) {
 	}
 	w.done = true
 	s.window.backlog -= w.size
-	if w.job.Version > 0 {
-		s.stopAwaiting(w)
-	}
+	w.charge(nil)
 }
 
 // placeOf returns an object's place on the ring [0, 1).
 func placeOf(id object.ID) float64 {
 	return float64(binary.BigEndian.Uint32(id[:])) / (1 << 32)
 }
-
-func isPeer(s *Source) bool { return s.Role == Peer }

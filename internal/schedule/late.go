@@ -29,14 +29,16 @@ func (s *Scheduler) deadline(r *Request, now time.Time) time.Time {
 	if s.window.dripping() {
 		factor = 1
 	}
-	return r.sent.Add(scale(s.expected(r), factor) + r.held + r.Job.Wait)
+	return r.sent.Add(scale(s.expected(r), factor) + r.held + r.Wait)
 }
 
 // review moves requests from one state to the next, and returns those to cancel.
 func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 	outstanding := 0
 	for _, r := range s.requests {
-		outstanding += r.owed()
+		if r.state != inLane {
+			outstanding += r.owed()
+		}
 	}
 	queue := timeFor(outstanding, s.window.believedRate())
 	many := len(s.requests) > firstLimit
@@ -45,11 +47,13 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		if r.cancelled || r.Complete() {
 			continue
 		}
-		r.due = s.deadline(r, now)
-		if r.probe && r.state != released && s.supply.frozen() { // it must not keep objects from the origin
-			s.leaveWindow(r)
-			s.release(r, now)
+		if r.state == inLane {
+			if r.cancelled = s.reviewLane(r, now); r.cancelled {
+				cancel = append(cancel, r)
+			}
+			continue
 		}
+		r.due = s.deadline(r, now)
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {
 			s.markLate(r)
 		}
@@ -66,10 +70,10 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 				s.release(r, now)
 			}
 		}
-		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Job.Wait
+		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
 		givenUp := r.Job.abandoned&r.Source.bit != 0
 		crowding := queue > overload && (many || r.oversized(now)) && r.state == released && 2*r.received < r.bytes
-		if r.Idle || givenUp || crowding || (r.state != onTime && !r.needed()) {
+		if r.Idle || givenUp || s.overtaken(r.Job) || crowding || (r.state != onTime && !r.needed()) {
 			r.cancelled = true
 			cancel = append(cancel, r)
 		}
@@ -158,11 +162,11 @@ func (s *Scheduler) releaseOldest(now time.Time) bool {
 }
 
 // releaseOutclassed releases the requests that would hold up the end of a transfer,
-// and reports whether there were any: those whose objects a much quicker source has
-// come to offer, and can bring first.
+// and reports whether there were any: those whose objects a much quicker source
+// can bring first.
 func (s *Scheduler) releaseOutclassed(choice *choice) (found bool) {
 	for _, r := range s.requests {
-		if r.state == released || r.cancelled || r.Complete() || s.window.full() {
+		if r.state >= released || r.cancelled || r.Complete() || s.window.full() {
 			continue
 		}
 		quicker := choice.ordinary // than one that is no longer a source, most likely for being slow

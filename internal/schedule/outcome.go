@@ -41,15 +41,15 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	source := r.Source
 	atLimit := source.running >= source.limit
 	source.running--
-	if r.probe {
-		source.probing = false
-		source.nextProbe = now.Add(probePause)
-	} else {
-		r.Job.running--
+	if r.state == inLane {
+		source.lanes--
 	}
-	for _, want := range r.Wants {
-		if r.state != released {
+	for i, want := range r.Wants {
+		if r.state != released && i < len(r.Wants)-r.ceded {
 			want.asked &^= r.parts(want)
+		}
+		if r.state == inLane && (r.Idle || r.givenUp || outcome == Failed) {
+			want.refused |= source.bit
 		}
 		want.sending &^= source.bit
 		want.reopen()
@@ -59,6 +59,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		r.Job.strikes[source] = strikes{through: r.Job.strikes[source].through}
 	}
 	switch {
+	case r.Idle && r.state == inLane && now.Sub(source.lastByte) < s.idleTimeout: // only this connection has died
 	case r.Idle:
 		source.Failed(now)
 		r.Job.abandoned |= source.bit
@@ -91,27 +92,20 @@ func (s *Scheduler) slownessOf(r *Request, now time.Time) float64 {
 // answered learns from a request that ended in good order.
 func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 	source := r.Source
-	job := r.Job
 	source.refusals = 0
 	if !source.BackedOff(now) {
 		source.failures = 0
 	}
 	if 2*r.lacked > len(r.Wants) {
-		// A peer that claims what it lacks would otherwise be the quickest of all.
-		if job.Version > 0 && !r.probe && source.ahead != job.Version {
-			source.stalledUntil = now.Add(stallTime)
-		}
-		source.ahead = 0
-		source.nextProbe = now.Add(probePause)
-		return
-	}
-	if r.probe {
-		source.ahead = job.Version
+		return // or one that has nothing would be the quickest of all
 	}
 	if r.trialOf > 0 {
 		s.judgeTrial(r, now)
 	}
 	source.lastAnswered = now
+	if r.state == inLane { // its time was mostly spent waiting
+		return
+	}
 	source.stalledUntil = time.Time{}
 	slowness := s.slownessOf(r, now)
 	source.sawSlowness(slowness, now)

@@ -14,6 +14,8 @@ func (b *bench) refusing(d time.Duration) (refused int, insisted bool) {
 		b.expect(len(plan.Failed) == 0, "the job failed")
 		for _, r := range plan.Start {
 			switch {
+			case r.Source.failures > 0:
+				b.end(Failed, r)
 			case r.Source.Role == Peer:
 				b.bring(r, 100)
 				b.lack(r)
@@ -29,8 +31,7 @@ func (b *bench) refusing(d time.Duration) (refused int, insisted bool) {
 }
 
 func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
-	b, peer, origin := mirror(t)
-	peer.nextProbe = b.now
+	b, _, origin := mirror(t)
 	b.await(1, 100)
 	refused, insisted := b.refusing(desertedAfter - time.Second)
 	b.expect(refused >= 7 && refused <= 18 && !insisted, "it asked %d times; insisted: %v", refused, insisted)
@@ -38,8 +39,7 @@ func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
 }
 
 func TestAMirrorWhosePeersOnlySayNoInsists(t *testing.T) {
-	b, peer, _ := mirror(t)
-	peer.nextProbe = b.now
+	b, _, _ := mirror(t)
 	b.await(1, 100)
 	_, insisted := b.refusing(3*desertedAfter + time.Second)
 	b.expect(insisted, "it is still waiting")
@@ -47,12 +47,11 @@ func TestAMirrorWhosePeersOnlySayNoInsists(t *testing.T) {
 
 func TestAMirrorWhosePeersAreSlowNeverInsists(t *testing.T) {
 	b, peer, _ := mirror(t)
-	peer.nextProbe = b.now
 	b.await(1, 100)
 	for range 20 {
 		_, insisted := b.refusing(10 * time.Second)
 		b.expect(!insisted, "it insisted")
-		b.Offer(peer, 0, hints(b.await(1, 100)))
+		b.await(1, 100)
 		started := b.next()
 		b.answer(to(peer, started)...)
 		b.end(Rationed, slices.DeleteFunc(started, func(r *Request) bool { return r.Source == peer })...)
@@ -68,16 +67,16 @@ func TestAMirrorWithNoWorkingPeerInsistsAtOnce(t *testing.T) {
 }
 
 func TestAMirrorWhosePeersAreFrozenInsistsSoon(t *testing.T) {
-	b, _, _ := mirror(t)
+	b, _, origin := mirror(t)
 	b.await(1, 100)
-	_, insisted := b.refusing(frozenAfter + 2*tick)
-	b.expect(insisted, "it is still waiting")
+	asked := to(origin, b.pass(frozenAfter+2*tick).Start)
+	b.expect(len(asked) > 0 && !asked[0].Refusable, "it is still waiting")
 }
 
 func TestARationedObjectIsAskedForWhole(t *testing.T) {
 	b, peer, origin := mirror(t)
 	b.await(1, 1<<20)
-	alive := func() { b.Offer(peer, 0, nil) }
+	alive := func() { b.park(to(peer, b.requests)...) }
 	b.end(Rationed, b.pass(patience+widening+tick, alive).Start...)
 	asked := to(origin, b.pass(2*rationPause, alive).Start)
 	b.expect(len(asked) > 0 && asked[0].To == 0, "it asked for parts, or for nothing")
@@ -86,16 +85,17 @@ func TestARationedObjectIsAskedForWhole(t *testing.T) {
 func TestAMirrorSaysWhetherItsPeersHaveFedIt(t *testing.T) {
 	for _, fed := range []bool{false, true} {
 		b, peer, origin := mirror(t)
-		b.Offer(peer, 0, hints(b.await(1, 100))) // an earlier version doesn't count
+		b.await(1, 100) // an earlier version doesn't count
 		b.answer(b.next()...)
 		b.Remove(b.jobs[0], b.now)
 
 		b.await(1, 100)
+		b.next()
 		if fed {
-			b.Offer(peer, 0, hints(b.await(1, 100)))
+			b.await(1, 100)
 			b.answer(to(peer, b.next())...)
 		}
-		asked := to(origin, b.pass(patience+widening+tick, func() { b.Offer(peer, 0, nil) }).Start)
+		asked := to(origin, b.pass(patience+widening+mostFood, func() { b.park(to(peer, b.requests)...) }).Start)
 		b.expect(len(asked) > 0 && asked[0].Unfed != fed, "fed: %v; it asked %+v", fed, asked)
 	}
 }

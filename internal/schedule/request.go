@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"time"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 // state is how far a request has fallen behind. It only moves forward.
@@ -17,6 +19,8 @@ const (
 	// A released request is late by more than that explains. It runs on, but
 	// what it still owes is asked for again.
 	released
+	// A request that is inLane stays so. See lanes.go.
+	inLane
 )
 
 // Request asks one source for some whole objects, or for some parts of one.
@@ -26,30 +30,35 @@ type Request struct {
 	Wants  []*Want
 	// From and To are the parts asked for, To excluded. To is 0 for whole objects.
 	From, To int
+	// Wait is how long the source may hold back its answer for an object that it lacks.
+	Wait time.Duration
 	// Idle says that the request was cancelled for sending nothing.
 	Idle bool
 	// Refusable says that the source is the origin, and that the peers would do in the end.
 	Refusable bool
-	// InShare says that the source is the origin, and that the objects are in the share.
+	// InShare says that the source is the origin, and that the receiver is the objects' holder.
 	InShare bool
 	// Unfed says that no peer has given anything since the receiver was last idle.
 	Unfed bool
 
-	number int  // among its job's, from 1
-	bytes  int  // plain bytes asked for
-	probe  bool // the source hasn't offered them
-	quiet  bool // the link was idle, so the reply's delay is not of this receiver's making
+	number  int // among its job's, from 1
+	bytes   int // plain bytes asked for
+	ceded   int // how many of its last objects have been asked for elsewhere too
+	replied bool
+	quiet   bool // the link was idle, so the reply's delay is not of this receiver's making
 
 	trialOf float64       // if it is a trial, the rate that it puts to the test
 	nominal time.Duration // its source's, when it was made
 
 	state     state
 	cancelled bool
+	givenUp   bool // it is in a lane, and its objects won't come
 	created   time.Time
 	sent      time.Time // when it got a connection, or until then created
 	due       time.Time // when it is next to be judged
 	lastByte  time.Time
 	received  int
+	credited  int           // of those, to its source
 	held      time.Duration // spent waiting for this process, and not for the source
 	holding   bool          // it is waiting so now
 
@@ -104,15 +113,14 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 	for _, want := range r.Wants {
 		want.asked |= r.parts(want)
 	}
-	if r.probe {
-		r.Source.probing = true
-	} else {
-		r.Job.running++
-	}
 	r.Source.running++
+	s.requests = append(s.requests, r)
+	if r.state == inLane {
+		r.Source.lanes++
+		return
+	}
 	s.window.claimed += r.claim()
 	s.window.requests++
-	s.requests = append(s.requests, r)
 	r.due = s.deadline(r, now)
 }
 
@@ -145,10 +153,20 @@ func (s *Scheduler) Progress(r *Request, p Progress, now time.Time) {
 		r.lastByte = later(r.lastByte, p.LastByte)
 		r.Source.lastByte = now
 		s.window.received(more, now)
-		if r.Source.Role != LastResort {
-			s.supply.fed(more, s.window.rate())
-		}
+		s.credit(r)
 	}
+}
+
+// credit counts what a request has newly brought, less the bytes of refusals.
+func (s *Scheduler) credit(r *Request) {
+	gain := max(r.received-r.lacked*object.MaxHeaderSize-r.credited, 0)
+	r.credited += gain
+	if r.Source.Role == LastResort {
+		s.transfer.origin.bytes += float64(gain)
+		return
+	}
+	r.Source.effort.bytes += float64(gain)
+	s.supply.fed(gain, &s.window)
 }
 
 // Replied notes that a reply began that long after its request was sent.
@@ -158,7 +176,14 @@ func (s *Scheduler) Replied(r *Request, after time.Duration, now time.Time) {
 	} else {
 		r.Source.roundTrip.lower(after)
 	}
-	s.window.sawReply(r, after-r.Source.RoundTrip())
+	r.replied = true
+	r.Source.sawDistance(after)
+	if r.state != inLane {
+		s.window.sawReply(r, after-r.Source.RoundTrip())
+		return
+	}
+	s.replyDelay += (min(after, mostGrace) - s.replyDelay) / 8
+	s.supply.hear()
 }
 
 // GotPart notes that a request brought part i. It reports whether the part was
@@ -194,8 +219,9 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 	s.finish(w)
 	r.Job.missing--
 	s.supply.gained(r.Source)
-	if r.Source.Role == LastResort && !s.supply.share.covers(w.place) {
+	if r.Source.Role == LastResort && !w.held {
 		r.Job.rescued = true
+		s.supply.rescued += w.size
 	}
 	return true
 }
@@ -204,7 +230,5 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 func (s *Scheduler) Refused(r *Request, w *Want) {
 	r.answered += max(1, r.To-r.From)
 	r.lacked++
-	if !r.probe {
-		w.refused |= r.Source.bit
-	}
+	w.refused |= r.Source.bit
 }

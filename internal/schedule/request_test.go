@@ -113,15 +113,14 @@ func TestAnIdleRequestEndsItsSourcesOthers(t *testing.T) {
 	b.expect(len(failed) == 1 && failed[0] == job, "the job goes on, with %d requests", len(b.requests))
 }
 
-func TestAFarRequestGivesWayToANearOfferUnlessItIsNearlyDue(t *testing.T) {
+func TestAFarRequestGivesWayToANearSourceUnlessItIsNearlyDue(t *testing.T) {
 	for after, givesWay := range map[time.Duration]bool{20 * ms: true, 2 * far: false} {
 		b := onLink(t, gigabit)
-		quick := b.peer("near", near)
-		job := b.await(1, coldRequest)
-		b.Offer(b.peer("far", far), 0, hints(job))
+		b.peer("far", far)
+		b.want(1, coldRequest)
 		b.one()
 		b.pass(after)
-		b.Offer(quick, 0, hints(job))
+		quick := b.peer("near", near)
 		b.expect((len(to(quick, b.next())) > 0) == givesWay, "after %v it is the other way", after)
 	}
 }

@@ -14,11 +14,19 @@
 //     queue short (window.go).
 //  5. What is late is asked for again, and the loser is cancelled (late.go).
 //  6. The origin holds everything and would win every race. So it is asked only
-//     for this mirror's share, which widens while the others starve it (supply.go).
-//     The origin may refuse if many are starved, unless the peers are gone.
+//     while the others starve the receiver (supply.go).
 //  7. A very slow read tries an idle source, to see whether its link is to blame (trial.go).
 //
-// journal/mesh.md has what each rule gains.
+// A tree that is spreading through the fleet is not yet at the peers. Those rules then apply only to
+// what comes from the origin, and these to the rest:
+//
+//  1. Each object has a route, settled beforehand: the relays that will have it, in order (route.go).
+//  2. It is asked of the first, in one of a few lanes, where the request waits for it (lanes.go).
+//  3. A relay that is silent, or slow beside the others, is passed over (laggards.go).
+//  4. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
+//     starved, unless the relays are gone.
+//
+// journal/scheduler-rules.md and journal/holders.md have what each rule gains.
 package schedule
 
 import (
@@ -27,15 +35,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/units"
 )
 
 const (
 	// maxRequests bounds the requests in flight, and so the connections in use.
 	maxRequests = 128
+	// One connection to a distant origin carries little. A cell's holders have cellFeed
+	// between them, and none more than mostFeed.
+	cellFeed = 600
+	mostFeed = 192
 	// tick is how often waiting objects are looked at again, since the mere
-	// passing of time ends backoffs and widens the share.
+	// passing of time ends backoffs and adds to hunger.
 	tick = 50 * time.Millisecond
 )
 
@@ -49,8 +60,7 @@ type Options struct {
 	// which is over before a narrow one has widened. It is off for mirrors, which
 	// measure their links once and may have very slow ones. See journal/mesh.md.
 	Eager bool
-	// Random makes receivers that want the same objects ask for different ones
-	// first, so that they can then trade.
+	// Random keeps receivers from turning to the origin in step.
 	Random *rand.Rand
 }
 
@@ -60,15 +70,24 @@ type Scheduler struct {
 	random      *rand.Rand
 	firstLimit  int // of a new source
 
-	sources  []*Source               // in the caller's order
-	known    map[string]*Source      // those too that were sources once
-	jobs     []*Job                  // in the order in which they are served
-	requests []*Request              // oldest first
-	awaited  map[object.Hint][]*Want // what peers' offers are matched against
+	sources  []*Source          // in the caller's order
+	known    map[string]*Source // those too that were sources once
+	jobs     []*Job             // in the order in which they are served
+	requests []*Request         // oldest first
 	window   window
 	supply   supply
 	trials   trials
 	paused   bool
+
+	routes      Routes
+	revision    int // counts the changes of routes and sources
+	routing     routing
+	transfer    transfer
+	clockedAt   time.Time
+	versionJobs int           // how many of the jobs are a version's
+	originOwes  int           // bytes of spreading trees, asked of the origin or in line for it
+	lanesFull   bool          // more would have been asked of the relays, had they had free lanes
+	replyDelay  time.Duration // until a relay's reply begins, smoothed
 }
 
 // New returns a Scheduler with no sources.
@@ -78,7 +97,6 @@ func New(o Options) *Scheduler {
 		random:      o.Random,
 		firstLimit:  firstLimit,
 		known:       map[string]*Source{},
-		awaited:     map[object.Hint][]*Want{},
 		window:      newWindow(o.Limit),
 		supply:      supply{widenFrom: o.Random.Float64()},
 	}
@@ -105,6 +123,7 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	var plan Plan
 	s.window.sample(now)
 	s.supply.advance(now, s.waiting())
+	s.clock(now)
 	plan.Cancel = s.review(now)
 
 	plan.Wake = s.wake(now)
@@ -113,16 +132,18 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	}
 
 	s.forgive(now)
+	plan.Cancel = append(plan.Cancel, s.judge(now)...)
+	s.widenFeed()
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
-	if s.releaseOldest(now) || s.releaseOutclassed(choice) {
+	if s.rescue(choice) || s.releaseOldest(now) || s.releaseOutclassed(choice) {
 		plan.Start = append(plan.Start, s.ask(choice, now)...)
 	}
 	if trial := s.startTrial(now); trial != nil {
 		plan.Start = append(plan.Start, trial)
 	}
 	for _, job := range s.jobs {
-		if job.hopeless(choice) {
+		if s.hopeless(job, choice) {
 			plan.Failed = append(plan.Failed, job)
 		}
 	}
@@ -145,8 +166,13 @@ func (s *Scheduler) waiting() bool {
 // window is full.
 func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 	s.window.limited = false
-	s.window.saturated = false
+	s.routeAll(choice)
+	started = s.fillLanes(choice)
+	s.window.saturated = s.lanesFull
 	for _, job := range s.jobs {
+		if s.overtaken(job) {
+			continue
+		}
 		more := s.askFor(job, choice, now)
 		if len(more) > 0 {
 			job.prune()
@@ -166,7 +192,7 @@ func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*
 			if s.window.saturated && choice.withRoom(job) == 0 {
 				return started
 			}
-			source, probe := choice.pick(want)
+			source := choice.pick(want)
 			if source == nil {
 				s.window.saturated = s.window.saturated || choice.holders(want) != 0
 				break
@@ -176,7 +202,7 @@ func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*
 				s.window.saturated = true
 				return started
 			}
-			request := s.newRequest(source, job.open[i:], choice, probe)
+			request := s.newRequest(source, job.open[i:], choice)
 			s.start(request, now)
 			choice.noteLoad(source)
 			started = append(started, request)
@@ -187,19 +213,19 @@ func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*
 
 // full reports whether the window has no room for another request.
 func (s *Scheduler) full() bool {
-	return len(s.requests) >= maxRequests || s.window.full()
+	return len(s.requests) >= max(maxRequests, s.FeedConnections()+maxLimit) || s.window.full()
 }
 
 // newRequest asks a source for the first of wants, or for as much of it as one
 // request should carry. Whole objects are joined by those after them that fit.
-func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, probe bool) *Request {
+func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *Request {
 	first := wants[0]
-	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, probe: probe, bytes: first.size}
+	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, Wait: first.job.Wait, bytes: first.size}
 	r.Refusable = source.Role == LastResort && choice.canWait(first.job)
-	r.InShare = source.Role == LastResort && s.supply.share.covers(first.place)
+	r.InShare = source.Role == LastResort && first.held
 	r.Unfed = !s.supply.flowing
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
-	if r.InShare {
+	if first.job.spreading() && s.routes.Share > 0 {
 		size = min(size, s.shareRequestSize(source, choice))
 	}
 
@@ -221,20 +247,20 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice, pr
 		return r
 	}
 	for _, want := range wants[1:] {
-		if want.unasked() == 0 || want.begun() || !choice.allows(want, source, probe) {
+		if want.unasked() == 0 || want.begun() || choice.candidates(want)&source.bit == 0 {
 			continue
 		}
 		if r.bytes+want.size > size {
 			break
 		}
-		r.InShare = r.InShare && s.supply.share.covers(want.place)
+		r.InShare = r.InShare && want.held
 		r.Wants = append(r.Wants, want)
 		r.bytes += want.size
 	}
 	return r
 }
 
-// shareRequestSize spreads a seed's share over all the connections that the origin
+// shareRequestSize spreads a holder's share over all the connections that the origin
 // allows. A whole region waits for it, and a request of one part takes a distant
 // origin one round trip where a larger one takes two.
 func (s *Scheduler) shareRequestSize(origin *Source, choice *choice) int {
@@ -242,8 +268,34 @@ func (s *Scheduler) shareRequestSize(origin *Source, choice *choice) int {
 		return maxRequest
 	}
 	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
-	share := int(s.supply.share.Width * float64(s.window.backlog))
-	return max(ceilDiv(share/connections, partSize), 1) * partSize
+	return max(ceilDiv(s.originOwes/connections, partSize), 1) * partSize
+}
+
+// FeedConnections is how many connections a holder needs to the origin's nodes together, or 0 if any is near.
+func (s *Scheduler) FeedConnections() int {
+	near := func(source *Source) bool {
+		return source.Role == LastResort && source.nearest > 0 && 2*source.nearest <= shortFlight
+	}
+	far := func(source *Source) bool { return source.Role == LastResort && 2*source.nearest > shortFlight }
+	if !s.routes.Direct || slices.ContainsFunc(s.sources, near) || !slices.ContainsFunc(s.sources, far) {
+		return 0
+	}
+	return min(int(s.routes.Share*cellFeed), mostFeed)
+}
+
+// widenFeed lets a distant holder use all those connections from the start.
+func (s *Scheduler) widenFeed() {
+	connections := s.FeedConnections()
+	if connections == 0 {
+		return
+	}
+	first := slices.IndexFunc(s.sources, func(source *Source) bool { return source.Role == LastResort })
+	for _, node := range s.sources[first:] {
+		node.feed = connections / len(s.sources[first:])
+		if node.Role == LastResort && node.cappedUntil.Before(s.clockedAt) {
+			node.limit = max(node.feed, firstLimit)
+		}
+	}
 }
 
 // wake returns the next time at which a decision could change by itself.
@@ -252,6 +304,9 @@ func (s *Scheduler) wake(now time.Time) time.Time {
 		return time.Time{}
 	}
 	wake := now.Add(tick)
+	if len(s.requests) > 0 && !slices.ContainsFunc(s.requests, func(r *Request) bool { return r.state != inLane }) {
+		return now.Add(laneTick)
+	}
 	for _, r := range s.requests {
 		if r.due.After(now) && r.due.Before(wake) {
 			wake = r.due

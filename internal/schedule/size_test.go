@@ -35,10 +35,10 @@ func TestANearSourceIsAskedForMoreUnlessTheLinkIsSlow(t *testing.T) {
 	}
 }
 
-func TestADistantSeedAsksForItsShareInOneRoundTrip(t *testing.T) {
+func TestADistantHolderAsksForItsShareInOneRoundTrip(t *testing.T) {
 	b := onLink(t, gigabit)
 	b.origin(far)
-	b.SetShare(Arc{Width: 1})
+	b.SetRoutes(Routes{Direct: true, Share: 1})
 	b.await(1, 6*partSize)
 	started := b.next()
 	b.expect(len(started) == 6, "%d requests", len(started))

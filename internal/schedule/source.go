@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxSources is how many sources a Scheduler uses. It takes only maxStandbys,
-	// which leaves room for the last resorts after them.
+	// maxSources is how many sources a Scheduler uses. It takes only maxOrdinary peers
+	// and standbys, which leaves room for the last resorts after them.
 	maxSources  = 64
-	maxStandbys = 48
+	maxOrdinary = 54
 
 	// A source starts with firstLimit requests at once. The limit rises by one for
 	// each that is answered in time, and falls by a quarter for each that is late.
@@ -77,18 +77,20 @@ type Source struct {
 	Spec
 	// Verified counts the bytes that it has sent of objects that were right.
 	Verified uint64
+	// Waited is how long it has had requests in lanes, and PassedOver how often it has been a laggard.
+	Waited     time.Duration
+	PassedOver int
 
 	bit      sourceSet     // zero once it is no longer a source
 	handicap time.Duration // added to a standby's latency
 
-	// What it says that it holds.
-	whole  uint64
-	offers offers
-	// ahead is a version of which it has turned out to hold objects that it hasn't offered.
-	ahead     uint64
-	probing   bool
-	nextProbe time.Time
+	// As a relay of trees that are spreading.
+	owes   int // bytes, asked of it or in line for it
+	lanes  int // how many of its requests are in lanes
+	effort effort
+	lapses int // times passed over since it last did its part in a transfer
 
+	nearest   time.Duration // the least round trip ever seen, or zero; a busy host can't raise it
 	roundTrip recentMin
 	// slowness is how long its requests take, as a multiple of [Source.nominal].
 	slowness     float64
@@ -99,6 +101,7 @@ type Source struct {
 
 	running int
 	limit   int
+	feed    int // its part of [Scheduler.FeedConnections]
 	// ceiling bounds limit until cappedUntil, after a server has said that it is busy.
 	ceiling     int
 	cappedUntil time.Time
@@ -122,7 +125,7 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 	standbys := 0
 	for _, spec := range specs {
 		source := s.known[spec.Name]
-		if slices.Contains(sources, source) || (spec.Role == Standby && standbys == maxStandbys) {
+		if slices.Contains(sources, source) || (spec.Role != LastResort && len(sources) >= maxOrdinary) {
 			continue
 		}
 		if source == nil {
@@ -154,6 +157,7 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 		}
 	}
 	s.sources = sources
+	s.revision++
 	maps.DeleteFunc(s.known, func(_ string, source *Source) bool {
 		return source.bit == 0 && now.Sub(source.failedAt) > 2*maxBackoff
 	})
@@ -165,14 +169,11 @@ func (s *Scheduler) drop(source *Source) {
 		job.abandoned &^= source.bit
 		job.forgiven &^= source.bit
 		for _, want := range job.wants {
-			want.offered &^= source.bit
 			want.refused &^= source.bit
 			want.sending &^= source.bit
 		}
 	}
 	source.bit = 0
-	source.whole = 0
-	source.offers = offers{}
 }
 
 // Source returns the source of that name, or nil.
@@ -244,16 +245,29 @@ func (s *Source) AvoidParts(now time.Time) { s.wholeOnlyUntil = now.Add(maxBacko
 
 func (s *Source) wholeOnly(now time.Time) bool { return now.Before(s.wholeOnlyUntil) }
 
+// Cramped reports whether the source allows so few connections that none can be
+// spared for anything but objects and offers.
+func (s *Source) Cramped(now time.Time) bool {
+	return s.refusals > 0 || s.mostRequests(now) < firstLimit
+}
+
 // mostRequests is as far as the source's limit may rise.
 func (s *Source) mostRequests(now time.Time) int {
 	if now.Before(s.cappedUntil) {
 		return s.ceiling
 	}
-	return maxLimit
+	return max(maxLimit, s.feed)
 }
 
 // SawRoundTrip takes a round trip to the source that was timed on an idle link.
-func (s *Source) SawRoundTrip(sample time.Duration, now time.Time) { s.roundTrip.add(sample, now) }
+func (s *Source) SawRoundTrip(sample time.Duration, now time.Time) {
+	s.roundTrip.add(sample, now)
+	s.sawDistance(sample)
+}
+
+func (s *Source) sawDistance(roundTrip time.Duration) {
+	s.nearest = max(min(cmp.Or(s.nearest, roundTrip), roundTrip), time.Microsecond)
+}
 
 // RoundTrip is the lowest that has lately been seen, or zero if none has.
 func (s *Source) RoundTrip() time.Duration { return s.roundTrip.get() }

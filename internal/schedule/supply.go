@@ -6,11 +6,9 @@ import (
 )
 
 const (
-	// patience is how long the ordinary sources may starve a receiver before its
-	// share starts to widen. A seed acts sooner, so that the others need not.
-	patience     = 1500 * time.Millisecond
-	seedPatience = 500 * time.Millisecond
-	// widening is how long a share then takes to cover the whole ring.
+	// patience is how long the ordinary sources may starve a reader before it starts to ask
+	// the origin. After widening more it may ask for everything, and a mirror for something.
+	patience = 1500 * time.Millisecond
 	widening = 1500 * time.Millisecond
 
 	// Sources starve a receiver while they give under a sixteenth of what its
@@ -27,29 +25,17 @@ const (
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
 	desertedAfter = 20 * time.Second
-	// Nor may one whose peers have not said a word in the first frozenAfter, though it probes them.
+	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
 	// Later on, a full uplink can make a peer as silent.
 	frozenAfter = patience + widening
 )
 
-// Arc is a stretch of the ring [0, 1), on which every object has a place by its
-// hash. It may wrap around.
-type Arc struct{ Start, Width float64 }
-
-func (a Arc) covers(place float64) bool {
-	offset := place - a.Start
-	return offset-math.Floor(offset) < a.Width
-}
-
-// supply decides which objects may be asked of the origin.
+// supply decides when the origin is asked for what other sources should give.
 //
-// The origin's leader gives a few relays, the seeds, a share of the ring each.
-// Everything else should come from other mirrors. If it doesn't, the receiver helps
-// itself to more and more of the ring. Each does so from a different place and
-// passes on what it gets, so a hole is filled before many have asked for all of it.
-// If many ask all the same, the origin refuses those that still have peers.
+// Every object has a place on the ring [0, 1), by its hash. A starved reader helps itself to more
+// and more of the ring, and a starved mirror begins a rescue. If many mirrors do, the origin
+// refuses those that still have relays.
 type supply struct {
-	share     Arc
 	widenFrom float64 // a random place on the ring
 	// hunger grows with the time spent waiting, and shrinks as ordinary sources
 	// deliver. It outlasts a job that is abandoned, so that a receiver that keeps
@@ -65,18 +51,18 @@ type supply struct {
 	heard  bool // since the receiver last had no job
 	// flowing says that a peer has given an object or a part since then.
 	flowing bool
+	// crumbs counts the bytes from ordinary sources that have yet to add up to a part.
+	crumbs int
+
+	// rescuing lasts from when the receiver is starved until its hunger is back within patience.
+	rescuing bool
+	rescued  int // bytes that the origin has given since then
+
+	// usual is the link's best rate. Sources that all trickle look just like a link that has
+	// slowed, so it falls only once the origin has had its turn.
+	usual float64
 	// outrun, unless zero, is a rate that a trial has shown the link to carry and the ordinary sources not to give.
 	outrun float64
-}
-
-// SetShare sets the objects for which the origin is as good a source as a peer.
-func (s *Scheduler) SetShare(share Arc) { s.supply.share = share }
-
-func (s *supply) patience() time.Duration {
-	if s.share.Width > 0 {
-		return seedPatience
-	}
-	return patience
 }
 
 // advance counts the time since the last call, as time spent waiting or not.
@@ -91,17 +77,28 @@ func (s *supply) advance(now time.Time, waiting bool) {
 		if !s.heard {
 			s.silent += min(elapsed, 2*tick)
 		}
-		s.hunger = min(max(s.hunger+elapsed-eaten, 0), s.patience()+widening)
+		s.hunger = min(max(s.hunger+elapsed-eaten, 0), patience+widening)
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
 	}
+	if s.rescuing = s.starved() || (s.rescuing && s.hunger > patience); !s.rescuing {
+		s.rescued = 0
+	}
 }
 
-// fed counts bytes from an ordinary source, on a link that carries rate.
-func (s *supply) fed(bytes int, rate float64) {
-	fedRate := min(max(rate/16, leastFedRate, s.outrun), mostFedRate)
+// fed counts bytes from an ordinary source.
+func (s *supply) fed(bytes int, link *window) {
+	if s.rescued > 0 || link.measured() == 0 || link.rate() > s.usual {
+		s.usual = link.rate()
+	}
+	fedRate := min(max(s.usual/16, leastFedRate, s.outrun), mostFedRate)
 	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
 	s.hear()
+	if s.crumbs += bytes; s.crumbs >= partSize { // a lane brings no parts, and a whole object may take minutes
+		s.crumbs = 0
+		s.unfed = 0
+		s.flowing = true
+	}
 }
 
 // hear notes that an ordinary source is alive.
@@ -129,10 +126,10 @@ func (s *supply) frozen() bool { return s.silent >= frozenAfter }
 // that long. Small jobs over a long link bring few bytes, yet starve nobody.
 func (s *supply) satisfied(waited time.Duration) { s.hunger = min(s.hunger, waited) }
 
-// starved reports whether the share has widened to the whole ring.
-func (s *supply) starved() bool { return s.hunger >= s.patience()+widening }
+// starved reports whether hunger is at its height.
+func (s *supply) starved() bool { return s.hunger >= patience+widening }
 
 func (s *supply) covers(place float64) bool {
-	widened := Arc{Start: s.widenFrom, Width: float64(s.hunger-s.patience()) / float64(widening)}
-	return s.share.covers(place) || widened.covers(place)
+	offset := place - s.widenFrom
+	return offset-math.Floor(offset) < float64(s.hunger-patience)/float64(widening)
 }

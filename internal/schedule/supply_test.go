@@ -1,16 +1,15 @@
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 )
 
-// mirror returns a bench with the origin, and a peer that is never probed.
+// mirror returns a bench with the origin, and one peer.
 func mirror(t *testing.T, options ...func(*Options)) (b *bench, peer, origin *Source) {
 	b = onLink(t, gigabit, options...)
 	peer = b.peer("peer", far)
-	peer.nextProbe = b.now.Add(time.Hour)
 	return b, peer, b.origin(near)
 }
 
@@ -21,50 +20,29 @@ func objectsIn(requests []*Request) (wants []*Want) {
 	return wants
 }
 
-func TestASeedAsksTheOriginOnlyForItsShare(t *testing.T) {
-	b, _, origin := mirror(t)
-	share := Arc{Start: 0.9, Width: 0.25}
-	b.SetShare(share)
-	b.Offer(origin, 1, hints(b.await(1000, 100)))
-	asked := objectsIn(b.next())
-	b.expect(len(asked) > 200, "%d objects", len(asked))
-	for _, w := range asked {
-		if !share.covers(w.place) {
-			t.Fatalf("it asked for an object at %v", w.place)
-		}
-	}
-}
-
-func TestAStarvedShareWidensFromARandomPlace(t *testing.T) {
+func TestAStarvedReadersShareWidensFromARandomPlace(t *testing.T) {
 	var places []float64
 	for seed := range uint64(2) {
-		b, _, _ := mirror(t, func(o *Options) { o.Random = rand.New(rand.NewPCG(seed, 0)) })
-		b.await(1000, 100)
-		b.expect(len(b.pass(patience).Start) == 0, "it didn't wait")
-		asked := objectsIn(b.pass(20 * ms).Start)
+		b, _, origin := mirror(t, func(o *Options) { o.Random = rand.New(rand.NewPCG(seed, 0)) })
+		b.want(1000, 100)
+		b.expect(len(to(origin, b.pass(patience).Start)) == 0, "it didn't wait")
+		asked := objectsIn(to(origin, b.pass(20*ms).Start))
 		if len(asked) == 0 || len(asked) > 50 {
 			t.Fatalf("it began with %d objects", len(asked))
 		}
 		places = append(places, asked[0].place)
 	}
-	if (Arc{Start: places[0] - 0.02, Width: 0.04}).covers(places[1]) {
+	if math.Abs(places[0]-places[1]) < 0.02 {
 		t.Errorf("they began at %v", places)
 	}
 }
 
-func TestASeedWidensItsShareSooner(t *testing.T) {
-	b, _, _ := mirror(t)
-	b.SetShare(Arc{Width: 1e-9})
-	b.await(1000, 100)
-	waited := b.untilAsked()
-	b.expect(waited < patience/2, "it waited %v", waited)
-}
-
 func TestAPeerThatDeliversPutsTheOriginOff(t *testing.T) {
-	b, peer, origin := mirror(t)
+	b, _, origin := mirror(t)
 	b.await(100, 100)
+	b.next()
 	for range 50 {
-		b.Offer(peer, 0, hints(b.await(2, coldRequest)))
+		b.await(2, coldRequest)
 		started := b.pass(100 * ms).Start
 		b.expect(len(to(origin, started)) == 0, "the origin was asked")
 		b.answer(started...)
@@ -72,10 +50,10 @@ func TestAPeerThatDeliversPutsTheOriginOff(t *testing.T) {
 }
 
 func TestTradingAFewObjectsDoesNotStartTheWaitAgain(t *testing.T) {
-	b, peer, origin := mirror(t)
+	b, _, origin := mirror(t)
 	b.await(1000, 100)
-	b.pass(patience - 100*ms)
-	b.Offer(peer, 0, hints(b.await(40, coldRequest)))
+	b.pass(patience + widening - 100*ms)
+	b.await(40, coldRequest)
 	for started := b.next(); len(started) > 0; started = b.next() {
 		b.answer(started...)
 	}
@@ -87,30 +65,31 @@ func TestTradingAFewObjectsDoesNotStartTheWaitAgain(t *testing.T) {
 }
 
 func TestSmallJobsFromFarStarveNobody(t *testing.T) {
-	b, peer, _ := mirror(t)
-	b.Offer(peer, 1, nil)
+	b, _, _ := mirror(t)
 	for range 30 {
 		job := b.await(1, 100)
 		b.rounds(1, 2*far)
 		b.Remove(job, b.now)
 	}
 	b.Add(Batch{Items: b.items(100, 100), Version: 2}, b.now)
+	b.next()
 	b.expect(b.untilAsked() >= patience, "the origin was asked at once")
 }
 
 func TestHungerOutlastsAJob(t *testing.T) {
 	b, _, _ := mirror(t)
 	abandoned := b.await(100, 100)
-	b.pass(patience)
+	b.pass(patience + widening - tick)
 	b.Remove(abandoned, b.now)
 	b.await(100, 100)
+	b.next()
 	waited := b.untilAsked()
 	b.expect(waited < patience/2, "it waited another %v", waited)
 }
 
 func TestAStarvedMirrorStillPrefersAReadyPeer(t *testing.T) {
 	b, peer, _ := mirror(t)
-	b.Offer(peer, 0, hints(b.await(1, 100)))
+	b.want(1, 100)
 	b.supply.hunger = patience + widening
 	b.expect(b.one().Source == peer, "the origin was asked")
 }

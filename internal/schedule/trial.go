@@ -34,7 +34,7 @@ func (s *Scheduler) startTrial(now time.Time) *Request {
 		t.next = now.Add(trialAfter)
 	}
 	job := s.jobs[len(s.jobs)-1]
-	if now.Before(t.next) || job.Version > 0 || s.window.limit > 0 || s.window.rate() >= doubtfulRate || !s.waiting() {
+	if now.Before(t.next) || job.spreading() || s.window.limit > 0 || s.window.rate() >= doubtfulRate || !s.waiting() {
 		return nil
 	}
 	idle := slices.DeleteFunc(slices.Clone(s.sources), func(source *Source) bool {
@@ -57,7 +57,7 @@ func (s *Scheduler) startTrial(now time.Time) *Request {
 
 // newTrial asks a source for about a coldRequest from the end of a job, which the others will reach last.
 func newTrial(source *Source, job *Job, now time.Time) *Request {
-	r := &Request{Source: source, Job: job}
+	r := &Request{Source: source, Job: job, Wait: job.Wait}
 	for _, want := range slices.Backward(job.wants) {
 		if want.done || want.refused&source.bit != 0 {
 			continue

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
@@ -48,7 +47,8 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 // objects answers POST /objects. Records go out as they are stored, unhashed,
 // since whoever asks by hash checks it.
 func (s *Server) objects(w *reply, r *http.Request, _ string) error {
-	wait, err := wire.ParseWait(r.URL.Query())
+	query := r.URL.Query()
+	parking, err := s.parkingFor(query)
 	if err != nil {
 		return badRequest(err)
 	}
@@ -61,18 +61,16 @@ func (s *Server) objects(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	if s.rationed(r.URL.Query(), ids, 1) {
+	if s.rationed(query, ids, 1) {
 		return refuseCopy(w)
 	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}
-		if wait == 0 {
+		if parking.wait == 0 {
 			return b.sendAll(ids)
 		}
-		ctx, cancel := s.untilStopping(r)
-		defer cancel()
-		return b.relay(ctx, ids, wait)
+		return b.relay(ids, parking)
 	})
 }
 
@@ -113,64 +111,4 @@ func (b *batch) sendAll(ids []object.ID) error {
 		}
 	}
 	return nil
-}
-
-// relay sends the objects at hand, and then each other one as it reaches the
-// store, until none has for wait.
-func (b *batch) relay(ctx context.Context, ids []object.ID, wait time.Duration) error {
-	absent := ids[:0]
-	for _, id := range ids {
-		held, err := b.sendIfHeld(id)
-		if err != nil {
-			return err
-		}
-		if !held {
-			absent = append(absent, id)
-		}
-	}
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	idle := time.AfterFunc(wait, giveUp)
-	defer idle.Stop()
-
-	// Each wait ends by putting its id here, whether or not the object came.
-	ended := make(chan object.ID, min(len(absent), maxAwaitsEach))
-	for waiting := 0; len(absent) > 0 || waiting > 0; waiting-- {
-		hoping := ctx.Err() == nil
-		if !hoping && waiting == 0 {
-			return b.sendAll(absent)
-		}
-		for ; hoping && len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
-			absent = absent[1:]
-		}
-		if len(ended) == 0 {
-			if err := errors.Join(b.out.Flush(), b.reply.flush()); err != nil {
-				return err
-			}
-		}
-		idle.Reset(wait)
-		id := <-ended
-		idle.Stop() // a slow receiver is no sign that nothing more will come
-		if err := b.sendAll([]object.ID{id}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// await starts waiting for one object, unless the server waits for too many
-// already. A request may always wait for one.
-func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<- object.ID) bool {
-	awaits := b.server.limits.awaits
-	if !first && !awaits.TryAcquire(1) {
-		return false
-	}
-	go func() {
-		_ = b.server.Store.Await(ctx, id) // sendAll finds out how it ended
-		if !first {
-			awaits.Release(1)
-		}
-		ended <- id
-	}()
-	return true
 }

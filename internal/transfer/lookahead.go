@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 	"sync"
+
+	"github.com/harborline/slipway/internal/fetch"
 )
 
 const (
@@ -13,6 +15,10 @@ const (
 	// more. It can then take objects in the order in which its sources get them.
 	minAhead     = 32 << 20
 	aheadWindows = 3
+	// While a tree spreads that is spreadWindows, up to mostAhead. Each relay then sends at its own
+	// pace, and one that fails is found out before it holds up the others.
+	spreadWindows = 64
+	mostAhead     = 512 << 20
 	// shortAhead takes the place of minAhead while the tree is changing. What the pool has
 	// been told of can no longer be put off, and at 10 Mbit/s minAhead is half a minute.
 	shortAhead = 3 * stepBytes / 2
@@ -33,8 +39,9 @@ const (
 // is sealed. So memory stays bounded, and mirrors that copy together stay near
 // each other in the tree.
 type lookahead struct {
-	window  func() int    // of the pool
-	changed chan struct{} // wakes the walker
+	window    func() int    // of the pool
+	changed   chan struct{} // wakes the walker
+	spreading bool
 
 	mu       sync.Mutex
 	ahead    uint64 // minAhead or shortAhead
@@ -42,8 +49,10 @@ type lookahead struct {
 	lead     int    // objects in the steps that are not yet sealed
 }
 
-func newLookahead(window func() int) *lookahead {
-	return &lookahead{window: window, changed: make(chan struct{}, 1), ahead: minAhead}
+func newLookahead(window func() int, o SyncOptions) *lookahead {
+	l := &lookahead{window: window, changed: make(chan struct{}, 1), ahead: minAhead}
+	l.spreading = o.Version > 0 || o.Priority == fetch.Staging
+	return l
 }
 
 // lead is the objects that a step counts for.
@@ -68,6 +77,9 @@ func (l *lookahead) admit(s step) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	mostBytes := max(l.ahead, aheadWindows*uint64(window))
+	if l.spreading && l.ahead == minAhead {
+		mostBytes = max(mostBytes, min(spreadWindows*uint64(window), mostAhead))
+	}
 	if l.fetching >= mostBytes || l.lead >= mostLead {
 		return false
 	}

@@ -4,7 +4,7 @@ import "testing"
 
 func TestTheWalkerWaitsForArrivalsAndForTheSealer(t *testing.T) {
 	window := 1 << 20
-	l := newLookahead(func() int { return window })
+	l := newLookahead(func() int { return window }, SyncOptions{})
 	admitted := func(s step) (n int) {
 		for l.admit(s) {
 			n++

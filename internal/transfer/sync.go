@@ -33,18 +33,20 @@ import (
 // SyncOptions tunes a Sync. The zero value is ready to use.
 type SyncOptions struct {
 	// Version, unless 0, is that of the tree, which the pool's peers may still be
-	// receiving. They are then asked for what they offer.
+	// receiving. Each object is then asked for along the pool's routes.
 	Version uint64
+	// Priority is [fetch.Staging] for a tree that spreads in the same way before it is a version.
+	// Such a sync stands aside, at once, while the pool fetches any version.
+	Priority fetch.Priority
 	// Wait lets a source hold a request open that long for objects that it is
 	// still receiving.
 	Wait time.Duration
 	// Cutoffs are rising stamps. Each makes a pass that fetches only the files
 	// stamped no later, so that those least likely to change are fetched first.
 	Cutoffs []int64
-	// InOrder is for a copy so long that the tree changes meanwhile. Batches are fetched
-	// strictly in the tree's order, and once Later has named a file, few are planned ahead.
-	// That saves bytes which are about to be replaced. It is off for updates, whose peers
-	// have more to trade when much is wanted at once. See journal/skip-ahead.md.
+	// InOrder is for a copy so long that the tree changes meanwhile. Once Later has named a
+	// file, few batches are planned ahead. That saves bytes which are about to be replaced. It is
+	// off for updates, in which one slow relay would then hold up the rest. See journal/skip-ahead.md.
 	InOrder bool
 	// Later, unless nil, names files to leave until all else has arrived, by the ID
 	// in their entry. It may change its mind.
@@ -68,7 +70,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	}
 	s.Expect(tree)
 	o.Fetched = cmp.Or(o.Fetched, new(atomic.Uint64))
-	from := fetcher{store: s, pool: p, version: o.Version, wait: o.Wait}
+	from := fetcher{store: s, pool: p, version: o.Version, priority: o.Priority, wait: o.Wait}
 	return from.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
 		if o.Prefetched != nil {
 			defer context.AfterFunc(nodes.running, o.Prefetched)()
@@ -78,7 +80,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			cutoffs = append(cutoffs, math.MaxInt64)
 		}
 		for i, cutoff := range cutoffs {
-			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window), fetched: o.Fetched, cutoff: cutoff, inOrder: o.InOrder}
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window, o), fetched: o.Fetched, cutoff: cutoff, inOrder: o.InOrder}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
 			} else if o.BeforeLast != nil {
@@ -98,10 +100,11 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 
 // fetcher is a store and the sources that fill it.
 type fetcher struct {
-	store   *store.Store
-	pool    *fetch.Pool
-	version uint64
-	wait    time.Duration
+	store    *store.Store
+	pool     *fetch.Pool
+	version  uint64
+	priority fetch.Priority
+	wait     time.Duration
 }
 
 func (s fetcher) fetch(ctx context.Context, ids ...object.ID) error {
@@ -116,7 +119,7 @@ func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(
 // enqueue is fetchEach that says when the items have their place in the pool's line.
 func (s fetcher) enqueue(ctx context.Context, items []fetch.Item, queued func(), stored func(object.Object) error) error {
 	w := s.store.NewWriter()
-	err := s.pool.Enqueue(ctx, fetch.Batch{Items: items, Version: s.version, Wait: s.wait}, queued, func(o object.Object) error {
+	err := s.pool.Enqueue(ctx, fetch.Batch{Items: items, Version: s.version, Priority: s.priority, Wait: s.wait}, queued, func(o object.Object) error {
 		if err := w.Put(o); err != nil {
 			return err
 		}

@@ -180,7 +180,7 @@ func TestCopyThatReadsAheadAsksForEachObjectOnce(t *testing.T) {
 		tree := l.publish(1, sample())
 		from := fetcher{store: s, pool: l.pool()}
 		check(t, from.withPrefetch(t.Context(), tree, func(ctx context.Context, nodes *nodeLoader) error {
-			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(from.pool.Window), fetched: new(atomic.Uint64), cutoff: 1, parallel: true}
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(from.pool.Window, SyncOptions{}), fetched: new(atomic.Uint64), cutoff: 1, parallel: true}
 			return w.run(ctx, tree)
 		}))
 		if l.checkCopy(s); len(l.asked()) != len(l.objects) {

@@ -192,9 +192,7 @@ func (w *walker) flush(ctx context.Context) error {
 		close(s.arrived)
 		return nil
 	})
-	if w.inOrder {
-		<-inLine
-	}
+	<-inLine // every mirror asks in the order in which its relays receive
 	return nil
 }
 

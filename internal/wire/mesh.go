@@ -26,7 +26,8 @@ type Offer struct {
 	// Newest is the newest version that the server knows of, and Whole the newest
 	// that it holds whole.
 	Newest, Whole uint64
-	// Hints are objects that it has received since the last Offer. Some may be left out.
+	// Hints are objects that it has received since the last Offer. Any may be left out,
+	// and Slipway's servers leave out all: their followers' requests wait for the objects.
 	Hints []object.Hint
 }
 

@@ -38,8 +38,8 @@ func Refusable(ctx context.Context, claim Claim) context.Context {
 	return context.WithValue(ctx, claimKey{}, claim)
 }
 
-// relayQuery begins the query of a request for objects.
-func (c *Client) relayQuery(ctx context.Context) url.Values {
+// claimQuery gives a mirror's claim.
+func (c *Client) claimQuery(ctx context.Context) url.Values {
 	claim, refusable := ctx.Value(claimKey{}).(Claim)
 	switch {
 	case !c.mirror:

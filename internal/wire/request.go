@@ -48,8 +48,8 @@ func newHTTPClient(limit units.Rate, proxy proxyFunc) *http.Client {
 	}
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.MaxResponseHeaderBytes = maxHeaderBytes
-	t.MaxIdleConns = 192
-	t.MaxIdleConnsPerHost = 32
+	t.MaxIdleConns = 256
+	t.MaxIdleConnsPerHost = 200
 	t.IdleConnTimeout = 10 * time.Minute // publishes come minutes apart
 	t.DialContext = coalescing(quietly(t.DialContext), uint64(window))
 	t.DialContext = confining(t)

@@ -1,0 +1,178 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// One rule mends a wrong plan: a relay is passed over if it is silent, or if it is slow beside
+// another and would hold up the transfer. So a fleet that is slow all over stays as it is.
+const (
+	// A relay is judged once it has been at work for leastGrace and a few round trips. That grows
+	// to a quarter of the transfer's age, up to mostGrace: a long transfer has long hiccups.
+	leastGrace = 250 * time.Millisecond
+	mostGrace  = 3 * time.Second
+	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
+	slowFactor = 2
+	// A relay is passed over for stallTime, and twice as long at each repeat, up to so many times.
+	maxDoublings = 4
+	// laneTick is how often relays are judged.
+	laneTick = 100 * time.Millisecond
+)
+
+// effort is what a relay has done in the transfer under way.
+type effort struct {
+	// bytes came in seconds at work. Both fade while it is at work, and not once it has finished.
+	bytes, seconds float64
+	worked         time.Duration // since it was last passed over
+	silent         time.Duration // with requests, and no sign of life on any of them
+	passedOver     bool
+}
+
+func (e effort) rate() float64 { return e.bytes / (e.seconds + slack.Seconds()) }
+
+// transfer is a stretch of time in which some tree is spreading.
+type transfer struct {
+	age      time.Duration
+	origin   effort    // of its nodes together
+	judgedAt time.Time // zero between transfers
+}
+
+// endTransfer forgets the relays' efforts, and forgives those that did their part.
+func (s *Scheduler) endTransfer() {
+	s.transfer = transfer{}
+	for _, relay := range s.sources {
+		if relay.effort.bytes > 0 && !relay.effort.passedOver {
+			relay.lapses = 0
+		}
+		relay.effort = effort{}
+	}
+}
+
+// shortGrace is how long a relay that works may take over its first bytes. It must get them from
+// the origin first. If replies have been starting late, as on busy hosts, that is allowed for too.
+func (s *Scheduler) shortGrace(relay *Source) time.Duration {
+	var toOrigin time.Duration
+	for _, source := range s.sources {
+		if source.Role == LastResort {
+			toOrigin = max(toOrigin, source.nearest)
+		}
+	}
+	return leastGrace + toOrigin + 2*max(relay.nearest, s.replyDelay)
+}
+
+func (s *Scheduler) grace(relay *Source) time.Duration {
+	if s.versionJobs == 0 { // a stage pauses at every version
+		return max(s.shortGrace(relay), mostGrace)
+	}
+	return max(s.shortGrace(relay), min(s.transfer.age/4, mostGrace))
+}
+
+// clock adds the time since the last call to the efforts of the relays at work.
+func (s *Scheduler) clock(now time.Time) {
+	// Time in which this process wasn't run counts against nobody.
+	elapsed := min(now.Sub(s.clockedAt), 2*laneTick)
+	s.clockedAt = now
+	if s.transfer.judgedAt.IsZero() {
+		return
+	}
+	s.transfer.age += elapsed
+	if s.originOwes > 0 {
+		s.transfer.origin.seconds += elapsed.Seconds()
+	}
+	for _, relay := range s.sources {
+		if relay.lanes > 0 {
+			relay.Waited += elapsed
+			relay.effort.worked += elapsed
+			relay.effort.silent += elapsed
+			relay.effort.seconds += elapsed.Seconds()
+		}
+	}
+}
+
+// judge passes over the laggards, and returns those of their requests that others will take.
+func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
+	elapsed := now.Sub(s.transfer.judgedAt)
+	if s.transfer.judgedAt.IsZero() || elapsed < laneTick/2 {
+		return nil
+	}
+	s.transfer.judgedAt = now
+	for _, r := range s.requests {
+		if r.state == inLane && (r.replied || r.received > 0) {
+			r.Source.effort.silent = 0
+		}
+	}
+	best, all := s.rates()
+	for _, relay := range s.sources {
+		if relay.lanes == 0 {
+			continue
+		}
+		e := &relay.effort
+		grace := s.grace(relay)
+		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, fastLink))
+		if (lags || e.silent >= grace) && s.waiting() {
+			cancel = append(cancel, s.passOver(relay, now)...)
+		}
+		fade := math.Exp(-min(elapsed, 2*laneTick).Seconds() / grace.Seconds())
+		e.bytes *= fade
+		e.seconds *= fade
+	}
+	return cancel
+}
+
+// rates returns the best relay's rate in this transfer, and the sum of them all. A lone relay is
+// measured against the origin. Several are not, or in a slow fleet every holder would take a whole copy.
+func (s *Scheduler) rates() (best, all float64) {
+	relays := 0
+	for _, relay := range s.sources {
+		if relay.effort.seconds > 0 {
+			relays++
+			best = max(best, relay.effort.rate())
+			all += relay.effort.rate()
+		}
+	}
+	if origin := s.transfer.origin.rate(); relays == 1 && s.routes.Direct {
+		return max(best, origin), all + origin
+	}
+	return best, all
+}
+
+// holdsUp reports whether a relay would still be sending long after the transfer could have ended at that rate.
+func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
+	left := s.originOwes
+	for _, other := range s.sources {
+		left += other.owes
+	}
+	allowed := slowFactor*timeFor(left, rate) + s.shortGrace(relay)
+	return float64(relay.owes) > relay.effort.rate()*allowed.Seconds()
+}
+
+// passOver sends a relay's objects further along their routes, and returns its requests that are to be cancelled.
+func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
+	if !now.Before(relay.stalledUntil) {
+		relay.stalledUntil = now.Add(stallTime << min(relay.lapses, maxDoublings))
+		relay.lapses++
+		relay.PassedOver++
+	}
+	relay.effort.passedOver = true
+	relay.effort.worked = 0
+	relay.effort.silent = 0
+
+	c := s.choose(now)
+	soon := relay.effort.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
+	for _, r := range s.requests {
+		if r.Source != relay || r.state != inLane || r.cancelled || float64(r.owed()) < soon {
+			continue
+		}
+		elsewhere := func(w *Want) bool {
+			next, toOrigin := s.route(w, c)
+			return !w.done && (toOrigin || (next != nil && c.stalled&next.bit == 0))
+		}
+		if slices.ContainsFunc(r.Wants, elsewhere) {
+			r.cancelled = true
+			cancel = append(cancel, r)
+		}
+	}
+	return cancel
+}

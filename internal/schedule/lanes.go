@@ -1,0 +1,182 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A lane is one request at a time to a relay, for whole objects of a tree that is spreading. The
+// relay keeps it waiting, and sends each object as it gets it. So a lane is never late, and counts
+// against no window: there are few enough for TCP to share the link between them.
+const (
+	// laneFlight is what one connection is counted on to carry in a round trip. It is what a cold
+	// one carries in its second, and any at 0.5% loss.
+	laneFlight = 2 * partSize
+	// fastLink, in bytes a second, is the most that lanes are counted for. Beyond it the relays'
+	// uplinks are the limit, and more lanes would only take from other mirrors.
+	fastLink = 12.5e6
+	// usualRoundTrip to a relay is assumed until one has been seen.
+	usualRoundTrip = 30 * time.Millisecond
+	// leastLaneRequest keeps small objects together.
+	leastLaneRequest = 64 << 10
+
+	// parkFor is how long a relay may keep a request waiting with nothing to send.
+	parkFor = 20 * time.Second
+	// parkNodesFor takes its place for manifest nodes. Each mirror comes upon those in an order
+	// of its own, so two holders may each wait for one that the other has yet to look for.
+	parkNodesFor = 500 * time.Millisecond
+)
+
+// lanes is the state of all relays' lanes at one moment.
+type lanes struct {
+	*choice
+	rate    float64   // of the link
+	busy    int       // how many have a request
+	relays  int       // that have work
+	owed    int       // bytes, asked of any relay or in line for one
+	feeders []*Source // those that work
+	fed     int       // the bytes owed by them
+}
+
+func (s *Scheduler) lanesAt(c *choice) *lanes {
+	l := &lanes{choice: c, rate: min(s.window.rate(), fastLink)}
+	for _, relay := range s.sources {
+		feeds := relay.bit&(c.stalled|c.backedOff) == 0 && slices.Contains(s.routes.Feeders, relay.Name)
+		if feeds {
+			l.feeders = append(l.feeders, relay)
+			l.fed += relay.owes
+		}
+		if feeds || relay.owes > 0 {
+			l.relays++
+		}
+		l.busy += relay.lanes
+		l.owed += relay.owes
+	}
+	return l
+}
+
+// fillLanes gives the free lanes the earliest objects in their relays' lines.
+func (s *Scheduler) fillLanes(c *choice) (started []*Request) {
+	l := s.lanesAt(c)
+	var full sourceSet
+	for _, job := range s.jobs {
+		for asked := true; asked && len(job.lines) > 0; { // a request for each relay in turn
+			asked = false
+			for _, relay := range s.sources {
+				if full&relay.bit != 0 || l.lineFor(relay, job) == nil {
+					continue
+				}
+				if !l.hasRoom(relay, job) {
+					full |= relay.bit
+					continue
+				}
+				asked = true
+				if r := l.newRequest(relay, job); len(r.Wants) > 0 {
+					r.Wait = s.parkingFor(r.Wants[0], c)
+					s.start(r, c.now)
+					c.noteLoad(relay)
+					l.busy++
+					started = append(started, r)
+				}
+			}
+		}
+	}
+	s.lanesFull = full != 0
+	return started
+}
+
+// work is how many bytes a relay is likely to send.
+func (l *lanes) work(relay *Source) int {
+	if slices.Contains(l.feeders, relay) {
+		return l.fed / len(l.feeders)
+	}
+	return relay.owes
+}
+
+// count returns how many lanes a relay gets, and how many would fill the link from relays as
+// far away. A relay with more work gets more, so that all finish together.
+func (l *lanes) count(relay *Source) (own, all int) {
+	all = minRequests + int(l.rate*cmp.Or(relay.nearest, usualRoundTrip).Seconds()/laneFlight)
+	share := max(float64(l.work(relay))/float64(max(l.owed, 1)), 1/float64(max(l.relays, 1)))
+	return min(max(int(math.Round(float64(all)*share)), 1), maxLimit), all
+}
+
+func (l *lanes) hasRoom(relay *Source, job *Job) bool {
+	own, all := l.count(relay)
+	if job.leads { // which must not wait for content, and comes before all of it
+		own, all = 2*own, 2*all
+	}
+	return relay.lanes < own && l.busy < 2*all && l.accepting&relay.bit != 0
+}
+
+// lineFor returns the source from whose line a relay takes its next object of a job, or nil.
+func (l *lanes) lineFor(relay *Source, job *Job) (from *Source) {
+	if len(job.lines[relay]) > 0 {
+		from = relay
+	}
+	if !slices.Contains(l.feeders, relay) {
+		return from
+	}
+	for _, other := range l.feeders {
+		line := job.lines[other]
+		if len(line) == 0 || (line[0].refused|line[0].sending)&relay.bit != 0 {
+			continue
+		}
+		if from == nil || line[0].index < job.lines[from][0].index {
+			from = other
+		}
+	}
+	return from
+}
+
+// newRequest takes a relay's next objects out of line. It may find that none is still wanted.
+func (l *lanes) newRequest(relay *Source, job *Job) *Request {
+	// With a part of its share each, the quicker lanes take the end of a transfer from the slower.
+	// How late a relay is plays no part, so a fleet that is short of CPU makes no more requests.
+	own, _ := l.count(relay)
+	size := min(max(l.work(relay)/(2*own), leastLaneRequest), maxRequest)
+	if l.now.Before(relay.singlyUntil) {
+		size = 0
+	}
+	r := &Request{Source: relay, Job: job, state: inLane}
+	for from := l.lineFor(relay, job); from != nil; from = l.lineFor(relay, job) {
+		want := job.lines[from][0]
+		if r.bytes > 0 && r.bytes+want.size/2 > size {
+			break
+		}
+		if job.lines[from] = job.lines[from][1:]; len(job.lines[from]) == 0 {
+			delete(job.lines, from)
+		}
+		want.open = false
+		if !want.done {
+			want.charge(&relay.owes)
+			r.Wants = append(r.Wants, want)
+			r.bytes += want.size
+		}
+	}
+	return r
+}
+
+// parkingFor is how long a relay may keep a request for an object waiting.
+func (s *Scheduler) parkingFor(w *Want, c *choice) time.Duration {
+	switch {
+	case s.supply.rescuing && !c.hoping(w.job): // it only remains to find out whether anyone has it
+		return 0
+	case !w.job.leads:
+		return parkFor
+	case w.refused == 0:
+		return parkNodesFor
+	}
+	return 0
+}
+
+// overtaken reports whether a job must stand aside for a version's.
+func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging && s.versionJobs > 0 }
+
+// reviewLane reports whether a lane's request should be cancelled.
+func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
+	r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
+	return r.Idle || r.givenUp || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+}

@@ -1,0 +1,181 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// retryStranded is how soon the relays are asked again for what none of them gave. The pause
+// grows to an eighth of the time that the job has waited.
+const retryStranded = 200 * time.Millisecond
+
+// Routes say who will have each object of a tree that is spreading. With the zero value
+// the peers are asked in turn, and the origin only if they starve the receiver.
+type Routes struct {
+	// Relays names the peers to ask for an object, each when those before it have been passed
+	// over. The other peers are spares, and come after them.
+	Relays func(object.ID) []string
+	// Feeders are peers that each get every object. Whichever has a free lane takes the next that is in line for any.
+	Feeders []string
+	// Direct says that the origin comes before the spares.
+	Direct bool
+	// Share is the fraction of all objects that other mirrors expect this one to have first.
+	Share float64
+}
+
+// routing is all that an object's route depends on, apart from its own history.
+// When that changes, every object that has yet to be asked for is routed again.
+type routing struct {
+	revision                       int // of the routes and sources
+	backedOff, stalled, rationing  sourceSet
+	rescuing, deserted, overtaking bool
+}
+
+// SetRoutes replaces the routes. Requests under way run on.
+func (s *Scheduler) SetRoutes(r Routes) {
+	s.routes = r
+	s.revision++
+}
+
+// routeAll puts in line, for a relay or for the origin, the objects that are in no line or the wrong one.
+func (s *Scheduler) routeAll(c *choice) {
+	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.rescuing, s.supply.deserted(), s.versionJobs > 0}
+	changed := next != s.routing
+	s.routing = next
+	for _, job := range s.jobs {
+		if !job.spreading() {
+			continue
+		}
+		if len(job.stranded) > 0 && !c.now.Before(job.retryAt) && c.hoping(job) {
+			for _, want := range job.stranded {
+				want.refused &^= c.ordinary
+			}
+			job.unrouted = append(job.unrouted, job.stranded...)
+			job.stranded = nil
+		}
+		if changed {
+			job.unrouteAll()
+		}
+		if s.overtaken(job) {
+			continue
+		}
+		for _, want := range job.unrouted {
+			s.enroll(want, c)
+		}
+		job.unrouted = nil
+	}
+}
+
+// unrouteAll takes the job's objects out of their lines.
+func (j *Job) unrouteAll() {
+	j.unrouted = slices.DeleteFunc(slices.Clone(j.wants), func(w *Want) bool { return !w.open })
+	for _, want := range j.unrouted {
+		want.charge(nil)
+	}
+	j.open = nil
+	j.stranded = nil
+	clear(j.lines)
+}
+
+// enroll puts an object in the line that its route leads to.
+func (s *Scheduler) enroll(w *Want, c *choice) {
+	job := w.job
+	if w.open = w.unasked() != 0; !w.open {
+		return
+	}
+	relay, toOrigin := s.route(w, c)
+	switch {
+	case relay != nil:
+		w.charge(&relay.owes)
+		job.lines[relay] = inOrder(job.lines[relay], w)
+	case toOrigin:
+		w.charge(&s.originOwes)
+		job.open = inOrder(job.open, w)
+	default:
+		w.charge(nil)
+		if len(job.stranded) == 0 {
+			job.retryAt = c.now.Add(max(retryStranded, c.now.Sub(job.added)/8))
+		}
+		job.stranded = append(job.stranded, w)
+	}
+}
+
+// inOrder adds an object to a line at its place in the job, so that one which is asked for again goes first.
+func inOrder(line []*Want, w *Want) []*Want {
+	at := len(line)
+	for at > 0 && line[at-1].index > w.index {
+		at--
+	}
+	return slices.Insert(line, at, w)
+}
+
+// route returns the relay to ask for an object, or says to ask the origin, or neither.
+func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
+	var planned []string
+	if s.routes.Relays != nil {
+		planned = s.routes.Relays(w.ID)
+	}
+	w.held = s.routes.Direct && len(planned) == 0
+	w.rescued = w.rescued && s.supply.rescuing
+	origins := c.origins(w)
+	working := origins&^c.backedOff != 0
+	if w.rescued && working {
+		return nil, true
+	}
+	if w.sending&c.ordinary != 0 && c.rationing != 0 {
+		return nil, false // the whole fleet is slow, and another relay would be no quicker
+	}
+
+	willing := c.ordinary &^ (w.refused | w.sending | c.banned)
+	prompt := willing &^ (c.stalled | c.backedOff)
+	if relay := s.firstOf(planned, prompt); relay != nil {
+		return relay, false
+	}
+	if s.routes.Direct && working {
+		return nil, true
+	}
+	if relay := s.spareOf(w, prompt); relay != nil {
+		return relay, false
+	}
+	if relay := s.firstOf(planned, willing); relay != nil {
+		return relay, false
+	}
+	if relay := s.spareOf(w, willing); relay != nil {
+		return relay, false
+	}
+	return nil, origins != 0 && (s.routes.Direct || w.rescued || c.ordinary&^c.banned == 0)
+}
+
+// firstOf returns the first of the named sources that is in a set, or nil.
+func (s *Scheduler) firstOf(names []string, among sourceSet) *Source {
+	for _, name := range names {
+		if source := s.known[name]; source != nil && source.bit&among != 0 {
+			return source
+		}
+	}
+	return nil
+}
+
+// spareOf returns a source in a set, or nil. Objects are spread over them.
+func (s *Scheduler) spareOf(w *Want, among sourceSet) *Source {
+	for i := range s.sources {
+		if source := s.sources[(i+int(w.ID[0]))%len(s.sources)]; source.bit&among != 0 {
+			return source
+		}
+	}
+	return nil
+}
+
+// charge moves the object's size to the account of whoever is now to bring it, if anyone.
+func (w *Want) charge(account *int) {
+	if w.account != nil {
+		*w.account -= w.size
+	}
+	w.account = nil
+	if account != nil && !w.done {
+		w.account = account
+		*account += w.size
+	}
+}

@@ -1,0 +1,266 @@
+package schedule
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+const chunk = 160_000
+
+// cell is a bench whose relays hold every object in turn, and send at rates that a test sets.
+type cell struct {
+	*bench
+	relays     []*Source
+	originNode *Source
+	rates      map[*Source]float64 // bytes a second; a source with none says nothing
+	asked      []*Request
+}
+
+func newCell(t *testing.T, rates ...float64) *cell {
+	c := &cell{bench: onLink(t, fastLink), rates: map[*Source]float64{}}
+	var names []string
+	for i, rate := range rates {
+		names = append(names, strconv.Itoa(i))
+		c.relays = append(c.relays, c.peer(names[i], 3*near))
+		if rate >= 0 {
+			c.rates[c.relays[i]] = rate
+		}
+	}
+	c.originNode = c.origin(near)
+	c.rates[c.originNode] = fastLink
+	c.SetRoutes(Routes{Relays: func(id object.ID) []string {
+		first := int(id[1]) % len(names)
+		return slices.Concat(names[first:], names[:first])
+	}})
+	return c
+}
+
+// frozen is the rate of a relay that doesn't even begin its replies.
+const frozen = -1
+
+// park has requests' replies begin, with nothing in them.
+func (b *bench) park(requests ...*Request) {
+	for _, r := range requests {
+		if !r.replied {
+			b.Replied(r, r.Source.RoundTrip(), b.now)
+		}
+	}
+}
+
+// play runs the sources until the job is done or the time is up, and returns how long that took.
+func (c *cell) play(job *Job, limit time.Duration) time.Duration {
+	const step = 10 * ms
+	began := c.now
+	for !job.Done() && c.now.Sub(began) < limit {
+		plan := c.Next(c.now)
+		c.asked = append(c.asked, plan.Start...)
+		c.end(Cancelled, plan.Cancel...)
+		c.now = c.now.Add(step)
+		for source, rate := range c.rates {
+			running := to(source, c.requests)
+			for _, r := range running {
+				c.park(r)
+				c.send(r, int(rate*step.Seconds())/len(running))
+			}
+		}
+	}
+	if job.Done() {
+		c.Remove(job, c.now)
+	}
+	return c.now.Sub(began)
+}
+
+func (c *cell) send(r *Request, bytes int) {
+	c.bring(r, min(bytes, r.owed()))
+	if r.To > 0 {
+		if r.owed() == 0 {
+			c.answer(r)
+		}
+		return
+	}
+	for r.answered < r.received/r.Wants[0].size {
+		c.Got(r, r.Wants[r.answered])
+	}
+	if r.Complete() {
+		c.end(Answered, r)
+	}
+}
+
+func (c *cell) passedOver() (count int) {
+	for _, relay := range c.relays {
+		count += relay.PassedOver
+	}
+	return count
+}
+
+func TestEachObjectIsAskedOnlyOfItsHolder(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	c.play(c.await(64, chunk), time.Minute)
+	c.expect(len(objectsIn(c.asked)) == 64, "%d objects were asked for", len(objectsIn(c.asked)))
+	for _, r := range c.asked {
+		holder := c.routes.Relays(r.Wants[0].ID)[0]
+		c.expect(r.Source.Name == holder && r.Wait > 0 && r.To == 0, "%+v went to %s, and not to %s", r, r.Source.Name, holder)
+	}
+}
+
+func TestAHolderAsksTheOriginOnlyForItsShare(t *testing.T) {
+	c := newCell(t, fastLink)
+	own := func(w *Want) bool { return w.ID[1]%4 == 0 }
+	c.SetRoutes(Routes{Direct: true, Share: 0.25, Relays: func(id object.ID) []string {
+		if own(&Want{ID: id}) {
+			return nil
+		}
+		return []string{"0"}
+	}})
+	job := c.await(200, chunk)
+	c.play(job, time.Minute)
+	c.expect(job.Done(), "it didn't finish")
+	for _, r := range c.asked {
+		fromOrigin := r.Source == c.originNode
+		c.expect(r.InShare == fromOrigin && !slices.ContainsFunc(r.Wants, func(w *Want) bool { return own(w) != fromOrigin }), "%s was asked %+v", r.Source.Name, r)
+	}
+}
+
+func TestABadHolderIsPassedOverWithinAPublish(t *testing.T) {
+	for name, rate := range map[string]float64{"freezes": frozen, "withholds": 0, "trickles": 600e3} {
+		c := newCell(t, rate, 4e6, 4e6, 4e6)
+		took := c.play(c.await(64, chunk), time.Minute)
+		c.expect(took < 1700*ms, "beside one that %s, it took %v", name, took)
+		c.expect(c.passedOver() == 1 && c.relays[0].PassedOver == 1, "beside one that %s, %d were passed over", name, c.passedOver())
+		c.expect(len(to(c.originNode, c.asked)) == 0, "beside one that %s, the origin was asked", name)
+	}
+}
+
+func TestALoneHolderThatFreezesIsLeftForASpare(t *testing.T) {
+	c := newCell(t, frozen)
+	c.rates[c.peer("spare", far)] = fastLink
+	took := c.play(c.await(8, chunk), time.Minute)
+	c.expect(took < time.Second && len(to(c.originNode, c.asked)) == 0, "it took %v", took)
+}
+
+func TestTheOnlyOtherHolderIsMeasuredAgainstTheOrigin(t *testing.T) {
+	c := newCell(t, 600e3)
+	c.SetRoutes(Routes{Direct: true, Share: 0.5, Relays: func(id object.ID) []string { return []string{"0"}[:id[1]%2] }})
+	took := c.play(c.await(64, chunk), time.Minute)
+	c.expect(took < 1500*ms, "it took %v", took)
+}
+
+func TestAFleetThatIsSlowAllOverMakesNoMoreRequests(t *testing.T) {
+	var requests []int
+	for _, rate := range []float64{3e6, 200e3} {
+		c := newCell(t, rate, rate, rate, rate)
+		c.play(c.await(64, chunk), time.Hour)
+		c.expect(c.passedOver() == 0 && len(objectsIn(c.asked)) == 64, "at %v, %d were passed over, and %d objects asked for", rate, c.passedOver(), len(objectsIn(c.asked)))
+		requests = append(requests, len(c.asked))
+	}
+	if requests[1] > requests[0] {
+		t.Errorf("%d requests became %d", requests[0], requests[1])
+	}
+}
+
+func TestAHiccupInALongTransferIsWaitedOut(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	job := c.await(1000, chunk)
+	c.play(job, 8*time.Second)
+	c.rates[c.relays[0]] = 0
+	c.play(job, time.Second)
+	c.rates[c.relays[0]] = 3e6
+	c.play(job, time.Minute)
+	c.expect(c.passedOver() == 0, "it was passed over")
+}
+
+func TestALaggardIsTriedAgainLessAndLessOften(t *testing.T) {
+	c := newCell(t, 0, 4e6, 4e6, 4e6)
+	for range 60 {
+		c.play(c.await(64, chunk), time.Minute)
+	}
+	c.expect(c.passedOver() <= 8, "it was tried %d times", c.passedOver())
+
+	c.rates[c.relays[0]] = 4e6
+	c.now = c.now.Add(stallTime << maxDoublings)
+	c.play(c.await(64, chunk), time.Minute)
+	c.expect(c.relays[0].lapses == 0, "it wasn't forgiven")
+}
+
+func TestWhatARelayLacksIsAskedOfTheNext(t *testing.T) {
+	c := newCell(t, 0, 0)
+	c.await(1, chunk)
+	first := c.one()
+	c.lack(first)
+	second := c.one()
+	c.lack(second)
+	c.expect(second.Source != first.Source && second.Source != c.originNode, "it went to %s", second.Source.Name)
+	waited := c.untilAsked()
+	c.expect(waited >= retryStranded && c.requests[0].Source == first.Source, "it was asked for again after %v", waited)
+}
+
+func TestLanesFollowTheLink(t *testing.T) {
+	for rate, lanes := range map[float64]int{megabit: 2, 10 * megabit: 3, 100 * megabit: 15, gigabit: 15} {
+		b := onLink(t, rate)
+		b.peer("relay", 3*near)
+		b.await(1000, chunk)
+		started := b.next()
+		b.expect(len(started) == lanes, "%v bytes a second got %d lanes", rate, len(started))
+	}
+}
+
+func TestNodesPassFullLanesAndAreParkedBriefly(t *testing.T) {
+	c := newCell(t, 0)
+	c.await(1000, chunk)
+	c.next()
+	nodes := c.await(1, 0)
+	r := c.one()
+	c.expect(r.Job == nodes && r.Wait == parkNodesFor, "%+v", r)
+}
+
+func TestAVersionOvertakesAStageAtOnce(t *testing.T) {
+	alone := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	usual := alone.play(alone.await(64, chunk), time.Minute)
+
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	items := c.items(64, chunk)
+	stage := c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now)
+	c.play(stage, 2*time.Second)
+	took := c.play(c.Add(Batch{Items: items, Version: 1}, c.now), time.Minute)
+	c.expect(took <= usual+50*ms, "the version took %v, and alone %v", took, usual)
+	c.play(stage, time.Minute)
+	c.expect(stage.Done() && c.passedOver() == 0 && len(to(c.originNode, c.asked)) == 0, "the stage didn't go on as before")
+}
+
+func TestARescueBeginsWithLittle(t *testing.T) {
+	c := newCell(t, 0, 0)
+	c.rates[c.originNode] = 0
+	job := c.await(64, chunk)
+	c.play(job, 5*time.Second)
+	c.expect(c.originOwes == chunk, "the origin was asked for %d bytes", c.originOwes)
+	c.rates[c.originNode] = fastLink
+	took := c.play(job, time.Minute)
+	c.expect(took < 2*time.Second, "the rest took %v", took)
+}
+
+func TestAJobFailsWhenTheOriginIsGoneAndNoRelayGetsItsObjects(t *testing.T) {
+	c := newCell(t, 0, 0, 0)
+	c.await(64, chunk)
+	for began := c.now; c.now.Sub(began) < 10*time.Second; {
+		plan := c.pass(5 * ms)
+		if len(plan.Failed) > 0 {
+			return
+		}
+		for _, r := range plan.Start {
+			switch {
+			case r.Source == c.originNode:
+				c.end(Failed, r)
+			case r.Wait == 0:
+				c.lack(r)
+			default:
+				c.park(r)
+			}
+		}
+		c.end(Cancelled, plan.Cancel...)
+	}
+	t.Error("it is still waiting")
+}

@@ -1,0 +1,140 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// Relay is a [Node] that passes on objects while it is still receiving their tree.
+type Relay interface {
+	// Place is its own in the fleet's plan.
+	Place() fleet.Place
+	// Target is the version that it is fetching, or 0.
+	Target() uint64
+}
+
+// skippedWait is the longest wait for the objects of a version that a relay has skipped.
+// Only those that its target has too will come.
+const skippedWait = 500 * time.Millisecond
+
+// parking is how a request waits for the objects that the server lacks.
+type parking struct {
+	wait        time.Duration // since the last one came
+	version     uint64        // unless 0, it ends once the server holds this version or a later one
+	own, theirs fleet.Place
+}
+
+func (s *Server) parkingFor(query url.Values) (p parking, err error) {
+	if p.wait, err = wire.ParseWait(query); err != nil {
+		return p, err
+	}
+	spread, err := wire.ParseSpread(query)
+	if err != nil {
+		return p, err
+	}
+	p.version = spread.Version
+	if relay, ok := s.Node.(Relay); ok {
+		p.own = relay.Place()
+		if p.version > 0 && relay.Target() > p.version {
+			p.wait = min(p.wait, skippedWait)
+		}
+	}
+	if spread.Place != "" {
+		p.theirs, err = fleet.ParsePlace(spread.Place)
+	}
+	return p, err
+}
+
+// relay sends the objects at hand, and then each other one as it reaches the store.
+func (b *batch) relay(ids []object.ID, p parking) error {
+	absent := ids[:0]
+	for _, id := range ids {
+		held, err := b.sendIfHeld(id)
+		switch {
+		case err != nil || held:
+		case p.own.Above(p.theirs, id):
+			absent = append(absent, id)
+		default: // this server may be waiting for the one that asks
+			err = b.sendAll([]object.ID{id})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(absent) == 0 {
+		return nil
+	}
+	return b.sendAsTheyCome(absent, p)
+}
+
+func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
+	ctx, giveUp := context.WithCancel(b.ctx)
+	defer giveUp()
+
+	// Each wait ends by putting its id here, whether or not the object came.
+	ended := make(chan object.ID, min(len(absent), maxAwaitsEach))
+	for waiting := 0; len(absent) > 0 || waiting > 0; waiting-- {
+		hoping := ctx.Err() == nil
+		if !hoping && waiting == 0 {
+			return b.sendAll(absent)
+		}
+		for ; hoping && len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
+			absent = absent[1:]
+		}
+		if len(ended) == 0 {
+			if err := errors.Join(b.out.Flush(), b.reply.flush()); err != nil {
+				return err
+			}
+		}
+		id, came := b.server.nextArrival(ended, p)
+		if !came {
+			giveUp()
+			id = <-ended
+		}
+		if err := b.sendAll([]object.ID{id}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextArrival receives an id, unless the parking ends first.
+func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, came bool) {
+	idle := time.NewTimer(p.wait)
+	defer idle.Stop()
+	for state := s.Board.State(); p.version == 0 || state.Whole < p.version; state = s.Board.State() {
+		select {
+		case id := <-ended:
+			return id, true
+		case <-state.Changed:
+			continue
+		case <-idle.C:
+		case <-s.stopping.Done():
+		}
+		break
+	}
+	return object.ID{}, false
+}
+
+// await starts waiting for one object, unless the server waits for too many
+// already. A request may always wait for one.
+func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<- object.ID) bool {
+	awaits := b.server.limits.awaits
+	if !first && !awaits.TryAcquire(1) {
+		return false
+	}
+	go func() {
+		_ = b.server.Store.Await(ctx, id) // sendAll finds out how it ended
+		if !first {
+			awaits.Release(1)
+		}
+		ended <- id
+	}()
+	return true
+}

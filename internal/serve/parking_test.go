@@ -1,0 +1,70 @@
+package serve
+
+import (
+	"net/http"
+	"net/http/httptrace"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// relayNode is a site with a place in a plan.
+type relayNode struct {
+	Node
+	target uint64
+}
+
+func (relayNode) Place() fleet.Place { return fleet.Place{Level: 2, Weight: 1, Seed: 1} }
+func (n relayNode) Target() uint64   { return n.target }
+
+func newRelay(t *testing.T, target uint64) *site {
+	return newSite(t, func(c *Config) { c.Node = relayNode{c.Node, target} })
+}
+
+// park asks for an object with the longest wait, and calls meanwhile once the reply has begun.
+// It reports whether the object came, and fails the test if the wait ran out.
+func (s *site) park(spread wire.Spread, o object.Object, meanwhile func()) (came bool) {
+	began := time.Now()
+	ctx := httptrace.WithClientTrace(wire.Spreading(s.t.Context(), spread), &httptrace.ClientTrace{GotFirstResponseByte: meanwhile})
+	check(s.client.Objects(ctx, []object.ID{o.ID}, wire.MaxWait, func(r object.Record) error {
+		came = r.Codec != object.Missing
+		return nil
+	}))
+	if time.Since(began) >= wire.MaxWait {
+		s.t.Error("the wait ran out")
+	}
+	return came
+}
+
+func TestARelayKeepsOnlyThoseBelowItWaiting(t *testing.T) {
+	s := newRelay(t, 1)
+	for place, waits := range map[string]bool{"": true, "0.0.0": true, "3.1.2": true, "2.1.1": false, "1.1.2": false} {
+		o := object.New([]byte("for " + place))
+		if came := s.park(wire.Spread{Version: 1, Place: place}, o, func() { check(s.put(o)) }); came != waits {
+			t.Errorf("for a mirror at %q it waited: %v", place, came)
+		}
+	}
+}
+
+func TestARelayStopsWaitingOnceItIsPastTheVersion(t *testing.T) {
+	never := object.New([]byte("only in a version that it skips"))
+	s := newRelay(t, 0)
+	if s.park(wire.Spread{Version: 1}, never, func() { s.publish(files{"a": "b"}) }) {
+		t.Error("it came")
+	}
+	if newRelay(t, 2).park(wire.Spread{Version: 1}, never, func() {}) {
+		t.Error("it came")
+	}
+}
+
+func TestABadPlaceOrVersionIsRefused(t *testing.T) {
+	s := newRelay(t, 1)
+	for _, query := range []string{"place=high", "place=1.0.1", "version=-1"} {
+		if got := s.do("POST /objects?wait=1s&" + query); got.code != http.StatusBadRequest {
+			t.Errorf("%s gave %d", query, got.code)
+		}
+	}
+}
