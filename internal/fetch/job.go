@@ -154,6 +154,9 @@ func (p *Pool) run(ctx context.Context, b Batch, queued func(), deliver func(obj
 		p.leftovers.resume(j)
 	})
 	queued()
+	for _, part := range p.takeEarly() {
+		p.offer(part)
+	}
 	<-waiting.Done()
 
 	var left *IncompleteError

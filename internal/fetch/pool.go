@@ -63,6 +63,7 @@ type Pool struct {
 	jobs      map[*schedule.Job]*job
 	requests  map[*schedule.Request]*request
 	leftovers leftovers
+	early     earlyParts
 	timer     *time.Timer // nil while there is no job
 }
 

@@ -8,7 +8,7 @@ import (
 // Routes returns the plan as a scheduler takes it.
 func (p Plan) Routes() schedule.Routes {
 	relays := func(id object.ID) []string { return urlsIn(p.Route(id)) }
-	return schedule.Routes{Relays: relays, Feeders: urlsIn(p.Feeders), Direct: p.FromOrigin(), Share: p.Share()}
+	return schedule.Routes{Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
 }
 
 func urlsIn(relays []Relay) []string {

@@ -12,16 +12,18 @@ import (
 
 // These follow packages mirror and transfer.
 const (
-	reviewPeersEvery = 2 * time.Second
-	headStart        = 100 * ms
-	fewRelays        = 8
-	stepBytes        = 4 << 20
-	aheadSteps       = 8
-	aheadWindows     = 64
-	mostSteps        = 128
-	newsSources      = 3
-	retryAfter       = 250 * ms
-	idleTimeout      = 20 * time.Second
+	reviewPeersEvery  = 2 * time.Second
+	headStart         = 100 * ms
+	fewRelays         = 8
+	stepBytes         = 4 << 20
+	aheadSteps        = 8
+	aheadWindows      = 64
+	mostSteps         = 128
+	newsSources       = 3
+	firstPlanWait     = 6 * time.Second
+	awaitingPlanEvery = 300 * ms
+	retryAfter        = 250 * ms
+	idleTimeout       = 20 * time.Second
 )
 
 // mirror does what packages mirror, transfer and fetch do around a scheduler.
@@ -33,6 +35,8 @@ type mirror struct {
 	scheduler *schedule.Scheduler
 
 	advised    bool
+	started    bool // it has had a plan to start on
+	passedOver int  // how often it has passed over a relay, as of its last report
 	candidates []string
 	share      fleet.Share
 	plan       fleet.Plan
@@ -75,6 +79,17 @@ func (m *mirror) checkIn() {
 		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
 		Share:     m.share, SourcesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),
 	}
+	report.Sources, report.Waited = m.plan.Sources(), map[string]time.Duration{}
+	for _, source := range m.scheduler.Ranked(m.now()) {
+		if source.Waited > 0 {
+			report.Waited[source.Name] = source.Waited
+		}
+		if source.PassedOver > 0 {
+			report.PassedOver = append(report.PassedOver, source.Name)
+		}
+		m.passedOver += source.PassedOver
+		source.Waited, source.PassedOver = 0, 0
+	}
 	if m.boasts() {
 		report.Link.Down = 100_000 * mbit
 	}
@@ -99,6 +114,15 @@ func (m *mirror) checkIn() {
 	} else {
 		m.advised = true
 		m.every(reviewPeersEvery, m.arrange)
+	}
+	if !m.started && advice.Forming && m.elapsed < m.Start+firstPlanWait {
+		m.after(awaitingPlanEvery, m.checkIn)
+		return
+	}
+	if !m.started {
+		m.started = true
+		m.advance()
+		m.step()
 	}
 	// A version that no source has spoken of is asked of the origin.
 	newest := m.origins[0].newest
@@ -216,6 +240,9 @@ func (m *mirror) hear(version uint64) {
 
 // advance switches to the target once it is whole, and keeps a few steps of it wanted.
 func (m *mirror) advance() {
+	if !m.started {
+		return
+	}
 	if m.jobs == 0 && m.planned == m.versions[m.target].objects {
 		for ; m.whole < m.target; m.whole++ {
 			m.switches = append(m.switches, m.elapsed)

@@ -18,7 +18,8 @@ type request struct {
 	mirror      *mirror
 	connection  *connection
 	progress    schedule.Progress
-	pieces      []piece          // yet to arrive
+	pieces      []piece // yet to arrive
+	read        int
 	length      int              // of the reply so far
 	absent      []*schedule.Want // those that the source has yet to answer for
 	parkedUntil time.Duration
@@ -143,13 +144,14 @@ func (r *request) arrived(bytes int) {
 	if r.mirror.gone() {
 		return
 	}
-	r.progress.Bytes += bytes
+	r.read += bytes
+	r.progress.Bytes = max(r.read-headerSize, 0)
 	r.progress.LastByte = r.mirror.now()
-	for len(r.pieces) > 0 && r.pieces[0].end <= r.progress.Bytes && !r.ending {
+	for len(r.pieces) > 0 && r.pieces[0].end <= r.read && !r.ending {
 		r.take(r.pieces[0])
 		r.pieces = r.pieces[1:]
 	}
-	if len(r.pieces) == 0 {
+	if len(r.pieces)+len(r.absent) == 0 {
 		r.end(schedule.Answered)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/release"
@@ -55,8 +56,8 @@ type membership struct {
 	unreported map[uint64]time.Time // switches, by version
 	promptAt   time.Time            // the latest check-in that a switch brought forward
 	place      placement
-	roundTrips roundTrips        // of the last few check-ins
-	verified   map[string]uint64 // bytes from each source, as of the last report
+	roundTrips roundTrips                   // of the last few check-ins
+	reported   map[string]fetch.SourceStats // by URL, as of the last report
 }
 
 func newMembership(origin *control.Client) *membership {

@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/testcluster"
@@ -127,7 +129,7 @@ func (v *volunteer) proxy(t *testing.T) string {
 		ErrorLog:      log.New(io.Discard, "", 0),
 		ModifyResponse: func(r *http.Response) error {
 			if path := r.Request.URL.Path; path == wire.PathObjects || strings.HasPrefix(path, wire.PathParts) {
-				r.Body = spoiledBody{r.Body, v}
+				r.Body = spoiledBody{r.Body, v, new(sync.Once)}
 			} else if v.silent.Load() {
 				<-r.Request.Context().Done()
 			}
@@ -141,10 +143,13 @@ func (v *volunteer) proxy(t *testing.T) string {
 
 type spoiledBody struct {
 	io.ReadCloser
-	from *volunteer
+	from  *volunteer
+	first *sync.Once
 }
 
 func (b spoiledBody) Read(p []byte) (int, error) {
+	// The proxy's first flush must come first. It would wait for a blocked write's mutex, and so stop the clock.
+	b.first.Do(func() { time.Sleep(time.Nanosecond) })
 	spoil := b.from.spoil.Load()
 	if spoil == nil {
 		return b.ReadCloser.Read(p)

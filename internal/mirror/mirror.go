@@ -176,6 +176,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.fetchCheckpoints,
 		m.watch,
 		m.followOffers,
+		m.takePushes,
 		m.probeRelays,
 		m.probeConfigured,
 		m.pollOrigin,

@@ -27,8 +27,9 @@ const (
 	// offerCost is what an offer itself counts for.
 	offerCost = 20
 
-	// A distant holder keeps connections open to the origin. A new one would cost every publish a
-	// round trip on its longest path. Proxies commonly close one that has been idle for a minute.
+	// A distant holder keeps mostWarm connections open to each origin node, for what a push has lost.
+	// A new one would cost a round trip. Proxies commonly close one that has been idle for a minute.
+	mostWarm  = 8
 	warmEvery = 50 * time.Second
 )
 
@@ -153,7 +154,7 @@ func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *
 func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
 	var warmed time.Time
 	for open := 0; delay.For(ctx, reviewPeersEvery); {
-		wanted := 1 + m.sources.pool.FeedConnections()/len(m.sources.origins())
+		wanted := min(1+m.sources.pool.FeedConnections(), mostWarm)
 		if wanted <= open && time.Since(warmed) < warmEvery {
 			continue
 		}

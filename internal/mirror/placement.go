@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/fleet"
 )
 
@@ -51,13 +53,21 @@ func (m *Mirror) describeLink(report *fleet.Report) {
 	report.PlanSum, report.Sources = plan.Sum(), plan.Sources()
 	report.OriginRTT = f.roundTrips.least()
 	report.Received = map[string]uint64{}
-	verified := map[string]uint64{}
+	report.Waited = map[string]time.Duration{}
+	reported := map[string]fetch.SourceStats{}
 	for _, stat := range m.sources.pool.Stats() {
 		url := stat.Source.String()
-		verified[url] = stat.Verified
-		if stat.Verified > f.verified[url] {
-			report.Received[url] = stat.Verified - f.verified[url]
+		before := f.reported[url]
+		reported[url] = stat
+		if stat.Verified > before.Verified {
+			report.Received[url] = stat.Verified - before.Verified
+		}
+		if stat.Waited > before.Waited {
+			report.Waited[url] = stat.Waited - before.Waited
+		}
+		if stat.PassedOver > before.PassedOver || (stat.Lied && !before.Lied) {
+			report.PassedOver = append(report.PassedOver, url)
 		}
 	}
-	f.verified = verified
+	f.reported = reported
 }

@@ -144,7 +144,10 @@ func (s *sources) place() fleet.Place {
 // arrange tells the pool of the sources and the plan. The caller holds mu.
 func (s *sources) arrange() {
 	spares := s.spares()
-	s.plan = *cmp.Or(s.given, new(fleet.DrawnPlan(s.self, spares[:min(len(spares), drawnRelays)])))
+	s.plan = fleet.DrawnPlan(s.self, spares[:min(len(spares), drawnRelays)])
+	if s.given != nil && len(s.given.Holders)+len(s.given.Feeders) > 0 { // a new leader may know of no relay yet
+		s.plan = *s.given
+	}
 
 	previous := s.peers
 	s.peers = nil

@@ -196,7 +196,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {
 		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)
-		wants[i] = Want{ID: item.ID, Parts: ceilDiv(size, partSize), job: job, index: i, size: size, place: placeOf(item.ID), open: true}
+		wants[i] = Want{ID: item.ID, Parts: PartsOf(size), job: job, index: i, size: size, place: placeOf(item.ID), open: true}
 		want := &wants[i]
 		job.wants = append(job.wants, want)
 		s.window.backlog += size
@@ -215,6 +215,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 // spread has a new job's objects routed, and counts it as part of a transfer.
 func (s *Scheduler) spread(job *Job, now time.Time) {
 	job.unrouted = slices.Clone(job.wants)
+	s.awaitPush(job, now)
 	job.lines = map[*Source][]*Want{}
 	if job.Priority == Normal {
 		s.versionJobs++

@@ -34,7 +34,9 @@ func (e effort) rate() float64 { return e.bytes / (e.seconds + slack.Seconds()) 
 
 // transfer is a stretch of time in which some tree is spreading.
 type transfer struct {
-	age      time.Duration
+	age time.Duration
+	// enlisted says that the relays together have given under a third of the link's usual rate, so the standby helps them.
+	enlisted bool
 	origin   effort    // of its nodes together
 	judgedAt time.Time // zero between transfers
 }
@@ -53,13 +55,7 @@ func (s *Scheduler) endTransfer() {
 // shortGrace is how long a relay that works may take over its first bytes. It must get them from
 // the origin first. If replies have been starting late, as on busy hosts, that is allowed for too.
 func (s *Scheduler) shortGrace(relay *Source) time.Duration {
-	var toOrigin time.Duration
-	for _, source := range s.sources {
-		if source.Role == LastResort {
-			toOrigin = max(toOrigin, source.nearest)
-		}
-	}
-	return leastGrace + toOrigin + 2*max(relay.nearest, s.replyDelay)
+	return leastGrace + s.originDistance() + 2*max(relay.nearest, s.replyDelay)
 }
 
 func (s *Scheduler) grace(relay *Source) time.Duration {
@@ -104,6 +100,9 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		}
 	}
 	best, all := s.rates()
+	if all < mostFedRate { // a slow link is shared so unevenly that only next to nothing stands out
+		best /= 8
+	}
 	for _, relay := range s.sources {
 		if relay.lanes == 0 {
 			continue
@@ -111,6 +110,9 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		e := &relay.effort
 		grace := s.grace(relay)
 		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, fastLink))
+		if e.worked >= grace && 3*all < min(s.supply.usual, fastLink) && s.holdsUp(relay, 3*all) {
+			s.transfer.enlisted = true
+		}
 		if (lags || e.silent >= grace) && s.waiting() {
 			cancel = append(cancel, s.passOver(relay, now)...)
 		}
@@ -144,7 +146,7 @@ func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
 	for _, other := range s.sources {
 		left += other.owes
 	}
-	allowed := slowFactor*timeFor(left, rate) + s.shortGrace(relay)
+	allowed := slowFactor*timeFor(left, max(rate, 1)) + s.shortGrace(relay)
 	return float64(relay.owes) > relay.effort.rate()*allowed.Seconds()
 }
 

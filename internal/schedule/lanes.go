@@ -34,22 +34,20 @@ type lanes struct {
 	*choice
 	rate    float64   // of the link
 	busy    int       // how many have a request
-	relays  int       // that have work
+	relays  []*Source // that have work
 	owed    int       // bytes, asked of any relay or in line for one
-	feeders []*Source // those that work
-	fed     int       // the bytes owed by them
+	feeders sourceSet // those that take objects from any line
 }
 
 func (s *Scheduler) lanesAt(c *choice) *lanes {
 	l := &lanes{choice: c, rate: min(s.window.rate(), fastLink)}
 	for _, relay := range s.sources {
-		feeds := relay.bit&(c.stalled|c.backedOff) == 0 && slices.Contains(s.routes.Feeders, relay.Name)
-		if feeds {
-			l.feeders = append(l.feeders, relay)
-			l.fed += relay.owes
+		feeds := slices.Contains(s.routes.Feeders, relay.Name) || (s.transfer.enlisted && slices.Contains(s.routes.Standby, relay.Name))
+		if feeds && relay.bit&(c.stalled|c.backedOff) == 0 {
+			l.feeders |= relay.bit
 		}
-		if feeds || relay.owes > 0 {
-			l.relays++
+		if l.feeders&relay.bit != 0 || relay.owes > 0 {
+			l.relays = append(l.relays, relay)
 		}
 		l.busy += relay.lanes
 		l.owed += relay.owes
@@ -89,8 +87,8 @@ func (s *Scheduler) fillLanes(c *choice) (started []*Request) {
 
 // work is how many bytes a relay is likely to send.
 func (l *lanes) work(relay *Source) int {
-	if slices.Contains(l.feeders, relay) {
-		return l.fed / len(l.feeders)
+	if l.feeders&relay.bit != 0 {
+		return l.owed / len(l.relays)
 	}
 	return relay.owes
 }
@@ -99,7 +97,7 @@ func (l *lanes) work(relay *Source) int {
 // far away. A relay with more work gets more, so that all finish together.
 func (l *lanes) count(relay *Source) (own, all int) {
 	all = minRequests + int(l.rate*cmp.Or(relay.nearest, usualRoundTrip).Seconds()/laneFlight)
-	share := max(float64(l.work(relay))/float64(max(l.owed, 1)), 1/float64(max(l.relays, 1)))
+	share := max(float64(l.work(relay))/float64(max(l.owed, 1)), 1/float64(max(len(l.relays), 1)))
 	return min(max(int(math.Round(float64(all)*share)), 1), maxLimit), all
 }
 
@@ -116,10 +114,10 @@ func (l *lanes) lineFor(relay *Source, job *Job) (from *Source) {
 	if len(job.lines[relay]) > 0 {
 		from = relay
 	}
-	if !slices.Contains(l.feeders, relay) {
+	if l.feeders&relay.bit == 0 {
 		return from
 	}
-	for _, other := range l.feeders {
+	for _, other := range l.relays {
 		line := job.lines[other]
 		if len(line) == 0 || (line[0].refused|line[0].sending)&relay.bit != 0 {
 			continue

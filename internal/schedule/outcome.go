@@ -73,7 +73,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	case outcome == NoBatches:
 		source.singlyUntil = now.Add(maxBackoff)
 	case outcome == Rationed:
-		source.rationedUntil = now.Add(scale(rationPause, 1+s.random.Float64()))
+		source.rationedUntil = now.Add(scale(min(max(rationPause, s.transfer.age/10), longestRationPause), 1+s.random.Float64()))
 	case outcome == Busy && source.busy(now):
 	case outcome == Lied:
 		source.Lied(now)

@@ -19,6 +19,8 @@ type Routes struct {
 	Relays func(object.ID) []string
 	// Feeders are peers that each get every object. Whichever has a free lane takes the next that is in line for any.
 	Feeders []string
+	// Standby are peers that become feeders too, for a transfer in which the relays are all slow.
+	Standby []string
 	// Direct says that the origin comes before the spares.
 	Direct bool
 	// Share is the fraction of all objects that other mirrors expect this one to have first.

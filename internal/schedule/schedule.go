@@ -23,7 +23,8 @@
 //  1. Each object has a route, settled beforehand: the relays that will have it, in order (route.go).
 //  2. It is asked of the first, in one of a few lanes, where the request waits for it (lanes.go).
 //  3. A relay that is silent, or slow beside the others, is passed over (laggards.go).
-//  4. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
+//  4. A holder that is far from the origin has many connections to it, and is sent its share unasked (feed.go).
+//  5. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
 //     starved, unless the relays are gone.
 //
 // journal/scheduler-rules.md and journal/holders.md have what each rule gains.
@@ -41,10 +42,6 @@ import (
 const (
 	// maxRequests bounds the requests in flight, and so the connections in use.
 	maxRequests = 128
-	// One connection to a distant origin carries little. A cell's holders have cellFeed
-	// between them, and none more than mostFeed.
-	cellFeed = 600
-	mostFeed = 192
 	// tick is how often waiting objects are looked at again, since the mere
 	// passing of time ends backoffs and adds to hunger.
 	tick = 50 * time.Millisecond
@@ -83,6 +80,7 @@ type Scheduler struct {
 	revision    int // counts the changes of routes and sources
 	routing     routing
 	transfer    transfer
+	push        push
 	clockedAt   time.Time
 	versionJobs int           // how many of the jobs are a version's
 	originOwes  int           // bytes of spreading trees, asked of the origin or in line for it
@@ -133,7 +131,7 @@ func (s *Scheduler) Next(now time.Time) Plan {
 
 	s.forgive(now)
 	plan.Cancel = append(plan.Cancel, s.judge(now)...)
-	s.widenFeed()
+	s.widenFeed(now)
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
 	if s.rescue(choice) || s.releaseOldest(now) || s.releaseOutclassed(choice) {
@@ -187,7 +185,7 @@ func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 
 func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*Request) {
 	for i, want := range job.open {
-		for want.unasked() != 0 {
+		for want.unasked() != 0 && !s.mayBePushed(want, now) {
 			// In a copy, thousands of objects wait, and every event would look at them all.
 			if s.window.saturated && choice.withRoom(job) == 0 {
 				return started
@@ -269,33 +267,6 @@ func (s *Scheduler) shareRequestSize(origin *Source, choice *choice) int {
 	}
 	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
 	return max(ceilDiv(s.originOwes/connections, partSize), 1) * partSize
-}
-
-// FeedConnections is how many connections a holder needs to the origin's nodes together, or 0 if any is near.
-func (s *Scheduler) FeedConnections() int {
-	near := func(source *Source) bool {
-		return source.Role == LastResort && source.nearest > 0 && 2*source.nearest <= shortFlight
-	}
-	far := func(source *Source) bool { return source.Role == LastResort && 2*source.nearest > shortFlight }
-	if !s.routes.Direct || slices.ContainsFunc(s.sources, near) || !slices.ContainsFunc(s.sources, far) {
-		return 0
-	}
-	return min(int(s.routes.Share*cellFeed), mostFeed)
-}
-
-// widenFeed lets a distant holder use all those connections from the start.
-func (s *Scheduler) widenFeed() {
-	connections := s.FeedConnections()
-	if connections == 0 {
-		return
-	}
-	first := slices.IndexFunc(s.sources, func(source *Source) bool { return source.Role == LastResort })
-	for _, node := range s.sources[first:] {
-		node.feed = connections / len(s.sources[first:])
-		if node.Role == LastResort && node.cappedUntil.Before(s.clockedAt) {
-			node.limit = max(node.feed, firstLimit)
-		}
-	}
 }
 
 // wake returns the next time at which a decision could change by itself.

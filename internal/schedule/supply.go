@@ -20,8 +20,9 @@ const (
 	mostFood = 600 * time.Millisecond
 
 	// An origin node that has refused a starved receiver is left alone for between
-	// one and two times rationPause.
-	rationPause = time.Second
+	// one and two times rationPause. That grows to a tenth of the transfer's age.
+	rationPause        = time.Second
+	longestRationPause = 5 * time.Second
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
 	desertedAfter = 20 * time.Second

@@ -16,7 +16,7 @@ var errContentChanged = errors.New("the stored form changed while it was being s
 // announce their length. If the store can't give the object, or may not, it writes nothing and held is false.
 func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length int)) (held bool, err error) {
 	out := s.body.writer()
-	if out.Available() < object.MaxHeaderSize {
+	if out.Available() < 2*object.MaxHeaderSize { // announce may write a few bytes too
 		if err := out.Flush(); err != nil {
 			return false, err
 		}
@@ -35,7 +35,7 @@ func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length
 		if !held {
 			held = true
 			first = storedForm(record)
-			header := record.AppendHeader(out.AvailableBuffer())
+			header := record.AppendHeader(make([]byte, 0, object.MaxHeaderSize))
 			announce(len(header) + len(p.data))
 			_, err = out.Write(header) // only copies
 		} else if storedForm(record) != first {

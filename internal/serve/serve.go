@@ -117,6 +117,7 @@ type Server struct {
 	metrics *metrics
 	fleet   fleetCache
 	ration  fleet.Ration
+	deals   deals
 	visits  *lru.Cache[object.ID, visit]
 	bans    atomic.Pointer[bans]
 	// verdicts has the results of [Server.cutOff].
@@ -180,6 +181,7 @@ var routes = []route{
 	{wire.PathObjects, "objects", http.MethodPost, uplink.Reading, (*Server).objects},
 	{wire.PathParts, "parts", http.MethodGet, uplink.Reading, (*Server).parts},
 	{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, (*Server).offers},
+	{wire.PathPush, "push", http.MethodGet, uplink.Relaying, (*Server).push},
 	{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, (*Server).lookup},
 	{wire.PathWatch, "watch", http.MethodGet, uplink.Announcing, (*Server).watch},
 	{wire.PathPatches, "patches", http.MethodGet, uplink.Announcing, (*Server).patches},
@@ -207,7 +209,7 @@ var routes = []route{
 }
 
 // pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
-var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathLookup, wire.PathPatches}
+var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathPush, wire.PathLookup, wire.PathPatches}
 
 var noRoute = route{name: "other"}
 
@@ -244,7 +246,10 @@ func (rt *route) classFor(r *http.Request) uplink.Class {
 	if rt.path != wire.PathObjects && rt.path != wire.PathParts {
 		return rt.class
 	}
-	if query := r.URL.Query(); query.Has(wire.QueryRelay) || query.Has("wait") {
+	switch query := r.URL.Query(); {
+	case query.Has(wire.QueryStage):
+		return uplink.Staging
+	case query.Has(wire.QueryRelay) || query.Has("wait"):
 		return uplink.Relaying
 	}
 	return rt.class

@@ -1,0 +1,45 @@
+package bulletin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// NewBlobs returns the content that one version has and an earlier one had not in the same place,
+// in the tree's order. It is only a shortcut, and returns none if their nodes are too many to announce.
+func (b *Board) NewBlobs(from, to uint64) (blobs []manifest.Ref) {
+	old, knowsOld := b.treeOf(from)
+	newest, knowsNewest := b.treeOf(to)
+	if !knowsOld || !knowsNewest {
+		return nil
+	}
+	seen := map[object.ID]bool{}
+	for _, ref := range b.blobsInNewNodes(newest, old) {
+		seen[ref.ID] = true
+	}
+	for _, ref := range b.blobsInNewNodes(old, newest) {
+		if !seen[ref.ID] {
+			seen[ref.ID] = true
+			blobs = append(blobs, ref)
+		}
+	}
+	return blobs
+}
+
+func (b *Board) blobsInNewNodes(from, to object.ID) (blobs []manifest.Ref) {
+	records, _ := b.newNodes(from, to) // any that can be read will do
+	for _, record := range records {
+		node, err := b.store.Nodes().Load(context.Background(), record.ID)
+		if err != nil {
+			break
+		}
+		for ref := range node.Refs() {
+			if !ref.Node {
+				blobs = append(blobs, ref)
+			}
+		}
+	}
+	return blobs
+}

@@ -1,0 +1,103 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/bits"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// A push has no regard for the receiver's window. So a slow link has only one stream for each ratePerStream.
+	ratePerStream = 8e3
+	// assumedRate stands in until the link has been measured. Both are in bytes a second.
+	assumedRate = 1e6
+)
+
+// A subscription is a holder's wish to be sent its share unasked. The zero value is none.
+type subscription struct {
+	wire.Push
+	nodes []*wire.Client
+}
+
+// subscription returns the one that suits the mirror's plan, and a link of that rate.
+func (s *sources) subscription(rate units.Rate) subscription {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	streams := min(s.pool.FeedConnections(), 1<<bits.Len(uint(cmp.Or(rate, assumedRate)/ratePerStream)))
+	if streams == 0 {
+		return subscription{}
+	}
+	sub := subscription{wire.Push{Place: s.plan.Self.String(), Streams: streams}, s.originNodes}
+	for _, holder := range s.plan.Holders {
+		sub.Cell = append(sub.Cell, holder.Place.String())
+	}
+	return sub
+}
+
+// takePushes has the origin push the mirror's share while it is a distant holder, until ctx ends.
+// That spares its whole cell the round trip of asking.
+func (m *Mirror) takePushes(ctx context.Context) {
+	pool := m.sources.pool
+	var best units.Rate
+	wanted := func() subscription {
+		best = max(best, pool.Rate())
+		return m.sources.subscription(best)
+	}
+	for delay.For(ctx, time.Second) {
+		sub := wanted()
+		if sub.Streams == 0 {
+			continue
+		}
+		subscribed, cancel := context.WithCancel(ctx)
+		var nodes sync.WaitGroup
+		for i := range sub.nodes {
+			nodes.Go(func() { m.subscribe(subscribed, sub, i) })
+		}
+		pool.ExpectPushes(true)
+		for delay.For(ctx, time.Second) && sub.equal(wanted()) {
+			continue
+		}
+		pool.ExpectPushes(false)
+		cancel()
+		nodes.Wait()
+	}
+}
+
+func (s subscription) equal(other subscription) bool {
+	return reflect.DeepEqual(s.Push, other.Push) && slices.Equal(s.nodes, other.nodes)
+}
+
+// subscribe keeps one node's part of the streams open, until ctx ends. What they don't bring is asked for.
+func (m *Mirror) subscribe(ctx context.Context, sub subscription, i int) {
+	node := sub.nodes[i]
+	for retry := (backoff{longest: time.Minute, last: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
+		began := time.Now()
+		// If one is refused all are closed, since they may have filled a proxy's cap on connections.
+		streams, open := errgroup.WithContext(ctx)
+		for stream := i * sub.Streams / len(sub.nodes); stream < (i+1)*sub.Streams/len(sub.nodes); stream++ {
+			push := sub.Push
+			push.Stream = stream
+			streams.Go(func() error {
+				return node.Pushes(open, push, func(part object.Part, of int) { m.sources.pool.Pushed(node, part, of) })
+			})
+		}
+		if err := streams.Wait(); !errors.Is(err, context.Canceled) {
+			m.log.Debug("the origin's pushes broke off", "node", node.String(), "error", err)
+		}
+		if time.Since(began) > wire.PushEvery {
+			retry.last = time.Second
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A holder's feed is its connections to a distant origin, each of which carries little.
+const (
+	// A cell's holders have cellFeed between them, and none more than MostFeed.
+	cellFeed = 600
+	// MostFeed bounds [Scheduler.FeedConnections].
+	MostFeed = 192
+	// pushHeadStart is how long a holder that has heard of a version waits for the first pushed part.
+	pushHeadStart = 60 * time.Millisecond
+)
+
+// PartsOf is how many parts an object of that size is cut into.
+func PartsOf(size int) int { return ceilDiv(size, partSize) }
+
+// originDistance is the round trip to the origin's nearest node, or zero if none has been seen.
+func (s *Scheduler) originDistance() (least time.Duration) {
+	for _, node := range s.sources {
+		if node.Role == LastResort && node.nearest > 0 && (least == 0 || node.nearest < least) {
+			least = node.nearest
+		}
+	}
+	return least
+}
+
+// FeedConnections is how many connections a holder on a fast link needs to the origin's nodes
+// together. It is 0 if one of them is near.
+func (s *Scheduler) FeedConnections() int {
+	if !s.routes.Direct || 2*s.originDistance() <= shortFlight {
+		return 0
+	}
+	return min(int(s.routes.Share*cellFeed), MostFeed)
+}
+
+// widenFeed lets a distant holder use all those connections from the start, as far as its window allows.
+func (s *Scheduler) widenFeed(now time.Time) {
+	connections := s.FeedConnections()
+	if connections == 0 {
+		return
+	}
+	nodes := slices.DeleteFunc(slices.Clone(s.sources), func(source *Source) bool { return source.Role != LastResort })
+	for _, node := range nodes {
+		node.feed = connections / len(nodes)
+		node.limit = min(max(node.feed, firstLimit), node.mostRequests(now))
+	}
+}
+
+// push is what a holder knows of the parts that the origin sends unasked.
+type push struct {
+	expected bool
+	version  uint64    // the last that had its head start
+	until    time.Time // the origin isn't asked for what may be on its way
+}
+
+// ExpectPushes says whether the origin will send the receiver's share of each version unasked.
+func (s *Scheduler) ExpectPushes(expected bool) { s.push.expected = expected }
+
+// awaitPush gives the push of a new job's version a head start.
+func (s *Scheduler) awaitPush(job *Job, now time.Time) {
+	if s.push.expected && job.Version > s.push.version {
+		s.push.version = job.Version
+		s.push.until = later(s.push.until, now.Add(pushHeadStart))
+	}
+}
+
+// mayBePushed reports whether an object should be left to the push for now.
+func (s *Scheduler) mayBePushed(w *Want, now time.Time) bool {
+	return w.held && w.job.Version > 0 && !w.job.leads && now.Before(s.push.until)
+}
+
+// Pushed counts the bytes of a part that came unasked. Those that lost a packet follow within a
+// round trip or two, so only after such a silence is the rest asked for.
+func (s *Scheduler) Pushed(bytes int, now time.Time) {
+	s.push.until = now.Add(3*s.originDistance()/2 + slack)
+	if len(s.jobs) > 0 {
+		s.transfer.origin.bytes += float64(bytes)
+		s.window.received(bytes, now)
+	}
+}
+
+// Unasked returns a request that stands for one pushed part, to be given to [Scheduler.GotPart]
+// and never ended. It returns nil if no version wants the object in so many parts.
+func (s *Scheduler) Unasked(from *Source, id object.ID, span object.Span) *Request {
+	for _, job := range s.jobs {
+		if job.Version == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(job.wants, func(w *Want) bool { return w.ID == id && w.Parts == span.Of }); i >= 0 {
+			return &Request{Source: from, Job: job, Wants: job.wants[i : i+1], From: span.From, To: span.To}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// maxDeals is more than the holders that fetch from the origin.
+const maxDeals = 128
+
+// push answers GET /push with a stream of parts. Those of a version are sent once it is
+// committed, when anyone could ask for them, and never before.
+func (s *Server) push(w *reply, r *http.Request, _ string) error {
+	if s.Fleet == nil {
+		return refusal{http.StatusNotFound, "only the origin pushes"}
+	}
+	asked, err := wire.ParsePush(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	plan, err := planOf(asked)
+	if err != nil {
+		return badRequest(err)
+	}
+	ctx, cancel := s.untilStopping(r)
+	defer cancel()
+	w.speakProtocol()
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	key := dealKey{to: s.Board.State().Whole, place: plan.Self, cell: strings.Join(asked.Cell, "-"), streams: asked.Streams}
+	for due := time.Now(); ctx.Err() == nil; {
+		waiting, stop := context.WithDeadline(ctx, due)
+		state, quiet := s.Board.Wait(waiting, func(state *bulletin.State) bool { return state.Whole > key.to })
+		stop()
+		hand := []fleet.Dealt{{}}
+		if quiet == nil {
+			key.from, key.to = key.to, state.Whole
+			hand = s.deals.get(key, func() [][]fleet.Dealt { return plan.Deal(s.pushable(key.from, key.to), key.streams) })[asked.Stream]
+		}
+		if err := s.pushHand(ctx, w, hand); err != nil {
+			return err
+		}
+		if len(hand) > 0 {
+			due = time.Now().Add(wire.PushEvery)
+		}
+	}
+	return nil
+}
+
+func planOf(asked wire.Push) (plan fleet.Plan, err error) {
+	for _, text := range asked.Cell {
+		place, err := fleet.ParsePlace(text)
+		if err != nil {
+			return plan, err
+		}
+		plan.Holders = append(plan.Holders, fleet.Relay{Place: place})
+	}
+	plan.Self, err = fleet.ParsePlace(asked.Place)
+	return plan, err
+}
+
+// pushable returns the objects that are new in a version, or none if they are too many to push.
+func (s *Server) pushable(from, to uint64) (items []schedule.Item) {
+	if s.silenced() != nil || (s.Withholds != nil && s.Withholds() != nil) {
+		return nil
+	}
+	var bytes uint64
+	for _, blob := range s.Board.NewBlobs(from, to) {
+		items = append(items, schedule.Item{ID: blob.ID, Size: int(blob.Size)})
+		if bytes += blob.Size; bytes > wire.MaxPush || len(items) > wire.MaxPushedObjects {
+			return nil
+		}
+	}
+	return items
+}
+
+// pushHand sends each part in its time. Those of one time go together.
+func (s *Server) pushHand(ctx context.Context, w *reply, hand []fleet.Dealt) error {
+	for began := time.Now(); len(hand) > 0; {
+		after := hand[0].After
+		if !delay.For(ctx, after-time.Since(began)) {
+			return nil
+		}
+		err := s.limits.buffered(w, func(out *bufio.Writer) (err error) {
+			for ; err == nil && len(hand) > 0 && hand[0].After == after; hand = hand[1:] {
+				err = s.pushPart(ctx, w, out, hand[0])
+			}
+			return err
+		})
+		if err := errors.Join(err, w.flush()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pushPart sends a part. In place of one that can't be given, it shows that the stream is alive.
+func (s *Server) pushPart(ctx context.Context, w *reply, out *bufio.Writer, part fleet.Dealt) error {
+	if part.Span.Of > 0 {
+		prefix := func(int) { _, _ = out.Write(wire.PushPrefix(part.Span)) } // an error sticks
+		if held, err := s.bufferedSender(ctx, w, out).sendRecord(part.ID, part.Span, prefix); held || err != nil {
+			return err
+		}
+	}
+	_, err := out.Write(wire.PushPrefix(object.Span{}))
+	return err
+}
+
+// dealKey names one holder's share of the change between two versions.
+type dealKey struct {
+	from, to uint64
+	place    fleet.Place
+	cell     string
+	streams  int
+}
+
+// deals has each worked out once, for all of a holder's streams. The zero value is ready to use.
+type deals struct {
+	mu     sync.Mutex
+	recent *simplelru.LRU[dealKey, func() [][]fleet.Dealt]
+}
+
+func (d *deals) get(key dealKey, deal func() [][]fleet.Dealt) [][]fleet.Dealt {
+	d.mu.Lock()
+	if d.recent == nil {
+		d.recent, _ = simplelru.NewLRU[dealKey, func() [][]fleet.Dealt](maxDeals, nil) // fails only for a size below 1
+	}
+	once, found := d.recent.Get(key)
+	if !found {
+		once = sync.OnceValue(deal)
+		d.recent.Add(key, once)
+	}
+	d.mu.Unlock()
+	return once()
+}
