@@ -89,15 +89,28 @@ func (m *Mirror) subscribe(ctx context.Context, sub subscription, i int) {
 		for stream := i * sub.Streams / len(sub.nodes); stream < (i+1)*sub.Streams/len(sub.nodes); stream++ {
 			push := sub.Push
 			push.Stream = stream
-			streams.Go(func() error {
-				return node.Pushes(open, push, func(part object.Part, of int) { m.sources.pool.Pushed(node, part, of) })
-			})
+			streams.Go(func() error { return m.takeStream(open, node, push) })
 		}
 		if err := streams.Wait(); !errors.Is(err, context.Canceled) {
 			m.log.Debug("the origin's pushes broke off", "node", node.String(), "error", err)
 		}
 		if time.Since(began) > wire.PushEvery {
 			retry.last = time.Second
+		}
+	}
+}
+
+// takeStream passes a stream's parts to the pool. The origin ends one that has lost a packet, so
+// one that has brought something is opened again.
+func (m *Mirror) takeStream(ctx context.Context, node *wire.Client, push wire.Push) error {
+	for {
+		brought := false
+		err := node.Pushes(ctx, push, func(part object.Part, of int) {
+			brought = true
+			m.sources.pool.Pushed(node, part, of)
+		})
+		if !brought || !errors.Is(err, wire.ErrInterrupted) {
+			return err
 		}
 	}
 }

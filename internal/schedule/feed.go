@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -50,6 +51,22 @@ func (s *Scheduler) widenFeed(now time.Time) {
 		node.feed = connections / len(nodes)
 		node.limit = min(max(node.feed, firstLimit), node.mostRequests(now))
 	}
+}
+
+// shareRequestSize is the size of a holder's request to the origin, given that of a reader's.
+//
+// A small share is spread over all connections to a distant origin: a whole region waits for it,
+// and a request of one part takes one round trip where a larger one takes two. In the middle of a
+// long transfer only the cost of requests matters, and they are long.
+func (s *Scheduler) shareRequestSize(origin *Source, usual int, choice *choice) (size int, long bool) {
+	if !origin.distant() {
+		return usual, false
+	}
+	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
+	if size := min(int(s.transfer.origin.bytes), s.originOwes/3) / connections; size > usual {
+		return min(size, object.MaxSize), true
+	}
+	return min(usual, max(PartsOf(s.originOwes/connections), 1)*partSize), false
 }
 
 // push is what a holder knows of the parts that the origin sends unasked.

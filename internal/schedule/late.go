@@ -29,7 +29,11 @@ func (s *Scheduler) deadline(r *Request, now time.Time) time.Time {
 	if s.window.dripping() {
 		factor = 1
 	}
-	return r.sent.Add(scale(s.expected(r), factor) + r.held + r.Wait)
+	deadline := r.sent.Add(scale(s.expected(r), factor) + r.held + r.Wait)
+	if r.Job.spreading() { // while the origin owes much more, asking again would only cost it a copy
+		return deadline.Add(min(timeFor(s.originOwes-r.bytes, s.window.rate()), mostGrace))
+	}
+	return deadline
 }
 
 // review moves requests from one state to the next, and returns those to cancel.

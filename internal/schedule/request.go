@@ -45,6 +45,7 @@ type Request struct {
 	bytes   int // plain bytes asked for
 	ceded   int // how many of its last objects have been asked for elsewhere too
 	replied bool
+	long    bool // it is meant to take many flights
 	quiet   bool // the link was idle, so the reply's delay is not of this receiver's making
 
 	trialOf float64       // if it is a trial, the rate that it puts to the test
@@ -85,7 +86,13 @@ func (r *Request) Complete() bool { return r.answered >= r.count() }
 func (r *Request) owed() int { return max(r.bytes-r.received, 0) }
 
 // claim is the request's part of the window, in bytes a second.
-func (r *Request) claim() float64 { return float64(r.owed()) / r.nominal.Seconds() }
+func (r *Request) claim() float64 {
+	bytes := r.owed()
+	if r.long {
+		bytes = min(bytes, coldRequest)
+	}
+	return float64(bytes) / r.nominal.Seconds()
+}
 
 // count is the number of objects or parts asked for.
 func (r *Request) count() int { return max(len(r.Wants), r.To-r.From) }

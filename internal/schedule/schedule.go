@@ -224,7 +224,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	r.Unfed = !s.supply.flowing
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
 	if first.job.spreading() && s.routes.Share > 0 {
-		size = min(size, s.shareRequestSize(source, choice))
+		size, r.long = s.shareRequestSize(source, size, choice)
 	}
 
 	// A rationed copy must reach one receiver whole, since nobody can pass parts on.
@@ -256,17 +256,6 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 		r.bytes += want.size
 	}
 	return r
-}
-
-// shareRequestSize spreads a holder's share over all the connections that the origin
-// allows. A whole region waits for it, and a request of one part takes a distant
-// origin one round trip where a larger one takes two.
-func (s *Scheduler) shareRequestSize(origin *Source, choice *choice) int {
-	if !origin.distant() {
-		return maxRequest
-	}
-	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
-	return max(ceilDiv(s.originOwes/connections, partSize), 1) * partSize
 }
 
 // wake returns the next time at which a decision could change by itself.

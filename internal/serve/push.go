@@ -19,6 +19,9 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
+// pushSettles is when a stream's parts have arrived, and it is known whether a packet was lost.
+const pushSettles = 700 * time.Millisecond
+
 // maxDeals is more than the holders that fetch from the origin.
 const maxDeals = 128
 
@@ -39,15 +42,20 @@ func (s *Server) push(w *reply, r *http.Request, _ string) error {
 	ctx, cancel := s.untilStopping(r)
 	defer cancel()
 	w.speakProtocol()
+	w.last = true
 	if r.Method == http.MethodHead {
 		return nil
 	}
 	key := dealKey{to: s.Board.State().Whole, place: plan.Self, cell: strings.Join(asked.Cell, "-"), streams: asked.Streams}
+	pushed := false
 	for due := time.Now(); ctx.Err() == nil; {
 		waiting, stop := context.WithDeadline(ctx, due)
 		state, quiet := s.Board.Wait(waiting, func(state *bulletin.State) bool { return state.Whole > key.to })
 		stop()
 		hand := []fleet.Dealt{{}}
+		if quiet != nil && pushed && w.conn != nil && w.conn.LostPacket() {
+			return nil // a new connection will carry several times as much of the next version
+		}
 		if quiet == nil {
 			key.from, key.to = key.to, state.Whole
 			hand = s.deals.get(key, func() [][]fleet.Dealt { return plan.Deal(s.pushable(key.from, key.to), key.streams) })[asked.Stream]
@@ -55,8 +63,11 @@ func (s *Server) push(w *reply, r *http.Request, _ string) error {
 		if err := s.pushHand(ctx, w, hand); err != nil {
 			return err
 		}
-		if len(hand) > 0 {
+		if quiet != nil {
 			due = time.Now().Add(wire.PushEvery)
+		} else if len(hand) > 0 {
+			pushed = true
+			due = time.Now().Add(pushSettles)
 		}
 	}
 	return nil

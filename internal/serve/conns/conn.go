@@ -75,6 +75,9 @@ func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, pro
 // Class returns that of the response under way.
 func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 
+// LostPacket is [uplink.Flow.LostPacket].
+func (c *Conn) LostPacket() bool { return c.flow.LostPacket() }
+
 // SendWhile has [Port.CutForbidden] reset the connection if permitted says no. That holds
 // until the next call or request, since the kernel may still have the response's end.
 func (c *Conn) SendWhile(permitted func() bool) { c.permit.Store(&permitted) }

@@ -77,6 +77,12 @@ func (f *Flow) End() {
 // Class returns that of the response under way.
 func (f *Flow) Class() Class { return f.sending.class }
 
+// LostPacket reports whether the connection is known to have lost one. TCP then leaves slow start early, for good.
+func (f *Flow) LostPacket() bool {
+	state, _ := readTCPState(f.Conn)
+	return state.resent
+}
+
 func (f *Flow) Write(p []byte) (int, error) {
 	return f.send(len(p), func(done, n int) (int, error) {
 		// A write that waits in the kernel can't be paced, so it is kept short.

@@ -12,6 +12,7 @@ const fullQueue = 30 * time.Millisecond
 
 // tcpState is what the kernel knows of a connection.
 type tcpState struct {
+	resent              bool   // some packet, ever
 	acknowledged        uint64 // bytes
 	inFlight            bool
 	smoothedRTT, minRTT time.Duration

@@ -25,6 +25,7 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 		ok = true
 		state = tcpState{
 			acknowledged: info.Bytes_acked,
+			resent:       info.Total_retrans > 0,
 			inFlight:     info.Unacked > 0,
 			smoothedRTT:  time.Duration(info.Rtt) * time.Microsecond,
 			minRTT:       time.Duration(info.Min_rtt) * time.Microsecond,
