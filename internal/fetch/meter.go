@@ -17,8 +17,9 @@ import (
 // meter follows one request's progress. The request's own goroutine writes it,
 // and the pool reads it before each decision.
 type meter struct {
-	pool *Pool
-	rate float64 // of the pool, when the request began
+	pool  *Pool
+	rate  float64 // of the pool, when the request began
+	piece int     // see [schedule.Request]
 
 	mu      sync.Mutex
 	seen    schedule.Progress
@@ -102,6 +103,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body := &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
 	if m != nil {
 		m.metered = true
+		body.least = m.piece
 		body.guess = m.rate / 8 // others may share the link
 	}
 	response.Body = body
@@ -116,6 +118,7 @@ type meteredBody struct {
 	start   time.Time
 	read    int
 	guess   float64 // this body's share of the link's rate
+	least   int     // of a piece
 }
 
 // piece is what has lately taken 150 ms to arrive. A read of a body returns only
@@ -124,7 +127,7 @@ type meteredBody struct {
 func (b *meteredBody) piece() int {
 	const span, least = 150 * time.Millisecond, 2 << 10
 	observed := float64(b.read) / (span + time.Since(b.start)).Seconds()
-	return max(least, int(max(observed, b.guess)*span.Seconds()))
+	return max(least, b.least, int(max(observed, b.guess)*span.Seconds()))
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {

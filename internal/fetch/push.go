@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (p *Pool) offer(part pushedPart) {
 // keep holds a part for a moment, if there is room. The caller holds mu.
 func (p *Pool) keep(part pushedPart) {
 	e := &p.early
-	if time.Since(part.at) > keepEarly || e.bytes+len(part.Data) > wire.MaxPush || len(e.parts) >= 2*wire.MaxPushedObjects {
+	if time.Since(part.at) > keepEarly || e.bytes+len(part.Data) > schedule.MaxPush || len(e.parts) >= 2*wire.MaxPushedObjects {
 		return
 	}
 	e.parts = append(e.parts, part)

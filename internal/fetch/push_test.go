@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const pushedCount, pushedSize = 8, 160_000
@@ -86,7 +85,7 @@ func TestUnwantedPushesTakeBoundedMemoryForAMoment(t *testing.T) {
 		f.push(f.useFarOrigin(), intact)
 		kept := f.pool.early.bytes
 		time.Sleep(2 * keepEarly)
-		if left := len(f.pool.takeEarly()); kept > wire.MaxPush || left > 0 {
+		if left := len(f.pool.takeEarly()); kept > schedule.MaxPush || left > 0 {
 			f.Errorf("%d bytes were kept, and %d parts still are", kept, left)
 		}
 	})

@@ -32,6 +32,7 @@ type request struct {
 func (p *Pool) start(planned *schedule.Request) {
 	r := &request{Request: planned, job: p.jobs[planned.Job], from: p.sources[planned.Source.Name]}
 	r.pool = p
+	r.piece = planned.Piece
 	r.rate = p.scheduler.Rate()
 	ctx, cancel := context.WithCancel(r.job.ctx)
 	spread := wire.Spread{Stage: planned.Job.Priority == Staging}

@@ -14,6 +14,8 @@ const (
 	cellFeed = 600
 	// MostFeed bounds [Scheduler.FeedConnections].
 	MostFeed = 192
+	// MaxPush is how much of a version is pushed. The rest is asked for meanwhile.
+	MaxPush = 16 << 20
 	// pushHeadStart is how long a holder that has heard of a version waits for the first pushed part.
 	pushHeadStart = 60 * time.Millisecond
 )
@@ -63,7 +65,7 @@ func (s *Scheduler) shareRequestSize(origin *Source, usual int, choice *choice) 
 		return usual, false
 	}
 	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
-	if size := min(int(s.transfer.origin.bytes), s.originOwes/3) / connections; size > usual {
+	if size := min(2*int(s.transfer.origin.bytes), s.originOwes/2) / connections; size > usual {
 		return min(size, object.MaxSize), true
 	}
 	return min(usual, max(PartsOf(s.originOwes/connections), 1)*partSize), false
@@ -73,6 +75,7 @@ func (s *Scheduler) shareRequestSize(origin *Source, usual int, choice *choice) 
 type push struct {
 	expected bool
 	version  uint64    // the last that had its head start
+	wanted   int       // bytes of it so far
 	until    time.Time // the origin isn't asked for what may be on its way
 }
 
@@ -82,14 +85,20 @@ func (s *Scheduler) ExpectPushes(expected bool) { s.push.expected = expected }
 // awaitPush gives the push of a new job's version a head start.
 func (s *Scheduler) awaitPush(job *Job, now time.Time) {
 	if s.push.expected && job.Version > s.push.version {
-		s.push.version = job.Version
+		s.push.version, s.push.wanted = job.Version, 0
 		s.push.until = later(s.push.until, now.Add(pushHeadStart))
+	}
+	job.pushed = job.Version > 0 && !job.leads && s.push.wanted < MaxPush
+	if job.pushed {
+		for _, want := range job.wants {
+			s.push.wanted += want.size
+		}
 	}
 }
 
 // mayBePushed reports whether an object should be left to the push for now.
 func (s *Scheduler) mayBePushed(w *Want, now time.Time) bool {
-	return w.held && w.job.Version > 0 && !w.job.leads && now.Before(s.push.until)
+	return w.held && w.job.pushed && now.Before(s.push.until)
 }
 
 // Pushed counts the bytes of a part that came unasked. Those that lost a packet follow within a

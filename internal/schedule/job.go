@@ -61,6 +61,7 @@ type Job struct {
 
 	added   time.Time
 	leads   bool // it is urgent, or its objects' sizes are unknown, as those of manifest nodes are
+	pushed  bool // the origin may send the receiver's share of it unasked
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive

@@ -10,7 +10,7 @@ import (
 // another and would hold up the transfer. So a fleet that is slow all over stays as it is.
 const (
 	// A relay is judged once it has been at work for leastGrace and a few round trips. That grows
-	// to a quarter of the transfer's age, up to mostGrace: a long transfer has long hiccups.
+	// to a quarter of the transfer's length, up to mostGrace: a long transfer has long hiccups.
 	leastGrace = 250 * time.Millisecond
 	mostGrace  = 3 * time.Second
 	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
@@ -62,7 +62,8 @@ func (s *Scheduler) grace(relay *Source) time.Duration {
 	if s.versionJobs == 0 { // a stage pauses at every version
 		return max(s.shortGrace(relay), mostGrace)
 	}
-	return max(s.shortGrace(relay), min(s.transfer.age/4, mostGrace))
+	length := max(s.transfer.age, timeFor(s.left(), s.fairRate()))
+	return max(s.shortGrace(relay), min(length/4, mostGrace))
 }
 
 // clock adds the time since the last call to the efforts of the relays at work.
@@ -109,8 +110,8 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		}
 		e := &relay.effort
 		grace := s.grace(relay)
-		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, fastLink))
-		if e.worked >= grace && 3*all < min(s.supply.usual, fastLink) && s.holdsUp(relay, 3*all) {
+		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, s.fairRate()))
+		if e.worked >= grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
 			s.transfer.enlisted = true
 		}
 		if (lags || e.silent >= grace) && s.waiting() {
@@ -142,12 +143,31 @@ func (s *Scheduler) rates() (best, all float64) {
 
 // holdsUp reports whether a relay would still be sending long after the transfer could have ended at that rate.
 func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
-	left := s.originOwes
-	for _, other := range s.sources {
-		left += other.owes
+	owes := relay.owes
+	if slices.Contains(s.routes.Feeders, relay.Name) { // the others take what is in its line
+		owes = 0
+		for _, r := range s.requests {
+			if r.Source == relay {
+				owes += r.owed()
+			}
+		}
 	}
-	allowed := slowFactor*timeFor(left, max(rate, 1)) + s.shortGrace(relay)
-	return float64(relay.owes) > relay.effort.rate()*allowed.Seconds()
+	allowed := slowFactor*timeFor(s.left(), max(rate, 1)) + s.shortGrace(relay)
+	return float64(owes) > relay.effort.rate()*allowed.Seconds()
+}
+
+// left is how many bytes the relays and the origin owe.
+func (s *Scheduler) left() int {
+	left := s.originOwes
+	for _, relay := range s.sources {
+		left += relay.owes
+	}
+	return left
+}
+
+// fairRate is what the relays together can be expected to give.
+func (s *Scheduler) fairRate() float64 {
+	return min(max(s.supply.usual, s.window.rate()), fastLink)
 }
 
 // passOver sends a relay's objects further along their routes, and returns its requests that are to be cancelled.

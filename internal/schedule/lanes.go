@@ -73,6 +73,8 @@ func (s *Scheduler) fillLanes(c *choice) (started []*Request) {
 				asked = true
 				if r := l.newRequest(relay, job); len(r.Wants) > 0 {
 					r.Wait = s.parkingFor(r.Wants[0], c)
+					_, all := l.count(relay)
+					r.Piece = int(l.rate * min(s.grace(relay), mostFood).Seconds() * 2 / 3 / float64(all))
 					s.start(r, c.now)
 					c.noteLoad(relay)
 					l.busy++

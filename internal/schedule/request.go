@@ -32,6 +32,8 @@ type Request struct {
 	From, To int
 	// Wait is how long the source may hold back its answer for an object that it lacks.
 	Wait time.Duration
+	// Piece is how many bytes may arrive unseen. The fewer, the more often the process wakes.
+	Piece int
 	// Idle says that the request was cancelled for sending nothing.
 	Idle bool
 	// Refusable says that the source is the origin, and that the peers would do in the end.

@@ -85,17 +85,17 @@ func planOf(asked wire.Push) (plan fleet.Plan, err error) {
 	return plan, err
 }
 
-// pushable returns the objects that are new in a version, or none if they are too many to push.
+// pushable returns the first of the objects that are new in a version.
 func (s *Server) pushable(from, to uint64) (items []schedule.Item) {
 	if s.silenced() != nil || (s.Withholds != nil && s.Withholds() != nil) {
 		return nil
 	}
 	var bytes uint64
 	for _, blob := range s.Board.NewBlobs(from, to) {
-		items = append(items, schedule.Item{ID: blob.ID, Size: int(blob.Size)})
-		if bytes += blob.Size; bytes > wire.MaxPush || len(items) > wire.MaxPushedObjects {
-			return nil
+		if bytes += blob.Size; bytes > schedule.MaxPush || len(items) == wire.MaxPushedObjects {
+			break
 		}
+		items = append(items, schedule.Item{ID: blob.ID, Size: int(blob.Size)})
 	}
 	return items
 }

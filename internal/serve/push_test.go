@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -85,10 +86,10 @@ func TestOnlyWhatACommittedVersionAddsIsPushed(t *testing.T) {
 	}
 }
 
-func TestALargeChangeIsNotPushed(t *testing.T) {
+func TestOnlyTheStartOfALargeChangeIsPushed(t *testing.T) {
 	s := newPushingSite(t)
-	s.publish(files{"large": incompressible(wire.MaxPush + 1)})
-	if items := s.server.pushable(1, 2); items != nil {
+	s.publish(files{"large": incompressible(schedule.MaxPush + 1)})
+	if items := s.server.pushable(1, 2); len(items) != len(s.chunks("large"))-1 {
 		t.Errorf("%d objects would be", len(items))
 	}
 }

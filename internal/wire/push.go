@@ -18,9 +18,7 @@ import (
 const (
 	// PathPush is a stream in which an origin node sends a holder some of its share of each new version.
 	PathPush = "/push"
-	// MaxPush bounds the new bytes of a version that is pushed.
-	MaxPush = 16 << 20
-	// MaxPushedObjects bounds its new objects.
+	// MaxPushedObjects bounds the objects of a version that are pushed, as [schedule.MaxPush] does its bytes.
 	MaxPushedObjects = 2048
 	// PushEvery is the longest that such a stream stays silent.
 	PushEvery = 20 * time.Second
