@@ -73,6 +73,7 @@ type SourceStats struct {
 	Latency    time.Duration // how long a small request is expected to take
 	Verified   uint64        // bytes of right objects
 	Waited     time.Duration // how long it has owed objects of trees that were spreading
+	Sending    time.Duration // the part of that in which one was on its way
 	PassedOver int           // how often it has lagged with those
 	Failures   int           // outages since it last answered well
 	Cramped    bool          // it allows few connections
@@ -90,6 +91,7 @@ func (p *Pool) Stats() (stats []SourceStats) {
 				Latency:    s.Latency(now),
 				Verified:   s.Verified,
 				Waited:     s.Waited,
+				Sending:    s.Sending,
 				PassedOver: s.PassedOver,
 				Failures:   s.Failures(),
 				Cramped:    s.Cramped(now),

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"errors"
 	"strings"
 	"time"
 	"unicode"
@@ -13,7 +12,7 @@ import (
 // Bounds on a report. With them a mirror takes under 4 KiB of the register, and
 // under 2 KiB of a [View].
 const (
-	// MaxEntries bounds each table and list in a [Report].
+	// MaxEntries bounds each table and list in a [Report] that is gone through.
 	MaxEntries = 64
 
 	maxRelease  = 40
@@ -32,17 +31,11 @@ func (r Report) bounded() (Report, error) {
 			return Report{}, err
 		}
 	}
-	if !r.Share.valid() {
-		return Report{}, errors.New("the reported share is no arc of the ring")
-	}
 	if len(r.Earlier) > MaxEntries {
 		r.Earlier = nil
 	}
 	if len(r.Received) > MaxEntries {
 		r.Received = nil
-	}
-	if len(r.Waited) > MaxEntries {
-		r.Waited = nil
 	}
 	if len(r.PassedOver) > MaxEntries {
 		r.PassedOver = nil

@@ -144,7 +144,6 @@ func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 	if check.URL != m.URL {
 		return
 	}
-	wasUsable := m.usable(now)
 	if outcome.Failure == "" {
 		m.pass(outcome, now)
 	} else {
@@ -155,8 +154,7 @@ func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 			m.checks.withdrawn = true
 		}
 	}
-	r.noteUsable(m, wasUsable, now)
-	r.notePlannable(m, now)
+	r.noteUsable(m)
 }
 
 func (m *member) pass(outcome Outcome, now time.Time) {

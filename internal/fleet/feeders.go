@@ -32,29 +32,29 @@ func (n *node) classify(best units.Rate, now time.Time) {
 	}
 }
 
-// sourcesFor returns n's holders or feeders. all is false if some are left out because they have yet to hear of their places.
-func (z *zone) sourcesFor(n *node, balance bool) (sources []*node, all bool) {
-	switch {
-	case n.level <= 2:
-		if !slices.Contains(z.top, n) {
-			return nil, false // it has changed regions since the last arrangement
-		}
-		sources = slices.Clone(z.groups[n.group])
-	case n.slow && n.level >= fedLevel:
-		if sources = n.choose(z.weakRelaysFor(n), 1, false); len(sources) == 0 {
-			sources = n.choose(z.feedersFor(n), 1, false)
-		}
-	default:
-		sources = n.choose(z.feedersFor(n), feedersEach, balance)
+// dividesFor reports whether n is to ask each holder for its share. That saves a hop, and
+// so is for every fast mirror if the holders are all the feeders that there are.
+func (g *region) dividesFor(n *node, level uint8) bool {
+	if len(g.groups) == 0 || (level > holderLevel && !g.groups[0][0].likelyStrong()) {
+		return false // with feeders, a weak holder holds up only the others
 	}
-	count := len(sources)
-	sources = slices.DeleteFunc(sources, func(source *node) bool { return source != n && !source.ready(max(n.level, 2)) })
-	return sources, len(sources) == count
+	return level < firstFedLevel || (len(g.groups[0]) == len(g.feeders) && !n.slow)
 }
 
-// feedersFor returns the feeders above n, without those that lack a version which it has long held.
-func (z *zone) feedersFor(n *node) []*node {
-	above := slices.DeleteFunc(slices.Clone(z.feeders), func(f *node) bool { return f.level >= n.level })
+// feedersFor returns the feeders for n to have at a level.
+func (g *region) feedersFor(n *node, level uint8, balance bool) []*node {
+	if level != LastLevel {
+		return n.choose(g.feedersAbove(n, level), feedersEach, balance)
+	}
+	if weak := g.weakRelaysFor(n); len(weak) > 0 {
+		return n.choose(weak, 1, false)
+	}
+	return n.choose(g.feedersAbove(n, level), 1, false)
+}
+
+// feedersAbove returns the feeders above a level, without those that lack a version which n has long held.
+func (g *region) feedersAbove(n *node, level uint8) []*node {
+	above := slices.DeleteFunc(slices.Clone(g.feeders), func(f *node) bool { return f.level >= level })
 	if current := slices.DeleteFunc(slices.Clone(above), n.aheadOf); len(current) > 0 {
 		return current
 	}
@@ -62,9 +62,9 @@ func (z *zone) feedersFor(n *node) []*node {
 }
 
 // weakRelaysFor returns the relays that feed no fast mirror, and can feed the slow mirror n.
-func (z *zone) weakRelaysFor(n *node) (weak []*node) {
-	for _, relay := range z.relays {
-		others := relay.followers
+func (g *region) weakRelaysFor(n *node) (weak []*node) {
+	for _, relay := range g.relays {
+		others := len(relay.followers)
 		if slices.Contains(n.sources, relay) {
 			others--
 		}
@@ -119,14 +119,15 @@ func (n *node) liking(relay *node) uint64 { return mix(n.seed ^ mix(relay.seed))
 // follow replaces n's sources.
 func (n *node) follow(sources []*node) {
 	for _, source := range n.sources {
-		source.followers--
+		source.followers = slices.DeleteFunc(source.followers, func(other *node) bool { return other == n })
 		source.copies -= n.demand()
 	}
 	n.sources = sources
 	for _, source := range n.sources {
-		source.followers++
+		source.followers = append(source.followers, n)
 		source.copies += n.demand()
 	}
+	n.crowds = mapped(sources, (*node).witnesses)
 }
 
 // demand is the part of a copy that n takes from each source. It is a multiple of 1/64, so that sums are exact.

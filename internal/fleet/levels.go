@@ -16,36 +16,59 @@ const (
 	// The second level has holderFanOut relays for each holder, and each later one fanOut times the level before.
 	holderFanOut = 2
 	fanOut       = 3
-	// mostCopies is how many fast mirrors there may be for each strong relay, before weaker ones must help.
-	mostCopies = 6
-	// fedLevel is that of a fast mirror which feeds only slow ones. Those are at [LastLevel].
-	fedLevel = LastLevel - 1
+	// With over easyCopies fast mirrors for each strong relay, untried relays help, of which
+	// untriedWorthOne count as one. With over mostCopies for each feeder, weak ones do too.
+	easyCopies      = 4
+	untriedWorthOne = 3
+	mostCopies      = 6
 
 	// A relay has the full weight at fullFrom of its region's best rate, and half at
 	// halfFrom. It keeps either down to keptTo of that, so that noise moves nothing.
 	fullWeight, halfWeight, weakWeight = 8, 4, 1
-	fullFrom, halfFrom, keptTo         = 0.7, 0.5, 0.85
+	fullFrom, halfFrom, keptTo         = 0.6, 0.5, 0.85
 )
 
-// A zone is the relays of one region.
-type zone struct {
-	relays []*node
+// The levels, from the top. Slow mirrors are at [LastLevel].
+const (
+	holderLevel = 1
+	// leavingLevel is for a former holder, while some of the next level still follow it.
+	leavingLevel = 2
+	// dividedLevel asks each holder for its share. From firstFedLevel on, mirrors have feeders.
+	dividedLevel  = 3
+	firstFedLevel = 4
+	// fedLevel is for a fast mirror that feeds only slow ones.
+	fedLevel = LastLevel - 1
+)
+
+// A region is the mirrors that are about equally far from the origin.
+type region struct {
+	spares []*node    // all of its relays
+	relays []*node    // those that follow plans
 	fast   int        // how many of its mirrors aren't slow, relays or not
-	best   units.Rate // what its best relays send at
+	best   units.Rate // of its relays' ratings
+	// promising is a rate of receiving that shows a better link than the typical relay's, and than 100 Mbit/s.
+	promising units.Rate
 
 	feeders []*node   // those that feed fast mirrors, by level
 	top     []*node   // the first two levels
 	groups  [][]*node // the first level
-	changed time.Time // when that last gained a holder
+	history
+}
+
+// history is what one arrangement of a region leaves for the next.
+type history struct {
+	holders int
+	changed time.Time // when a relay last became a holder
+	grown   time.Time // when their number last rose
 }
 
 // dealGroups gives each region a group of holders, and any that are left to the largest.
-func dealGroups(zones []*zone) []int {
-	groups := slices.Repeat([]int{1}, len(zones))
-	for range originCopies - len(zones) {
+func dealGroups(regions []*region) []int {
+	groups := slices.Repeat([]int{1}, len(regions))
+	for range originCopies - len(regions) {
 		taker := 0
-		for i, z := range zones {
-			if len(z.relays)*groups[taker] > len(zones[taker].relays)*groups[i] {
+		for i, g := range regions {
+			if len(g.relays)*groups[taker] > len(regions[taker].relays)*groups[i] {
 				taker = i
 			}
 		}
@@ -55,100 +78,135 @@ func dealGroups(zones []*zone) []int {
 }
 
 // arrange puts the region's strong relays into levels, and moves as few as it can.
-func (z *zone) arrange(groups int, due uint64, now time.Time) {
-	if len(z.relays) == 0 {
+func (g *region) arrange(groups int, due uint64, round time.Duration, now time.Time) {
+	if len(g.spares) == 0 {
 		return
 	}
-	version := min(due, z.version())
-	left := z.chooseFeeders(version, now)
+	newest := g.version()
+	version := min(due, newest)
+	g.markLate(newest, version, round, now)
+	g.weigh()
+	if len(g.relays) == 0 {
+		return
+	}
+	left := g.chooseFeeders(now)
 
-	// A holder that lacked what the others hold would fetch its share of that from the origin again.
-	mayHold := func(n *node) bool { return n.weight > weakWeight && (n.level == 1 || n.version >= version) }
-	holders := take(&left, groups*groupHolders, 1, mayHold)
+	// A holder that lacked what the others hold would fetch its share of that from the origin
+	// again. And one weak holder holds up the whole region, so trials take place further down.
+	anyProven := slices.ContainsFunc(left, (*node).likelyStrong)
+	mayHold := func(n *node) bool {
+		return n.weight > weakWeight && n.likelyStrong() == anyProven && (n.level == holderLevel || n.version >= version)
+	}
+	holders := take(&left, groups*groupHolders, holderLevel, mayHold)
 	if len(holders) == 0 {
-		holders = take(&left, 1, 1, anyNode)
+		holders = take(&left, 1, holderLevel, anyNode)
 	}
-	if slices.ContainsFunc(holders, func(n *node) bool { return n.level != 1 }) {
-		z.changed = now
+	if slices.ContainsFunc(holders, func(n *node) bool { return n.level != holderLevel }) {
+		g.changed = now
 	}
-	second := take(&left, holderFanOut*len(holders), 2, anyNode)
-	z.formGroups(holders, second, min(groups, len(holders)))
-	z.top = slices.Concat(holders, second)
+	if len(holders) > g.holders {
+		g.grown = now
+	}
+	g.holders = len(holders)
+	second := take(&left, holderFanOut*len(holders), dividedLevel, anyNode)
+	g.formGroups(holders, second, min(groups, len(holders)))
+	g.top = slices.Concat(holders, second)
 
-	levels := [][]*node{holders, second}
-	for len(left) > 0 {
-		levels = append(levels, take(&left, fanOut*len(levels[len(levels)-1]), uint8(len(levels)+1), anyNode))
+	g.settle(holders, holderLevel, now)
+	for level, relays := uint8(dividedLevel), second; len(relays) > 0; level++ {
+		g.settle(relays, level, now)
+		relays = take(&left, fanOut*len(relays), level+1, anyNode)
 	}
-	for i, level := range levels {
-		for _, n := range level {
-			n.moveTo(uint8(i+1), now)
-		}
+}
+
+func (g *region) settle(relays []*node, level uint8, now time.Time) {
+	for _, n := range relays {
+		n.moveTo(level, now)
 	}
-	z.feeders = slices.Concat(levels...)
+	g.feeders = append(g.feeders, relays...)
 }
 
 // version is the newest that the region holds: by the word of most of its holders, or of its best few relays.
-func (z *zone) version() uint64 {
+func (g *region) version() uint64 {
 	var held []uint64
-	for _, n := range z.relays {
-		if n.level == 1 {
+	for _, n := range g.relays {
+		if n.level == holderLevel {
 			held = append(held, n.version)
 		}
 	}
-	version := bestFew(z.relays, func(n *node) uint64 { return n.version })
+	version := bestFew(mapped(g.spares, func(n *node) uint64 { return n.version }))
 	if len(held) > 0 {
 		version = max(version, median(held))
 	}
 	return version
 }
 
-// chooseFeeders weighs the relays, and returns the strong ones, with as many others as they
-// need help from. A relay that has lacked the version for long is weak.
-func (z *zone) chooseFeeders(version uint64, now time.Time) (feeders []*node) {
-	var current []*node
-	for _, n := range z.relays {
-		if n.version >= version {
+// markLate finds the relays that lack the due version, and have lacked the region's newest for over a round.
+func (g *region) markLate(newest, due uint64, round time.Duration, now time.Time) {
+	for _, n := range g.spares {
+		if n.version >= newest {
 			n.currentAt = now
 		}
-		if n.late = now.Sub(n.currentAt) > behindAfter; !n.late {
-			current = append(current, n)
-		}
+		n.late = n.version < due && now.Sub(n.currentAt) > round
 	}
-	// An unmeasured relay passes for a typical one. While most are, the first few to be measured may not be the best.
-	typical := median(mapped(current, func(n *node) units.Rate { return n.rating.rate() }))
-	if typical > 0 {
-		z.best = bestFew(current, func(n *node) units.Rate { return n.rating.rate() })
-		for _, n := range current {
-			z.best = max(z.best, min(n.rating.Proven, n.rating.rate()))
-		}
-	}
+}
 
-	var weak []*node
-	needed := float64(z.fast) / mostCopies
-	strength := func(n *node) float64 {
-		if z.best == 0 {
-			return 1
-		}
-		return min(float64(cmp.Or(n.rating.rate(), typical))/float64(z.best), 1)
+// weigh gives each relay its weight.
+func (g *region) weigh() {
+	current := slices.DeleteFunc(slices.Clone(g.spares), func(n *node) bool { return n.late })
+	// Relays that can't be feeders set the bar only for each other.
+	if planned := slices.DeleteFunc(slices.Clone(current), func(n *node) bool { return !n.plans }); len(planned) > 0 {
+		current = planned
 	}
-	for _, n := range z.relays {
-		if n.weigh(strength(n)); n.weight == weakWeight {
+	typical := median(mapped(current, func(n *node) units.Rate { return n.peak }))
+	g.promising = min(max(typical, ampleRate)*11/10, trialRate)
+	// What no follower has seen can't set the bar, unless many share it.
+	g.best = bestFew(mapped(current, (*node).rate))
+	for _, n := range current {
+		g.best = max(g.best, min(n.rating.Proven, n.rate()))
+	}
+	for _, n := range g.spares {
+		strength := float64(n.rate()) / float64(g.best)
+		if g.best < trialRate { // all have lagged, and what they sent then is known only roughly
+			strength *= 2
+		}
+		n.weigh(strength)
+	}
+}
+
+// rate is n's rating, unless its downlink is too slow for that.
+func (n *node) rate() units.Rate {
+	if n.slow {
+		return min(n.rating.rate(), slowRate)
+	}
+	return n.rating.rate()
+}
+
+// chooseFeeders returns the strong relays, with as many others as they need help from.
+func (g *region) chooseFeeders(now time.Time) (feeders []*node) {
+	var untried, weak []*node
+	for _, n := range g.relays {
+		switch {
+		case n.likelyStrong():
+			feeders = append(feeders, n)
+		case n.weight > weakWeight:
+			untried = append(untried, n)
+		default:
 			weak = append(weak, n)
-		} else {
-			feeders = append(feeders, n)
-			needed -= strength(n)
 		}
 	}
-	if needed > 0 {
-		sortByMerit(weak, fedLevel-1)
+	// lacking returns how many more feeders there must be for each to send so many copies, if so many are worth one.
+	lacking := func(copies, worthOne int) int {
+		return max(0, (worthOne*(max(g.fast, 1)-copies*len(feeders))+copies-1)/copies)
 	}
-	for _, n := range weak {
-		if needed > 0 {
-			feeders = append(feeders, n)
-			needed -= strength(n) / 2
-		} else {
-			n.moveTo(n.lowestLevel(), now)
-		}
+	if len(feeders) == 0 {
+		feeders, untried = untried, nil
+	}
+	feeders = append(feeders, take(&untried, lacking(easyCopies, untriedWorthOne), fedLevel-1, anyNode)...)
+	feeders = append(feeders, take(&weak, lacking(mostCopies, fullWeight/weakWeight), fedLevel-1, anyNode)...)
+	for _, n := range slices.Concat(untried, weak) {
+		n.weight = weakWeight
+		n.moveTo(n.lowestLevel(), now)
 	}
 	return feeders
 }
@@ -172,6 +230,9 @@ func anyNode(*node) bool { return true }
 
 // take removes and returns up to count relays for a level: the best of those that are fit for it.
 func take(from *[]*node, count int, level uint8, fit func(*node) bool) (taken []*node) {
+	if count == 0 {
+		return nil
+	}
 	sortByMerit(*from, level)
 	*from = slices.DeleteFunc(*from, func(n *node) bool {
 		if len(taken) == count || !fit(n) {
@@ -187,27 +248,41 @@ func take(from *[]*node, count int, level uint8, fit func(*node) bool) (taken []
 func sortByMerit(relays []*node, level uint8) {
 	slices.SortFunc(relays, func(a, b *node) int {
 		return cmp.Or(
-			cmp.Compare(b.weight, a.weight),
-			cmp.Compare(min(max(a.level, level), level+1), min(max(b.level, level), level+1)),
+			cmp.Compare(b.grade(), a.grade()),
+			cmp.Compare(max(a.level, level), max(b.level, level)), // the next level down checks in soonest
 			cmp.Compare(b.rating.Proven, a.rating.Proven),
-			cmp.Compare(b.rating.rate(), a.rating.rate()),
-			cmp.Compare(b.level, a.level), // its move leaves no other place to fill
+			cmp.Compare(b.peak, a.peak),
 			cmp.Compare(a.seed, b.seed),
 		)
 	})
 }
 
+// grade orders relays by weight, and then by the evidence for it.
+func (n *node) grade() int {
+	switch {
+	case n.late || n.rating.Failed:
+		return 0
+	case n.likelyStrong():
+		return 2*int(n.weight) + 1
+	}
+	return 2 * int(n.weight)
+}
+
+func (n *node) likelyStrong() bool {
+	return n.weight > weakWeight && (n.rating.proven() || (n.rating.Promising && n.rating.penalty == 0))
+}
+
 // formGroups divides the holders into groups, and the second level among those.
-func (z *zone) formGroups(holders, second []*node, count int) {
+func (g *region) formGroups(holders, second []*node, count int) {
 	room := make([]int, count)
 	for i := range holders {
 		room[i%count]++
 	}
-	z.groups = deal(holders, 1, room)
+	g.groups = deal(holders, holderLevel, room)
 	for i := range room {
 		room[i] = (room[i]*len(second) + len(holders) - 1) / len(holders)
 	}
-	deal(second, 2, room)
+	deal(second, dividedLevel, room)
 }
 
 // deal puts a level's relays into groups with that much room. Those that were at the level stay where they can.
@@ -245,6 +320,14 @@ func (n *node) lowestLevel() uint8 {
 		return LastLevel
 	}
 	return fedLevel
+}
+
+// bestFew returns a value that the best few reach: so many that a handful of liars
+// can't set it, or a quarter of a small set. It sorts values.
+func bestFew[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	better := min((len(values)-1)/4, max(3, len(values)/20))
+	return values[len(values)-1-better]
 }
 
 // median returns the middle value, or the greater of two. It sorts values.

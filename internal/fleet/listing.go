@@ -42,7 +42,7 @@ func (r *Register) Mirrors(previous []trust.Mirror, now time.Time) []trust.Mirro
 		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful || m.barred || m.Leaving) {
 			continue
 		}
-		undecided := !r.Settled(now) && (m == nil || m.whyUnlisted() == "")
+		undecided := !r.settled(now) && (m == nil || m.whyUnlisted() == "")
 		if undecided || cutOff {
 			old.Fresh = old.Fresh && undecided && (m == nil || r.fresh(m))
 			list = append(list, old)
@@ -119,7 +119,11 @@ func (r *Register) recordSources(m *member, report Report) {
 	}
 	m.sourceRates = map[*member]units.Rate{}
 	for url, bytes := range report.Received {
-		if source := r.mesh.byURL[url]; source != nil && url != report.URL {
+		relay := r.planner.byURL[url]
+		if relay == nil || url == report.URL {
+			continue
+		}
+		if source := r.members[relay.name]; source != nil {
 			m.sourceRates[source] = units.Rate(float64(report.Link.Down) * float64(bytes) / total)
 		}
 	}

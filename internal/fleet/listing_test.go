@@ -25,7 +25,7 @@ func (w *world) entry(m *simulated) trust.Mirror {
 func (w *world) listed(m *simulated) bool { return w.entry(m).Name != "" }
 
 func (w *world) followed(m *simulated) bool {
-	return slices.ContainsFunc(w.mirrors, func(other *simulated) bool { return slices.Contains(other.sources, m.URL) })
+	return slices.ContainsFunc(w.mirrors, func(other *simulated) bool { return slices.Contains(other.follows(), m.URL) })
 }
 
 func (w *world) view(m *simulated) MirrorView {
@@ -38,7 +38,7 @@ func TestAMirrorThatFailsItsCheckIsOfferedToNobodyAndToldWhy(t *testing.T) {
 	bad := w.mirrors[0]
 	bad.outcome = &Outcome{Failure: "no route\x1b[2J"}
 	w.run(time.Minute, func() {
-		if w.listed(bad) || w.followed(bad) || !bad.Share.Empty() {
+		if w.listed(bad) || w.followed(bad) || bad.plan.Share() > 0 {
 			t.Fatal("it is in use")
 		}
 	})
@@ -129,7 +129,7 @@ func TestAMirrorThatIsBehindIsNeverFresh(t *testing.T) {
 	stale := w.mirrors[60]
 	stale.frozen = true
 	w.publish()
-	w.run(behindAfter + 2*time.Second)
+	w.run(roundFor(0) + 2*time.Second)
 	notFresh := func() {
 		if !w.listed(stale) || w.entry(stale).Fresh || !w.entry(w.mirrors[61]).Fresh {
 			t.Fatalf("it is listed as %+v, and a current one as %+v", w.entry(stale), w.entry(w.mirrors[61]))
@@ -233,7 +233,7 @@ func TestEveryFieldOfAReportIsBounded(t *testing.T) {
 	if err != nil || len(encoded) > 2<<10 || json.Unmarshal(encoded, new(View)) != nil {
 		t.Errorf("the view is %.3000s, %v", encoded, err)
 	}
-	for _, bad := range []Report{{URL: "http://m/" + strings.Repeat("x", 5000)}, {Share: Share{0.5, 2}}, {Share: Share{-1, 0.5}}} {
+	for _, bad := range []Report{{URL: "http://m/" + strings.Repeat("x", 5000)}, {URL: "ftp://m"}} {
 		if _, err := w.register.CheckIn("m", bad, w.now); err == nil {
 			t.Errorf("%.100s was taken", fmt.Sprint(bad))
 		}
@@ -249,7 +249,7 @@ func TestWhenEveryCheckFailsMostMirrorsStayInUse(t *testing.T) {
 	if len(w.list) != 30 {
 		t.Errorf("%d are listed", len(w.list))
 	}
-	w.wantNoHole()
+	w.wantThreeCopies()
 
 	// That doesn't shield one that does harm, and nor does a new leader's keeping of the list.
 	harmful := w.byURL[w.list[0].URL]

@@ -46,6 +46,7 @@ func (m Memory) Sum() (sum uint64) {
 func (saved remembered) restore(n *node) {
 	n.rating.savedRating = saved.savedRating
 	n.url, n.relay = saved.URL, saved.URL != ""
+	n.plans = saved.Place != Place{}
 	n.roundTrip = min(max(saved.RoundTrip, 0), farthest)
 	n.told, n.group = saved.Place, max(saved.Group, 0)
 	if n.told != (Place{}) {

@@ -1,6 +1,6 @@
 // Package fleet is the origin's register of mirrors. From their check-ins it
-// decides which mirrors are listed for clients, which fetch from the origin
-// (the seeds), and which relays each mirror is told to try.
+// decides which mirrors are listed for clients, and gives each a [Plan] of
+// whom to fetch from.
 //
 // All of it is soft state, held by the origin's leader and rebuilt from the
 // check-ins: losing it costs time only. Mirrors are untrusted, and nothing that
@@ -29,8 +29,7 @@ type Report struct {
 	// URL is where the mirror can be reached; empty behind NAT.
 	URL   string `json:"url,omitempty"`
 	Relay bool   `json:"relay,omitempty"`
-	// Mesh says that it takes part in the mesh. Release 0.3.0 doesn't: it can
-	// follow relays, but is no seed and nobody's source.
+	// Mesh says that its release can feed other mirrors. Release 0.3.0 can only follow them.
 	Mesh bool `json:"mesh,omitempty"`
 	// Release is the release of Slipway that it runs.
 	Release string `json:"release,omitempty"`
@@ -65,15 +64,15 @@ type Report struct {
 	// OriginRTT is the shortest round trip that it has lately had to the origin.
 	// Zero is unknown.
 	OriginRTT time.Duration `json:"origin_rtt,omitempty"`
-	// Share is the share that it holds now.
-	Share Share `json:"share,omitzero"`
-	// SourcesSum is [SumOf] the sources that it was last advised.
-	SourcesSum uint64 `json:"sources_sum,omitempty"`
+	// SparesSum is [SumOf] the spares that it was last advised.
+	SparesSum uint64 `json:"sources_sum,omitempty"`
 	// Received counts the verified bytes from each source, by URL, since its last report.
 	Received map[string]uint64 `json:"received,omitempty"`
 	// Waited is how long each source has owed it something, by URL, since its last report.
 	// Requests that overlap count once.
 	Waited map[string]time.Duration `json:"waited,omitempty"`
+	// Sending is the part of that in which an object was on its way from the source.
+	Sending map[string]time.Duration `json:"sending,omitempty"`
 	// PassedOver names the relays that it has given up on since then, as silent, slow or wrong.
 	PassedOver []string `json:"passed_over,omitempty"`
 	// Sources are the other holders, or the feeders, in its plan.
@@ -90,12 +89,9 @@ type Advice struct {
 	// Forming says that the mirror's plan is about to change. One that has had none
 	// before waits for that, or all of a new fleet would start on the origin.
 	Forming bool `json:"forming,omitempty"`
-	// Sources are the relays to fetch from, best first. If there are none, the
+	// Spares are the relays to try if the plan fails, best first. If there are none, the
 	// mirror keeps those that it has. They are left out when they haven't changed.
-	Sources []string `json:"sources,omitempty"`
-	// Share is the part of every version that the mirror is to fetch from the
-	// origin. It replaces the last one, even if it is empty.
-	Share Share `json:"share,omitzero"`
+	Spares []string `json:"sources,omitempty"`
 	// Unlisted says why the mirror's URL is not offered to clients, if that is
 	// because of a check from outside.
 	Unlisted string `json:"unlisted,omitempty"`

@@ -21,7 +21,7 @@ const LastLevel = math.MaxUint8
 //
 // The zero Place is that of a mirror which is no relay. Nobody waits for it, so it may wait for anyone.
 type Place struct {
-	// Level is 1 for the holders that fetch from the origin, and grows with each hop.
+	// Level is 1 for the holders that fetch from the origin, and is greater at each hop.
 	Level uint8
 	// Weight is in proportion to its share of the objects. It is at least 1.
 	Weight uint16
@@ -55,9 +55,11 @@ func (r rank) compare(other rank) int {
 // score is weighted rendezvous hashing: of several seeds, each has the least score for a
 // share of the keys that is in proportion to its weight. Mirrors of all releases must agree on it.
 func score(key, seed uint64, weight float64) float64 {
-	uniform := (float64(mix(key^seed)>>12) + 0.5) / (1 << 52)
-	return -math.Log(uniform) / weight
+	return -math.Log(uniform(key, seed)) / weight
 }
+
+// uniform hashes a key and a seed to a number between 0 and 1.
+func uniform(key, seed uint64) float64 { return (float64(mix(key^seed)>>12) + 0.5) / (1 << 52) }
 
 // mix is the finalizer of SplitMix64.
 func mix(x uint64) uint64 {

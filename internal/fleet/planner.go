@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// arrangeTimeEach, times the number of mirrors, is the least time between two
+	// arrangeEvery is how long an arrangement is used while no relay comes or goes.
+	arrangeEvery = 500 * time.Millisecond
+	// arrangeTimeEach, times the number of relays, is the least time between two
 	// arrangements. It keeps them to a few percent of a core.
 	arrangeTimeEach = 20 * time.Microsecond
-	// formingTime is how long after its holders last changed a region may still be gathering them.
+	// formingTime is how long after it last gained a holder a region may still be gathering them.
 	formingTime = 700 * time.Millisecond
-	// stepDownTime is the longest that a relay keeps its level for the sake of followers that have yet to move.
-	stepDownTime = 3 * checkInEvery / 2
 )
 
 // The planner decides who feeds whom. See docs/register.md, and journal/who-feeds-whom.md for the reasons.
@@ -24,24 +24,28 @@ type planner struct {
 	nodes    map[string]*node // by name
 	sorted   []*node          // the same, in order of name
 	centres  centres
-	zones    []*zone          // one for each centre
+	regions  []*region        // one for each centre
 	byURL    map[string]*node // the relays in use
+	round    time.Duration    // in which every mirror reports
 	arranged time.Time
 	stale    bool // a relay has come, gone or lagged since
 }
 
-// A node is what the planner knows of a mirror that follows plans.
+// A node is what the planner knows of a mirror.
 type node struct {
 	name string
 	seed uint64
 
 	url       string
+	plans     bool          // its release follows plans
 	roundTrip time.Duration // to the origin; zero if unknown
 	version   uint64
 	down      units.Rate // the last that it knew
+	peak      units.Rate // the highest
 	relay     bool       // others can fetch from it
 	overdueAt time.Time  // when it is left out, unless it has checked in again
 	currentAt time.Time  // when it last held what its region does
+	troubled  bool       // it has spoken ill of a source, or lacks one
 	rating    rating
 
 	// These are settled by each arrangement.
@@ -54,23 +58,29 @@ type node struct {
 
 	told      Place   // in its last plan
 	sources   []*node // the holders or feeders in that plan
-	followers int     // how many have it among their sources
+	crowds    []int   // how many witnesses each of those then had
+	followers []*node // those that have it among their sources
 	copies    float64 // how many they take from it
 }
 
 func (n *node) place() Place { return Place{n.level, n.weight, n.seed} }
 
+// unplaced reports whether n has yet to say how far away it is, which its next check-in will.
+func (n *node) unplaced() bool { return n.plans && n.roundTrip == 0 }
+
 // ready reports whether n knows that it is above a level, and so keeps that level's requests waiting.
 func (n *node) ready(level uint8) bool { return n.told.Level != 0 && n.told.Level < level }
 
-func newPlanner(memory Memory, told Told, overdueAt, now time.Time) *planner {
+func newPlanner(memory Memory, told Told, now time.Time) *planner {
 	p := &planner{nodes: map[string]*node{}}
+	overdueAt := now.Add(intervalFor(len(told)) + lateAfter)
 	for name, saved := range memory {
 		n := p.node(name)
 		saved.restore(n)
+		n.rating.judgedAt = now
 		n.version, n.overdueAt, n.currentAt = told[name], overdueAt, now
 	}
-	p.arrange(0, now)
+	p.arrange(0, roundFor(len(told)), now)
 	return p
 }
 
@@ -84,6 +94,9 @@ func (p *planner) node(name string) *node {
 }
 
 func (p *planner) forget(name string) {
+	if n := p.nodes[name]; n != nil {
+		n.follow(nil)
+	}
 	delete(p.nodes, name)
 	p.sorted = slices.DeleteFunc(p.sorted, func(n *node) bool { return n.name == name })
 	p.arranged = time.Time{}
@@ -95,17 +108,19 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 	if n.sources == nil {
 		n.follow(p.relaysAt(report.Sources)) // as an earlier leader had planned
 	}
-	if n.testify(report, now) {
-		p.stale = true
+	n.peak = max(n.peak, report.Link.Down)
+	n.troubled = len(report.PassedOver) > 0
+	for source, s := range n.samples(report, now) {
+		p.stale = source.rating.hear(n, s, source.witnesses(), source.told.Level == holderLevel, p.round) || p.stale
 	}
 	if report.Version < n.version {
 		n.currentAt = time.Time{} // it has lost its disk
 	}
 	n.relay = n.relay && report.URL == n.url
-	n.url, n.version = report.URL, report.Version
+	n.url, n.version, n.plans = report.URL, report.Version, report.PlanSum != 0
 	n.roundTrip = cmp.Or(report.OriginRTT, n.roundTrip)
 	n.down = cmp.Or(report.Link.Down, n.down)
-	n.rating.claim(Link{n.down, report.Link.Up}, now)
+	n.rating.claim(report.Link, p.regionOf(n).promising, uniform(0, n.seed), now)
 	n.overdueAt = now.Add(lateAfter)
 	return n
 }
@@ -121,38 +136,42 @@ func (p *planner) relaysAt(urls []string) (relays []*node) {
 
 // setRelay says whether others can fetch from a mirror.
 func (p *planner) setRelay(n *node, relay bool) {
-	n.relay = relay && n.roundTrip > 0
+	n.relay = relay && !n.unplaced()
 	p.stale = p.stale || n.relay != (p.byURL[n.url] == n)
 }
 
-// refresh arranges the relays again if that is due. due is the version that every mirror has had time to get.
-func (p *planner) refresh(due uint64, now time.Time) {
+// due reports whether it is time to arrange the relays again.
+func (p *planner) due(now time.Time) bool {
 	age := now.Sub(p.arranged)
-	if age >= arrangeEvery || (p.stale && age >= time.Duration(len(p.byURL))*arrangeTimeEach) {
-		p.arrange(due, now)
-	}
+	return age >= arrangeEvery || (p.stale && age >= time.Duration(len(p.byURL))*arrangeTimeEach)
 }
 
-// arrange sorts the relays into regions, and those of each region into levels.
-func (p *planner) arrange(due uint64, now time.Time) {
-	p.arranged, p.stale = now, false
+// arrange sorts the relays into regions, and those of each region into levels. due is
+// the version that every mirror has had time to get.
+func (p *planner) arrange(due uint64, round time.Duration, now time.Time) {
+	p.arranged, p.stale, p.round = now, false, round
 	relays := p.findRelays(now)
-	old := p.zones
+	old := p.regions
 	p.centres = findCentres(mapped(relays, func(n *node) time.Duration { return n.roundTrip }), p.centres)
-	p.zones = nil
+	p.regions = nil
 	for i := range p.centres {
-		p.zones = append(p.zones, new(zone))
+		p.regions = append(p.regions, new(region))
 		if len(old) == len(p.centres) {
-			p.zones[i].changed = old[i].changed
+			p.regions[i].history = old[i].history
 		}
 	}
 	for _, n := range relays {
-		z := p.zones[p.centres.nearest(n.roundTrip)]
-		z.relays = append(z.relays, n)
+		g := p.regions[p.centres.nearest(n.roundTrip)]
+		g.spares = append(g.spares, n)
+		if n.plans {
+			g.relays = append(g.relays, n)
+		} else {
+			n.moveTo(fedLevel, now)
+		}
 	}
 	p.countFollowers(now)
-	for i, groups := range dealGroups(p.zones) {
-		p.zones[i].arrange(groups, due, now)
+	for i, groups := range dealGroups(p.regions) {
+		p.regions[i].arrange(groups, due, round, now)
 	}
 }
 
@@ -179,64 +198,86 @@ func (p *planner) countFollowers(now time.Time) {
 	for _, n := range p.sorted {
 		if !now.Before(n.overdueAt) {
 			n.follow(nil)
-		} else if !n.slow {
-			p.zoneOf(n).fast++
+		} else if n.plans && !n.slow {
+			p.regionOf(n).fast++
 		}
 	}
 }
 
-// zoneOf returns the nearest region that has a relay, if any does.
-func (p *planner) zoneOf(n *node) *zone {
-	if z := p.zones[p.centres.nearest(n.roundTrip)]; len(z.relays) > 0 {
-		return z
+// regionOf returns the nearest region that has a relay, if any does.
+func (p *planner) regionOf(n *node) *region {
+	nearest := p.centres.nearest(n.roundTrip)
+	for _, i := range []int{nearest, nearest - 1, nearest + 1, nearest - 2, nearest + 2} {
+		if 0 <= i && i < len(p.regions) && len(p.regions[i].relays) > 0 {
+			return p.regions[i]
+		}
 	}
-	return slices.MaxFunc(p.zones, func(a, b *zone) int { return cmp.Compare(len(a.relays), len(b.relays)) })
+	return p.regions[nearest]
 }
 
-// plan returns the plan for a mirror that has just reported, or nil if it should keep the
-// one that it has. final is false if a better one is to be had in a moment.
+// plan returns the plan for a mirror that has just reported, or nil if it should keep the one that
+// it has. final is false if a far better one is to be had in a moment. Without balance, it keeps every feeder that it can.
 func (p *planner) plan(n *node, balance bool, now time.Time) (plan *Plan, final bool) {
-	z := p.zoneOf(n)
-	n.classify(z.best, now)
-	if n.roundTrip == 0 || n.stepsDownTooSoon(p.sorted, now) {
+	if n.unplaced() {
 		return nil, false
 	}
-	sources, all := z.sourcesFor(n, balance)
-	if len(sources) == 0 {
-		return nil, all
+	g := p.regionOf(n)
+	n.classify(g.best, now)
+	self := n.place()
+	hasHolder := slices.ContainsFunc(g.top, func(h *node) bool { return h.level == holderLevel && h.told.Level == holderLevel })
+	if n.relay && n.told.Level == holderLevel && n.level != holderLevel && !hasHolder {
+		return nil, false // somebody must listen to the origin
 	}
-	n.told = n.place()
-	plan = &Plan{Self: n.told, Standby: relaysOf(p.standbyFor(n, z, sources))}
-	if n.level <= 2 {
+	if n.stillNeeded(p.round, now) {
+		self.Level = max(n.told.Level, leavingLevel)
+	}
+	divided := g.dividesFor(n, self.Level)
+	var sources []*node
+	if divided {
+		sources = slices.Clone(g.groups[n.group%len(g.groups)])
+	} else {
+		sources = g.feedersFor(n, self.Level, balance)
+	}
+	wanted := len(sources)
+	// Some may have yet to hear of their places.
+	sources = slices.DeleteFunc(sources, func(source *node) bool { return source != n && !source.ready(max(self.Level, leavingLevel)) })
+	if len(sources) == 0 {
+		return nil, len(g.relays) == 0
+	}
+
+	plan = &Plan{Self: self, Standby: relaysOf(p.standbyFor(n, self.Level, sources))}
+	if divided {
 		plan.Holders = relaysOf(sources)
 	} else {
 		plan.Feeders = relaysOf(sources)
 	}
+	forming := self.Level < firstFedLevel && now.Sub(g.grown) < formingTime && len(p.sorted) > originCopies
+	n.troubled = n.troubled || len(sources) < wanted
+	final = 2*len(sources) > wanted && !forming
+	n.told = self
 	n.follow(slices.DeleteFunc(sources, func(source *node) bool { return source == n }))
-	return plan, all && (n.level > 2 || now.Sub(z.changed) >= formingTime || len(p.sorted) <= originCopies)
+	return plan, final
 }
 
-// stepsDownTooSoon reports whether n's new level would have it refuse followers that have yet to hear of it.
-func (n *node) stepsDownTooSoon(all []*node, now time.Time) bool {
-	if !n.ready(min(n.level, fedLevel)) || n.followers == 0 || now.Sub(n.movedAt) >= stepDownTime {
+// stillNeeded reports whether n has been moved down so lately that at its new level it would refuse some follower.
+func (n *node) stillNeeded(round time.Duration, now time.Time) bool {
+	if !n.ready(min(n.level, fedLevel)) || now.Sub(n.movedAt) >= round {
 		return false
 	}
-	return slices.ContainsFunc(all, func(other *node) bool {
-		return n.ready(other.told.Level) && other.told.Level <= n.level && slices.Contains(other.sources, n)
+	return slices.ContainsFunc(n.followers, func(other *node) bool {
+		return n.ready(other.told.Level) && other.told.Level <= n.level
 	})
 }
 
 // standbyFor draws relays for n to turn to: from the top of its region, or for those at the top from other regions' holders.
-func (p *planner) standbyFor(n *node, home *zone, sources []*node) []*node {
+func (p *planner) standbyFor(n *node, level uint8, sources []*node) []*node {
 	var candidates []*node
-	for _, z := range p.zones {
-		if (z == home) == (n.level > 2) {
-			candidates = append(candidates, z.top...)
+	for _, g := range p.regions {
+		if (g == p.regionOf(n)) == (level >= firstFedLevel) {
+			candidates = append(candidates, g.top...)
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(c *node) bool { return c.level >= n.level || slices.Contains(sources, c) })
-	slices.SortFunc(candidates, func(a, b *node) int { return cmp.Compare(n.liking(a), n.liking(b)) })
-	return candidates[:min(len(candidates), standbyEach)]
+	return n.draw(slices.DeleteFunc(candidates, func(c *node) bool { return c.level >= level || slices.Contains(sources, c) }), standbyEach)
 }
 
 func relaysOf(nodes []*node) []Relay {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -9,10 +10,7 @@ import (
 
 func busyWorld(t *testing.T, n int) *world {
 	t.Parallel()
-	w := newWorld(t, n)
-	w.traffic = true
-	w.run(time.Minute)
-	return w
+	return settledWorld(t, n)
 }
 
 func (w *world) holders() []*simulated {
@@ -53,12 +51,17 @@ func (w *world) wantAtMost(copies float64) func() {
 	}
 }
 
+func (w *world) wantThreeCopies() {
+	w.t.Helper()
+	if got := w.originCopies(); got != originCopies {
+		w.t.Fatalf("the origin would send %.2f copies", got)
+	}
+}
+
 // wantWellFed requires three copies from the origin, and that only fast relays of a mirror's own region feed it, about equally.
 func (w *world) wantWellFed() {
 	w.t.Helper()
-	if got := w.originCopies(); got != originCopies {
-		w.t.Errorf("the origin would send %.2f copies", got)
-	}
+	w.wantThreeCopies()
 	sends := map[*simulated]float64{}
 	for _, m := range w.mirrors {
 		for _, url := range m.plan.Sources() {
@@ -104,6 +107,23 @@ func TestOnlyStrongRelaysFeedFastMirrors(t *testing.T) {
 	}
 }
 
+func TestPlansFollowTheLinksWithoutAFlood(t *testing.T) {
+	w := busyWorld(t, 250)
+	for _, m := range w.mirrors {
+		m.fast = !m.fast
+	}
+	var mean float64
+	for range 20 {
+		w.run(time.Second, w.wantAtMost(3*originCopies))
+		mean += w.originCopies() / 20
+	}
+	if mean > 4.5 {
+		t.Errorf("the origin would send %.2f copies meanwhile", mean)
+	}
+	w.run(2 * checkInEvery)
+	w.wantWellFed()
+}
+
 func TestPlansMendSoonAfterTheLeaderAndATenthOfTheRelaysDie(t *testing.T) {
 	w := busyWorld(t, 600)
 	for i, m := range w.mirrors {
@@ -114,4 +134,237 @@ func TestPlansMendSoonAfterTheLeaderAndATenthOfTheRelaysDie(t *testing.T) {
 	w.run(2*checkInEvery, w.wantAtMost(5))
 	w.run(checkInEvery)
 	w.wantWellFed()
+}
+
+func TestNoiseAndANewLeaderMoveNothing(t *testing.T) {
+	w := settledWorld(t, 250)
+	before := w.advice()
+	unchanged := func() {
+		if !slices.Equal(w.advice(), before) {
+			t.Fatal("the advice changed")
+		}
+	}
+	w.run(40*time.Second, unchanged)
+	if sent := w.mirrors[0].advice.Spares; sent != nil {
+		t.Errorf("unchanged sources were sent again: %v", sent)
+	}
+	w.elect()
+	w.run(40*time.Second, unchanged)
+}
+
+func TestAFewLiarsAreNoMoreThanStrong(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors {
+		m.fast = false
+	}
+	for _, m := range w.mirrors[:3] {
+		m.claim = 1e12
+	}
+	w.run(time.Minute)
+	if got := len(w.holders()); got != originCopies*groupHolders {
+		t.Errorf("there are %d holders", got)
+	}
+}
+
+func TestRelaysThatFallBehindServeOnlyEachOther(t *testing.T) {
+	w := settledWorld(t, 250)
+	for _, m := range w.mirrors[:150] {
+		m.frozen = true
+	}
+	w.publish()
+	w.run(roundFor(0) + 2*checkInEvery)
+	for _, m := range w.mirrors[150:] {
+		if slices.ContainsFunc(m.follows(), func(url string) bool { return w.byURL[url].frozen }) {
+			t.Fatalf("%s is told to follow a relay that is behind", m.name)
+		}
+	}
+	if slices.ContainsFunc(w.holders(), func(m *simulated) bool { return m.frozen }) {
+		t.Error("a holder is behind")
+	}
+}
+
+func TestAColdFleetIsJoinedUpAtOnce(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors {
+		m.Version, m.cold = 0, true
+		m.next = m.next.Add(time.Minute)
+	}
+	w.run(time.Minute + 3*time.Second)
+	w.wantThreeCopies()
+	for _, m := range w.mirrors {
+		if len(m.sources) != spareCount {
+			t.Fatalf("%s has %d sources", m.name, len(m.sources))
+		}
+	}
+}
+
+func TestMirrorsOutsideTheMeshOnlyFollow(t *testing.T) {
+	w := newWorld(t, 100)
+	for _, m := range w.mirrors[:50] {
+		m.Mesh = false
+	}
+	w.run(time.Minute)
+	for _, m := range w.mirrors {
+		if len(m.sources) != spareCount {
+			t.Errorf("%s has spares %v", m.name, m.sources)
+		}
+		if slices.ContainsFunc(m.follows(), func(url string) bool { return !w.byURL[url].Mesh }) {
+			t.Errorf("%s is told to follow a mirror outside the mesh", m.name)
+		}
+	}
+}
+
+func BenchmarkTenSecondsOf2000Mirrors(b *testing.B) {
+	w := settledWorld(b, 2000)
+	for b.Loop() {
+		w.run(checkInEvery)
+	}
+}
+
+func TestAFewOutliersMakeNoRegion(t *testing.T) {
+	w := newWorld(t, 100)
+	for i, m := range w.mirrors {
+		m.region = 0
+		if i%25 == 3 { // four slow ones
+			m.region = 1 + i%2
+			m.fast = false
+		}
+	}
+	w.run(time.Minute)
+	if slices.ContainsFunc(w.holders(), func(m *simulated) bool { return m.region != 0 }) {
+		t.Error("an outlier is a holder")
+	}
+	w.wantThreeCopies()
+}
+
+func TestSmallFleetsFetchThreeCopiesAtMost(t *testing.T) {
+	for n := 1; n <= 40; n++ {
+		if got := settledWorld(t, n).originCopies(); got != float64(min(n, originCopies)) {
+			t.Errorf("%d relays fetch %.2f copies", n, got)
+		}
+	}
+}
+
+func TestADeadHolderIsReplacedAndFewOthersMove(t *testing.T) {
+	w := busyWorld(t, 600)
+	before := map[*simulated]Place{}
+	for _, m := range w.mirrors {
+		before[m] = m.plan.Self
+	}
+	dead := w.holders()[0]
+	dead.dead = true
+	w.run(12*time.Second, w.wantAtMost(3.5))
+	w.wantThreeCopies()
+	if got := len(w.holders()); got != originCopies*groupHolders {
+		t.Errorf("there are %d holders", got)
+	}
+	if moved := slices.DeleteFunc(slices.Clone(w.mirrors), func(m *simulated) bool { return m.plan.Self == before[m] }); len(moved) > 4 {
+		t.Errorf("%d relays moved, where one for each level would do", len(moved))
+	}
+}
+
+func TestHoldersThatStopAreReplacedAtOnce(t *testing.T) {
+	w := oneRegion(t, 200, 30e6)
+	w.run(time.Minute)
+	for _, m := range w.holders()[:5] {
+		m.Stopped = true
+		w.checkIn(m)
+		m.dead = true
+	}
+	w.run(4*time.Second, w.wantAtMost(4))
+	w.run(checkInEvery)
+	w.wantThreeCopies()
+	if got := len(w.holders()); got != originCopies*groupHolders {
+		t.Errorf("there are %d holders", got)
+	}
+}
+
+func TestSparesAreNearAndMostlyStrong(t *testing.T) {
+	w := busyWorld(t, 600)
+	strong := 0
+	for _, m := range w.mirrors {
+		if len(m.sources) != spareCount || slices.Contains(m.sources, m.URL) {
+			t.Fatalf("%s has spares %v", m.name, m.sources)
+		}
+		for i, url := range m.sources {
+			if far := i%farEvery == farEvery-1; far != (w.byURL[url].region != m.region) {
+				t.Fatalf("spare %d of %s is in region %d", i, m.name, w.byURL[url].region)
+			}
+			if w.byURL[url].fast {
+				strong++
+			}
+		}
+	}
+	if share := float64(strong) / float64(spareCount*len(w.mirrors)); share < 0.8 {
+		t.Errorf("only %.2f of the spares are strong", share)
+	}
+}
+
+func TestSlowMirrorsEachHaveOneWeakRelay(t *testing.T) {
+	w := busyWorld(t, 100)
+	var slow []*simulated
+	for i := range 40 {
+		m := w.join(fmt.Sprint("slow", i))
+		m.Relay, m.claim, m.region, m.cold = false, 1.2e6, i%3, true
+		slow = append(slow, m)
+	}
+	w.run(time.Minute)
+	fed := map[*simulated]int{}
+	for _, m := range slow {
+		feeder := w.source(m, 0)
+		if fed[feeder]++; len(m.plan.Feeders) != 1 || feeder.fast || feeder.region != m.region || fed[feeder] > slowEach {
+			t.Fatalf("%s has the plan %+v", m.name, m.plan)
+		}
+	}
+}
+
+func TestAReleaseWithoutPlansFeedsOnlyWhereNoOtherCan(t *testing.T) {
+	w := newWorld(t, 60)
+	for i, m := range w.mirrors {
+		m.old = i%2 == 0
+		m.Relay = m.old
+	}
+	feedsAny := func(old bool) bool {
+		return slices.ContainsFunc(w.mirrors, func(m *simulated) bool {
+			return slices.ContainsFunc(m.plan.Sources(), func(url string) bool { return w.byURL[url].old == old })
+		})
+	}
+	w.run(time.Minute)
+	if slices.ContainsFunc(w.mirrors, func(m *simulated) bool { return !m.old && m.plan.FromOrigin() }) {
+		t.Error("a mirror is sent to the origin, past thirty relays")
+	}
+	for _, m := range w.mirrors {
+		m.Relay = true
+	}
+	w.run(time.Minute)
+	if feedsAny(true) || !feedsAny(false) {
+		t.Error("the new release has not taken over")
+	}
+}
+
+func TestLateComersDoNotFetchTheirFirstCopiesFromTheOrigin(t *testing.T) {
+	w := settledWorld(t, 3)
+	for i := range 40 {
+		m := w.join(fmt.Sprint("late", i))
+		m.Version = 0
+	}
+	w.run(time.Minute, w.wantThreeCopies)
+	if got := len(w.holders()); got != 3 {
+		t.Errorf("there are %d holders", got)
+	}
+}
+
+func TestALargeFleetChecksInLessOften(t *testing.T) {
+	w := newWorld(t, 5000)
+	for _, m := range w.mirrors {
+		m.URL, m.Relay = "", false
+	}
+	w.run(time.Minute)
+	if m := w.mirrors[0]; m.advice.Next != 25*time.Second {
+		t.Errorf("a mirror is told to check in after %v", m.advice.Next)
+	}
+	w.mirrors[0].dead = true
+	if w.run(45 * time.Second); !w.view(w.mirrors[0]).Alive {
+		t.Error("it is silent before it has missed three check-ins")
+	}
 }

@@ -2,166 +2,116 @@ package fleet
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/units"
 )
 
 const (
-	// topRate caps a rating, so that all gigabit relays are alike. trialRate caps what rests on a relay's word alone.
-	topRate   units.Rate = 40e6
-	trialRate            = topRate / 2
-	// paceBytes is how much a mirror must have received for its sources' rates to mean anything.
-	paceBytes = 2 << 20
-	// A relay lags if it gives under laggingPace of what the best source beside it does.
-	laggingPace = 0.5
-	// samplesLast is how long a follower's word counts.
-	samplesLast = 3 * checkInEvery / 2
-	// A relay that lags can't regain its rating for firstPenalty. That grows
+	// topRate caps a rating, so that all gigabit relays are alike. trialRate is that of a relay of which nothing is known.
+	topRate   = units.Rate(40e6)
+	trialRate = topRate / 2
+	// ampleRate is the most that a mirror is taken to need: what a link of 100 Mbit/s carries.
+	ampleRate = units.Rate(12.5e6)
+	// A relay that lags stays rated so for at least firstPenalty. That grows
 	// by penaltyFactor each time that it lags, and shrinks as it keeps pace.
 	firstPenalty   = 15 * time.Second
 	penaltyFactor  = 4
 	longestPenalty = 12 * time.Hour
 )
 
-// A rating is the rate at which a relay is trusted to send. It runs up to a factor of two ahead
-// of what the relay has been seen to do, or the relay could never show that it can do more.
+// A rating is the rate at which a relay is trusted to send. It is twice what the relay has
+// been seen to do, or the relay could never show that it can do more. See journal/relay-ratings.md.
 type rating struct {
 	savedRating
-	limit    units.Rate    // on its uploads, or zero
-	readings [3]units.Rate // of its downlink, the latest first
-	penalty  time.Duration
-	until    time.Time // when the penalty ends, or last shrank
-	samples  map[*node]sample
+	uploadLimit units.Rate
+	penalty     time.Duration
+	judgedAt    time.Time // when the penalty last grew or shrank
+	failedAt    time.Time // when it first gave nothing, since it last gave much
+	evidence    evidence
 }
 
 // savedRating is the part of a rating that outlasts a leader.
 type savedRating struct {
-	// Proven rests on what its followers have seen.
+	// Proven comes from the most that its followers have seen it send. It never falls.
 	Proven units.Rate `json:"proven,omitempty"`
-	// Claimed rests on its own word.
-	Claimed units.Rate `json:"claimed,omitempty"`
-	// Former is what it had proven before it lagged. Its word is good for that much, once.
-	Former units.Rate `json:"former,omitempty"`
+	// Limit, unless zero, comes from what it sent when it last lagged. It holds until the relay is tried again.
+	Limit units.Rate `json:"limit,omitempty"`
+	// Failed says that it then sent next to nothing, which tells nothing of its link.
+	Failed bool `json:"failed,omitempty"`
+	// Promising says that it claims to have received unusually fast since then.
+	Promising bool `json:"promising,omitempty"`
 }
 
-// A sample is what one follower last saw of a relay.
-type sample struct {
-	rate units.Rate
-	pace float64 // as a share of its best source's
-	at   time.Time
-}
-
-// rate is zero if nothing is known.
 func (r *rating) rate() units.Rate {
-	rate := min(max(r.Proven, r.Claimed), r.ceiling())
-	if r.limit > 0 {
-		return min(cmp.Or(rate, trialRate), r.limit)
+	rate := max(r.Proven, trialRate)
+	if r.penalty > firstPenalty {
+		rate = trialRate // it has lagged more than once
 	}
-	return rate
+	return min(cmp.Or(r.Limit, rate), cmp.Or(r.uploadLimit, topRate))
 }
 
-// ceiling follows from what the relay has lately received at. It shows a link that has
-// slowed even when all the relays beside it have too.
-func (r *rating) ceiling() units.Rate {
-	return min(cmp.Or(slices.Max(r.readings[:])*3/2, topRate), topRate)
-}
+// proven reports whether the rating rests on what followers have seen.
+func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trialRate }
 
-// claim takes the relay's word for its link. One that receives fast may well send fast, and deserves a trial.
-func (r *rating) claim(link Link, now time.Time) {
-	r.limit = link.Up
-	if link.Down != r.readings[0] {
-		copy(r.readings[1:], r.readings[:])
-		r.readings[0] = link.Down
-	}
-	if !now.Before(r.until) {
-		r.Claimed = max(r.Claimed, min(link.Down, max(trialRate, r.Former)))
-	}
-}
-
-// testify passes on what a report says of n's sources, and reports whether one was found to lag.
-func (n *node) testify(report Report, now time.Time) (lagged bool) {
-	var total, weights float64
-	for _, bytes := range report.Received {
-		total += float64(bytes)
-	}
-	if total == 0 || len(n.sources) == 0 {
-		return false
-	}
-	for _, source := range n.sources {
-		weights += float64(source.weight)
-	}
-	waited := func(source *node) float64 { return max(report.Waited[source.url], time.Millisecond).Seconds() }
-	rate := func(source *node) float64 { return float64(report.Received[source.url]) / waited(source) }
-	pace := func(source *node) float64 { return rate(source) / float64(source.weight) }
-	best := slices.MaxFunc(n.sources, func(a, b *node) int { return cmp.Compare(rate(a), rate(b)) })
-
-	for _, source := range n.sources {
-		s := sample{rate: units.Rate(min(rate(source), float64(topRate))), at: now}
-		switch {
-		case slices.Contains(report.PassedOver, source.url):
-			s.pace = float64(report.Received[source.url]) / total * weights / float64(source.weight)
-		case total < paceBytes || report.Waited[source.url] <= 0 || rate(best) == 0:
-			continue
-		case waited(source) < 0.9*waited(best): // it was asked for little, and was soon done
-			s.pace = 1
-		default:
-			s.pace = max(pace(source)/pace(best), rate(source)/rate(best))
-		}
-		lagged = source.rating.hear(n, s, source.followers) || lagged
-	}
-	return lagged
-}
-
-// hear takes one follower's sample. The rating moves only on the word of most of the relay's followers.
-func (r *rating) hear(follower *node, latest sample, followers int) (lagged bool) {
-	now := latest.at
-	if now.Before(r.until) {
-		return false
-	}
-	if r.samples == nil {
-		r.samples = map[*node]sample{}
-	}
-	r.samples[follower] = latest
-	maps.DeleteFunc(r.samples, func(_ *node, s sample) bool { return now.Sub(s.at) > samplesLast })
-	var rates []units.Rate
-	var lags []float64
-	for _, s := range r.samples {
-		rates = append(rates, s.rate)
-		if s.pace < laggingPace {
-			lags = append(lags, s.pace)
-		}
-	}
-	seen := median(rates) * units.Rate(min(len(rates), followers))
+// claim takes the relay's word for its link, which can earn it a trial and no more. luck, from
+// 0 to 1, spreads out the trials of relays that lagged together and show no sign of a better link.
+func (r *rating) claim(link Link, promising units.Rate, luck float64, now time.Time) {
+	r.uploadLimit = link.Up
+	r.Promising = r.Promising || link.Down >= cmp.Or(promising, trialRate)
+	wait := max(r.penalty, firstPenalty)
 	switch {
-	case 2*len(lags) > followers:
-		r.lag(min(units.Rate(float64(cmp.Or(r.rate(), trialRate))*median(lags)), 2*seen), now)
+	case r.Promising, r.Failed:
+	case r.Proven > trialRate:
+		wait += time.Duration(luck * float64(min(100*wait, longestPenalty)))
+	default:
+		wait += time.Duration(luck * float64(longestPenalty))
+	}
+	if now.Sub(r.judgedAt) >= wait {
+		r.Limit, r.Failed = 0, false
+	}
+}
+
+// hear takes one follower's sample, and reports whether the relay is now found to lag.
+func (r *rating) hear(follower *node, latest sample, followers int, holder bool, round time.Duration) (lags bool) {
+	seen, ok := r.evidence.add(follower, latest, followers, round)
+	switch {
+	case !ok:
+	case seen.failed && !holder && !r.failedBefore(latest.at): // a feeder may only have been kept waiting itself
+	case seen.failed || seen.saturated():
+		r.lag(seen, latest.at)
 		return true
-	case 2*(len(rates)-len(lags)) > followers:
-		r.keepPace(seen, now)
+	case seen.telling():
+		r.failedAt = time.Time{}
+		r.keepPace(min(2*seen.overall, topRate), latest.at)
+		r.Promising = r.Promising || (r.penalty == 0 && seen.whileSending() >= trialRate)
 	}
 	return false
 }
 
-func (r *rating) lag(rate units.Rate, now time.Time) {
-	former := r.Proven
-	if r.penalty >= firstPenalty {
-		former = 0
+// failedBefore notes that the relay has given nothing, and reports whether that was so in an earlier transfer too.
+func (r *rating) failedBefore(now time.Time) bool {
+	if r.failedAt.IsZero() {
+		r.failedAt = now
+		clear(r.evidence)
 	}
-	r.savedRating = savedRating{Proven: max(rate, 1), Former: former}
-	r.penalty = min(max(firstPenalty, r.penalty*penaltyFactor), longestPenalty)
-	r.until = now.Add(r.penalty)
-	clear(r.samples)
+	return now.Sub(r.failedAt) > sameTransfer
 }
 
-// keepPace raises the rating. Followers that took turns would add up to more than the
-// relay can send at once, so the ceiling holds here too.
-func (r *rating) keepPace(seen units.Rate, now time.Time) {
-	r.Proven = max(r.Proven, min(2*seen, r.ceiling()))
-	if now.Sub(r.until) > samplesLast {
+func (r *rating) lag(seen finding, now time.Time) {
+	if r.Limit == 0 {
+		r.penalty = min(max(firstPenalty, r.penalty*penaltyFactor), longestPenalty)
+	}
+	r.Limit, r.Failed, r.Promising, r.judgedAt = max(seen.whileSending(), 1), seen.failed, false, now
+	clear(r.evidence)
+}
+
+func (r *rating) keepPace(rate units.Rate, now time.Time) {
+	r.Proven = max(r.Proven, rate)
+	if r.Limit > 0 {
+		r.Limit = max(r.Limit, rate/2)
+	} else if rate > trialRate && now.Sub(r.judgedAt) > firstPenalty {
 		r.penalty /= penaltyFactor
-		r.until = now
+		r.judgedAt = now
 	}
 }

@@ -79,7 +79,7 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	}
 	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
 	ration := (rationCopies + nodes - 1) / nodes
-	seedsRation := max(ration, seedGroups) // every group of seeds may ask this node
+	seedsRation := max(ration, originCopies) // every group of seeds may ask this node
 
 	switch {
 	case claim.Alone:

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A region is the mirrors that are about equally far from the origin. That is
+// Mirrors that are about equally far from the origin make a region. That is
 // all that the register knows of where they are. It is often wrong about two
-// of them, which costs little: a mirror drops the sources that prove slow.
+// of them, which costs little: a mirror takes less from a feeder that proves slow.
 const (
 	// rttStep is the precision to which round trips are compared.
 	rttStep = 5 * time.Millisecond
@@ -16,7 +16,7 @@ const (
 	// regionGap is the least distance between the centres of two regions.
 	regionGap = 30 * time.Millisecond
 	// smallestRegion is the least share of the relays that makes a region. A few
-	// liars or outliers would otherwise have a group of seeds to themselves.
+	// liars or outliers would otherwise have a group of holders to themselves.
 	smallestRegion = 0.1
 	// worthMoving is how much nearer new centres must be to the average relay
 	// before they replace the old ones.
@@ -52,7 +52,7 @@ func (h *rttCounts) distance(c centres) time.Duration {
 	return total
 }
 
-// findCentres divides the relays into at most seedGroups regions, by greedy
+// findCentres divides the relays into at most originCopies regions, by greedy
 // k-medians. It returns old if that is nearly as good, and never returns none.
 func findCentres(roundTrips []time.Duration, old centres) centres {
 	var counts rttCounts
@@ -67,7 +67,7 @@ func findCentres(roundTrips []time.Duration, old centres) centres {
 		return centres{0}
 	}
 	var found centres
-	for range seedGroups {
+	for range originCopies {
 		found = counts.addCentre(found)
 	}
 	slices.Sort(found)

@@ -15,7 +15,7 @@ func oneRegion(t *testing.T, n int, rate units.Rate) *world {
 	w := newWorld(t, n)
 	for _, m := range w.mirrors {
 		m.region = 0
-		m.claim = rate
+		m.claim, m.fast = rate, rate > ampleRate
 	}
 	return w
 }
@@ -38,9 +38,9 @@ func TestRegionsDoNotFollowNoise(t *testing.T) {
 		m.rtt = time.Duration(1+2*i) * time.Millisecond
 	}
 	w.run(time.Minute)
-	before := w.register.mesh.centres
+	before := w.register.planner.centres
 	w.run(2*time.Minute, func() {
-		if now := w.register.mesh.centres; !slices.Equal(now, before) {
+		if now := w.register.planner.centres; !slices.Equal(now, before) {
 			t.Fatalf("the centres moved from %v to %v", before, now)
 		}
 	})
@@ -77,22 +77,22 @@ func TestWeakRelaysAreAdvisedByTheirRates(t *testing.T) {
 	}
 }
 
-func TestASeedFromBeforeAnyMeasurementMustEarnItsPlace(t *testing.T) {
+func TestAHolderFromBeforeAnyMeasurementMustEarnItsPlace(t *testing.T) {
 	w := oneRegion(t, 40, 0)
 	for _, m := range w.mirrors {
 		m.cold = true
 	}
 	w.run(time.Minute)
-	seed := w.seeds()[0]
+	holder := w.holders()[0]
 	for _, m := range w.mirrors {
 		m.claim = 30e6
 		m.next = w.now.Add(time.Second)
 	}
-	seed.claim = 14e6 // enough to stay strong, but not to become so
-	seed.next = w.now
+	holder.claim = 11e6
+	holder.next = w.now
 	w.run(time.Minute)
-	if !seed.Share.Empty() {
-		t.Error("it is still a seed")
+	if holder.plan.Share() > 0 {
+		t.Error("it is still a holder")
 	}
 }
 
@@ -102,62 +102,31 @@ func TestTheFirstFewToBeMeasuredDoNotTakeOver(t *testing.T) {
 		m.cold = i >= 5
 	}
 	w.run(time.Minute)
-	if got := len(w.seeds()); got != seedGroups*groupSize {
-		t.Errorf("there are %d seeds", got)
+	if got := len(w.holders()); got != originCopies*groupHolders {
+		t.Errorf("there are %d holders", got)
 	}
 }
 
-func TestThreeUnevenRelaysEachHaveTheWholeRing(t *testing.T) {
-	w := oneRegion(t, 3, 30e6)
-	w.mirrors[2].claim = 1e6
-	w.run(time.Minute)
-	w.wantNoHole()
-}
-
-func TestSeedsStayWhileAVersionSpreads(t *testing.T) {
+func TestHoldersStayWhileAVersionSpreads(t *testing.T) {
 	w := oneRegion(t, 60, 30e6)
 	w.run(time.Minute)
-	late := w.seeds()[0]
-	share := late.Share
+	late := w.holders()[0]
+	share := late.plan.Share()
 	late.frozen = true
 	w.publish()
-	w.run(behindAfter - time.Second)
-	if late.Share != share {
-		t.Error("a seed lost its share within the time that it has")
+	w.run(roundFor(0) - time.Second)
+	if late.plan.Share() != share {
+		t.Error("a holder lost its share within the time that it has")
 	}
 }
 
-func TestAStoppedOrLimitedRelayIsNoSeed(t *testing.T) {
+func TestAStoppedOrLimitedRelayIsNoHolder(t *testing.T) {
 	w := oneRegion(t, 20, 30e6)
 	w.mirrors[0].Stopped = true
 	w.mirrors[1].Link.Up = 1e6
 	w.run(time.Minute)
-	if w.followed(w.mirrors[0]) || !w.mirrors[0].Share.Empty() || !w.mirrors[1].Share.Empty() {
+	if w.followed(w.mirrors[0]) || w.mirrors[0].plan.Share() > 0 || w.mirrors[1].plan.Share() > 0 {
 		t.Errorf("got %+v and %+v", w.mirrors[0], w.mirrors[1])
-	}
-}
-
-func TestAFreeArcGoesToARelayThatHearsOfItAtOnce(t *testing.T) {
-	w := oneRegion(t, 200, 30e6)
-	w.run(time.Minute)
-	for _, m := range w.seeds()[:5] {
-		m.Stopped = true
-		w.checkIn(m)
-	}
-	w.run(4 * time.Second)
-	w.wantNoHole()
-}
-
-func TestAnArcIsKeptOnlySoLongForASeedThatNeverTakesItUp(t *testing.T) {
-	w := oneRegion(t, 3, 30e6)
-	w.run(time.Minute)
-	leaving := w.mirrors[0]
-	leaving.claim = 1e6
-	heir := w.join("heir")
-	heir.deaf = true
-	w.run(handoverTime + 5*time.Second)
-	if !leaving.Share.Empty() {
-		t.Errorf("it still has %v", leaving.Share)
 	}
 }
 
@@ -169,27 +138,14 @@ func (w *world) join(name string) *simulated {
 	return m
 }
 
-func TestWhenAGroupGrowsItsSeedsMoveOnlyALittle(t *testing.T) {
-	w := oneRegion(t, 30, 30e6)
-	w.run(time.Minute)
-	w.join("new")
-	w.run(10*time.Second, w.wantNoHole, func() {
-		for _, m := range w.seeds() {
-			if m.Share.Width > 0.3 {
-				t.Fatalf("%s has %v", m.name, m.Share)
-			}
-		}
-	})
-}
-
 func TestALeafThatStartsWithTheRelaysSoonHasSources(t *testing.T) {
 	w := newWorld(t, 0)
 	relay := w.join("relay")
 	leaf := w.join("leaf")
 	leaf.URL = ""
 	w.run(1500 * time.Millisecond)
-	if len(leaf.sources) != 1 || relay.Share.Empty() {
-		t.Errorf("the leaf has sources %v, and the relay share %v", leaf.sources, relay.Share)
+	if len(leaf.sources) != 1 || relay.plan.Share() != 1 {
+		t.Errorf("the leaf has sources %v, and the relay share %v", leaf.sources, relay.plan.Share())
 	}
 }
 
@@ -201,16 +157,6 @@ func TestAMirrorThatDoesNotRelayIsSoonToldOfAFailedCheck(t *testing.T) {
 	w.run(1500 * time.Millisecond)
 	if m.advice.Unlisted == "" {
 		t.Error("it hasn't been told")
-	}
-}
-
-func TestASeedThatStartsWithItsOriginKeepsItsShareUntilChecked(t *testing.T) {
-	w := newWorld(t, 0)
-	m := w.join("m")
-	m.Share = Share{0.5, 0.25}
-	w.checkIn(m)
-	if m.Share != (Share{0.5, 0.25}) {
-		t.Errorf("it has %v", m.Share)
 	}
 }
 
@@ -258,34 +204,42 @@ func TestWhatChangesDuringACheckIsCheckedAgain(t *testing.T) {
 	}
 }
 
-// Only seeds listen to the origin, and elections may follow each other faster than a register settles.
-func TestANewLeaderDoesNotWaitToGiveSeedsToAFleetWithNone(t *testing.T) {
+// Only holders listen to the origin, and elections may follow each other faster than a register settles.
+func TestANewLeaderDoesNotWaitToGiveHoldersToAFleetWithNone(t *testing.T) {
 	w := settledWorld(t, 5)
 	w.elect()
 	for _, m := range w.mirrors {
-		m.Share = Share{} // as after a new disk, or an upgrade
+		m.plan = Plan{} // as after a new disk, or an upgrade
 		m.next = w.now
 	}
 	w.mirrors[0].dead = true
 	w.run(3 * time.Second)
-	w.run(20*time.Second, w.wantNoHole)
+	w.run(20*time.Second, w.wantAtMost(originCopies), func() {
+		for _, m := range w.mirrors[1:] {
+			for w.source(m, 0) != nil {
+				m = w.source(m, 0)
+			}
+			if m.plan.Share() == 0 {
+				t.Fatalf("a route ends at %s, which is no holder", m.name)
+			}
+		}
+	})
 }
 
 // While a large fleet makes its first copies, rates swing more than any margin allows for.
 func TestRelaysThatKeepComingAndGoingDoNotMultiplyTheCopies(t *testing.T) {
 	w := oneRegion(t, 200, 30e6)
-	w.register.groupSize = maxGroupSize
 	w.run(time.Minute)
 	var copies, steps float64
 	w.run(3*time.Minute, func() {
 		m := w.mirrors[w.random.IntN(len(w.mirrors))]
 		m.claim = units.Rate(2e6 + w.random.Int64N(38e6))
-		for _, seed := range w.seeds() {
-			copies += seed.Share.Width
+		for _, holder := range w.holders() {
+			copies += holder.plan.Share()
 		}
 		steps++
 	})
-	if mean := copies / steps; mean > 1.25*seedGroups {
-		t.Errorf("the seeds fetch %.1f copies on average", mean)
+	if mean := copies / steps; mean > 1.25*originCopies {
+		t.Errorf("the holders fetch %.1f copies on average", mean)
 	}
 }

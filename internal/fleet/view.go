@@ -82,7 +82,9 @@ type MirrorView struct {
 	Unlisted string     `json:"unlisted,omitempty"`
 	Relay    bool       `json:"relay"`
 	Link     Link       `json:"link"`
-	Share    Share      `json:"share,omitzero"`
+	// Level is that of its [Place], if it feeds fast mirrors, and Rating how fast it is trusted to send.
+	Level  uint8      `json:"level,omitempty"`
+	Rating units.Rate `json:"rating,omitempty"`
 }
 
 // SpreadView is how long one version took to reach the mirrors that have it.
@@ -99,13 +101,18 @@ type SpreadView struct {
 func (r *Register) View(now time.Time) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	view := View{Settled: r.Settled(now)}
+	view := View{Settled: r.settled(now)}
 	weights := r.weights(now)
 	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
 			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
-			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link, Share: m.Share,
+			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link,
+		}
+		if n := r.planner.nodes[m.name]; n.level < fedLevel {
+			v.Level, v.Rating = n.level, n.rating.rate()
+		} else if m.Relay {
+			v.Rating = n.rating.rate()
 		}
 		if v.Listed {
 			v.Weight = weights[m]

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
@@ -28,8 +29,6 @@ const (
 
 	originNodes = 3
 	originRate  = 1000 * mbit // for all of its nodes
-	// Objects are between half and one and a half times objectSize.
-	objectSize = 256 << 10
 )
 
 // Spec describes one mirror. Its uplink is half its downlink.
@@ -77,6 +76,8 @@ type Options struct {
 	Loss float64
 	// Large is the size of the change in the scenarios "large" and "cold".
 	Large units.Bytes
+	// Objects are between half and one and a half times ObjectSize; by default 256 KiB.
+	ObjectSize int
 	// Trickle is what a Trickling relay sends to all its followers; by default 600 kB/s.
 	Trickle units.Rate
 	Seed    uint64
@@ -224,7 +225,7 @@ func (f *Fleet) PauseMirror(i int, d time.Duration) { f.mirrors[i].down.free = f
 // Seeds returns the mirrors that have a share to fetch from the origin.
 func (f *Fleet) Seeds() (seeds []int) {
 	for i, m := range f.mirrors {
-		if !m.share.Empty() && !m.gone() {
+		if m.plan.Share() > 0 && !m.gone() {
 			seeds = append(seeds, i)
 		}
 	}
@@ -233,6 +234,8 @@ func (f *Fleet) Seeds() (seeds []int) {
 
 // Publish adds a version with about that many new bytes, and returns how many.
 func (f *Fleet) Publish(bytes int) (added int) {
+	first := len(f.objects)
+	objectSize := cmp.Or(f.options.ObjectSize, 256<<10)
 	for added < bytes {
 		item := schedule.Item{Size: min(objectSize/2+f.random.IntN(objectSize), bytes-added)}
 		for i := 0; i < len(item.ID); i += 8 {
@@ -255,7 +258,10 @@ func (f *Fleet) Publish(bytes int) (added int) {
 		node.whole = number
 		f.announce(node)
 	}
+	for _, m := range f.mirrors {
+		m.push(f.objects[first:])
+	}
 	return added
 }
 
-func indexOf(want *schedule.Want) int { return int(binary.BigEndian.Uint32(want.ID[len(want.ID)-4:])) }
+func indexOf(id object.ID) int { return int(binary.BigEndian.Uint32(id[len(id)-4:])) }

@@ -12,6 +12,8 @@ import (
 
 // These follow packages mirror and transfer.
 const (
+	promptEvery       = 5 * time.Second
+	afterSwitch       = 400 * ms
 	reviewPeersEvery  = 2 * time.Second
 	headStart         = 100 * ms
 	fewRelays         = 8
@@ -35,10 +37,11 @@ type mirror struct {
 	scheduler *schedule.Scheduler
 
 	advised    bool
-	started    bool // it has had a plan to start on
-	passedOver int  // how often it has passed over a relay, as of its last report
+	checkIns   int
+	promptAt   time.Duration // the latest check-in that a switch brought forward
+	started    bool          // it has had a plan to start on
+	passedOver int           // how often it has passed over a relay, as of its last report
 	candidates []string
-	share      fleet.Share
 	plan       fleet.Plan
 	followed   []*host
 	verified   map[string]uint64 // bytes from each source, since the last report
@@ -49,6 +52,7 @@ type mirror struct {
 	switches []time.Duration // when it first held each version, from 1
 
 	running []*request
+	streams []*connection // on which the origin pushes
 	idle    map[*host][]*connection
 	wakeAt  time.Time
 }
@@ -77,18 +81,18 @@ func (m *mirror) checkIn() {
 		URL: m.url, Relay: m.Relay, Mesh: true, Advised: m.advised, Version: m.whole,
 		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate())},
 		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
-		Share:     m.share, SourcesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),
+		SparesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),
 	}
-	report.Sources, report.Waited = m.plan.Sources(), map[string]time.Duration{}
+	report.Sources, report.Waited, report.Sending = m.plan.Sources(), map[string]time.Duration{}, map[string]time.Duration{}
 	for _, source := range m.scheduler.Ranked(m.now()) {
 		if source.Waited > 0 {
-			report.Waited[source.Name] = source.Waited
+			report.Waited[source.Name], report.Sending[source.Name] = source.Waited, source.Sending
 		}
 		if source.PassedOver > 0 {
 			report.PassedOver = append(report.PassedOver, source.Name)
 		}
 		m.passedOver += source.PassedOver
-		source.Waited, source.PassedOver = 0, 0
+		source.Waited, source.Sending, source.PassedOver = 0, 0, 0
 	}
 	if m.boasts() {
 		report.Link.Down = 100_000 * mbit
@@ -100,10 +104,9 @@ func (m *mirror) checkIn() {
 		panic(err) // the report is the simulator's own
 	}
 	m.verified = map[string]uint64{}
-	if len(advice.Sources) > 0 {
-		m.candidates = advice.Sources
+	if len(advice.Spares) > 0 {
+		m.candidates = advice.Spares
 	}
-	m.share = advice.Share
 	if advice.Plan != nil {
 		m.plan = *advice.Plan
 		m.place = m.plan.Self
@@ -116,7 +119,7 @@ func (m *mirror) checkIn() {
 		m.every(reviewPeersEvery, m.arrange)
 	}
 	if !m.started && advice.Forming && m.elapsed < m.Start+firstPlanWait {
-		m.after(awaitingPlanEvery, m.checkIn)
+		m.checkInAfter(awaitingPlanEvery)
 		return
 	}
 	if !m.started {
@@ -127,7 +130,18 @@ func (m *mirror) checkIn() {
 	// A version that no source has spoken of is asked of the origin.
 	newest := m.origins[0].newest
 	m.after(time.Second, func() { m.hear(newest) })
-	m.after(advice.Next*3/5+m.upTo(advice.Next*2/5), m.checkIn)
+	m.checkInAfter(advice.Next*3/5 + m.upTo(advice.Next*2/5))
+}
+
+// checkInAfter has the mirror check in then, unless it does so sooner.
+func (m *mirror) checkInAfter(wait time.Duration) {
+	before := m.checkIns
+	m.after(wait, func() {
+		if m.checkIns == before {
+			m.checkIns++
+			m.checkIn()
+		}
+	})
 }
 
 // relays returns those in the plan and the spares, in the order in which they should hear of a version.
@@ -246,6 +260,10 @@ func (m *mirror) advance() {
 	if m.jobs == 0 && m.planned == m.versions[m.target].objects {
 		for ; m.whole < m.target; m.whole++ {
 			m.switches = append(m.switches, m.elapsed)
+			if m.elapsed > m.promptAt {
+				m.promptAt = max(m.elapsed, m.promptAt+promptEvery)
+				m.checkInAfter(m.promptAt - m.elapsed + afterSwitch)
+			}
 		}
 		m.wakeParked()
 		m.target = m.newest
@@ -263,7 +281,7 @@ func (m *mirror) advance() {
 
 // store keeps an object, and sends it to those who wait for it.
 func (m *mirror) store(want *schedule.Want) {
-	m.held[indexOf(want)] = true
+	m.held[indexOf(want.ID)] = true
 	m.wakeParked()
 }
 
@@ -278,7 +296,7 @@ func (m *mirror) wakeParked() {
 func (m *mirror) retry(job *schedule.Job) {
 	batch := schedule.Batch{Version: job.Version}
 	for _, want := range job.Wants() {
-		if i := indexOf(want); !m.held[i] {
+		if i := indexOf(want.ID); !m.held[i] {
 			batch.Items = append(batch.Items, m.objects[i])
 		}
 	}

@@ -102,7 +102,7 @@ func (r *request) sendReady(source *host, header int) {
 	}
 	parks := m.elapsed < r.parkedUntil && source.whole < r.Job.Version && source.fault != Withholding
 	r.absent = slices.DeleteFunc(r.absent, func(want *schedule.Want) bool {
-		i := indexOf(want)
+		i := indexOf(want.ID)
 		size := m.objects[i].Size
 		held := source.held[i] || source.fault == Trickling
 		switch {

@@ -83,6 +83,9 @@ func (f *Fleet) Connections() (origin, busiest int) {
 		for _, r := range m.running {
 			note(m, r.connection.from, 1)
 		}
+		for _, stream := range m.streams {
+			note(m, stream.from, 1)
+		}
 		for _, source := range m.followed {
 			note(m, source, 1)
 		}

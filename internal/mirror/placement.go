@@ -11,25 +11,24 @@ import (
 )
 
 // placement is a mirror's place in the fleet. It is saved, so that a restart of
-// every mirror at once sends none but the seeds to the origin.
+// every mirror at once sends none but the holders to the origin.
 type placement struct {
 	Sources []string    `json:"sources,omitempty"`
-	Share   fleet.Share `json:"share,omitzero"`
-
 	Plan    *fleet.Plan `json:"plan,omitempty"`
-	advised bool        // since the mirror started
+
+	advised bool // since the mirror started
 }
 
 // applyPlacement follows the origin's advice.
 func (m *Mirror) applyPlacement(advice fleet.Advice) {
 	f := m.fleet
-	next := placement{Sources: advice.Sources, Share: advice.Share, advised: true}
+	next := placement{Sources: advice.Spares, advised: true}
 	f.mu.Lock()
 	if len(next.Sources) == 0 {
 		next.Sources = f.place.Sources
 	}
 	next.Plan = cmp.Or(advice.Plan, f.place.Plan)
-	moved := next.Plan != f.place.Plan || next.Share != f.place.Share || !slices.Equal(next.Sources, f.place.Sources)
+	moved := next.Plan != f.place.Plan || !slices.Equal(next.Sources, f.place.Sources)
 	f.place = next
 	f.mu.Unlock()
 	if moved {
@@ -54,6 +53,7 @@ func (m *Mirror) describeLink(report *fleet.Report) {
 	report.OriginRTT = f.roundTrips.least()
 	report.Received = map[string]uint64{}
 	report.Waited = map[string]time.Duration{}
+	report.Sending = map[string]time.Duration{}
 	reported := map[string]fetch.SourceStats{}
 	for _, stat := range m.sources.pool.Stats() {
 		url := stat.Source.String()
@@ -64,6 +64,7 @@ func (m *Mirror) describeLink(report *fleet.Report) {
 		}
 		if stat.Waited > before.Waited {
 			report.Waited[url] = stat.Waited - before.Waited
+			report.Sending[url] = stat.Sending - before.Sending
 		}
 		if stat.PassedOver > before.PassedOver || (stat.Lied && !before.Lied) {
 			report.PassedOver = append(report.PassedOver, url)

@@ -188,7 +188,7 @@ func TestARelayInItsFirstCopyIsAdvisedWithinASecond(t *testing.T) {
 		other := newStandIn(t, c, "other", c.Nodes[0], honestly)
 		cold.checkIn(0)
 		time.Sleep(time.Second / 2)
-		if sources := other.checkIn(0).Sources; len(sources) != 1 || sources[0] != cold.url {
+		if sources := other.checkIn(0).Spares; len(sources) != 1 || sources[0] != cold.url {
 			t.Errorf("the sources are %v", sources)
 		}
 	})

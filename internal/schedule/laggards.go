@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 // One rule mends a wrong plan: a relay is passed over if it is silent, or if it is slow beside
@@ -78,7 +80,16 @@ func (s *Scheduler) clock(now time.Time) {
 	if s.originOwes > 0 {
 		s.transfer.origin.seconds += elapsed.Seconds()
 	}
+	var sending sourceSet
+	for _, r := range s.requests {
+		if r.state == inLane && r.received > r.brought+r.answered*object.MaxHeaderSize {
+			sending |= r.Source.bit
+		}
+	}
 	for _, relay := range s.sources {
+		if sending&relay.bit != 0 {
+			relay.Sending += elapsed
+		}
 		if relay.lanes > 0 {
 			relay.Waited += elapsed
 			relay.effort.worked += elapsed

@@ -36,6 +36,7 @@ const (
 
 // End notes that a request is over, and puts back in line what it didn't bring.
 func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
+	s.clock(now)
 	s.requests = slices.DeleteFunc(s.requests, func(other *Request) bool { return other == r })
 	s.leaveWindow(r)
 	source := r.Source

@@ -62,6 +62,7 @@ type Request struct {
 	lastByte  time.Time
 	received  int
 	credited  int           // of those, to its source
+	brought   int           // the size of the objects that have come whole
 	held      time.Duration // spent waiting for this process, and not for the source
 	holding   bool          // it is waiting so now
 
@@ -219,6 +220,7 @@ func (s *Scheduler) Mismatched(w *Want) {
 // Got notes that a request brought a right object, or its last part. It reports
 // whether the object was still missing, which it is for only one caller.
 func (s *Scheduler) Got(r *Request, w *Want) bool {
+	r.brought += w.size
 	if r.To == 0 {
 		r.answered++
 	}

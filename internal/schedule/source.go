@@ -80,6 +80,8 @@ type Source struct {
 	// Waited is how long it has had requests in lanes, and PassedOver how often it has been a laggard.
 	Waited     time.Duration
 	PassedOver int
+	// Sending is the part of Waited in which an object was on its way. In the rest the relay may have been waiting too.
+	Sending time.Duration
 
 	bit      sourceSet     // zero once it is no longer a source
 	handicap time.Duration // added to a standby's latency

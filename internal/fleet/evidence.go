@@ -1,0 +1,130 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/units"
+)
+
+const (
+	// A relay's rate means something once its followers have had tellingTotal from it, or it has been sending to each for tellingTime.
+	tellingTotal = 3e6
+	tellingTime  = 400 * time.Millisecond
+	// A relay was asked for all that it can send if it was sending for busyShare of the time
+	// that its followers waited, and gave under saturatedShare of what they need. With
+	// manyFollowers it was whenever it had something to send.
+	busyShare      = 0.6
+	saturatedShare = 0.6
+	manyFollowers  = 12
+	// With under fewFollowers, a lost packet or two look the same as anything but a trickle.
+	fewFollowers = 3
+	// Samples from one follower that are under sameTransfer apart are added up.
+	sameTransfer = 4 * time.Second
+)
+
+// A sample is what one follower has seen of one relay.
+type sample struct {
+	at              time.Time
+	bytes           float64
+	waited, sending time.Duration
+	need            units.Rate // from this relay, to fill a fast link
+	passedOver      bool
+	// The relay had between fewest and most witnesses meanwhile. They all fetch a version at the same time, so their rates add up.
+	fewest, most int
+}
+
+// samples returns what a report says of n's sources.
+func (n *node) samples(report Report, now time.Time) map[*node]sample {
+	if !n.testifies() {
+		return nil
+	}
+	samples := map[*node]sample{}
+	for i, source := range n.sources {
+		s := sample{at: now, bytes: float64(report.Received[source.url]), need: ampleRate / units.Rate(len(n.sources))}
+		s.waited = min(max(report.Waited[source.url], 0), longestInterval)
+		s.sending = min(max(report.Sending[source.url], 0), s.waited)
+		s.fewest, s.most = min(n.crowds[i], source.witnesses()), max(n.crowds[i], source.witnesses())
+		// If nobody has given it anything, the fault may be the origin's or its own.
+		s.passedOver = slices.Contains(report.PassedOver, source.url) && len(report.Received) > 0
+		if s.failed() || s.waited > 0 {
+			samples[source] = s
+		}
+	}
+	return samples
+}
+
+// testifies reports whether n's own link is likely to be fast enough for it to judge a relay's.
+func (n *node) testifies() bool { return !n.slow && (n.peak > slowRate || n.ready(firstFedLevel)) }
+
+func (n *node) witnesses() (count int) {
+	for _, follower := range n.followers {
+		if follower.testifies() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s sample) failed() bool { return s.passedOver && s.bytes == 0 }
+
+// evidence is what each of a relay's followers has lately seen of it.
+type evidence map[*node]sample
+
+// add takes a sample, which counts for a round. Once most followers have spoken it returns what the typical one saw.
+func (e *evidence) add(follower *node, s sample, followers int, round time.Duration) (_ finding, ok bool) {
+	if *e == nil {
+		*e = evidence{}
+	}
+	if last := (*e)[follower]; s.at.Sub(last.at) < sameTransfer && last.waited < sameTransfer {
+		s.bytes += last.bytes
+		s.waited += last.waited
+		s.sending += last.sending
+		s.passedOver = s.passedOver || last.passedOver
+	}
+	(*e)[follower] = s
+	maps.DeleteFunc(*e, func(_ *node, other sample) bool { return s.at.Sub(other.at) > round })
+	all := slices.Collect(maps.Values(*e))
+	sound := slices.DeleteFunc(slices.Clone(all), sample.failed)
+	return finding{
+		followers: median(mapped(all, func(s sample) int { return s.most })),
+		overall:   median(mapped(all, func(s sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) })),
+		failed:    2*(len(all)-len(sound)) > max(followers, len(all)),
+		bytes:     median(mapped(all, func(s sample) float64 { return s.bytes })),
+		waited:    median(mapped(all, func(s sample) time.Duration { return s.waited })),
+		sending:   median(mapped(all, func(s sample) time.Duration { return s.sending })),
+		need:      median(mapped(all, func(s sample) units.Rate { return s.need })),
+	}, 2*len(all) > followers
+}
+
+// A finding is the median of a relay's samples, so that a few followers can't move it.
+type finding struct {
+	followers       int
+	failed          bool
+	overall         units.Rate // which the relay can surely send at
+	bytes           float64
+	waited, sending time.Duration
+	need            units.Rate
+}
+
+func rateOf(bytes float64, took time.Duration) units.Rate {
+	return units.Rate(min(bytes/max(took, time.Millisecond).Seconds(), float64(topRate)))
+}
+
+// whileSending leaves out the time in which it had nothing to send. It errs high.
+func (f finding) whileSending() units.Rate { return rateOf(f.bytes*float64(f.followers), f.sending) }
+
+func (f finding) telling() bool {
+	return f.bytes*float64(f.followers) >= tellingTotal || f.sending >= tellingTime
+}
+
+// saturated reports whether the relay's own uplink held its followers up, at a rate too low for a strong relay.
+func (f finding) saturated() bool {
+	busy := f.sending.Seconds() > busyShare*f.waited.Seconds() || f.followers >= manyFollowers
+	short := float64(f.whileSending()) < saturatedShare*float64(f.need)*float64(f.followers)
+	if f.followers < fewFollowers && f.whileSending() > slowRate/2 {
+		return false
+	}
+	return f.telling() && busy && short && f.whileSending() < ampleRate
+}
