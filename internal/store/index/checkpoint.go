@@ -110,8 +110,8 @@ func (x *Index) clear() error {
 		err = errors.Join(err, r.file.Close())
 	}
 	x.eachShard(func(sh *shard) {
-		sh.table = nil
-		sh.frozen = nil
+		sh.table = table{}
+		sh.frozen = table{}
 	})
 	x.pending.Store(0)
 	x.superseded.Store(false)
@@ -140,8 +140,7 @@ func (x *Index) Freeze() {
 	defer x.freezing.Unlock()
 	x.eachShard(func(sh *shard) {
 		sh.frozenAfter = lastSave(*x.runs.Load())
-		sh.frozen = sh.table
-		sh.table = nil
+		sh.frozen, sh.table = sh.table, sh.frozen.emptied(len(sh.table.items))
 	})
 	x.pending.Store(0)
 }
@@ -149,15 +148,14 @@ func (x *Index) Freeze() {
 // Unfreeze undoes a Freeze unless it was saved.
 func (x *Index) Unfreeze() {
 	x.eachShard(func(sh *shard) {
-		if sh.frozen != nil && !sh.frozenIsIn(*x.runs.Load()) {
-			x.pending.Add(int64(-len(sh.table)))
-			for id, e := range sh.table {
-				layOver(sh.frozen, id, e)
-			}
-			sh.table = sh.frozen
-			sh.frozen = nil
-			x.pending.Add(int64(len(sh.table)))
+		if sh.frozenIsIn(*x.runs.Load()) {
+			return
 		}
+		for _, item := range sh.table.items {
+			sh.frozen.layOver(item)
+		}
+		x.pending.Add(int64(len(sh.frozen.items) - len(sh.table.items)))
+		sh.table, sh.frozen = sh.frozen, table{}
 	})
 }
 
@@ -173,7 +171,7 @@ func (x *Index) Save(state []byte, changed Rows) error {
 
 func (x *Index) save(state []byte, rows sortedRows) error {
 	count := 0
-	x.eachShard(func(sh *shard) { count += len(sh.frozen) })
+	x.eachShard(func(sh *shard) { count += len(sh.frozen.items) })
 	superseded := x.superseded.Load()
 	if superseded {
 		x.merging.Lock()
@@ -187,10 +185,7 @@ func (x *Index) save(state []byte, rows sortedRows) error {
 	var added []*run
 	if count+len(rows) > 0 {
 		r, err := writeRun(x.dir, int(x.lastRun.Add(1)), count, x.tableCursor(func(sh *shard, items []Item) []Item {
-			for id, e := range sh.frozen {
-				items = append(items, Item{id, e})
-			}
-			return items
+			return append(items, sh.frozen.items...)
 		}), rows)
 		if err != nil {
 			return fmt.Errorf("write index: %w", err)

@@ -88,7 +88,8 @@ func (x *Index) IsPending(id object.ID) bool {
 	sh := x.shard(&id)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	return sh.table[id].Exists()
+	e, _ := sh.table.get(&id)
+	return e.Exists()
 }
 
 // Damaged reports whether any read has met [ErrDamaged] since the last Reset.

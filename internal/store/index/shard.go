@@ -15,17 +15,17 @@ const (
 // shard is the part of the table for IDs with the same leading bits.
 type shard struct {
 	mu    sync.Mutex
-	table map[object.ID]Entry
+	table table
 	// frozen is the previous table, which a checkpoint writes as a run. It is kept until the
 	// next Freeze, since objects that were put just before a checkpoint are looked up again
 	// when they are sealed.
-	frozen      map[object.ID]Entry
+	frozen      table
 	frozenAfter uint32 // the last save before that
 	// recent caches lookups that had to read a run, since a writer looks an object up several
 	// times and some objects are read often. It needs no invalidation: each slot records the
 	// save that it is current to, and later runs are still searched.
 	recent *[recentSlots]savedItem
-	_      [24]byte // a cache line each
+	_      [8]byte // two cache lines each
 }
 
 func recentSlot(id *object.ID) int { return int(le.Uint16(id[10:]) % recentSlots) }
@@ -35,14 +35,11 @@ func (sh *shard) frozenIsIn(runs []*run) bool { return lastSave(runs) > sh.froze
 
 // get returns what the shard adds to the runs: an entry, a deletion or a delta. The caller holds mu.
 func (sh *shard) get(id object.ID, runs []*run) Entry {
-	e, ok := sh.table[id]
-	if !ok {
-		e = noChange
-	}
+	e, _ := sh.table.get(&id)
 	if !e.isDelta() {
 		return e
 	}
-	if frozen, ok := sh.frozen[id]; ok && (!frozen.isDelta() || !sh.frozenIsIn(runs)) {
+	if frozen, ok := sh.frozen.get(&id); ok && (!frozen.isDelta() || !sh.frozenIsIn(runs)) {
 		return e.over(frozen)
 	}
 	return e
@@ -52,21 +49,7 @@ func (sh *shard) get(id object.ID, runs []*run) Entry {
 func (sh *shard) set(id object.ID, e Entry) (added bool) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if sh.table == nil {
-		sh.table = make(map[object.ID]Entry, len(sh.frozen)) // likely to grow as large
-	}
-	before := len(sh.table)
-	layOver(sh.table, id, e)
-	return len(sh.table) > before
-}
-
-func layOver(table map[object.ID]Entry, id object.ID, e Entry) {
-	if e.isDelta() {
-		if older, ok := table[id]; ok {
-			e = e.over(older)
-		}
-	}
-	table[id] = e
+	return sh.table.layOver(Item{id, e})
 }
 
 func (sh *shard) remember(item savedItem) {
@@ -82,13 +65,13 @@ func (sh *shard) remember(item savedItem) {
 func (sh *shard) snapshot(runs []*run) []Item {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	items := make([]Item, 0, len(sh.table)+len(sh.frozen))
-	for id := range sh.table {
-		items = append(items, Item{id, sh.get(id, runs)})
+	items := make([]Item, 0, len(sh.table.items)+len(sh.frozen.items))
+	for _, item := range sh.table.items {
+		items = append(items, Item{item.ID, sh.get(item.ID, runs)})
 	}
-	for id := range sh.frozen {
-		if _, newer := sh.table[id]; !newer {
-			items = append(items, Item{id, sh.get(id, runs)})
+	for _, item := range sh.frozen.items {
+		if _, newer := sh.table.get(&item.ID); !newer {
+			items = append(items, Item{item.ID, sh.get(item.ID, runs)})
 		}
 	}
 	return items
