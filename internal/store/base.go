@@ -14,16 +14,16 @@ import (
 
 // Expect says that a tree is about to be walked from the top down, and that it probably differs
 // little from the newest version. The reads of that walk and of its seals then follow what differs.
-func (s *Store) Expect(tree object.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.counted.has(tree) {
-		s.overlap.Load().Compare(tree, s.refs.NewestTree(s.counted.has))
+func (rd *objectReader) Expect(tree object.ID) {
+	rd.entries.mu.Lock()
+	defer rd.entries.mu.Unlock()
+	if !rd.entries.counted.has(tree) {
+		rd.overlap.Load().Compare(tree, rd.refs.NewestTree(rd.entries.counted.has))
 	}
 }
 
 // Nodes returns the cache of decoded manifest nodes that all readers share.
-func (s *Store) Nodes() manifest.Loader { return loaderFunc(s.loadNode) }
+func (rd *objectReader) Nodes() manifest.Loader { return loaderFunc(rd.loadNode) }
 
 type loaderFunc func(context.Context, object.ID) (*manifest.Node, error)
 
@@ -31,18 +31,18 @@ func (load loaderFunc) Load(ctx context.Context, id object.ID) (*manifest.Node, 
 	return load(ctx, id)
 }
 
-func (s *Store) loadNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	node, err := s.nodes.Load(ctx, id)
+func (rd *objectReader) loadNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	node, err := rd.nodes.Load(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	s.overlap.Load().Visit(ctx, id, node)
+	rd.overlap.Load().Visit(ctx, id, node)
 	return node, nil
 }
 
 // visitIfExpected is for an object that was read past the cache of nodes.
-func (s *Store) visitIfExpected(ctx context.Context, o object.Object) {
-	finder := s.overlap.Load()
+func (rd *objectReader) visitIfExpected(ctx context.Context, o object.Object) {
+	finder := rd.overlap.Load()
 	if !finder.Wants(o.ID) || ctx.Value(inBase{}) != nil {
 		return
 	}
@@ -55,61 +55,61 @@ func (s *Store) visitIfExpected(ctx context.Context, o object.Object) {
 // each other's base.
 type inBase struct{}
 
-func (s *Store) loadBaseNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	if !s.index.IsPending(id) {
-		s.baseReads.Add(2) // of its entry and its frame
+func (rd *objectReader) loadBaseNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	if !rd.index.IsPending(id) {
+		rd.baseReads.Add(2) // of its entry and its frame
 	}
-	return s.nodes.Load(context.WithValue(ctx, inBase{}, true), id)
+	return rd.nodes.Load(context.WithValue(ctx, inBase{}, true), id)
 }
 
 // forgetBases starts the comparisons afresh, since the trees now need other objects.
-func (s *Store) forgetBases(withdrawn withdrawals) {
-	s.overlap.Store(overlap.NewFinder(loaderFunc(s.loadBaseNode), withdrawn.covers, s.budget/4))
+func (rd *objectReader) forgetBases(withdrawn withdrawals) {
+	rd.overlap.Store(overlap.NewFinder(loaderFunc(rd.loadBaseNode), withdrawn.covers, rd.budget/4))
 }
 
 // isCountedBy reports whether a base vouches for an object beneath it: that it is sound, and has a
 // count above zero. The caller holds mu.
-func (s *Store) isCountedBy(base *object.ID, id object.ID) bool {
-	if base == nil || s.miscounted || len(s.overcounted) > 0 || len(s.uncensused) > 0 {
+func (t *entryTable) isCountedBy(base *object.ID, id object.ID) bool {
+	if base == nil || t.miscounted || len(t.overcounted) > 0 || len(t.uncensused) > 0 {
 		return false
 	}
-	return s.counted.has(*base) && !s.damage.mayInclude(id) && !s.remnants.watched[id]
+	return t.counted.has(*base) && !t.damage.mayInclude(id) && !t.remnants.watched[id]
 }
 
 // findBases gives a base to each child that one vouches for.
-func (s *Store) findBases(children []child) {
-	finder, matched := s.overlap.Load(), false
+func (rd *objectReader) findBases(children []child) {
+	finder, matched := rd.overlap.Load(), false
 	for i := range children {
 		children[i].base = finder.BaseOf(children[i].ref)
 		matched = matched || children[i].base != nil
 	}
 	if matched {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.checkBases(children)
+		rd.entries.mu.Lock()
+		defer rd.entries.mu.Unlock()
+		rd.entries.checkBases(children)
 	}
 }
 
 // checkBases takes away the bases that no longer vouch for their children. The caller holds mu.
-func (s *Store) checkBases(children []child) {
+func (t *entryTable) checkBases(children []child) {
 	for i := range children {
-		if c := &children[i]; !s.isCountedBy(c.base, c.ID) {
+		if c := &children[i]; !t.isCountedBy(c.base, c.ID) {
 			c.base = nil
 		}
 	}
 }
 
 // protectInBase is protect with no read. It reports false unless a base vouches for the object.
-func (s *Store) protectInBase(id object.ID, sealed bool) bool {
-	if _, ok := s.overlap.Load().Match(id); !ok {
+func (rd *objectReader) protectInBase(id object.ID, sealed bool) bool {
+	if _, ok := rd.overlap.Load().Match(id); !ok {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	match, _ := s.overlap.Load().Match(id) // a takedown may have come meanwhile
-	if (sealed && !match.Node) || !s.isCountedBy(match.Base, id) {
+	rd.entries.mu.Lock()
+	defer rd.entries.mu.Unlock()
+	match, _ := rd.overlap.Load().Match(id) // a takedown may have come meanwhile
+	if (sealed && !match.Node) || !rd.entries.isCountedBy(match.Base, id) {
 		return false
 	}
-	s.index.Add(id, 0, s.epoch.Load())
+	rd.index.Add(id, 0, rd.entries.epoch.Load())
 	return true
 }

@@ -3,8 +3,11 @@ package store
 import (
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
@@ -44,41 +47,62 @@ type checkpointState struct {
 	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
 
-// checkpoint saves the index, and deletes the packs that it no longer points into.
-func (s *Store) checkpoint() error {
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
-	return s.checkpointLocked()
+// The checkpointer saves the entryTable, only after the packs and the catalog that it relies on. It
+// deletes a pack only when no checkpoint on disk points into it.
+type checkpointer struct {
+	gate    *changeGate
+	entries *entryTable
+	reader  *objectReader
+	space   *diskSpace
+	writer  *packWriter
+	minPack int64
+	log     *slog.Logger
+	packDir disk.Dir
+	index   *index.Index
+
+	tableLimit int // changed index entries that call for a checkpoint
+
+	checkpointing sync.Mutex
+	postponed     atomic.Bool  // no checkpoint is due until a recount has ended
+	flushing      atomic.Bool  // a background checkpoint has been started
+	savedReads    atomic.Int64 // replayReads at the last checkpoint
 }
 
-func (s *Store) checkpointLocked() error {
-	if s.index.Damaged() {
+// checkpoint saves the index, and deletes the packs that it no longer points into.
+func (cp *checkpointer) checkpoint() error {
+	cp.checkpointing.Lock()
+	defer cp.checkpointing.Unlock()
+	return cp.checkpointLocked()
+}
+
+func (cp *checkpointer) checkpointLocked() error {
+	if cp.index.Damaged() {
 		return index.ErrDamaged
 	}
 	// After a failed sync, syncPacks moves objects out of the affected packs. That must come
 	// first, so that the checkpoint has their new places.
-	if s.anySyncFailed() {
-		if err := s.syncPacks(); err != nil {
+	if cp.entries.anySyncFailed() {
+		if err := cp.writer.syncPacks(); err != nil {
 			return err
 		}
 	}
-	snap := s.freeze()
-	err := s.save(snap)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	snap := cp.freeze()
+	err := cp.save(snap)
+	cp.entries.mu.Lock()
+	defer cp.entries.mu.Unlock()
 	if err != nil {
 		snap.undo()
 		return wrapStep("checkpoint", err)
 	}
 	snap.saved()
-	s.flushing.Store(false)
+	cp.flushing.Store(false)
 	return nil
 }
 
-func (s *Store) anySyncFailed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.packs.unsynced, func(p *packFile) bool { return p.syncFailed })
+func (t *entryTable) anySyncFailed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.packs.unsynced, func(p *packFile) bool { return p.syncFailed })
 }
 
 // A snapshot is what one checkpoint saves.
@@ -92,56 +116,58 @@ type snapshot struct {
 	saved, undo func()
 }
 
-func (s *Store) freeze() snapshot {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.index.Freeze()
+func (cp *checkpointer) freeze() snapshot {
+	cp.entries.mu.Lock()
+	defer cp.entries.mu.Unlock()
+	cp.index.Freeze()
 	snap := snapshot{rows: index.Rows{}}
 	snap.state = checkpointState{
-		Epoch:        s.epoch.Load(),
-		Damaged:      s.damage.flagged,
-		Scrubbed:     s.damage.scrubbed,
-		Defragmented: s.defragmented.Load(),
-		Miscounted:   s.miscounted,
-		Lost:         s.spares.lost.clone(),
+		Epoch:        cp.entries.epoch.Load(),
+		Damaged:      cp.entries.damage.flagged,
+		Scrubbed:     cp.entries.damage.scrubbed,
+		Defragmented: cp.entries.defragmented.Load(),
+		Miscounted:   cp.entries.miscounted,
+		Lost:         cp.entries.spares.lost.clone(),
 
-		Withdrawals: s.withdrawals(),
-		Overcounted: slices.Collect(maps.Keys(s.overcounted)),
-		Uncensused:  slices.Collect(maps.Keys(s.uncensused)),
+		Withdrawals: cp.entries.withdrawals(),
+		Overcounted: slices.Collect(maps.Keys(cp.entries.overcounted)),
+		Uncensused:  slices.Collect(maps.Keys(cp.entries.uncensused)),
 		MarksScraps: true,
-		Carriers:    slices.Collect(maps.Keys(s.carriers)),
-		Erasing:     slices.Collect(maps.Keys(s.erasure.files)),
-		ListMissed:  s.erasure.listMissed,
-		CutShort:    s.erasure.cutShort,
+		Carriers:    slices.Collect(maps.Keys(cp.entries.carriers)),
+		Erasing:     slices.Collect(maps.Keys(cp.entries.erasure.files)),
+		ListMissed:  cp.entries.erasure.listMissed,
+		CutShort:    cp.entries.erasure.cutShort,
 	}
-	for _, p := range s.packs.all() {
-		if s.isDead(p) && !s.rebuilding.Load() {
+	for _, p := range cp.entries.packs.all() {
+		if cp.entries.isDead(p) && !cp.gate.rebuilding.Load() {
 			snap.dead = append(snap.dead, p)
 		}
 	}
-	snap.unsynced = slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return p.Objects == 0 })
-	snap.saved = s.packs.freeze(snap.rows)
-	undoCounted := s.counted.freeze(snap.rows)
-	unindexed := s.packs.unindexed.Swap(0)
-	s.savedReads.Store(s.replayReads())
+	snap.unsynced = slices.DeleteFunc(slices.Clone(cp.entries.packs.unsynced), func(p *packFile) bool { return p.Objects == 0 })
+	snap.saved = cp.entries.packs.freeze(snap.rows)
+	undoCounted := cp.entries.counted.freeze(snap.rows)
+	unindexed := cp.entries.packs.unindexed.Swap(0)
+	cp.savedReads.Store(cp.replayReads())
 	snap.undo = func() {
-		s.index.Unfreeze()
-		s.packs.unindexed.Add(unindexed)
+		cp.index.Unfreeze()
+		cp.entries.packs.unindexed.Add(unindexed)
 		undoCounted()
 	}
 	return snap
 }
 
 // isDead reports whether a pack may be deleted. The caller holds mu.
-func (s *Store) isDead(p *packFile) bool { return !p.open && p.Objects == 0 && !s.keptForRereading(p) }
+func (t *entryTable) isDead(p *packFile) bool {
+	return !p.open && p.Objects == 0 && !t.keptForRereading(p)
+}
 
-func (s *Store) save(snap snapshot) error {
-	if err := s.syncAll(); err != nil {
+func (cp *checkpointer) save(snap snapshot) error {
+	if err := cp.writer.syncAll(); err != nil {
 		return err
 	}
-	s.mu.Lock()
+	cp.entries.mu.Lock()
 	failed := slices.ContainsFunc(snap.unsynced, func(p *packFile) bool { return p.syncFailed })
-	s.mu.Unlock()
+	cp.entries.mu.Unlock()
 	if failed {
 		return errors.New("a pack failed to sync")
 	}
@@ -150,26 +176,26 @@ func (s *Store) save(snap snapshot) error {
 	if err != nil {
 		return err
 	}
-	err = s.withReserve(func() error { return s.index.Save(data, snap.rows) })
+	err = cp.space.withReserve(func() error { return cp.index.Save(data, snap.rows) })
 	if disk.IsFull(err) && len(dead) > 0 {
 		// The disk is full, and the only space to be had is in the dead packs. The old
 		// checkpoint may point into them, so delete that first. A crash before the new one is
 		// saved costs a rebuild of the index.
-		if err := s.index.Forget(); err != nil {
+		if err := cp.index.Forget(); err != nil {
 			return err
 		}
-		if err := s.remove(dead); err != nil {
+		if err := cp.remove(dead); err != nil {
 			return err
 		}
-		return s.index.Save(data, snap.rows)
+		return cp.index.Save(data, snap.rows)
 	}
 	if err != nil {
 		return err
 	}
-	return s.remove(dead)
+	return cp.remove(dead)
 }
 
-func (s *Store) remove(dead []*packFile) error {
+func (cp *checkpointer) remove(dead []*packFile) error {
 	if len(dead) == 0 {
 		return nil
 	}
@@ -177,78 +203,110 @@ func (s *Store) remove(dead []*packFile) error {
 	for _, p := range dead {
 		err = errors.Join(err, p.file.Remove())
 	}
-	if err = errors.Join(err, s.packDir.Sync()); err != nil {
+	if err = errors.Join(err, cp.packDir.Sync()); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs.drop(dead...)
+	cp.entries.mu.Lock()
+	defer cp.entries.mu.Unlock()
+	cp.entries.packs.drop(dead...)
 	return nil
 }
 
 // checkpointIfDue bounds the index's table and the work of a restart. Callers that change
 // entries call it holding no lock but the gate. It starts a checkpoint when one
 // is due, and waits for it only when they are far ahead of the disk.
-func (s *Store) checkpointIfDue() error {
-	if !s.checkpointOverdue(1) {
+func (cp *checkpointer) checkpointIfDue() error {
+	if !cp.checkpointOverdue(1) {
 		return nil
 	}
-	if s.checkpointOverdue(2) {
-		s.checkpointing.Lock()
-		defer s.checkpointing.Unlock()
-		if s.checkpointOverdue(2) {
-			defer s.background.Go(s.mergeIndex)
-			return s.checkpointLocked()
+	if cp.checkpointOverdue(2) {
+		cp.checkpointing.Lock()
+		defer cp.checkpointing.Unlock()
+		if cp.checkpointOverdue(2) {
+			defer cp.gate.background.Go(cp.mergeIndex)
+			return cp.checkpointLocked()
 		}
 	}
-	s.checkpointSoon()
+	cp.checkpointSoon()
 	return nil
 }
 
 // checkpointSoon starts a checkpoint in the background if one is due.
-func (s *Store) checkpointSoon() { s.startCheckpoint(func() bool { return s.checkpointOverdue(1) }) }
+func (cp *checkpointer) checkpointSoon() {
+	cp.startCheckpoint(func() bool { return cp.checkpointOverdue(1) })
+}
 
 // checkpointIfReplayIsSlow follows a commit, whose seals a restart would have to make again.
-func (s *Store) checkpointIfReplayIsSlow() {
-	s.startCheckpoint(func() bool { return s.replayReads()-s.savedReads.Load() >= replayReadLimit })
+func (cp *checkpointer) checkpointIfReplayIsSlow() {
+	cp.startCheckpoint(func() bool { return cp.replayReads()-cp.savedReads.Load() >= replayReadLimit })
 }
 
 // replayReads counts the random reads that writers would have made with nothing in the system's cache.
-func (s *Store) replayReads() int64 { return s.index.Reads() + s.baseReads.Load() }
+func (cp *checkpointer) replayReads() int64 { return cp.index.Reads() + cp.reader.baseReads.Load() }
 
-func (s *Store) startCheckpoint(due func() bool) {
-	if due() && !s.closed.Load() && s.flushing.CompareAndSwap(false, true) {
-		s.background.Go(func() {
-			s.checkpointing.Lock()
+func (cp *checkpointer) startCheckpoint(due func() bool) {
+	if due() && !cp.gate.closed.Load() && cp.flushing.CompareAndSwap(false, true) {
+		cp.gate.background.Go(func() {
+			cp.checkpointing.Lock()
 			var err error
 			if due() {
-				err = s.checkpointLocked()
+				err = cp.checkpointLocked()
 			} else {
-				s.flushing.Store(false)
+				cp.flushing.Store(false)
 			}
-			s.checkpointing.Unlock()
+			cp.checkpointing.Unlock()
 			if err != nil {
 				// flushing stays set: callers meet the error themselves, further on.
-				s.log.Warn("store checkpoint failed", "error", err)
+				cp.log.Warn("store checkpoint failed", "error", err)
 				return
 			}
-			s.mergeIndex()
+			cp.mergeIndex()
 		})
 	}
 }
 
 // checkpointOverdue reports whether the changes since the last checkpoint have reached that
 // many times the amount that calls for one.
-func (s *Store) checkpointOverdue(times int) bool {
-	if s.postponed.Load() {
+func (cp *checkpointer) checkpointOverdue(times int) bool {
+	if cp.postponed.Load() {
 		return false
 	}
-	return s.index.Pending() >= times*s.tableLimit || s.packs.unindexed.Load() >= int64(times)*replayLimit
+	return cp.index.Pending() >= times*cp.tableLimit || cp.entries.packs.unindexed.Load() >= int64(times)*replayLimit
 }
 
 // mergeIndex is never urgent, so large merges wait for room.
-func (s *Store) mergeIndex() {
-	if err := s.index.Merge(s.room()); err != nil && !disk.IsFull(err) {
-		s.log.Warn("store index merge failed", "error", err)
+func (cp *checkpointer) mergeIndex() {
+	if err := cp.index.Merge(cp.space.room()); err != nil && !disk.IsFull(err) {
+		cp.log.Warn("store index merge failed", "error", err)
 	}
+}
+
+// removeDead deletes the empty packs, which takes a checkpoint.
+func (cp *checkpointer) removeDead() error {
+	cp.entries.mu.Lock()
+	some := slices.ContainsFunc(cp.entries.packs.all(), cp.entries.isDead)
+	cp.entries.mu.Unlock()
+	if !some {
+		return nil
+	}
+	return cp.checkpoint()
+}
+
+// shrinkIndex is for a full store, where ordinary merges find no room and each
+// object freed or moved would make the index larger.
+func (cp *checkpointer) shrinkIndex() error {
+	// After a crash the open leases protect all the garbage that follows the
+	// checkpoint. A full store cannot afford that either.
+	if cp.index.Pending() > 0 {
+		if err := cp.checkpoint(); err != nil {
+			return err
+		}
+	}
+	if cp.index.Size() <= cp.space.leanIndexSize()+cp.minPack/16 {
+		return nil
+	}
+	if err := cp.space.makeRoomUnderLimit(cp.space.leanIndexSize()); err != nil {
+		return err
+	}
+	return wrapStep("shrink the index", cp.space.withReserve(cp.index.MergeAll))
 }

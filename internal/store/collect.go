@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // The collector frees objects by reference counting, so that its cost follows what
@@ -33,8 +35,8 @@ import (
 // object is protected if Seen >= oldestLeaseEpoch. That takes no memory per lease.
 //
 // Invariant: all the children of a sealed node are present, and it counts each once.
-// Sealing (sealer.attach) and freeing (Store.free) each check and change the counts
-// in one step under Store.mu. So a writer that races with the collector either seals
+// Sealing (sealer.attach) and freeing (collector.free) each check and change the counts
+// in one step under entryTable.mu. So a writer that races with the collector either seals
 // a whole subtree or is told what is missing. It never seals over a freed object.
 //
 // A collection has four steps:
@@ -55,146 +57,138 @@ import (
 // rest is found again in its packs.
 const maxDeferred = 16384
 
+// The collector frees an object only when nothing counts it, no open lease protects it, and no
+// incomplete tree may need it.
+type collector struct {
+	gate        *changeGate
+	entries     *entryTable
+	reader      *objectReader
+	space       *diskSpace
+	writer      *packWriter
+	checkpoints *checkpointer
+	counter     *refCounter
+	compactor   *compactor
+	withholder  *withholder
+	eraser      *eraser
+	recoverer   *recoverer
+	options     Options
+	log         *slog.Logger
+	dir         disk.Dir
+	packDir     disk.Dir
+	index       *index.Index
+	refs        *refs.List
+}
+
 // Collect frees what nothing needs any more, and returns the space to the disk.
 // Its cost follows what it frees. It may be stopped, or the power cut, at any
 // point. Maintain calls it as needed.
-func (s *Store) Collect(ctx context.Context) error { return s.collect(ctx, math.MaxUint32) }
+func (gc *collector) Collect(ctx context.Context) error { return gc.collect(ctx, math.MaxUint32) }
 
 // collect is Collect with a grace period. An object that was never referenced is kept unless
 // its pack's unreferenced objects were all last used before the epoch quietSince.
-func (s *Store) collect(ctx context.Context, quietSince uint32) error {
-	if err := errors.Join(s.rebuildIfDamaged(), s.recount(ctx)); err != nil {
+func (gc *collector) collect(ctx context.Context, quietSince uint32) error {
+	if err := errors.Join(gc.recoverer.rebuildIfDamaged(), gc.counter.recount(ctx)); err != nil {
 		return err
 	}
-	if err := s.collectOnce(ctx, quietSince); err != nil {
+	if err := gc.collectOnce(ctx, quietSince); err != nil {
 		return err
 	}
-	s.giveUpUnreadableNode(quietSince)
-	if !s.needsRecount() {
+	gc.giveUpUnreadableNode(quietSince)
+	if !gc.entries.needsRecount() {
 		return nil
 	}
-	if err := s.recount(ctx); err != nil {
+	if err := gc.counter.recount(ctx); err != nil {
 		return err
 	}
-	return s.collectOnce(ctx, quietSince)
+	return gc.collectOnce(ctx, quietSince)
 }
 
-func (s *Store) collectOnce(ctx context.Context, quietSince uint32) error {
-	if err := s.beginChange(); err != nil {
+func (gc *collector) collectOnce(ctx context.Context, quietSince uint32) error {
+	if err := gc.gate.beginChange(); err != nil {
 		return err
 	}
-	defer s.endChange()
-	s.collecting.Lock()
-	defer s.collecting.Unlock()
-	defer s.refs.BeginFreeing()()
-	defer s.mergeIndex()
-	err := errors.Join(s.countHeld(ctx), s.relistDamage(), s.applyWithdrawals(ctx))
-	if err == nil && !s.index.Damaged() {
-		err = s.freeUnneeded(ctx, quietSince)
+	defer gc.gate.endChange()
+	gc.compactor.collecting.Lock()
+	defer gc.compactor.collecting.Unlock()
+	defer gc.refs.BeginFreeing()()
+	defer gc.checkpoints.mergeIndex()
+	err := errors.Join(gc.counter.countHeld(ctx), gc.entries.relistDamage(), gc.eraser.applyWithdrawals(ctx))
+	if err == nil && !gc.index.Damaged() {
+		err = gc.freeUnneeded(ctx, quietSince)
 	}
-	err = errors.Join(err, s.compact(ctx))
-	if s.full.Load() {
-		err = errors.Join(err, s.shrinkIndex())
+	err = errors.Join(err, gc.compactor.compact(ctx))
+	if gc.space.full.Load() {
+		err = errors.Join(err, gc.checkpoints.shrinkIndex())
 	}
-	if s.packs.objects.Load() > 0 {
-		_ = s.fillReserve() // before another program takes the room; the next Put reports a failure
+	if gc.entries.packs.objects.Load() > 0 {
+		_ = gc.space.fillReserve() // before another program takes the room; the next Put reports a failure
 	}
 	return err
 }
 
-func (s *Store) freeUnneeded(ctx context.Context, quietSince uint32) error {
-	if err := s.findSpares(ctx); err != nil {
+func (gc *collector) freeUnneeded(ctx context.Context, quietSince uint32) error {
+	if err := gc.counter.findSpares(ctx); err != nil {
 		return err
 	}
-	if err := s.uncountReleased(); err != nil {
+	if err := gc.uncountReleased(); err != nil {
 		return err
 	}
-	return s.sweep(ctx, quietSince)
+	return gc.sweep(ctx, quietSince)
 }
 
 // uncountReleased takes the reference away from each tree that is no longer held.
-func (s *Store) uncountReleased() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (gc *collector) uncountReleased() error {
+	gc.entries.mu.Lock()
+	defer gc.entries.mu.Unlock()
 	// A restart may lose the record of which objects a lease has relied on. So while a lease
 	// from before the restart is open, no tree loses its reference. The exception is a full
 	// store, where that lease's own writer is waiting for the space.
-	keep := s.oldestLeaseEpoch() <= s.restarted && !s.full.Load()
-	maps.Copy(s.released, s.refs.TakeReleased())
-	for tree := range s.released {
-		if keep && !s.carriers[tree] {
+	keep := gc.entries.oldestLeaseEpoch() <= gc.entries.restarted && !gc.space.full.Load()
+	maps.Copy(gc.entries.released, gc.refs.TakeReleased())
+	for tree := range gc.entries.released {
+		if keep && !gc.entries.carriers[tree] {
 			continue
 		}
-		if err := s.uncountTree(tree); err != nil {
+		if err := gc.counter.uncountTree(tree); err != nil {
 			return err
 		}
-		delete(s.released, tree)
+		delete(gc.entries.released, tree)
 	}
 	return nil
-}
-
-// uncountTree takes the reference from one tree, unless it is held. The caller holds mu.
-func (s *Store) uncountTree(tree object.ID) error {
-	if !s.counted.has(tree) || s.refs.IsHeld(tree) {
-		return nil
-	}
-	found, err := s.index.Get(tree)
-	if err != nil {
-		return err
-	}
-	s.dropRef(found.Item)
-	s.counted.remove(tree)
-	s.overlap.Load().Compare(tree, s.refs.OldestTree(s.counted.has))
-	return nil
-}
-
-// dropRef lowers an object's count, and lists it as garbage at zero. The caller holds mu.
-func (s *Store) dropRef(item index.Item) {
-	if item.Refs == 0 {
-		s.log.Warn("the store has miscounted an object's references", "object", item.ID)
-		s.noteUndercount()
-		return
-	}
-	e := item.Entry
-	e.Refs--
-	s.set(item, e)
-	if e.Refs == 0 {
-		s.garbage = append(s.garbage, item.ID)
-	}
 }
 
 // freeGarbage frees the objects in s.garbage, and then, depth first, the children that this
 // leaves unreferenced. Protected objects stay listed for a later collection.
 // scraps says that they were found by a search, and so may never have been in a version.
-func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
+func (gc *collector) freeGarbage(ctx context.Context, scraps bool) error {
 	var deferred []object.ID
 	var unsaved bool
-	banned := s.withdrawals().contents()
+	banned := gc.entries.withdrawals().contents()
 	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		gc.entries.mu.Lock()
+		defer gc.entries.mu.Unlock()
 		slices.SortFunc(deferred, compareIDs)
-		s.garbage = append(slices.Compact(deferred), s.garbage...)
+		gc.entries.garbage = append(slices.Compact(deferred), gc.entries.garbage...)
 	}()
 	for ctx.Err() == nil {
-		s.mu.Lock()
+		gc.entries.mu.Lock()
 		// A census must see the nodes that count a newly withdrawn file.
-		if len(s.garbage) == 0 || s.miscounted || len(s.overcounted) > 0 {
-			s.mu.Unlock()
+		if len(gc.entries.garbage) == 0 || gc.entries.miscounted || len(gc.entries.overcounted) > 0 {
+			gc.entries.mu.Unlock()
 			return nil
 		}
-		last := len(s.garbage) - 1
-		id := s.garbage[last]
-		s.garbage = s.garbage[:last]
-		s.mu.Unlock()
+		last := len(gc.entries.garbage) - 1
+		id := gc.entries.garbage[last]
+		gc.entries.garbage = gc.entries.garbage[:last]
+		gc.entries.mu.Unlock()
 		if banned[id] {
-			if s.Holds(id) {
+			if gc.entries.Holds(id) {
 				deferred = append(deferred, id) // its order may be lifted before an erasure takes it
 			}
 			continue
 		}
 
-		protected, err := s.free(ctx, id, scraps)
+		protected, err := gc.free(ctx, id, scraps)
 		if err != nil {
 			return err
 		}
@@ -203,8 +197,8 @@ func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 		}
 		// If a checkpoint lacks room, or waits for the objects that a failed sync lost, freeing more is the way on.
 		if !unsaved {
-			err := s.checkpointIfDue()
-			unsaved = errors.Is(err, ErrFull) || (err != nil && s.anySyncFailed())
+			err := gc.checkpoints.checkpointIfDue()
+			unsaved = errors.Is(err, ErrFull) || (err != nil && gc.entries.anySyncFailed())
 			if err != nil && !unsaved {
 				return err
 			}
@@ -217,14 +211,14 @@ func (s *Store) freeGarbage(ctx context.Context, scraps bool) error {
 // node, its children's counts fall in the same step.
 //
 // The node is read without the lock, so everything is checked again once the lock is held.
-func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected bool, err error) {
-	found, err := s.index.Get(id)
+func (gc *collector) free(ctx context.Context, id object.ID, scrap bool) (protected bool, err error) {
+	found, err := gc.index.Get(id)
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	s.mu.Lock()
-	spared, protected := s.isSpared(found.Item), s.isProtected(found.Item)
-	s.mu.Unlock()
+	gc.entries.mu.Lock()
+	spared, protected := gc.entries.isSpared(found.Item), gc.isProtected(found.Item)
+	gc.entries.mu.Unlock()
 	if spared {
 		return false, nil // its pack is searched again when that ends
 	}
@@ -234,86 +228,49 @@ func (s *Store) free(ctx context.Context, id object.ID, scrap bool) (protected b
 		if protected {
 			return true, nil // not worth reading yet
 		}
-		children, err = s.countedChildren(ctx, id)
+		children, err = gc.countedChildren(ctx, id)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	gc.entries.mu.Lock()
+	defer gc.entries.mu.Unlock()
 	if found.Damaged && errors.Is(err, fail.ErrCorrupt) {
-		s.unreadableNode = cmp.Or(s.unreadableNode, &unreadableNode{id, s.epoch.Load()})
+		gc.entries.unreadableNode = cmp.Or(gc.entries.unreadableNode, &unreadableNode{id, gc.entries.epoch.Load()})
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	found, err = s.index.Refresh(found)
+	found, err = gc.index.Refresh(found)
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
 	}
-	if s.isProtected(found.Item) || found.Sealed != wasSealed || s.refs.IsHeld(id) {
+	if gc.isProtected(found.Item) || found.Sealed != wasSealed || gc.refs.IsHeld(id) {
 		return true, nil
 	}
-	switch p := s.packs.get(found.Pack); {
-	case scrap && s.options.TakesUploads && s.withdrawals().inForce():
+	switch p := gc.entries.packs.get(found.Pack); {
+	case scrap && gc.options.TakesUploads && gc.entries.withdrawals().inForce():
 		p.markToErase()
 	case scrap || p.Suspect:
 		p.markScrap()
 	}
-	return false, s.delete(found.Item, distinct(children))
+	return false, gc.counter.delete(found.Item, distinct(children))
 }
 
 // isProtected reports whether a lease keeps an object. A damaged one is of no use to the lease's
 // writer, unless its seal keeps others. The caller holds mu.
-func (s *Store) isProtected(item index.Item) bool {
-	useless := (item.Damaged && !item.Sealed) || s.carriers[item.ID]
-	return item.Seen >= s.oldestLeaseEpoch() && !useless
+func (gc *collector) isProtected(item index.Item) bool {
+	useless := (item.Damaged && !item.Sealed) || gc.entries.carriers[item.ID]
+	return item.Seen >= gc.entries.oldestLeaseEpoch() && !useless
 }
 
-// delete removes an entry, and lowers the counts of the objects that it counts. The caller holds mu.
-func (s *Store) delete(item index.Item, counted []child) error {
-	if err := s.refresh(counted); err != nil {
-		return err
-	}
-	for _, c := range counted {
-		if c.base != nil {
-			s.index.Add(c.ID, -1, 0) // the base counts it too
-		} else {
-			s.dropRef(c.Item)
-		}
-	}
-	s.set(item, index.Entry{})
-	s.nodes.Forget(item.ID)
-	delete(s.carriers, item.ID)
-	delete(s.uncensused, item.ID)
-	return nil
-}
-
-// storedNode reads a node from its pack. It bypasses the node cache, since the node is about to
-// be freed or is read only once.
-func (s *Store) storedNode(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	o, err := s.Get(ctx, id)
+// countedChildren is storedChildren for [refCounter.delete], which needn't read what a base vouches for.
+func (gc *collector) countedChildren(ctx context.Context, id object.ID) ([]child, error) {
+	node, err := gc.reader.storedNode(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Decode(o.Plain)
-}
-
-func (s *Store) storedChildren(ctx context.Context, id object.ID) ([]child, error) {
-	node, err := s.storedNode(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return s.children(node)
-}
-
-// countedChildren is storedChildren for [Store.delete], which needn't read what a base vouches for.
-func (s *Store) countedChildren(ctx context.Context, id object.ID) ([]child, error) {
-	node, err := s.storedNode(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	content, err := s.contentOf(node)
+	content, err := gc.reader.contentOf(node)
 	for i, c := range content.children {
-		if s.index.IsPending(c.ID) {
+		if gc.index.IsPending(c.ID) {
 			content.children[i].base = nil // its count can be checked at no cost
 		}
 	}
@@ -323,56 +280,71 @@ func (s *Store) countedChildren(ctx context.Context, id object.ID) ([]child, err
 // sweep frees the listed garbage. Then it scans the packs whose totals show unreferenced
 // objects that the list doesn't have: abandoned uploads, and garbage that was listed before a
 // restart.
-func (s *Store) sweep(ctx context.Context, quietSince uint32) error {
+func (gc *collector) sweep(ctx context.Context, quietSince uint32) error {
 	// A scan would miss damaged frames, so take those from the list of damage.
-	s.mu.Lock()
-	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.damage.listed))
-	s.garbage = slices.AppendSeq(s.garbage, maps.Keys(s.carriers)) // which wait for no lease
-	s.mu.Unlock()
-	if err := s.freeGarbage(ctx, false); err != nil {
+	gc.entries.mu.Lock()
+	gc.entries.garbage = slices.AppendSeq(gc.entries.garbage, maps.Keys(gc.entries.damage.listed))
+	gc.entries.garbage = slices.AppendSeq(gc.entries.garbage, maps.Keys(gc.entries.carriers)) // which wait for no lease
+	gc.entries.mu.Unlock()
+	if err := gc.freeGarbage(ctx, false); err != nil {
 		return err
 	}
-	s.clearSuspects()
-	for _, p := range s.packs.all() {
-		s.mu.Lock()
-		idleBelow := min(quietSince, s.oldestLeaseEpoch())
+	gc.withholder.clearSuspects()
+	for _, p := range gc.entries.packs.all() {
+		gc.entries.mu.Lock()
+		idleBelow := min(quietSince, gc.entries.oldestLeaseEpoch())
 		if p.Suspect {
-			idleBelow = s.oldestLeaseEpoch() // a takedown is waiting, so there is no grace
+			idleBelow = gc.entries.oldestLeaseEpoch() // a takedown is waiting, so there is no grace
 		}
 		allIdle := p.seen < idleBelow
 		// A full store can't wait for the last of a pack's objects to fall idle.
-		someIdle := s.full.Load() && p.sweptBelow < idleBelow
+		someIdle := gc.space.full.Load() && p.sweptBelow < idleBelow
 		due := p.Loose > p.spared && !p.Quarantined && !p.swept && (allIdle || someIdle)
 		if due {
 			p.swept = allIdle
 			p.sweptBelow = idleBelow
 		}
-		s.mu.Unlock()
+		gc.entries.mu.Unlock()
 		if !due {
 			continue
 		}
-		_, err := s.scan(p, func(item pack.Item) error {
-			found, err := s.index.Get(item.ID)
+		_, err := gc.reader.scan(p, func(item pack.Item) error {
+			found, err := gc.index.Get(item.ID)
 			if err != nil || found.Place != item.Place || found.Refs > 0 || (!allIdle && found.Seen >= idleBelow) {
 				return err
 			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if !s.isSpared(found.Item) {
-				s.garbage = append(s.garbage, item.ID)
+			gc.entries.mu.Lock()
+			defer gc.entries.mu.Unlock()
+			if !gc.entries.isSpared(found.Item) {
+				gc.entries.garbage = append(gc.entries.garbage, item.ID)
 				p.Scraps = true // even if a lease keeps it for now
 			}
 			return nil
 		})
 		if err != nil {
-			s.mu.Lock()
+			gc.entries.mu.Lock()
 			p.Flawed = true // compaction finds out what is wrong with it
-			s.mu.Unlock()
+			gc.entries.mu.Unlock()
 			return err
 		}
-		if err := s.freeGarbage(ctx, true); err != nil {
+		if err := gc.freeGarbage(ctx, true); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// giveUpUnreadableNode calls for a recount if such a node has gone unrepaired since before an epoch.
+func (gc *collector) giveUpUnreadableNode(quietSince uint32) {
+	gc.entries.mu.Lock()
+	defer gc.entries.mu.Unlock()
+	if gc.entries.unreadableNode == nil {
+		return
+	}
+	found, err := gc.index.Get(gc.entries.unreadableNode.id)
+	if err != nil || !found.Sealed || !found.Damaged || found.Refs > 0 {
+		gc.entries.unreadableNode = nil
+	} else if gc.entries.unreadableNode.since < quietSince {
+		gc.entries.miscounted = true
+	}
 }

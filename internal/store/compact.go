@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
-	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
-	"github.com/harborline/slipway/internal/store/pack"
 )
 
 const (
@@ -20,40 +19,52 @@ const (
 	maxSmallPacks = 32
 )
 
+// The compactor keeps dead bytes within a share of the live ones.
+type compactor struct {
+	gate        *changeGate
+	entries     *entryTable
+	space       *diskSpace
+	writer      *packWriter
+	checkpoints *checkpointer
+	minPack     int64
+
+	collecting sync.Mutex // held by whoever frees or moves objects
+}
+
 // compact copies the live objects out of the emptiest packs, and deletes those packs.
-func (s *Store) compact(ctx context.Context) error {
-	full := s.full.Load()
+func (cm *compactor) compact(ctx context.Context) error {
+	full := cm.space.full.Load()
 	var states []packState
-	s.mu.Lock()
-	for _, p := range s.packs.all() {
+	cm.entries.mu.Lock()
+	for _, p := range cm.entries.packs.all() {
 		if !p.drained || p.Objects == 0 {
 			states = append(states, p.packState)
 		}
 	}
-	s.mu.Unlock()
+	cm.entries.mu.Unlock()
 	var moved int64
-	for _, victim := range chooseVictims(states, full, s.minPack/2) {
+	for _, victim := range chooseVictims(states, full, cm.minPack/2) {
 		// Give space back before taking more: the reserve is one pack's worth.
-		if victim.Live > 0 && (full || moved+victim.Live > s.packSize() || victim.Live > s.roomUnderLimit()) {
-			if err := errors.Join(s.removeDead(), s.makeRoomUnderLimit(victim.Live)); err != nil {
+		if victim.Live > 0 && (full || moved+victim.Live > cm.space.packSize() || victim.Live > cm.space.roomUnderLimit()) {
+			if err := errors.Join(cm.checkpoints.removeDead(), cm.space.makeRoomUnderLimit(victim.Live)); err != nil {
 				return err
 			}
 			moved = 0
 		}
-		p := s.packs.get(victim.Number)
+		p := cm.entries.packs.get(victim.Number)
 		if p == nil {
 			continue
 		}
-		_, err := s.evacuate(ctx, p)
-		if errors.Is(err, ErrFull) && s.removeDead() == nil {
-			_, err = s.evacuate(ctx, p)
+		_, err := cm.writer.evacuate(ctx, p)
+		if errors.Is(err, ErrFull) && cm.checkpoints.removeDead() == nil {
+			_, err = cm.writer.evacuate(ctx, p)
 		}
 		if err != nil {
-			return errors.Join(wrapStep("compact", err), s.removeDead())
+			return errors.Join(wrapStep("compact", err), cm.checkpoints.removeDead())
 		}
 		moved += victim.Live
 	}
-	return s.removeDead()
+	return cm.checkpoints.removeDead()
 }
 
 // chooseVictims returns the packs to rewrite, cheapest first: the dead and the
@@ -87,71 +98,13 @@ func chooseVictims(packs []packState, full bool, small int64) (victims []packSta
 	return victims
 }
 
-// evacuate closes a pack and copies its live objects to another. Those that it
-// cannot read are left, and noted as damaged.
-func (s *Store) evacuate(ctx context.Context, p *packFile) (left int64, err error) {
-	objects := func() int64 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		p.open = false
-		return p.Objects
-	}
-	if objects() == 0 {
-		return 0, nil
-	}
-	var failed error
-	_, readErr := s.scan(p, func(item pack.Item) error {
-		failed = cmp.Or(ctx.Err(), s.move(item))
-		return failed
-	})
-	if failed != nil || objects() == 0 {
-		return objects(), failed
-	}
-	if disk.IsBusy(readErr) {
-		return objects(), readErr
-	}
-	sound, err := s.inspect(ctx, p)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p.drained = err == nil && sound == 0 // the disk may have failed only during the scan
-	return p.Objects, err
-}
-
-// move copies a frame to a pack of moved nodes or of moved content, if the index still points to that frame.
-func (s *Store) move(item pack.Item) error {
-	found, err := s.index.Get(item.ID)
-	if err != nil || found.Place != item.Place || found.Damaged {
+// asCollector runs work that frees objects, with no collection beside it.
+func (cm *compactor) asCollector(work func() error) error {
+	if err := cm.gate.beginChange(); err != nil {
 		return err
 	}
-	l := &s.lanes.movedContent
-	if found.Sealed {
-		l = &s.lanes.movedNodes
-	}
-	defer s.checkpointSoon()
-	return s.withReserve(func() error {
-		frame := batchPool.Get().(*batch)
-		defer frame.recycle()
-		frame.add(item.Record, found)
-		l.Lock()
-		defer l.Unlock()
-		return s.append(l, frame, func(old index.Item, stored index.Entry) {
-			if moved := old.Entry; old.Place == item.Place {
-				moved.Place = stored.Place
-				s.set(old, moved)
-				to := s.packs.get(moved.Pack)
-				to.Suspect = to.Suspect || (old.Refs == 0 && s.packs.get(old.Pack).Suspect)
-			}
-		})
-	})
-}
-
-// removeDead deletes the empty packs, which takes a checkpoint.
-func (s *Store) removeDead() error {
-	s.mu.Lock()
-	some := slices.ContainsFunc(s.packs.all(), s.isDead)
-	s.mu.Unlock()
-	if !some {
-		return nil
-	}
-	return s.checkpoint()
+	defer cm.gate.endChange()
+	cm.collecting.Lock()
+	defer cm.collecting.Unlock()
+	return work()
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/harborline/slipway/internal/delta"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // [Store.Erase] removes what it can tie to an order, and waits for no writer. Two things may be left:
@@ -20,91 +22,101 @@ import (
 //
 // Until then the store gives neither by hash, and doesn't say that it has complied.
 
+// The withholder knows what may be left of the files that have been taken down.
+type withholder struct {
+	gate    *changeGate
+	entries *entryTable
+	reader  *objectReader
+	options Options
+	index   *index.Index
+	refs    *refs.List
+}
+
 // MayBeWithdrawn reports whether a stored object may be a piece of a file that has been taken
 // down, and of no other.
-func (s *Store) MayBeWithdrawn(id object.ID) bool {
-	if s.currentRemnants()[id] {
+func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
+	if wh.currentRemnants()[id] {
 		return true
 	}
-	if !s.withdrawals().inForce() || s.Needed(id) {
+	if !wh.entries.withdrawals().inForce() || wh.entries.Needed(id) {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	found, err := s.index.Get(id)
+	wh.entries.mu.Lock()
+	defer wh.entries.mu.Unlock()
+	found, err := wh.index.Get(id)
 	if err != nil {
 		return false // it can't be read either
 	}
 	if !found.Exists() || found.Refs > 0 {
 		return false
 	}
-	suspect := s.options.TakesUploads || (s.erasure.listMissed && s.packs.get(found.Pack).Suspect)
-	return suspect && s.isUnneeded(found.Item)
+	suspect := wh.options.TakesUploads || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
+	return suspect && wh.entries.isUnneeded(found.Item)
 }
 
 // Complied reports whether the disk is known to hold nothing of the files against which orders are
 // in force, but for what other files need.
-func (s *Store) Complied() bool {
-	if len(s.currentRemnants()) > 0 {
+func (wh *withholder) Complied() bool {
+	if len(wh.currentRemnants()) > 0 {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.remnants.orders.inForce() {
+	wh.entries.mu.Lock()
+	defer wh.entries.mu.Unlock()
+	if !wh.entries.remnants.orders.inForce() {
 		return true
 	}
-	if s.rebuilding.Load() || len(s.overcounted) > 0 || s.erasure.cutShort {
+	if wh.gate.rebuilding.Load() || len(wh.entries.overcounted) > 0 || wh.entries.erasure.cutShort {
 		return false
 	}
-	for file := range s.erasure.files {
-		if w, ordered := s.withdrawals()[file]; ordered && !w.Lifted {
+	for file := range wh.entries.erasure.files {
+		if w, ordered := wh.entries.withdrawals()[file]; ordered && !w.Lifted {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(s.packs.all(), s.mayHoldWithdrawn)
+	return !slices.ContainsFunc(wh.entries.packs.all(), wh.mayHoldWithdrawn)
 }
 
 // mayHoldWithdrawn needs mu.
-func (s *Store) mayHoldWithdrawn(p *packFile) bool {
+func (wh *withholder) mayHoldWithdrawn(p *packFile) bool {
 	switch {
 	case p.Withdrawn:
 		return true
 	case !p.Suspect:
 		return false
-	case s.erasure.listMissed:
+	case wh.entries.erasure.listMissed:
 		return p.Loose > 0 // even a spared one may be beneath that list
 	default:
-		return s.options.TakesUploads && p.Loose > p.spared
+		return wh.options.TakesUploads && p.Loose > p.spared
 	}
 }
 
 // clearSuspects clears the packs whose unreferenced objects have all joined a tree or been freed.
-func (s *Store) clearSuspects() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (wh *withholder) clearSuspects() {
+	wh.entries.mu.Lock()
+	defer wh.entries.mu.Unlock()
 	anyLeft := false
-	for _, p := range s.packs.all() {
+	for _, p := range wh.entries.packs.all() {
 		p.Suspect = p.Suspect && p.Loose > 0
 		anyLeft = anyLeft || p.Suspect
 	}
-	s.erasure.listMissed = s.erasure.listMissed && anyLeft
+	wh.entries.erasure.listMissed = wh.entries.erasure.listMissed && anyLeft
 }
 
 // reviewSuspects clears the packs whose unreferenced objects are all manifest nodes, as a publish
 // that was worked out twice leaves them. It stops at the first that stays suspect. The collector must be kept out.
-func (s *Store) reviewSuspects(ctx context.Context) {
-	for _, p := range s.packs.all() {
-		s.mu.Lock()
-		due := p.Suspect && s.mayHoldWithdrawn(p)
-		s.mu.Unlock()
+func (wh *withholder) reviewSuspects(ctx context.Context) {
+	for _, p := range wh.entries.packs.all() {
+		wh.entries.mu.Lock()
+		due := p.Suspect && wh.mayHoldWithdrawn(p)
+		wh.entries.mu.Unlock()
 		if !due {
 			continue
 		}
-		if s.mayBePiece(ctx, p, p.piece) {
+		if wh.mayBePiece(ctx, p, p.piece) {
 			return
 		}
-		intact, err := s.scan(p, func(item pack.Item) error {
-			if s.mayBePiece(ctx, p, item.ID) {
+		intact, err := wh.reader.scan(p, func(item pack.Item) error {
+			if wh.mayBePiece(ctx, p, item.ID) {
 				p.piece = item.ID
 				return errStaysSuspect
 			}
@@ -113,27 +125,27 @@ func (s *Store) reviewSuspects(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		s.mu.Lock()
+		wh.entries.mu.Lock()
 		p.Suspect = !intact
-		s.mu.Unlock()
+		wh.entries.mu.Unlock()
 	}
 }
 
 var errStaysSuspect = errors.New("the pack may have a piece of a withdrawn file")
 
 // mayBePiece reports whether a pack has an unreferenced object that may be, or keep, a part of an unknown file.
-func (s *Store) mayBePiece(ctx context.Context, p *packFile, id object.ID) bool {
-	found, err := s.index.Get(id)
+func (wh *withholder) mayBePiece(ctx context.Context, p *packFile, id object.ID) bool {
+	found, err := wh.index.Get(id)
 	if err != nil {
 		return true
 	}
-	s.mu.Lock()
-	known := s.spares.ids[id] && !s.erasure.listMissed
-	s.mu.Unlock()
+	wh.entries.mu.Lock()
+	known := wh.entries.spares.ids[id] && !wh.entries.erasure.listMissed
+	wh.entries.mu.Unlock()
 	if found.Pack != p.Number || found.Refs > 0 || known {
 		return false
 	}
-	node, err := s.storedNode(ctx, id)
+	node, err := wh.reader.storedNode(ctx, id)
 	if err != nil {
 		return true
 	}
@@ -141,10 +153,18 @@ func (s *Store) mayBePiece(ctx context.Context, p *packFile, id object.ID) bool 
 }
 
 // Contained reports whether all of a file that has been taken down stays, as a part of another.
-func (s *Store) Contained(file object.ID) bool {
-	w, ordered := s.withdrawals()[file]
+func (wh *withholder) Contained(file object.ID) bool {
+	w, ordered := wh.entries.withdrawals()[file]
 	if !ordered || w.Lifted {
 		return false
 	}
-	return slices.ContainsFunc(w.content(file), func(ref manifest.Ref) bool { return s.Needed(ref.ID) && !s.currentRemnants()[ref.ID] })
+	return slices.ContainsFunc(w.content(file), func(ref manifest.Ref) bool { return wh.entries.Needed(ref.ID) && !wh.currentRemnants()[ref.ID] })
+}
+
+// withhold hides the orders' files from readers, whether or not the disk takes the orders.
+func (wh *withholder) withhold(orders withdrawals) {
+	wh.entries.mu.Lock()
+	defer wh.entries.mu.Unlock()
+	wh.entries.remnants.orders = orders
+	wh.entries.remnants.invalidate()
 }

@@ -27,40 +27,40 @@ func (w withdrawals) digest() []byte {
 }
 
 // wasErased reports whether an erasure of just these withdrawals has ever ended.
-func (s *Store) wasErased(w withdrawals) bool {
-	return len(w) == 0 || bytes.Equal(s.catalog.Get(erasedKey), w.digest())
+func (er *eraser) wasErased(w withdrawals) bool {
+	return len(w) == 0 || bytes.Equal(er.catalog.Get(erasedKey), w.digest())
 }
 
-func (s *Store) noteErased(w withdrawals) {
-	if !s.wasErased(w) {
-		_ = s.writeCatalog(s.catalog.Set, erasedKey, w.digest()) // without it, a rebuild only shreds more than it must
+func (er *eraser) noteErased(w withdrawals) {
+	if !er.wasErased(w) {
+		_ = er.space.writeCatalog(er.catalog.Set, erasedKey, w.digest()) // without it, a rebuild only shreds more than it must
 	}
 }
 
-// shredRevived shreds the loose objects, if an erasure was cut short. Like [Store.shred] it heeds no lease.
+// shredRevived shreds the loose objects, if an erasure was cut short. Like [eraser.shred] it heeds no lease.
 // The collector must be kept out.
-func (s *Store) shredRevived(ctx context.Context) error {
-	s.mu.Lock()
-	s.erasure.cutShort = s.erasure.cutShort && len(s.withdrawals()) > 0
-	due := s.erasure.cutShort
-	counted := s.isFullyCounted()
-	s.mu.Unlock()
+func (er *eraser) shredRevived(ctx context.Context) error {
+	er.entries.mu.Lock()
+	er.entries.erasure.cutShort = er.entries.erasure.cutShort && len(er.entries.withdrawals()) > 0
+	due := er.entries.erasure.cutShort
+	counted := er.entries.isFullyCounted()
+	er.entries.mu.Unlock()
 	if !due {
 		return nil
 	}
 	if !counted {
 		return errAwaitsRepair
 	}
-	err := s.index.Each(func(item index.Item) error {
+	err := er.index.Each(func(item index.Item) error {
 		if item.Refs > 0 || item.Sealed {
 			return ctx.Err()
 		}
-		err := s.freeNow(item.ID, false, nil, (*packFile).markToErase)
-		_ = s.checkpointIfDue() // with no room for one, go on in memory
+		err := er.freeNow(item.ID, false, nil, (*packFile).markToErase)
+		_ = er.checkpoints.checkpointIfDue() // with no room for one, go on in memory
 		return err
 	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.erasure.cutShort = err != nil
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	er.entries.erasure.cutShort = err != nil
 	return err
 }

@@ -1,23 +1,19 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
 // A damaged object is repaired in four steps:
 //
-//  1. A read ([Store.read]) or the scrub (maintain.go) finds that its frame fails a check.
+//  1. A read ([objectReader.read]) or the scrub (maintain.go) finds that its frame fails a check.
 //     setDamaged flags its index entry, and marks its pack as flawed. From then on
 //     [Store.Has] denies that the store has it.
 //  2. [Store.Damaged] lists it, which wakes transfer.Repair. The store has no network,
@@ -34,7 +30,7 @@ import (
 // maxListed bounds the damaged IDs kept in memory. The index flags them all.
 const maxListed = 16384
 
-// damage tracks the objects that need to be put again. It is under [Store.mu].
+// damage tracks the objects that need to be put again. It is under [entryTable.mu].
 type damage struct {
 	flagged  int                    // entries marked Damaged
 	listed   map[object.ID]struct{} // some of those
@@ -100,69 +96,33 @@ func (d *damage) announce() {
 // Damaged lists objects that are unreadable, or missing from a retained tree. A
 // Put of the right bytes heals each. The list is bounded: more may follow as
 // these heal. changed is closed when the list gains an ID.
-func (s *Store) Damaged() (ids []object.ID, changed <-chan struct{}) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ids = slices.AppendSeq(slices.Collect(maps.Keys(s.damage.listed)), maps.Keys(s.damage.wanted))
+func (t *entryTable) Damaged() (ids []object.ID, changed <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	ids = slices.AppendSeq(slices.Collect(maps.Keys(t.damage.listed)), maps.Keys(t.damage.wanted))
 	slices.SortFunc(ids, compareIDs)
-	return slices.Compact(ids), s.damage.changed
+	return slices.Compact(ids), t.damage.changed
 }
 
 // DamagedSize is the size of an object that [Store.Damaged] lists, or 0 if that is unknown.
-func (s *Store) DamagedSize(id object.ID) int {
-	if found, err := s.index.Get(id); err == nil && found.Exists() {
+func (t *entryTable) DamagedSize(id object.ID) int {
+	if found, err := t.index.Get(id); err == nil && found.Exists() {
 		return int(found.Size)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.damage.wanted[id]
-}
-
-// Bad sectors are slow to fail. So [Store.Reread] stops once its failed reads have taken rereadBudget,
-// and rests for rereadRest times as long as it took, up to maxRereadRest.
-const (
-	rereadBudget  = time.Second
-	rereadRest    = 10
-	maxRereadRest = 20 * time.Second
-)
-
-// Reread looks again on the disk for objects that [Store.Damaged] listed, in case it failed only for a
-// while. It does nothing if it has been busy lately.
-func (s *Store) Reread(ctx context.Context, ids []object.ID) error {
-	if !s.rereading.TryLock() {
-		return nil
-	}
-	defer s.rereading.Unlock()
-	began := time.Now()
-	if began.Before(s.nextReread) {
-		return nil
-	}
-	defer func() { s.nextReread = time.Now().Add(min(rereadRest*time.Since(began), maxRereadRest)) }()
-	var wasted time.Duration
-	for _, i := range rand.Perm(len(ids)) { // so that a bad sector hides no other object for good
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		asked := time.Now()
-		if _, err := s.Get(ctx, ids[i]); err != nil { // it clears the flag of one that is sound
-			wasted += time.Since(asked)
-		}
-		if wasted >= rereadBudget {
-			break
-		}
-	}
-	return s.asCollector(s.reread)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.damage.wanted[id]
 }
 
 // setDamaged records the outcome of reading a frame. It returns false if the object
 // has been moved or freed since, so that the outcome means nothing and the reader should try again.
-func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.rebuilding.Load() {
+func (t *entryTable) setDamaged(read index.Item, damaged bool) (current bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.gate.rebuilding.Load() {
 		return true
 	}
-	now, err := s.index.Get(read.ID)
+	now, err := t.index.Get(read.ID)
 	if err != nil {
 		return true // with no index, another read would fare no better
 	}
@@ -174,61 +134,27 @@ func (s *Store) setDamaged(read index.Item, damaged bool) (current bool) {
 	}
 	e := now.Entry
 	e.Damaged = damaged
-	s.set(now.Item, e)
-	p := s.packs.get(e.Pack)
+	t.set(now.Item, e)
+	p := t.packs.get(e.Pack)
 	if !damaged {
 		p.drained = false // compaction can now move this object too
 	}
 	if damaged && !p.reported {
 		p.Flawed = true
 		p.reported = true
-		s.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
-		s.wakeMaintenance() // compaction checks the rest of the pack
+		t.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
+		t.gate.wakeMaintenance() // compaction checks the rest of the pack
 	}
 	return true
 }
 
-// inspect finds out which objects in unsound packs are damaged. Their frames no
-// longer say, so it takes a pass through the index. It returns how many are sound.
-func (s *Store) inspect(ctx context.Context, packs ...*packFile) (sound int, _ error) {
-	suspect := map[uint32]bool{}
-	for _, p := range packs {
-		suspect[p.Number] = true
-	}
-	lost := s.lostFrames(packs)
-	buf := make([]byte, object.MaxSize+object.MaxHeaderSize)
-	err := s.index.Each(func(item index.Item) error {
-		if !suspect[item.Pack] {
-			return nil
-		}
-		r, err := s.readFrame(item, buf)
-		if disk.IsBusy(err) {
-			return err
-		}
-		if err == nil {
-			_, err = r.Verify()
-		}
-		if damaged := err != nil; damaged != item.Damaged {
-			s.setDamaged(item, damaged)
-			s.checkpointSoon()
-		}
-		if err == nil {
-			sound++
-		} else if lost(item.Entry) {
-			s.distrustSeals()
-		}
-		return ctx.Err()
-	})
-	return sound, err
-}
-
 // lostFrames returns a test for the entries that point past the end of one of the packs' files.
-func (s *Store) lostFrames(packs []*packFile) func(index.Entry) bool {
+func (t *entryTable) lostFrames(packs []*packFile) func(index.Entry) bool {
 	sizes := map[uint32]int64{}
 	for _, p := range packs {
-		s.mu.Lock()
+		t.mu.Lock()
 		written := p.Size
-		s.mu.Unlock()
+		t.mu.Unlock()
 		size, err := p.file.Size()
 		if size < written && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 			sizes[p.Number] = size
@@ -242,12 +168,12 @@ func (s *Store) lostFrames(packs []*packFile) func(index.Entry) bool {
 
 // FlaggedAfter returns the next page, in order of ID, of all the objects that are unreadable.
 // It is for when they are too many for [Store.Damaged], and may read the whole index.
-func (s *Store) FlaggedAfter(after object.ID) (ids []object.ID, err error) {
-	if err := s.beginChange(); err != nil {
+func (t *entryTable) FlaggedAfter(after object.ID) (ids []object.ID, err error) {
+	if err := t.gate.beginChange(); err != nil {
 		return nil, err
 	}
-	defer s.endChange()
-	err = s.index.Each(func(item index.Item) error {
+	defer t.gate.endChange()
+	err = t.index.Each(func(item index.Item) error {
 		if item.Damaged && compareIDs(item.ID, after) > 0 {
 			ids = append(ids, item.ID)
 		}
@@ -263,33 +189,33 @@ func (s *Store) FlaggedAfter(after object.ID) (ids []object.ID, err error) {
 }
 
 // Unlisted reports whether any unreadable object is left out of [Store.Damaged].
-func (s *Store) Unlisted() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.damage.flagged > len(s.damage.listed)
+func (t *entryTable) Unlisted() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.damage.flagged > len(t.damage.listed)
 }
 
 var errListFull = errors.New("list full")
 
 // relistDamage refills the list from the index when it has run low.
-func (s *Store) relistDamage() error {
-	s.mu.Lock()
-	low := len(s.damage.listed) < min(s.damage.flagged, maxListed/2)
-	s.mu.Unlock()
+func (t *entryTable) relistDamage() error {
+	t.mu.Lock()
+	low := len(t.damage.listed) < min(t.damage.flagged, maxListed/2)
+	t.mu.Unlock()
 	if !low {
 		return nil
 	}
-	err := s.index.Each(func(item index.Item) error {
+	err := t.index.Each(func(item index.Item) error {
 		if !item.Damaged {
 			return nil
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		now, err := s.index.Get(item.ID)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		now, err := t.index.Get(item.ID)
 		if now.Damaged {
-			s.damage.list(item.ID)
+			t.damage.list(item.ID)
 		}
-		if len(s.damage.listed) == maxListed {
+		if len(t.damage.listed) == maxListed {
 			return errListFull
 		}
 		return err

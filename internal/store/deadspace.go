@@ -20,37 +20,37 @@ type extent struct{ from, to uint32 }
 // searchDeadSpace marks each pack that has a dead copy of a part of a newly shredded file.
 // The index knows nothing of those copies, and nothing tells what a scrap or a failed write holds.
 // The collector must be kept out.
-func (s *Store) searchDeadSpace(ctx context.Context) error {
-	s.mu.Lock()
-	if len(s.erasure.parts) == 0 {
-		s.mu.Unlock()
+func (er *eraser) searchDeadSpace(ctx context.Context) error {
+	er.entries.mu.Lock()
+	if len(er.entries.erasure.parts) == 0 {
+		er.entries.mu.Unlock()
 		return nil
 	}
-	parts := s.erasure.parts
+	parts := er.entries.erasure.parts
 	// A patch may rebuild a file's chunks ahead of its list, but only from a version that the store has.
-	_, hasVersion := s.refs.Newest()
-	s.erasure.listMissed = s.erasure.listMissed || (s.erasure.partsUnknown && hasVersion)
+	_, hasVersion := er.refs.Newest()
+	er.entries.erasure.listMissed = er.entries.erasure.listMissed || (er.entries.erasure.partsUnknown && hasVersion)
 	sizes := map[uint32]int64{}
-	for _, p := range s.packs.all() {
+	for _, p := range er.entries.packs.all() {
 		p.Suspect = p.Loose > 0
 		p.open = p.open && !p.Suspect // or later uploads would keep it so
 		switch {
 		case p.attempted > p.Size:
 			p.markToErase()
 		case p.Withdrawn || p.waste() == 0:
-		case s.erasure.partsUnknown || p.Scraps:
+		case er.entries.erasure.partsUnknown || p.Scraps:
 			p.markToErase()
 		default:
 			sizes[p.Number] = p.Size
 		}
 	}
-	s.mu.Unlock()
-	live, err := s.liveExtents(sizes)
+	er.entries.mu.Unlock()
+	live, err := er.liveExtents(sizes)
 	if err != nil {
 		return err
 	}
 	for _, number := range slices.Sorted(maps.Keys(sizes)) {
-		p := s.packs.get(number)
+		p := er.entries.packs.get(number)
 		if p == nil {
 			continue // a checkpoint has deleted it
 		}
@@ -59,25 +59,25 @@ func (s *Store) searchDeadSpace(ctx context.Context) error {
 			return err
 		}
 		if found {
-			s.mu.Lock()
+			er.entries.mu.Lock()
 			p.markToErase()
-			s.mu.Unlock()
+			er.entries.mu.Unlock()
 		}
 	}
-	s.mu.Lock()
-	s.erasure.endSearch()
-	s.mu.Unlock()
-	_ = s.checkpoint() // without it, a restart only searches again
+	er.entries.mu.Lock()
+	er.entries.erasure.endSearch()
+	er.entries.mu.Unlock()
+	_ = er.checkpoints.checkpoint() // without it, a restart only searches again
 	return nil
 }
 
 // liveExtents returns the frames that the index points to in the given packs.
-func (s *Store) liveExtents(packs map[uint32]int64) (map[uint32][]extent, error) {
+func (er *eraser) liveExtents(packs map[uint32]int64) (map[uint32][]extent, error) {
 	live := map[uint32][]extent{}
 	if len(packs) == 0 {
 		return live, nil
 	}
-	return live, s.index.Each(func(item index.Item) error {
+	return live, er.index.Each(func(item index.Item) error {
 		if int64(item.Offset) < packs[item.Pack] {
 			live[item.Pack] = append(live[item.Pack], extent{item.Offset, item.Offset + item.Length})
 		}

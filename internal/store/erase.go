@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/harborline/slipway/internal/delta"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
@@ -23,7 +25,7 @@ import (
 //     packs too (deadspace.go).
 //  3. Compaction rewrites the marked packs.
 
-// erasure is the work left before step 3. It is under [Store.mu].
+// erasure is the work left before step 3. It is under [entryTable.mu].
 type erasure struct {
 	// files are those not yet searched for. Each is true once it has been shredded.
 	files map[object.ID]bool
@@ -51,44 +53,62 @@ func (e *erasure) endSearch() {
 	e.partsUnknown = false
 }
 
+// The eraser takes withdrawn files out of the counts and off the disk, but for what other files need.
+type eraser struct {
+	gate        *changeGate
+	entries     *entryTable
+	reader      *objectReader
+	space       *diskSpace
+	writer      *packWriter
+	checkpoints *checkpointer
+	counter     *refCounter
+	compactor   *compactor
+	withholder  *withholder
+	index       *index.Index
+	catalog     *catalog.Catalog
+	refs        *refs.List
+
+	withdrawing sync.Mutex
+}
+
 // Erase returns once no pack holds withdrawn bytes. It first frees any withdrawn
 // file that has arrived again, as in a publish that was refused.
-func (s *Store) Erase(ctx context.Context) error {
-	withdrawn := s.withdrawals()
-	if err := errors.Join(s.asCollector(func() error { return s.applyWithdrawals(ctx) }), s.recount(ctx)); err != nil {
+func (er *eraser) Erase(ctx context.Context) error {
+	withdrawn := er.entries.withdrawals()
+	if err := errors.Join(er.compactor.asCollector(func() error { return er.applyWithdrawals(ctx) }), er.counter.recount(ctx)); err != nil {
 		return err
 	}
-	return s.asCollector(func() error {
-		if err := s.shredWithdrawn(ctx); err != nil {
+	return er.compactor.asCollector(func() error {
+		if err := er.shredWithdrawn(ctx); err != nil {
 			return err
 		}
-		if err := s.shredLoosePatches(ctx); err != nil {
+		if err := er.shredLoosePatches(ctx); err != nil {
 			return err
 		}
-		if err := s.searchDeadSpace(ctx); err != nil {
+		if err := er.searchDeadSpace(ctx); err != nil {
 			return err
 		}
-		if err := errors.Join(s.shredRevived(ctx), s.rewriteMarked(ctx)); err != nil {
+		if err := errors.Join(er.shredRevived(ctx), er.rewriteMarked(ctx)); err != nil {
 			return err
 		}
-		s.noteErased(withdrawn)
-		s.reviewSuspects(ctx)
+		er.noteErased(withdrawn)
+		er.withholder.reviewSuspects(ctx)
 		return nil
 	})
 }
 
 // rewriteMarked retires the packs that may hold withdrawn bytes. The collector must be kept out.
-func (s *Store) rewriteMarked(ctx context.Context) error {
-	if len(s.packsToErase()) == 0 {
+func (er *eraser) rewriteMarked(ctx context.Context) error {
+	if len(er.packsToErase()) == 0 {
 		return nil
 	}
-	if err := s.compact(ctx); err != nil {
+	if err := er.compactor.compact(ctx); err != nil {
 		return err
 	}
-	if err := s.abandonRotten(s.packsToErase()); err != nil {
+	if err := er.abandonRotten(er.packsToErase()); err != nil {
 		return err
 	}
-	if len(s.packsToErase()) > 0 {
+	if len(er.packsToErase()) > 0 {
 		return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced")
 	}
 	return nil
@@ -108,22 +128,22 @@ func (p *packFile) markScrap() {
 	}
 }
 
-func (s *Store) packsToErase() []*packFile {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.packs.all()), func(p *packFile) bool { return !p.Withdrawn })
+func (er *eraser) packsToErase() []*packFile {
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(er.entries.packs.all()), func(p *packFile) bool { return !p.Withdrawn })
 }
 
 // abandonRotten lets packs go that compaction has left only damaged objects in, which nobody may
 // have a copy of. Their entries stay flagged, and point to an empty pack. An object that can't be
 // read at all may yet be sound, and keeps its place.
-func (s *Store) abandonRotten(packs []*packFile) error {
+func (er *eraser) abandonRotten(packs []*packFile) error {
 	if len(packs) == 0 {
 		return nil
 	}
 	var rotten []index.Item
-	err := s.index.Each(func(item index.Item) error {
-		if item.Damaged && slices.Contains(packs, s.packs.get(item.Pack)) && s.isRotten(item) {
+	err := er.index.Each(func(item index.Item) error {
+		if item.Damaged && slices.Contains(packs, er.entries.packs.get(item.Pack)) && er.isRotten(item) {
 			rotten = append(rotten, item)
 		}
 		return nil
@@ -132,27 +152,27 @@ func (s *Store) abandonRotten(packs []*packFile) error {
 		return err
 	}
 	var empty lane
-	if err := s.withReserve(func() error { return s.startPack(&empty) }); err != nil {
+	if err := er.space.withReserve(func() error { return er.writer.startPack(&empty) }); err != nil {
 		return wrapStep("start a pack", err)
 	}
-	s.mu.Lock()
+	er.entries.mu.Lock()
 	for _, item := range rotten {
-		if now, err := s.index.Get(item.ID); err == nil && now.Place == item.Place && now.Damaged {
+		if now, err := er.index.Get(item.ID); err == nil && now.Place == item.Place && now.Damaged {
 			e := now.Entry
 			e.Place = pack.Place{Pack: empty.pack.Number}
 			e.Length = 0
-			s.set(now.Item, e)
+			er.entries.set(now.Item, e)
 		}
 	}
 	empty.pack.open = false
-	s.mu.Unlock()
-	return s.removeDead()
+	er.entries.mu.Unlock()
+	return er.checkpoints.removeDead()
 }
 
 // isRotten reports whether a frame can be read, and is wrong.
-func (s *Store) isRotten(item index.Item) bool {
+func (er *eraser) isRotten(item index.Item) bool {
 	frame := make([]byte, item.Length)
-	if _, err := s.packs.get(item.Pack).file.ReadAt(frame, int64(item.Offset)); err != nil {
+	if _, err := er.entries.packs.get(item.Pack).file.ReadAt(frame, int64(item.Offset)); err != nil {
 		return false
 	}
 	r, _, err := pack.Parse(frame, item.Place)
@@ -164,36 +184,36 @@ func (s *Store) isRotten(item index.Item) bool {
 
 // Shred is RemoveRef for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
-func (s *Store) Shred(ref refs.Ref) error { return s.removeAndFree(ref, forTakedown) }
+func (er *eraser) Shred(ref refs.Ref) error { return er.removeAndFree(ref, forTakedown) }
 
 // ShredLoose is [Store.Shred] for objects that were put and may be in no tree. It spares those that a held tree needs.
-func (s *Store) ShredLoose(ids []object.ID) error {
+func (er *eraser) ShredLoose(ids []object.ID) error {
 	loose := make([]manifest.Ref, len(ids))
 	for i, id := range ids {
 		loose[i].ID = id
 	}
-	if err := s.settleCounts(context.Background()); err != nil {
+	if err := er.settleCounts(context.Background()); err != nil {
 		return err
 	}
-	return s.asCollector(func() error { return s.shred(context.Background(), loose, forTakedown) })
+	return er.compactor.asCollector(func() error { return er.shred(context.Background(), loose, forTakedown) })
 }
 
 // shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
 // publisher uploaded, or that was made for a tree which never became a version, may have any file's
 // bytes, and a lease may keep it for an hour. Whoever still needs one does without it.
-func (s *Store) shredLoosePatches(ctx context.Context) error {
-	s.mu.Lock()
-	due := len(s.erasure.parts) > 0
-	s.mu.Unlock()
+func (er *eraser) shredLoosePatches(ctx context.Context) error {
+	er.entries.mu.Lock()
+	due := len(er.entries.erasure.parts) > 0
+	er.entries.mu.Unlock()
 	if !due {
 		return nil
 	}
 	var patches []manifest.Ref
-	err := s.index.Each(func(item index.Item) error {
+	err := er.index.Each(func(item index.Item) error {
 		if item.Refs > 0 || item.Size > delta.MaxTreeSize {
 			return nil
 		}
-		if node, err := s.storedNode(ctx, item.ID); err == nil && delta.IsTree(node) {
+		if node, err := er.reader.storedNode(ctx, item.ID); err == nil && delta.IsTree(node) {
 			patches = append(patches, manifest.Ref{ID: item.ID, Node: true})
 		}
 		return ctx.Err()
@@ -201,50 +221,39 @@ func (s *Store) shredLoosePatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.shred(ctx, patches, forTakedown)
+	return er.shred(ctx, patches, forTakedown)
 }
 
-func (s *Store) removeAndFree(ref refs.Ref, why shredReason) error {
-	if err := s.settleCounts(context.Background()); err != nil {
+func (er *eraser) removeAndFree(ref refs.Ref, why shredReason) error {
+	if err := er.settleCounts(context.Background()); err != nil {
 		return err
 	}
-	return s.asCollector(func() error {
+	return er.compactor.asCollector(func() error {
 		// Only the ref tells what its objects are, so it stays for as long as shred would have to wait.
-		if err := s.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
+		if err := er.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
 			return err
 		}
 		if why == forSpace {
-			if err := s.findSpares(context.Background()); err != nil {
+			if err := er.counter.findSpares(context.Background()); err != nil {
 				return err
 			}
 		}
-		if err := s.refs.RemoveDurably(ref); err != nil {
+		if err := er.refs.RemoveDurably(ref); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		err := s.uncountTree(ref.Tree)
-		s.mu.Unlock()
+		er.entries.mu.Lock()
+		err := er.counter.uncountTree(ref.Tree)
+		er.entries.mu.Unlock()
 		if err != nil {
 			return err
 		}
-		return s.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, why)
+		return er.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, why)
 	})
 }
 
 // settleCounts recounts if that is due, or if the collector is about to find that it is.
-func (s *Store) settleCounts(ctx context.Context) error {
-	return errors.Join(s.asCollector(func() error { return s.checkUncensused(ctx) }), s.recount(ctx))
-}
-
-// asCollector runs work that frees objects, with no collection beside it.
-func (s *Store) asCollector(work func() error) error {
-	if err := s.beginChange(); err != nil {
-		return err
-	}
-	defer s.endChange()
-	s.collecting.Lock()
-	defer s.collecting.Unlock()
-	return work()
+func (er *eraser) settleCounts(ctx context.Context) error {
+	return errors.Join(er.compactor.asCollector(func() error { return er.checkUncensused(ctx) }), er.counter.recount(ctx))
 }
 
 // contents returns what the withdrawn entries point to, and whether an order against it is in force.
@@ -271,13 +280,13 @@ func (w withdrawal) content(file object.ID) []manifest.Ref {
 // shredWithdrawn shreds the withdrawn files. One whose order is lifted is shredded only once,
 // since a publish may be bringing it back, and only when the counts can tell whether one has.
 // The collector must be kept out.
-func (s *Store) shredWithdrawn(ctx context.Context) error {
-	s.mu.Lock()
-	begun := maps.Clone(s.erasure.files)
-	s.mu.Unlock()
-	counted := len(s.uncounted()) == 0
+func (er *eraser) shredWithdrawn(ctx context.Context) error {
+	er.entries.mu.Lock()
+	begun := maps.Clone(er.entries.erasure.files)
+	er.entries.mu.Unlock()
+	counted := len(er.entries.uncounted()) == 0
 	var roots, fresh []manifest.Ref
-	for file, w := range s.withdrawals() {
+	for file, w := range er.entries.withdrawals() {
 		shredded, pending := begun[file]
 		switch {
 		case w.Lifted && !counted:
@@ -288,31 +297,31 @@ func (s *Store) shredWithdrawn(ctx context.Context) error {
 			roots = append(roots, w.content(file)...)
 		}
 	}
-	if err := s.noteParts(ctx, fresh); err != nil {
+	if err := er.noteParts(ctx, fresh); err != nil {
 		return err
 	}
-	if err := s.shred(ctx, append(roots, fresh...), forTakedown); err != nil {
+	if err := er.shred(ctx, append(roots, fresh...), forTakedown); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
 	for file := range begun {
-		s.erasure.files[file] = true
+		er.entries.erasure.files[file] = true
 	}
 	return nil
 }
 
 // noteParts tells the search of dead space what to look for, while the chunk lists can be read.
-func (s *Store) noteParts(ctx context.Context, content []manifest.Ref) error {
+func (er *eraser) noteParts(ctx context.Context, content []manifest.Ref) error {
 	parts := map[object.ID]struct{}{}
-	unseen, err := s.walk(ctx, content, func(c child) bool {
+	unseen, err := er.reader.walk(ctx, content, func(c child) bool {
 		parts[c.ID] = struct{}{}
 		return true
 	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.Copy(s.erasure.parts, parts)
-	s.erasure.partsUnknown = s.erasure.partsUnknown || (err == nil && len(unseen) > 0)
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	maps.Copy(er.entries.erasure.parts, parts)
+	er.entries.erasure.partsUnknown = er.entries.erasure.partsUnknown || (err == nil && len(unseen) > 0)
 	return err
 }
 
@@ -329,22 +338,22 @@ const (
 // shred frees those of the roots that no held tree needs, and whatever that lets go, and marks
 // their packs. It heeds no lease: a writer that relied on one of them finds it
 // missing when it seals. The collector must be kept out.
-func (s *Store) shred(ctx context.Context, roots []manifest.Ref, why shredReason) error {
-	s.checkpointing.Lock() // so that no restart finds it half done
-	defer s.checkpointing.Unlock()
+func (er *eraser) shred(ctx context.Context, roots []manifest.Ref, why shredReason) error {
+	er.checkpoints.checkpointing.Lock() // so that no restart finds it half done
+	defer er.checkpoints.checkpointing.Unlock()
 	doomed := map[object.ID]bool{}
-	banned := s.withdrawals().contents()
-	_, err := s.walk(ctx, roots, func(c child) bool {
+	banned := er.entries.withdrawals().contents()
+	_, err := er.reader.walk(ctx, roots, func(c child) bool {
 		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && slices.Contains(roots, c.ref)
 		if c.Exists() && !shared {
-			s.mu.Lock()
-			doomed[c.ID] = why == forTakedown || (!s.isSpared(c.Item) && !banned[c.ID])
-			s.mu.Unlock()
+			er.entries.mu.Lock()
+			doomed[c.ID] = why == forTakedown || (!er.entries.isSpared(c.Item) && !banned[c.ID])
+			er.entries.mu.Unlock()
 		}
 		return !shared
 	})
 	if err == nil {
-		err = s.spareUncounted(ctx, doomed)
+		err = er.spareUncounted(ctx, doomed)
 	}
 	if err != nil {
 		return err
@@ -354,14 +363,14 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, why shredReason
 		mark = (*packFile).markScrap
 	}
 	for _, root := range roots {
-		if err := s.shredDoomed(ctx, root, doomed, mark); err != nil {
+		if err := er.shredDoomed(ctx, root, doomed, mark); err != nil {
 			return err
 		}
 	}
 	// One that is put again is a scrap, and must be found as such.
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.garbage = slices.DeleteFunc(s.garbage, func(id object.ID) bool {
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	er.entries.garbage = slices.DeleteFunc(er.entries.garbage, func(id object.ID) bool {
 		_, met := doomed[id]
 		return met
 	})
@@ -371,14 +380,14 @@ func (s *Store) shred(ctx context.Context, roots []manifest.Ref, why shredReason
 // spareUncounted takes out of a set what the held trees need without counting it, as those do
 // that have lost objects. What lies beneath a lost node can't be seen, and is fetched after it.
 // A node that the disk may yet give back is waited for, since nobody else may have what it needs.
-func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) error {
-	s.mu.Lock()
-	uncensused := maps.Clone(s.uncensused)
+func (er *eraser) spareUncounted(ctx context.Context, doomed map[object.ID]bool) error {
+	er.entries.mu.Lock()
+	uncensused := maps.Clone(er.entries.uncensused)
 	maps.DeleteFunc(uncensused, func(id object.ID, _ bool) bool { return doomed[id] })
-	nodes := slices.AppendSeq(slices.Clone(s.uncountedLocked()), maps.Keys(uncensused))
-	unread := slices.ContainsFunc(s.packs.all(), s.keptForRereading)
-	s.mu.Unlock()
-	unseen, err := s.walk(ctx, asNodes(nodes), func(c child) bool {
+	nodes := slices.AppendSeq(slices.Clone(er.entries.uncountedLocked()), maps.Keys(uncensused))
+	unread := slices.ContainsFunc(er.entries.packs.all(), er.entries.keptForRereading)
+	er.entries.mu.Unlock()
+	unseen, err := er.reader.walk(ctx, asNodes(nodes), func(c child) bool {
 		delete(doomed, c.ID)
 		return (!c.Sealed || uncensused[c.ID]) && len(doomed) > 0
 	})
@@ -390,29 +399,29 @@ func (s *Store) spareUncounted(ctx context.Context, doomed map[object.ID]bool) e
 	return err
 }
 
-func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool, mark func(*packFile)) error {
+func (er *eraser) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool, mark func(*packFile)) error {
 	if !doomed[ref.ID] {
 		return nil
 	}
-	found, err := s.index.Get(ref.ID)
+	found, err := er.index.Get(ref.ID)
 	if err != nil || !found.Exists() || (found.Refs > 0 && (found.Sealed || !ref.Node)) {
 		return err
 	}
 	var children []child
 	if ref.Node || found.Sealed {
-		children, err = s.storedChildren(ctx, ref.ID)
+		children, err = er.reader.storedChildren(ctx, ref.ID)
 		if errors.Is(err, fail.ErrCorrupt) && found.Sealed {
-			s.distrustCounts() // nothing says what it counts
+			er.entries.distrustCounts() // nothing says what it counts
 		}
 		if err != nil && (found.Sealed || !errors.Is(err, fail.ErrCorrupt)) {
 			return err
 		}
 	}
-	if err := s.freeNow(ref.ID, found.Sealed, distinct(slices.Clone(children)), mark); err != nil {
+	if err := er.freeNow(ref.ID, found.Sealed, distinct(slices.Clone(children)), mark); err != nil {
 		return err
 	}
 	for _, c := range children {
-		if err := s.shredDoomed(ctx, c.ref, doomed, mark); err != nil {
+		if err := er.shredDoomed(ctx, c.ref, doomed, mark); err != nil {
 			return err
 		}
 	}
@@ -420,56 +429,22 @@ func (s *Store) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[ob
 }
 
 // freeNow frees an object that nothing counts, unless it has been sealed since it was read.
-func (s *Store) freeNow(id object.ID, wasSealed bool, children []child, mark func(*packFile)) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.miscounted {
+func (er *eraser) freeNow(id object.ID, wasSealed bool, children []child, mark func(*packFile)) error {
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	if er.entries.miscounted {
 		return errMiscounted
 	}
-	found, err := s.index.Get(id)
+	found, err := er.index.Get(id)
 	if err != nil || !found.Exists() || found.Refs > 0 || found.Sealed != wasSealed {
 		return err
 	}
 	if !wasSealed {
 		children = nil
 	}
-	if err := s.delete(found.Item, children); err != nil {
+	if err := er.counter.delete(found.Item, children); err != nil {
 		return err
 	}
-	mark(s.packs.get(found.Pack))
+	mark(er.entries.packs.get(found.Pack))
 	return nil
-}
-
-// walk calls descend for references, and for those beneath each node for which it returns true.
-// It reads a node once, and returns the errors of those that are lost or damaged.
-func (s *Store) walk(ctx context.Context, roots []manifest.Ref, descend func(child) bool) (unseen map[object.ID]error, err error) {
-	unseen = map[object.ID]error{}
-	var stack []child
-	for _, ref := range roots {
-		found, err := s.index.Get(ref.ID)
-		if err != nil {
-			return nil, err
-		}
-		stack = append(stack, child{ref: ref, Found: found})
-	}
-	read := map[object.ID]bool{}
-	for len(stack) > 0 && ctx.Err() == nil {
-		c := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		if !descend(c) || !c.ref.Node || read[c.ID] {
-			continue
-		}
-		read[c.ID] = true
-		children, err := s.storedChildren(ctx, c.ID)
-		switch {
-		case s.index.Damaged():
-			return nil, ErrIndexDamaged
-		case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
-			unseen[c.ID] = err
-		case err != nil:
-			return nil, err
-		}
-		stack = append(stack, children...)
-	}
-	return unseen, ctx.Err()
 }

@@ -29,7 +29,7 @@ type PackReader interface {
 // In a file, it first looks for each chunk right after the last, which needs no index. And it asks
 // the disk for megabytes at a time, so that the head doesn't go to and fro between responses.
 type Cursor struct {
-	store     *Store
+	reader    *objectReader
 	withdrawn *withdrawals // when it began; after a takedown only the index says what may be read
 	left      uint64       // plain bytes of the file
 	last      index.Item
@@ -39,19 +39,19 @@ type Cursor struct {
 
 // NewCursor returns a cursor for about that many bytes of a file, in a tree that the caller holds.
 // With 0 it is for any objects.
-func (s *Store) NewCursor(bytes uint64) *Cursor {
-	return &Cursor{store: s, withdrawn: s.withdrawn.Load(), left: bytes}
+func (rd *objectReader) NewCursor(bytes uint64) *Cursor {
+	return &Cursor{reader: rd, withdrawn: rd.entries.withdrawn.Load(), left: bytes}
 }
 
 // Locate is [Store.Record], and also says where the data was read.
 func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error) {
-	s := c.store
+	rd := c.reader
 	for {
 		r, item, err := c.read(id, buf)
 		if err != nil {
 			return object.Record{}, Extent{}, err
 		}
-		if p := s.packs.get(item.Pack); p != nil { // or compaction has just moved it
+		if p := rd.entries.packs.get(item.Pack); p != nil { // or compaction has just moved it
 			end := int64(item.Offset) + int64(item.Length) - disk.ChecksumSize
 			return r, Extent{p.file, end - int64(len(r.Data))}, nil
 		}
@@ -59,28 +59,28 @@ func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error)
 }
 
 func (c *Cursor) read(id object.ID, buf []byte) (object.Record, index.Item, error) {
-	s := c.store
-	if c.left > 0 && c.withdrawn == s.withdrawn.Load() {
+	rd := c.reader
+	if c.left > 0 && c.withdrawn == rd.entries.withdrawn.Load() {
 		if item, ok := c.advance(id); ok {
-			if r, err := s.readFrame(item, buf); err == nil {
+			if r, err := rd.readFrame(item, buf); err == nil {
 				c.left -= min(c.left, uint64(r.Size))
 				return r, item, nil
 			}
 		}
 	}
-	return s.read(id, buf, nil) // which explains any failure
+	return rd.read(id, buf, nil) // which explains any failure
 }
 
 // advance finds a chunk's frame, and has the disk read on from there.
 func (c *Cursor) advance(id object.ID) (item index.Item, ok bool) {
-	if p := c.store.packs.get(c.last.Pack); p != nil {
+	if p := c.reader.entries.packs.get(c.last.Pack); p != nil {
 		item = index.Item{ID: id, Entry: index.Entry{Place: c.last.End()}}
 		if item.Length, ok = pack.LengthAt(p.file, item.Offset, id); ok {
 			c.readAhead(item, 2*uint64(item.Offset-c.pieceFrom))
 			return item, true
 		}
 	}
-	item, err := c.store.index.Locate(id)
+	item, err := c.reader.index.Locate(id)
 	if err != nil {
 		return item, false
 	}
@@ -99,7 +99,7 @@ func (c *Cursor) advance(id object.ID) (item index.Item, ok bool) {
 func (c *Cursor) readAhead(item index.Item, bytes uint64) {
 	c.last = item
 	length := int64(min(bytes, c.left+disk.Sector, pieceSize)) // with room for the frames' headers
-	p := c.store.packs.get(item.Pack)
+	p := c.reader.entries.packs.get(item.Pack)
 	if p != nil && int64(item.End().Offset) > c.askedTo && length > int64(item.Length)+disk.Sector {
 		p.file.Prefetch(int64(item.Offset), length)
 		c.askedTo = int64(item.Offset) + length

@@ -44,9 +44,9 @@ func (l lostNodes) clone() lostNodes {
 	return cloned
 }
 
-// spares is what the incomplete trees need without counting it. It is under [Store.mu].
+// spares is what the incomplete trees need without counting it. It is under [entryTable.mu].
 type spares struct {
-	ids     map[object.ID]bool // as of the last [Store.findSpares]
+	ids     map[object.ID]bool // as of the last [refCounter.findSpares]
 	lost    lostNodes
 	current bool // no tree has become incomplete since
 }
@@ -72,43 +72,43 @@ func (sp *spares) account(packs *packTable, old index.Item, e index.Entry) {
 }
 
 // isSpared reports whether an incomplete tree may need a stored object. The caller holds mu.
-func (s *Store) isSpared(item index.Item) bool {
-	p := s.packs.get(item.Pack) // nil if the object has just been moved
-	return s.spares.ids[item.ID] || p == nil || p.Quarantined
+func (t *entryTable) isSpared(item index.Item) bool {
+	p := t.packs.get(item.Pack) // nil if the object has just been moved
+	return t.spares.ids[item.ID] || p == nil || p.Quarantined
 }
 
 // isUnneeded reports whether it is sure that no held tree needs an unreferenced object. The caller holds mu.
-func (s *Store) isUnneeded(item index.Item) bool {
-	if s.isFullyCounted() {
+func (t *entryTable) isUnneeded(item index.Item) bool {
+	if t.isFullyCounted() {
 		return true
 	}
-	return s.spares.current && !s.miscounted && len(s.uncensused) == 0 && !s.isSpared(item)
+	return t.spares.current && !t.miscounted && len(t.uncensused) == 0 && !t.isSpared(item)
 }
 
 var errTooDamaged = errors.New("too many objects are lost to tell what is still needed")
 
 // findSpares brings the spares up to date. Nothing may be freed if it fails. The collector must be kept out.
-func (s *Store) findSpares(ctx context.Context) error {
+func (rc *refCounter) findSpares(ctx context.Context) error {
 	ids := map[object.ID]bool{}
-	lost, err := s.walkUnsealed(ctx, asNodes(s.uncounted()), ids)
+	lost, err := rc.walkUnsealed(ctx, asNodes(rc.entries.uncounted()), ids)
 	if err != nil {
 		return err
 	}
 	if len(lost) > 0 {
-		children, err := s.sealLostChildren(ctx)
+		children, err := rc.sealLostChildren(ctx)
 		if err != nil {
 			return err
 		}
-		deeper, err := s.walkUnsealed(ctx, children, ids)
+		deeper, err := rc.walkUnsealed(ctx, children, ids)
 		if err != nil {
 			return err
 		}
 		maps.Copy(lost, deeper)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.coverLost(slices.Collect(maps.Keys(lost)))
-	return s.setSpares(ids)
+	rc.entries.mu.Lock()
+	defer rc.entries.mu.Unlock()
+	rc.entries.coverLost(slices.Collect(maps.Keys(lost)))
+	return rc.entries.setSpares(ids)
 }
 
 func asNodes(ids []object.ID) []manifest.Ref {
@@ -121,8 +121,8 @@ func asNodes(ids []object.ID) []manifest.Ref {
 
 // walkUnsealed adds to ids the roots and the children of each unsealed node beneath them. It
 // returns the nodes that it couldn't read.
-func (s *Store) walkUnsealed(ctx context.Context, roots []manifest.Ref, ids map[object.ID]bool) (map[object.ID]error, error) {
-	lost, err := s.walk(ctx, roots, func(c child) bool {
+func (rc *refCounter) walkUnsealed(ctx context.Context, roots []manifest.Ref, ids map[object.ID]bool) (map[object.ID]error, error) {
+	lost, err := rc.reader.walk(ctx, roots, func(c child) bool {
 		ids[c.ID] = true
 		return !c.Sealed && len(ids) <= maxSpared
 	})
@@ -133,17 +133,17 @@ func (s *Store) walkUnsealed(ctx context.Context, roots []manifest.Ref, ids map[
 }
 
 // sealLostChildren returns the lost nodes' children, and seals what it can, so that counts keep those subtrees.
-func (s *Store) sealLostChildren(ctx context.Context) (children []manifest.Ref, _ error) {
-	s.mu.Lock()
-	for id, isNode := range s.spares.lost.Children {
+func (rc *refCounter) sealLostChildren(ctx context.Context) (children []manifest.Ref, _ error) {
+	rc.entries.mu.Lock()
+	for id, isNode := range rc.entries.spares.lost.Children {
 		children = append(children, manifest.Ref{ID: id, Node: isNode})
 	}
-	s.mu.Unlock()
+	rc.entries.mu.Unlock()
 	for _, c := range children {
 		if !c.Node {
 			continue
 		}
-		err := (&sealer{store: s, held: true, limit: maxListed}).sealTree(ctx, c.ID)
+		err := (&sealer{counter: rc, held: true, limit: maxListed}).sealTree(ctx, c.ID)
 		if _, incomplete := errors.AsType[*MissingError](err); incomplete {
 			continue
 		}
@@ -156,11 +156,11 @@ func (s *Store) sealLostChildren(ctx context.Context) (children []manifest.Ref, 
 
 // coverLost quarantines the packs if nothing is known of one of the lost nodes, and ends that once
 // none is lost. The caller holds mu.
-func (s *Store) coverLost(lost []object.ID) {
-	known := &s.spares.lost
+func (t *entryTable) coverLost(lost []object.ID) {
+	known := &t.spares.lost
 	if len(lost) == 0 {
 		*known = lostNodes{}.clone()
-		for _, p := range s.packs.all() {
+		for _, p := range t.packs.all() {
 			if p.Quarantined {
 				p.Quarantined = false
 				p.sweepAgain()
@@ -170,33 +170,33 @@ func (s *Store) coverLost(lost []object.ID) {
 	}
 	uncovered := slices.ContainsFunc(lost, func(id object.ID) bool { return !known.Covered[id] })
 	maps.Copy(known.Covered, setOf(lost))
-	for _, p := range s.packs.all() {
+	for _, p := range t.packs.all() {
 		p.Quarantined = p.Quarantined || uncovered
 		p.open = p.open && !p.Quarantined // so that new objects go elsewhere
 	}
 }
 
 // setSpares replaces the spared IDs. The caller holds mu.
-func (s *Store) setSpares(ids map[object.ID]bool) error {
-	previous := s.spares.ids
-	s.spares.ids = ids
-	s.spares.current = true
-	return errors.Join(s.countSpared(ids, previous, +1), s.countSpared(previous, ids, -1))
+func (t *entryTable) setSpares(ids map[object.ID]bool) error {
+	previous := t.spares.ids
+	t.spares.ids = ids
+	t.spares.current = true
+	return errors.Join(t.countSpared(ids, previous, +1), t.countSpared(previous, ids, -1))
 }
 
 // countSpared changes the packs' totals for the unreferenced objects that are in one set and not in
 // the other. The caller holds mu.
-func (s *Store) countSpared(ids, except map[object.ID]bool, change int64) error {
+func (t *entryTable) countSpared(ids, except map[object.ID]bool, change int64) error {
 	for id := range ids {
 		if except[id] {
 			continue
 		}
-		found, err := s.index.Get(id)
+		found, err := t.index.Get(id)
 		if err != nil {
 			return err
 		}
 		if found.Exists() && found.Refs == 0 {
-			p := s.packs.get(found.Pack)
+			p := t.packs.get(found.Pack)
 			p.spared += change
 			p.sweepAgain()
 		}
@@ -207,24 +207,24 @@ func (s *Store) countSpared(ids, except map[object.ID]bool, change int64) error 
 // findLostChildren works out what the sealed nodes that can't be read have counted. It takes
 // every other count away, so a recount must follow. If it can't tell, it notes nothing. The caller holds the
 // gate exclusively, and no count may be too low.
-func (s *Store) findLostChildren(ctx context.Context) error {
+func (rc *refCounter) findLostChildren(ctx context.Context) error {
 	anyLost := false
-	err := s.index.Each(func(item index.Item) error {
+	err := rc.index.Each(func(item index.Item) error {
 		anyLost = anyLost || (item.Sealed && item.Damaged)
 		return nil
 	})
 	if !anyLost {
 		return err
 	}
-	lost, err := s.uncountReadable(ctx)
+	lost, err := rc.uncountReadable(ctx)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	known, roots := s.spares.lost.clone(), countedTrees{all: maps.Clone(s.counted.all)}
-	s.mu.Unlock()
+	rc.entries.mu.Lock()
+	known, roots := rc.entries.spares.lost.clone(), countedTrees{all: maps.Clone(rc.entries.counted.all)}
+	rc.entries.mu.Unlock()
 	maps.Copy(known.Covered, setOf(lost))
-	err = s.index.Each(func(item index.Item) error {
+	err = rc.index.Each(func(item index.Item) error {
 		if item.Refs > 1 || (item.Refs == 1 && !roots.has(item.ID)) {
 			known.Children[item.ID] = known.Children[item.ID] || item.Sealed
 		}
@@ -236,20 +236,20 @@ func (s *Store) findLostChildren(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.spares.lost = known
+	rc.entries.mu.Lock()
+	defer rc.entries.mu.Unlock()
+	rc.entries.spares.lost = known
 	return nil
 }
 
 // uncountReadable takes away the counts that readable nodes give, and returns the other sealed nodes.
-func (s *Store) uncountReadable(ctx context.Context) (lost []object.ID, err error) {
+func (rc *refCounter) uncountReadable(ctx context.Context) (lost []object.ID, err error) {
 	var stuck error
-	err = s.index.Each(func(item index.Item) error {
+	err = rc.index.Each(func(item index.Item) error {
 		if !item.Sealed {
 			return ctx.Err()
 		}
-		children, err := s.storedChildren(ctx, item.ID)
+		children, err := rc.reader.storedChildren(ctx, item.ID)
 		if errors.Is(err, fail.ErrCorrupt) {
 			lost = append(lost, item.ID)
 			return nil
@@ -258,17 +258,17 @@ func (s *Store) uncountReadable(ctx context.Context) (lost []object.ID, err erro
 			return err
 		}
 		if stuck == nil { // with no room for checkpoints, go on in memory
-			stuck = s.checkpointIfDue()
+			stuck = rc.checkpoints.checkpointIfDue()
 		}
-		return s.uncountChildren(distinct(children))
+		return rc.uncountChildren(distinct(children))
 	})
 	return lost, err
 }
 
-func (s *Store) uncountChildren(children []child) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.refresh(children); err != nil {
+func (rc *refCounter) uncountChildren(children []child) error {
+	rc.entries.mu.Lock()
+	defer rc.entries.mu.Unlock()
+	if err := rc.entries.refresh(children); err != nil {
 		return err
 	}
 	for _, c := range children {
@@ -277,7 +277,7 @@ func (s *Store) uncountChildren(children []child) error {
 		}
 		e := c.Entry
 		e.Refs--
-		s.set(c.Item, e)
+		rc.entries.set(c.Item, e)
 	}
 	return nil
 }

@@ -3,13 +3,16 @@ package store
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // On a spinning disk a file costs a seek for each piece, and a walk of the nodes one for each node
@@ -38,15 +41,29 @@ const (
 // errLayoutWaits is a store that has more urgent uses for its disk.
 var errLayoutWaits = errors.New("the store is damaged or short of room")
 
-func (s *Store) layoutLoop(ctx context.Context) error {
+// The defragmenter keeps a file's chunks together, and nodes apart.
+type defragmenter struct {
+	gate        *changeGate
+	entries     *entryTable
+	reader      *objectReader
+	space       *diskSpace
+	writer      *packWriter
+	checkpoints *checkpointer
+	compactor   *compactor
+	log         *slog.Logger
+	index       *index.Index
+	refs        *refs.List
+}
+
+func (df *defragmenter) layoutLoop(ctx context.Context) error {
 	for rest := layoutGap; delay.For(ctx, rest+rand.N(layoutGap)); {
 		began := time.Now()
-		err := s.improveLayout(ctx, &dutyCycle{rest: layoutRest, woke: began})
+		err := df.improveLayout(ctx, &dutyCycle{rest: layoutRest, woke: began})
 		if errors.Is(err, ErrClosed) {
 			return err
 		}
 		if err != nil {
-			s.log.Debug("the store's layout will be improved later", "reason", err)
+			df.log.Debug("the store's layout will be improved later", "reason", err)
 		}
 		rest = max(layoutGap, min(layoutRest*time.Since(began), time.Hour))
 	}
@@ -68,21 +85,30 @@ func (d *dutyCycle) pause(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// improveLayout makes one pass. One that is cut short begins again, but moves nothing twice.
-func (s *Store) improveLayout(ctx context.Context, duty *dutyCycle) error {
-	if err := s.defragmentNewest(ctx, duty); err != nil {
-		return err
+// improveLayout makes one pass, as far as damage and room allow. One that is cut short begins
+// again, but moves nothing twice.
+func (df *defragmenter) improveLayout(ctx context.Context, duty *dutyCycle) error {
+	err := df.defragmentNewest(ctx, duty)
+	if err == nil {
+		err = df.separateNodes(ctx, duty)
 	}
-	for _, p := range s.packs.all() {
-		s.mu.Lock()
-		mixed := p.isMixed()
-		s.mu.Unlock()
+	if errors.Is(err, errLayoutWaits) {
+		return nil
+	}
+	return err
+}
+
+func (df *defragmenter) separateNodes(ctx context.Context, duty *dutyCycle) error {
+	for _, p := range df.entries.packs.all() {
+		df.entries.mu.Lock()
+		mixed := p.isMixed() && df.entries.packs.get(p.Number) == p
+		df.entries.mu.Unlock()
 		if !mixed {
 			continue
 		}
-		err := s.rearrange(func() error {
-			_, err := s.evacuate(ctx, p)
-			return errors.Join(err, s.removeDead())
+		err := df.rearrange(func() error {
+			_, err := df.writer.evacuate(ctx, p)
+			return errors.Join(err, df.checkpoints.removeDead())
 		})
 		if err := errors.Join(err, duty.pause(ctx)); err != nil {
 			return err
@@ -100,28 +126,28 @@ func (p *packFile) isMixed() bool {
 }
 
 // rearrange runs work that moves objects only to make reads faster.
-func (s *Store) rearrange(work func() error) error {
-	return s.asCollector(func() error {
-		s.mu.Lock()
-		sound := s.isFullyCounted()
-		s.mu.Unlock()
-		if !sound || s.full.Load() || s.room() < layoutRoom*s.packSize()+stretchSize {
+func (df *defragmenter) rearrange(work func() error) error {
+	return df.compactor.asCollector(func() error {
+		df.entries.mu.Lock()
+		sound := df.entries.isFullyCounted()
+		df.entries.mu.Unlock()
+		if !sound || df.space.full.Load() || df.space.room() < layoutRoom*df.space.packSize()+stretchSize {
 			return errLayoutWaits
 		}
-		defer s.wakeMaintenance() // to reclaim the old copies
+		defer df.gate.wakeMaintenance() // to reclaim the old copies
 		return work()
 	})
 }
 
-func (s *Store) defragmentNewest(ctx context.Context, duty *dutyCycle) error {
-	newest, _ := s.refs.Newest()
+func (df *defragmenter) defragmentNewest(ctx context.Context, duty *dutyCycle) error {
+	newest, _ := df.refs.Newest()
 	// Neither version is held, since a pass may take days. If one expires, a read fails.
 	var done object.ID
-	if root, release, err := s.refs.AcquireVersion(s.defragmented.Load(), true); err == nil {
+	if root, release, err := df.refs.AcquireVersion(df.entries.defragmented.Load(), true); err == nil {
 		release()
 		done = root.Tree
 	}
-	nodes := loaderFunc(s.storedNode)
+	nodes := loaderFunc(df.reader.storedNode)
 	for change, err := range manifest.Diff(ctx, nodes, done, newest.Tree) {
 		if err != nil {
 			return err
@@ -130,7 +156,7 @@ func (s *Store) defragmentNewest(ctx context.Context, duty *dutyCycle) error {
 			return err
 		}
 		file := change.New
-		if file.Kind != manifest.File || file.Tree.IsZero() || s.isOrderedDown(file) {
+		if file.Kind != manifest.File || file.Tree.IsZero() || df.isOrderedDown(file) {
 			continue
 		}
 		var stretch []manifest.Chunk
@@ -142,39 +168,39 @@ func (s *Store) defragmentNewest(ctx context.Context, duty *dutyCycle) error {
 			if end := chunk.Offset + chunk.Size; end < file.Size && end-stretch[0].Offset < stretchSize {
 				continue
 			}
-			if err := errors.Join(s.defragment(stretch), duty.pause(ctx)); err != nil {
+			if err := errors.Join(df.defragment(stretch), duty.pause(ctx)); err != nil {
 				return err
 			}
 			stretch = stretch[:0]
 		}
 	}
-	s.defragmented.Store(newest.Version)
+	df.entries.defragmented.Store(newest.Version)
 	return nil
 }
 
 // isOrderedDown reports whether a file's bytes are to leave the disk, or have.
-func (s *Store) isOrderedDown(file manifest.Entry) bool {
-	w, ordered := s.withdrawals()[file.Sum]
+func (df *defragmenter) isOrderedDown(file manifest.Entry) bool {
+	w, ordered := df.entries.withdrawals()[file.Sum]
 	return ordered && (!w.Lifted || file.Stamp <= w.Through)
 }
 
 // defragment moves a stretch of a file to one place, if it is in too many pieces.
-func (s *Store) defragment(chunks []manifest.Chunk) error {
-	if fragmented, err := s.isFragmented(chunks); !fragmented {
+func (df *defragmenter) defragment(chunks []manifest.Chunk) error {
+	if fragmented, err := df.isFragmented(chunks); !fragmented {
 		return err
 	}
-	return s.rearrange(func() error {
+	return df.rearrange(func() error {
 		buf := object.BorrowBuffer()
 		defer buf.Return()
 		for _, id := range firstUses(chunks) {
-			if !s.Needed(id) {
+			if !df.entries.Needed(id) {
 				continue // its version has expired, or it has been taken down
 			}
-			record, item, err := s.read(id, buf[:], nil)
+			record, item, err := df.reader.read(id, buf[:], nil)
 			if err != nil {
 				return err
 			}
-			if err := s.move(pack.Item{Record: record, Place: item.Place}); err != nil {
+			if err := df.writer.move(pack.Item{Record: record, Place: item.Place}); err != nil {
 				return err
 			}
 		}
@@ -193,14 +219,14 @@ func firstUses(chunks []manifest.Chunk) (ids []object.ID) {
 	return ids
 }
 
-func (s *Store) isFragmented(chunks []manifest.Chunk) (bool, error) {
-	if s.endsAreInPlace(chunks) {
+func (df *defragmenter) isFragmented(chunks []manifest.Chunk) (bool, error) {
+	if df.endsAreInPlace(chunks) {
 		return false, nil
 	}
 	var breaks, size int
 	var next pack.Place
 	for i, id := range firstUses(chunks) {
-		item, err := s.index.Locate(id)
+		item, err := df.index.Locate(id)
 		if err != nil {
 			return false, err
 		}
@@ -215,9 +241,9 @@ func (s *Store) isFragmented(chunks []manifest.Chunk) (bool, error) {
 
 // endsAreInPlace reports whether the first and last chunks are as far apart as they would be with
 // the others between them, uncompressed. That settles most packages with two lookups.
-func (s *Store) endsAreInPlace(chunks []manifest.Chunk) bool {
-	first, firstErr := s.index.Locate(chunks[0].ID)
-	last, lastErr := s.index.Locate(chunks[len(chunks)-1].ID)
+func (df *defragmenter) endsAreInPlace(chunks []manifest.Chunk) bool {
+	first, firstErr := df.index.Locate(chunks[0].ID)
+	last, lastErr := df.index.Locate(chunks[len(chunks)-1].ID)
 	if errors.Join(firstErr, lastErr) != nil {
 		return false
 	}

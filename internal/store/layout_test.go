@@ -138,7 +138,10 @@ func TestLayoutLeavesTheLastRoomToNewObjects(t *testing.T) {
 	defer kill(s)
 	publishShuffled(t, s, packages(t, 2))
 	s.SetDiskLimit(12 << 20)
-	wantErr(t, s.improveLayout(ctx, &dutyCycle{}), errLayoutWaits)
+	before := s.Stats().DiskBytes
+	if check(t, s.improveLayout(ctx, &dutyCycle{})); s.Stats().DiskBytes != before {
+		t.Errorf("the store grew from %d bytes to %d", before, s.Stats().DiskBytes)
+	}
 }
 
 func TestLayoutSurvivesAPowerCutAndAFailureAtEveryWrite(t *testing.T) {

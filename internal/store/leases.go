@@ -5,20 +5,33 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
+
+	"github.com/harborline/slipway/internal/store/catalog"
 )
 
 // leasePrefix and a lease's name are the catalog's key for the epoch in which it began.
 const leasePrefix = "lease/"
 
-func (s *Store) loadLeases() error {
-	s.leases = map[string]uint32{}
-	for name, text := range s.catalog.Under(leasePrefix) {
+// The leaser keeps the open leases the same in the catalog and in the entryTable.
+type leaser struct {
+	gate    *changeGate
+	entries *entryTable
+	space   *diskSpace
+	catalog *catalog.Catalog
+
+	leasing sync.Mutex
+}
+
+func (ls *leaser) loadLeases() error {
+	ls.entries.leases = map[string]uint32{}
+	for name, text := range ls.catalog.Under(leasePrefix) {
 		epoch, err := strconv.ParseUint(string(text), 10, 32)
 		if err != nil {
 			return fmt.Errorf("read the catalog: lease %q: %w", name, err)
 		}
-		s.leases[name] = uint32(epoch)
-		s.epoch.Store(max(s.epoch.Load(), uint32(epoch)))
+		ls.entries.leases[name] = uint32(epoch)
+		ls.entries.epoch.Store(max(ls.entries.epoch.Load(), uint32(epoch)))
 	}
 	return nil
 }
@@ -26,67 +39,67 @@ func (s *Store) loadLeases() error {
 // Lease protects work in progress: until Release, nothing is freed that is put,
 // sealed, or found by Has or Whole from now on. A lease that is already open
 // keeps its start. It survives restarts, and after the next Sync a power cut.
-func (s *Store) Lease(name string) error {
-	return s.changeLeases(func() error {
-		if _, open := s.leases[name]; open {
+func (ls *leaser) Lease(name string) error {
+	return ls.changeLeases(func() error {
+		if _, open := ls.entries.leases[name]; open {
 			return nil
 		}
-		s.mu.Lock()
-		s.epoch.Add(1)
-		start := s.epoch.Load()
-		s.leases[name] = start
-		s.mu.Unlock()
-		err := s.writeCatalog(s.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
+		ls.entries.mu.Lock()
+		ls.entries.epoch.Add(1)
+		start := ls.entries.epoch.Load()
+		ls.entries.leases[name] = start
+		ls.entries.mu.Unlock()
+		err := ls.space.writeCatalog(ls.catalog.SetLazily, leasePrefix+name, strconv.AppendUint(nil, uint64(start), 10))
 		if err != nil {
-			s.endLease(name)
+			ls.endLease(name)
 		}
 		return err
 	})
 }
 
 // Release ends a lease if it is open. A power cut may bring it back.
-func (s *Store) Release(name string) error {
-	return s.changeLeases(func() error {
-		if _, open := s.leases[name]; !open {
+func (ls *leaser) Release(name string) error {
+	return ls.changeLeases(func() error {
+		if _, open := ls.entries.leases[name]; !open {
 			return nil
 		}
-		err := s.writeCatalog(s.catalog.SetLazily, leasePrefix+name, nil)
+		err := ls.space.writeCatalog(ls.catalog.SetLazily, leasePrefix+name, nil)
 		if err == nil {
-			s.endLease(name)
+			ls.endLease(name)
 		}
 		return err
 	})
 }
 
-func (s *Store) endLease(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.leases, name)
-	s.wakeMaintenance()
+func (ls *leaser) endLease(name string) {
+	ls.entries.mu.Lock()
+	defer ls.entries.mu.Unlock()
+	delete(ls.entries.leases, name)
+	ls.gate.wakeMaintenance()
 }
 
 // Leases returns the names of the open leases, sorted.
-func (s *Store) Leases() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.leases))
+func (ls *leaser) Leases() []string {
+	ls.entries.mu.Lock()
+	defer ls.entries.mu.Unlock()
+	return slices.Sorted(maps.Keys(ls.entries.leases))
 }
 
 // oldestLeaseEpoch returns the epoch in which the oldest open lease began, or the next epoch if
 // none is open. Objects used in that epoch or later are protected. The caller holds mu.
-func (s *Store) oldestLeaseEpoch() uint32 {
-	oldestLeaseEpoch := s.epoch.Load() + 1
-	for _, start := range s.leases {
+func (t *entryTable) oldestLeaseEpoch() uint32 {
+	oldestLeaseEpoch := t.epoch.Load() + 1
+	for _, start := range t.leases {
 		oldestLeaseEpoch = min(oldestLeaseEpoch, start)
 	}
 	return oldestLeaseEpoch
 }
 
 // changeLeases runs one change to the leases at a time.
-func (s *Store) changeLeases(change func() error) error {
-	return s.change(func() error {
-		s.leasing.Lock()
-		defer s.leasing.Unlock()
+func (ls *leaser) changeLeases(change func() error) error {
+	return ls.gate.change(func() error {
+		ls.leasing.Lock()
+		defer ls.leasing.Unlock()
 		return change()
 	})
 }

@@ -27,8 +27,3 @@ func (s *Store) SetMetaLazily(key string, value []byte) error {
 func (s *Store) SyncMeta() error {
 	return s.change(func() error { return wrapStep("write the catalog", s.withReserve(s.catalog.Sync)) })
 }
-
-// writeCatalog writes a key of the catalog, with Set or SetLazily.
-func (s *Store) writeCatalog(set func(string, []byte) error, key string, value []byte) error {
-	return wrapStep("write the catalog", s.withReserve(func() error { return set(key, value) }))
-}

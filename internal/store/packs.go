@@ -1,12 +1,8 @@
 package store
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
-	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
@@ -45,7 +41,7 @@ type packState struct {
 // waste is the bytes of its dead frames.
 func (p packState) waste() int64 { return max(0, p.Size-int64(len(pack.Header))-p.Live) }
 
-// packFile is a pack in use. Its fields change under [Store.mu].
+// packFile is a pack in use. Its fields change under [entryTable.mu].
 type packFile struct {
 	packState
 	saved      packState // as the last checkpoint has it
@@ -54,99 +50,18 @@ type packFile struct {
 	attempted  int64     // the furthest that any write may have reached; one that was given up leaves bytes past Size
 	open       bool      // a lane may append to it
 	syncFailed bool      // a sync failed, so it can never be trusted past synced
-	recounted  bool      // for the objects that it lost then; under [Store.syncing]
+	recounted  bool      // for the objects that it lost then; under [packWriter.syncing]
 	drained    bool      // compaction has moved all that it could read
 	reported   bool      // damage in it has been logged
 	seen       uint32    // the last epoch in which a writer used an unreferenced object in it
 	swept      bool      // it has gained no loose object since it was last searched for them
 	sweptBelow uint32    // the last search freed only those that were last used before this epoch
 	spared     int64     // its unreferenced objects that an incomplete tree is known to need
-	piece      object.ID // what last kept it suspect; under [Store.collecting]
+	piece      object.ID // what last kept it suspect; under [compactor.collecting]
 }
 
 // sweepAgain has the collector search the pack for unreferenced objects once more.
 func (p *packFile) sweepAgain() {
 	p.swept = false
 	p.sweptBelow = 0
-}
-
-func (s *Store) packSize() int64 {
-	return packSizeFor(s.packs.bytes.Load(), s.minPack)
-}
-
-// append writes a batch through a locked lane. Then, holding mu, it calls claim for each
-// frame, with the object's present index entry and the entry for the new frame. If claim
-// doesn't point the index at the new frame, that is dead space.
-func (s *Store) append(l *lane, frames *batch, claim func(old index.Item, stored index.Entry)) error {
-	for {
-		if l.pack == nil {
-			if err := s.startPack(l); err != nil {
-				return wrapStep("start a pack", err)
-			}
-		}
-		p := l.pack
-		place := pack.Place{Pack: p.Number, Offset: uint32(p.Size)} // only this lane changes Size
-		frames.Bind(place)
-		s.warmer.note(len(frames.Bytes))
-		err := p.file.Append(frames.Bytes, p.Size, s.lanes.writebackSize())
-		s.mu.Lock()
-		p.attempted = max(p.attempted, p.Size+int64(len(frames.Bytes)))
-		if p.open {
-			defer s.mu.Unlock()
-			if err != nil {
-				return wrapStep("write a pack", err)
-			}
-			s.packs.grow(p, p.Size+int64(len(frames.Bytes)))
-			if p.Size >= s.packSize() {
-				p.open = false
-				l.pack = nil
-			}
-			for _, o := range frames.objects {
-				old, err := s.index.Refresh(o.Found)
-				if err != nil {
-					return err
-				}
-				claim(old.Item, index.Entry{Place: place, Length: o.frameLength, Size: o.plainSize})
-				place.Offset += o.frameLength
-			}
-			return nil
-		}
-		s.mu.Unlock()
-		frames.Bind(place) // the pack was closed under the lane: start another
-		l.pack = nil
-	}
-}
-
-func (s *Store) startPack(l *lane) error {
-	s.mu.Lock()
-	s.packs.last++
-	number := s.packs.last
-	s.mu.Unlock()
-	created, err := s.packDir.Create(pack.Name(number))
-	if err != nil {
-		return err
-	}
-	p := &packFile{packState: packState{Number: number}, file: s.packDir.File(pack.Name(number), created), open: true}
-	if _, err := p.file.WriteAt([]byte(pack.Header), 0); err != nil {
-		return errors.Join(err, p.file.Remove())
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs.add(p)
-	s.packs.grow(p, int64(len(pack.Header)))
-	s.packs.newNames = true
-	l.pack = p
-	return nil
-}
-
-// scan calls each for the good frames that the index has taken account of.
-func (s *Store) scan(p *packFile, each func(pack.Item) error) (intact bool, err error) {
-	s.mu.Lock()
-	size := p.Size
-	s.mu.Unlock()
-	s.warmer.note(int(size))
-	if intact, err = pack.Scan(p.file, p.Number, 0, size, each); err != nil {
-		err = fmt.Errorf("%s: %w", pack.Name(p.Number), err)
-	}
-	return intact, err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 )
 
-// packTable lists the packs, and keeps their totals. Only get and all may be called without [Store.mu].
+// packTable lists the packs, and keeps their totals. Only get and all may be called without [entryTable.mu].
 type packTable struct {
 	list      atomic.Pointer[packList]
 	last      uint32       // the highest number used

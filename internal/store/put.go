@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
@@ -171,5 +173,21 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 		}
 	})
 	s.full.Store(errors.Is(err, ErrFull))
+	return err
+}
+
+// admit decides whether that many bytes of new objects may be written.
+func (s *Store) admit(size int) error {
+	err := s.checkpointIfDue()
+	used := s.diskBytes() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
+	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+int64(size) > int64(limit) {
+		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
+	}
+	if err == nil {
+		err = wrapStep("reserve room for clean-up", s.fillReserve())
+	}
+	if errors.Is(err, ErrFull) && !s.full.Swap(true) {
+		s.wakeMaintenance()
+	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Whatever may have made a count too low, or a seal untrue, sets
-// [Store.miscounted]: an order that has gone, a lost pack, a node that can't be read, or a
+// [entryTable.miscounted]: an order that has gone, a lost pack, a node that can't be read, or a
 // count that would go below zero. Nothing is then freed until all have been made again.
 
 var errMiscounted = fail.As(fail.ErrUnavailable, "the store must count its references again")
@@ -19,28 +19,19 @@ var errMiscounted = fail.As(fail.ErrUnavailable, "the store must count its refer
 // leastWanted is how many objects a tree may ask for when newer ones have filled the list.
 const leastWanted = 64
 
-// Recheck finds out what the held trees still lack, after objects that [Store.Damaged]
-// listed have been put. Maintain does the same.
-func (s *Store) Recheck(ctx context.Context) error {
-	if err := errors.Join(s.rebuildIfDamaged(), s.recount(ctx)); err != nil {
-		return err
-	}
-	return s.asCollector(func() error { return errors.Join(s.countHeld(ctx), s.relistDamage()) })
-}
-
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, in the refs' order of priority.
-func (s *Store) countHeld(ctx context.Context) error {
+func (rc *refCounter) countHeld(ctx context.Context) error {
 	wanted := map[object.ID]int{}
-	for _, tree := range s.uncounted() {
-		w := &sealer{store: s, held: true, limit: max(maxListed-len(wanted), leastWanted)}
-		s.Expect(tree)
+	for _, tree := range rc.entries.uncounted() {
+		w := &sealer{counter: rc, held: true, limit: max(maxListed-len(wanted), leastWanted)}
+		rc.reader.Expect(tree)
 		err := w.sealTree(ctx, tree)
 		if err == nil {
-			err = s.count(ctx, tree)
+			err = rc.count(ctx, tree)
 		}
 		if missing, ok := errors.AsType[*MissingError](err); ok {
-			s.noteLacking(tree)
+			rc.entries.noteLacking(tree)
 			for _, id := range missing.IDs {
 				wanted[id] = w.sizes[id]
 			}
@@ -48,46 +39,46 @@ func (s *Store) countHeld(ctx context.Context) error {
 			return err
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	first := len(s.damage.wanted) == 0
-	if s.damage.want(wanted) && first {
-		s.log.Warn("retained trees lack objects", "objects", len(wanted))
+	rc.entries.mu.Lock()
+	defer rc.entries.mu.Unlock()
+	first := len(rc.entries.damage.wanted) == 0
+	if rc.entries.damage.want(wanted) && first {
+		rc.log.Warn("retained trees lack objects", "objects", len(wanted))
 	}
 	return nil
 }
 
 // noteLacking marks a tree that failed to be counted, unless a commit has counted it since.
-func (s *Store) noteLacking(tree object.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.refs.SetIncomplete(tree, !s.counted.has(tree))
+func (t *entryTable) noteLacking(tree object.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.refs.SetIncomplete(tree, !t.counted.has(tree))
 }
 
 // recheckHeld makes countHeld look at every tree now held, even if only by a reader. The caller
 // holds mu, and no commit may be in progress.
-func (s *Store) recheckHeld() {
-	s.maybeUncounted = s.refs.Held()
-	s.spares.current = false
+func (t *entryTable) recheckHeld() {
+	t.maybeUncounted = t.refs.Held()
+	t.spares.current = false
 }
 
 // uncounted returns the held trees that are not known to be whole.
-func (s *Store) uncounted() []object.ID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.uncountedLocked())
+func (t *entryTable) uncounted() []object.ID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.uncountedLocked())
 }
 
-func (s *Store) uncountedLocked() []object.ID {
-	s.maybeUncounted = slices.DeleteFunc(s.maybeUncounted, func(tree object.ID) bool {
-		return s.counted.has(tree) || tree.IsZero() || !s.refs.IsHeld(tree)
+func (t *entryTable) uncountedLocked() []object.ID {
+	t.maybeUncounted = slices.DeleteFunc(t.maybeUncounted, func(tree object.ID) bool {
+		return t.counted.has(tree) || tree.IsZero() || !t.refs.IsHeld(tree)
 	})
-	return s.maybeUncounted
+	return t.maybeUncounted
 }
 
 // isFullyCounted reports whether a count of zero proves that no held tree needs an object. The caller holds mu.
-func (s *Store) isFullyCounted() bool {
-	return !s.rebuilding.Load() && !s.miscounted && len(s.uncensused) == 0 && len(s.uncountedLocked()) == 0
+func (t *entryTable) isFullyCounted() bool {
+	return !t.gate.rebuilding.Load() && !t.miscounted && len(t.uncensused) == 0 && len(t.uncountedLocked()) == 0
 }
 
 // unreadableNode is a sealed node that is garbage but cannot be read. Nothing says which
@@ -98,134 +89,119 @@ type unreadableNode struct {
 	since uint32 // the epoch in which it was met
 }
 
-// giveUpUnreadableNode calls for a recount if such a node has gone unrepaired since before an epoch.
-func (s *Store) giveUpUnreadableNode(quietSince uint32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.unreadableNode == nil {
-		return
-	}
-	found, err := s.index.Get(s.unreadableNode.id)
-	if err != nil || !found.Sealed || !found.Damaged || found.Refs > 0 {
-		s.unreadableNode = nil
-	} else if s.unreadableNode.since < quietSince {
-		s.miscounted = true
-	}
-}
-
 // distrustSeals calls for a recount, though every count is true.
-func (s *Store) distrustSeals() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.miscounted = true
-	s.wakeMaintenance()
+func (t *entryTable) distrustSeals() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.miscounted = true
+	t.gate.wakeMaintenance()
 }
 
 // distrustCounts calls for a recount that takes nothing from the old counts.
-func (s *Store) distrustCounts() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.noteUndercount()
+func (t *entryTable) distrustCounts() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteUndercount()
 }
 
 // noteUndercount is distrustCounts for a caller that holds mu.
-func (s *Store) noteUndercount() {
-	s.miscounted = true
-	s.undercounted = true
-	s.wakeMaintenance()
+func (t *entryTable) noteUndercount() {
+	t.miscounted = true
+	t.undercounted = true
+	t.gate.wakeMaintenance()
 }
 
-func (s *Store) needsRecount() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.miscounted
+func (t *entryTable) needsRecount() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.miscounted
 }
 
 // recount is recountIfNeeded for a caller that doesn't hold the gate.
-func (s *Store) recount(ctx context.Context) error {
-	if !s.needsRecount() {
+func (rc *refCounter) recount(ctx context.Context) error {
+	if !rc.entries.needsRecount() {
 		return nil
 	}
-	s.gate.Lock()
-	defer s.gate.Unlock()
-	if err := s.usable(); err != nil {
+	rc.gate.changes.Lock()
+	defer rc.gate.changes.Unlock()
+	if err := rc.gate.usable(); err != nil {
 		return err
 	}
-	return s.recountIfNeeded(ctx)
+	return rc.recountIfNeeded(ctx)
 }
 
 // recountIfNeeded forgets every count and seal, and makes them again from the held trees.
 // The caller holds the gate exclusively, so writers wait for it; readers do not.
-func (s *Store) recountIfNeeded(ctx context.Context) error {
-	if !s.needsRecount() {
+func (rc *refCounter) recountIfNeeded(ctx context.Context) error {
+	if !rc.entries.needsRecount() {
 		return nil
 	}
 	// A recount writes every entry twice. On a disk without room for that it works in memory,
 	// and then saves the entries in place of the old index.
 	const indexCopies = 4
-	cramped := s.room() < indexCopies*s.leanIndexSize()
-	s.checkpointing.Lock()
-	s.postponed.Store(cramped)
-	s.index.Supersede(false)
-	s.checkpointing.Unlock()
-	defer s.postponed.Store(false)
-	if err := s.clearCounts(ctx); err != nil {
+	cramped := rc.space.room() < indexCopies*rc.space.leanIndexSize()
+	rc.checkpoints.checkpointing.Lock()
+	rc.checkpoints.postponed.Store(cramped)
+	rc.index.Supersede(false)
+	rc.checkpoints.checkpointing.Unlock()
+	defer rc.checkpoints.postponed.Store(false)
+	if err := rc.clearCounts(ctx); err != nil {
 		return err
 	}
-	s.index.Supersede(cramped)
-	return s.countHeld(ctx)
+	rc.index.Supersede(cramped)
+	return rc.countHeld(ctx)
 }
 
 // clearCounts sets every count to zero, unseals every node, and forgets the objects that are
 // lost. The caller holds the gate exclusively. Until it finishes the counts are inconsistent, so
 // checkpoints record that the store is miscounted, and a restart does it again.
-func (s *Store) clearCounts(ctx context.Context) error {
-	s.log.Info("counting the store's references again; writes wait for that")
-	s.mu.Lock()
-	exact := !s.undercounted && len(s.overcounted) == 0 && len(s.uncensused) == 0
-	damaged := s.damage.flagged > 0
-	s.undercounted = true
-	s.mu.Unlock()
+func (rc *refCounter) clearCounts(ctx context.Context) error {
+	rc.log.Info("counting the store's references again; writes wait for that")
+	rc.entries.mu.Lock()
+	exact := !rc.entries.undercounted && len(rc.entries.overcounted) == 0 && len(rc.entries.uncensused) == 0
+	damaged := rc.entries.damage.flagged > 0
+	rc.entries.undercounted = true
+	rc.entries.mu.Unlock()
 	if exact && damaged {
-		_ = s.findLostChildren(ctx) // without them, the packs are quarantined
+		_ = rc.findLostChildren(ctx) // without them, the packs are quarantined
 	}
-	lost := s.lostFrames(s.packs.all())
-	s.mu.Lock()
-	s.counted.clear()
-	s.carriers = map[object.ID]bool{}
-	s.uncensused = map[object.ID]bool{}
-	s.unreadableNode = nil
-	s.recheckHeld()
-	s.mu.Unlock()
+	lost := rc.entries.lostFrames(rc.entries.packs.all())
+	rc.entries.mu.Lock()
+	rc.entries.counted.clear()
+	rc.entries.carriers = map[object.ID]bool{}
+	rc.entries.uncensused = map[object.ID]bool{}
+	rc.entries.unreadableNode = nil
+	rc.entries.recheckHeld()
+	rc.entries.mu.Unlock()
 	var stuck error
-	err := s.index.Each(func(item index.Item) error {
-		s.mu.Lock()
-		found, err := s.index.Get(item.ID)
+	err := rc.index.Each(func(item index.Item) error {
+		rc.entries.mu.Lock()
+		found, err := rc.index.Get(item.ID)
 		if err == nil {
 			// A lease may have relied on a sealed node to keep its subtree. With the seals
 			// gone, protect everything.
 			e := found.Entry
 			e.Refs = 0
 			e.Sealed = false
-			e.Seen = s.epoch.Load()
+			e.Seen = rc.entries.epoch.Load()
 			if e.Damaged && lost(e) {
 				e = index.Entry{}
-				s.nodes.Forget(item.ID)
+				rc.reader.nodes.Forget(item.ID)
 			}
-			s.set(found.Item, e)
+			rc.entries.set(found.Item, e)
 		}
-		s.mu.Unlock()
+		rc.entries.mu.Unlock()
 		if stuck == nil { // with no room for checkpoints, go on in memory
-			stuck = s.checkpointIfDue()
+			stuck = rc.checkpoints.checkpointIfDue()
 		}
 		return err
 	})
 	if err != nil {
 		return err // only a damaged index fails
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.miscounted = false
-	s.undercounted = false
+	rc.entries.mu.Lock()
+	defer rc.entries.mu.Unlock()
+	rc.entries.miscounted = false
+	rc.entries.undercounted = false
 	return nil
 }

@@ -7,128 +7,165 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
 )
+
+// The recoverer makes the entryTable agree with the packs and the catalog, at a start or after damage.
+type recoverer struct {
+	gate        *changeGate
+	entries     *entryTable
+	reader      *objectReader
+	writer      *packWriter
+	checkpoints *checkpointer
+	counter     *refCounter
+	compactor   *compactor
+	eraser      *eraser
+	log         *slog.Logger
+	packDir     disk.Dir
+	index       *index.Index
+	refs        *refs.List
+
+	rereading  sync.Mutex
+	nextReread time.Time
+}
+
+// start recovers from a checkpoint's state, or if the index proves damaged, from nothing.
+func (rv *recoverer) start(saved []byte) (err error) {
+	rv.gate.changes.Lock()
+	defer rv.gate.changes.Unlock()
+	if !rv.index.Damaged() {
+		err = rv.recover(saved)
+	}
+	if rv.index.Damaged() {
+		return rv.rebuild()
+	}
+	return err
+}
 
 // recover brings the index from a checkpoint, or from nothing, up to date with
 // the packs and the catalog. The caller holds the gate exclusively.
-func (s *Store) recover(saved []byte) error {
+func (rv *recoverer) recover(saved []byte) error {
 	var state checkpointState
 	if saved != nil {
 		if err := json.Unmarshal(saved, &state); err != nil {
 			return fmt.Errorf("read the checkpoint: %w", err)
 		}
 	}
-	withdrawn, err := s.savedWithdrawals()
+	withdrawn, err := rv.eraser.savedWithdrawals()
 	if err != nil {
 		return err
 	}
-	s.setRecovering(true)
-	defer s.setRecovering(false)
-	s.rebuilding.Store(true)
-	s.checkpointing.Lock()
-	err = s.restore(state, withdrawn)
-	s.checkpointing.Unlock()
+	rv.setRecovering(true)
+	defer rv.setRecovering(false)
+	rv.gate.rebuilding.Store(true)
+	rv.checkpoints.checkpointing.Lock()
+	err = rv.restore(state, withdrawn)
+	rv.checkpoints.checkpointing.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := s.reread(); err != nil {
+	if err := rv.reread(); err != nil {
 		return err
 	}
 	var cut []*packFile
-	for _, p := range s.packs.all() {
+	for _, p := range rv.entries.packs.all() {
 		size, err := p.file.Size()
 		switch {
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return err
 		case size > p.Size:
-			if err := s.replay(p, size); err != nil {
+			if err := rv.replay(p, size); err != nil {
 				return fmt.Errorf("read %s: %w", pack.Name(p.Number), err)
 			}
 		case size < p.Size && p.Objects > 0:
 			cut = append(cut, p)
 		}
 	}
-	s.rebuilding.Store(false)
+	rv.gate.rebuilding.Store(false)
 	if len(cut) > 0 {
-		if _, err := s.inspect(context.Background(), cut...); err != nil {
+		if _, err := rv.writer.inspect(context.Background(), cut...); err != nil {
 			return err
 		}
 	}
 	// The census comes first, since it shows whether release 0.4.0 has left any seal untrue.
 	ctx := context.Background()
-	if s.censusIfNeeded(ctx) != nil {
-		s.distrustCounts()
+	if rv.eraser.censusIfNeeded(ctx) != nil {
+		rv.entries.distrustCounts()
 	}
 	// A store that cannot write must still serve. Maintain tries again.
-	if err := errors.Join(s.recountIfNeeded(ctx), s.countHeld(ctx)); err != nil {
-		s.log.Warn("store could not check its versions", "error", err)
+	if err := errors.Join(rv.counter.recountIfNeeded(ctx), rv.counter.countHeld(ctx)); err != nil {
+		rv.log.Warn("store could not check its versions", "error", err)
 	}
-	_ = s.shredWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
-	return s.relistDamage()
+	_ = rv.eraser.shredWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
+	return rv.entries.relistDamage()
 }
 
-func (s *Store) setRecovering(recovering bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.recovering = recovering
+func (rv *recoverer) setRecovering(recovering bool) {
+	rv.entries.mu.Lock()
+	defer rv.entries.mu.Unlock()
+	rv.entries.recovering = recovering
 }
 
 // restore installs a checkpoint's state, and adds the packs begun and the withdrawals saved since.
-func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
-	names, err := s.packDir.FS.List(s.packDir.Path)
+func (rv *recoverer) restore(state checkpointState, withdrawn withdrawals) error {
+	names, err := rv.packDir.FS.List(rv.packDir.Path)
 	if err != nil {
 		return err
 	}
-	packs, counted, err := s.savedTables(state)
+	packs, counted, err := rv.savedTables(state)
 	if err != nil {
 		return err
 	}
 	indexEmpty := len(packs) == 0
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.epoch.Store(max(s.epoch.Load(), state.Epoch))
-	s.restarted = s.epoch.Load()
-	s.counted = counted
-	s.released = map[object.ID]bool{}
+	rv.entries.mu.Lock()
+	defer rv.entries.mu.Unlock()
+	rv.entries.epoch.Store(max(rv.entries.epoch.Load(), state.Epoch))
+	rv.entries.restarted = rv.entries.epoch.Load()
+	rv.entries.counted = counted
+	rv.entries.released = map[object.ID]bool{}
 	for tree := range counted.all {
-		if !s.refs.IsHeld(tree) {
-			s.released[tree] = true
+		if !rv.refs.IsHeld(tree) {
+			rv.entries.released[tree] = true
 		}
 	}
-	s.garbage = nil
-	s.defragmented.Store(state.Defragmented)
-	s.miscounted = state.Miscounted
-	s.undercounted = state.Miscounted
-	s.spares = spares{lost: state.Lost.clone()}
-	s.overcounted = map[object.ID]int{}
+	rv.entries.garbage = nil
+	rv.entries.defragmented.Store(state.Defragmented)
+	rv.entries.miscounted = state.Miscounted
+	rv.entries.undercounted = state.Miscounted
+	rv.entries.spares = spares{lost: state.Lost.clone()}
+	rv.entries.overcounted = map[object.ID]int{}
 	for _, id := range slices.AppendSeq(state.Overcounted, maps.Keys(state.OldWithdrawals)) {
-		s.overcounted[id]++
+		rv.entries.overcounted[id]++
 	}
-	s.uncensused = setOf(state.Uncensused)
-	s.unreadableNode = nil
-	s.carriers = setOf(state.Carriers)
+	rv.entries.uncensused = setOf(state.Uncensused)
+	rv.entries.unreadableNode = nil
+	rv.entries.carriers = setOf(state.Carriers)
 	indexLost := indexEmpty && len(names) > 0
-	s.erasure = erasure{listMissed: state.ListMissed, cutShort: (state.CutShort || indexLost) && !s.wasErased(withdrawn)}
+	rv.entries.erasure = erasure{listMissed: state.ListMissed, cutShort: (state.CutShort || indexLost) && !rv.eraser.wasErased(withdrawn)}
 	for _, file := range state.Erasing {
-		s.erasure.begin(file)
+		rv.entries.erasure.begin(file)
 	}
-	s.withdrawn.Store(&state.Withdrawals)
-	s.setWithdrawals(withdrawn)
-	if s.remnants.orders == nil {
-		s.remnants.orders = withdrawn
+	rv.entries.withdrawn.Store(&state.Withdrawals)
+	rv.eraser.setWithdrawals(withdrawn)
+	if rv.entries.remnants.orders == nil {
+		rv.entries.remnants.orders = withdrawn
 	}
 	if indexEmpty {
-		s.miscounted = false
-		s.undercounted = false
+		rv.entries.miscounted = false
+		rv.entries.undercounted = false
 	}
-	s.recheckHeld()
-	s.damage.reset(state.Damaged, state.Scrubbed)
+	rv.entries.recheckHeld()
+	rv.entries.damage.reset(state.Damaged, state.Scrubbed)
 
 	for _, name := range names {
 		if number, ok := pack.ParseName(name); ok && packs[number] == nil {
@@ -136,17 +173,17 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 		}
 	}
 	for number, p := range packs {
-		p.file = s.packs.finished.Add(s.packDir.File(pack.Name(number), nil))
+		p.file = rv.entries.packs.finished.Add(rv.packDir.File(pack.Name(number), nil))
 		p.synced = p.Size
-		p.seen = s.epoch.Load()
-		if old := s.packs.get(number); old != nil {
+		p.seen = rv.entries.epoch.Load()
+		if old := rv.entries.packs.get(number); old != nil {
 			p.syncFailed = old.syncFailed
 		}
 	}
-	previous := s.packs.all()
-	s.packs.drop(previous...)
-	s.packs.add(slices.Collect(maps.Values(packs))...)
-	s.packs.newNames = true
+	previous := rv.entries.packs.all()
+	rv.entries.packs.drop(previous...)
+	rv.entries.packs.add(slices.Collect(maps.Values(packs))...)
+	rv.entries.packs.newNames = true
 	for _, old := range previous {
 		old.open = false
 		err = errors.Join(err, old.file.Close())
@@ -155,7 +192,7 @@ func (s *Store) restore(state checkpointState, withdrawn withdrawals) error {
 }
 
 // savedTables returns the packs and the counted trees that a checkpoint has.
-func (s *Store) savedTables(state checkpointState) (map[uint32]*packFile, countedTrees, error) {
+func (rv *recoverer) savedTables(state checkpointState) (map[uint32]*packFile, countedTrees, error) {
 	packs, counted := map[uint32]*packFile{}, newCountedTrees()
 	for _, p := range state.Packs {
 		p.Scraps = p.Scraps || (!state.MarksScraps && p.waste() > 0)
@@ -166,7 +203,7 @@ func (s *Store) savedTables(state checkpointState) (map[uint32]*packFile, counte
 		counted.add(tree)
 	}
 	var malformed error
-	err := s.index.EachRow(func(key, value []byte) {
+	err := rv.index.EachRow(func(key, value []byte) {
 		if len(key) == 1+len(object.ID{}) && key[0] == treeRow {
 			counted.all[object.ID(key[1:])] = struct{}{}
 			return
@@ -188,106 +225,64 @@ func setOf(ids []object.ID) map[object.ID]bool {
 
 // replay indexes the frames that follow the checkpoint in a pack. Of two copies
 // of an object the later wins, since it was written to heal or move the other.
-func (s *Store) replay(p *packFile, size int64) error {
+func (rv *recoverer) replay(p *packFile, size int64) error {
 	p.file.DropCache(p.Size)
 	// Since the checkpoint, a lost node may have been repaired with its subtree, and lost again.
-	s.mu.Lock()
-	p.Quarantined = p.Quarantined || len(s.spares.lost.Covered) > 0
-	s.mu.Unlock()
+	rv.entries.mu.Lock()
+	p.Quarantined = p.Quarantined || len(rv.entries.spares.lost.Covered) > 0
+	rv.entries.mu.Unlock()
 	var stuck error
 	intact, err := pack.Scan(p.file, p.Number, p.Size, size, func(item pack.Item) error {
-		found, err := s.index.Get(item.ID)
+		found, err := rv.index.Get(item.ID)
 		if err != nil {
 			return err
 		}
-		s.mu.Lock()
-		s.packs.grow(p, int64(item.Offset)+int64(item.Length))
-		s.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
-		s.mu.Unlock()
+		rv.entries.mu.Lock()
+		rv.entries.packs.grow(p, int64(item.Offset)+int64(item.Length))
+		rv.entries.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
+		rv.entries.mu.Unlock()
 		// With no room for checkpoints, go on in memory.
 		if stuck == nil {
-			stuck = s.checkpointIfDue()
+			stuck = rv.checkpoints.checkpointIfDue()
 		}
 		return nil
 	})
 	unread := errors.Is(err, pack.ErrUnreadable)
 	if unread {
-		s.log.Warn("found damage in the store", "pack", pack.Name(p.Number), "error", err)
+		rv.log.Warn("found damage in the store", "pack", pack.Name(p.Number), "error", err)
 	} else if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs.grow(p, size)
+	rv.entries.mu.Lock()
+	defer rv.entries.mu.Unlock()
+	rv.entries.packs.grow(p, size)
 	p.Flawed = p.Flawed || !intact
 	p.Unread = p.Unread || unread
 	return nil
 }
 
-// reread indexes what has become readable in packs whose replay met bad sectors.
-// The disk may have failed only for a moment, and they may have the only copy.
-func (s *Store) reread() error {
-	s.checkpointing.Lock() // so that none is deleted meanwhile
-	defer s.checkpointing.Unlock()
-	for _, p := range s.packs.all() {
-		s.mu.Lock()
-		state := p.packState
-		s.mu.Unlock()
-		if !state.Unread {
-			continue
-		}
-		var wanted map[object.ID]bool // nil for all
-		if state.Withdrawn {          // the index also lacks what has been shredded
-			wanted = s.lackedBlobs()
-		}
-		_, err := s.scan(p, func(item pack.Item) error {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			found, err := s.index.Get(item.ID)
-			if err == nil && !found.Exists() && s.keptForRereading(p) && (wanted == nil || wanted[item.ID]) {
-				s.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
-				p.drained = false
-			}
-			return err
-		})
-		if s.index.Damaged() {
-			return err
-		}
-		s.mu.Lock()
-		p.Unread = p.Unread && err != nil
-		s.mu.Unlock()
-	}
-	return nil
-}
-
-// lackedBlobs returns all that the held trees lack, or nil if a node that can't be read may hide more.
-func (s *Store) lackedBlobs() map[object.ID]bool {
-	lacked := map[object.ID]bool{}
-	unseen, err := s.walk(context.Background(), asNodes(s.uncounted()), func(c child) bool {
-		if !c.Exists() {
-			lacked[c.ID] = true
-		}
-		return !c.Sealed
-	})
-	if err != nil || len(unseen) > 0 {
-		return nil
-	}
-	return lacked
-}
-
-// keptForRereading reports whether a pack's unread frames may be what a held tree lacks.
-// The caller holds mu.
-func (s *Store) keptForRereading(p *packFile) bool {
-	return p.Unread && len(s.uncountedLocked()) > 0
-}
-
 // rebuild throws the index away and makes a new one. The caller holds the gate exclusively.
-func (s *Store) rebuild() error {
-	s.log.Warn("the store's index is damaged; rebuilding it from the packs")
-	s.background.Wait()
-	s.rebuilding.Store(true)
-	if err := s.index.Reset(); err != nil {
+func (rv *recoverer) rebuild() error {
+	rv.log.Warn("the store's index is damaged; rebuilding it from the packs")
+	rv.gate.background.Wait()
+	rv.gate.rebuilding.Store(true)
+	if err := rv.index.Reset(); err != nil {
 		return fmt.Errorf("discard the index: %w", err)
 	}
-	return s.recover(nil)
+	return rv.recover(nil)
+}
+
+func (rv *recoverer) rebuildIfDamaged() error {
+	if !rv.index.Damaged() && !rv.gate.rebuilding.Load() {
+		return nil
+	}
+	rv.gate.changes.Lock()
+	defer rv.gate.changes.Unlock()
+	if rv.gate.closed.Load() {
+		return ErrClosed
+	}
+	if !rv.index.Damaged() && !rv.gate.rebuilding.Load() {
+		return nil // another caller came first
+	}
+	return rv.rebuild()
 }

@@ -2,10 +2,10 @@ package store
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/catalog"
+	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/refs"
 )
 
@@ -57,50 +57,16 @@ func (s *Store) keep(trees []object.ID, name func() error) error {
 	})
 }
 
-// count seals a held tree and gives its root the one reference that it gets for
-// being held.
-func (s *Store) count(ctx context.Context, tree object.ID) error {
-	if tree.IsZero() {
-		return nil
-	}
-	s.Expect(tree)
-	if err := s.seal(ctx, tree); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.counted.has(tree) {
-		found, err := s.index.Get(tree)
-		if err != nil {
-			return err
-		}
-		if !found.Sealed {
-			return &MissingError{[]object.ID{tree}} // freed since it was sealed
-		}
-		s.addRef(found.Item)
-		s.counted.add(tree)
-	}
-	s.refs.SetIncomplete(tree, false)
-	return nil
-}
-
-func (s *Store) loadRefs() (err error) {
-	if s.refs, err = refs.Load(reservedCatalog{s.catalog, s}, s.wakeMaintenance); err != nil {
-		return fmt.Errorf("read the catalog: %w", err)
-	}
-	return nil
-}
-
 // reservedCatalog is the catalog, with writes that may spend the reserve.
 type reservedCatalog struct {
 	*catalog.Catalog
-	store *Store
+	reserve *disk.Reserve
 }
 
 func (c reservedCatalog) SetAll(values map[string][]byte) error {
-	return wrapStep("write the catalog", c.store.withReserve(func() error { return c.Catalog.SetAll(values) }))
+	return wrapStep("write the catalog", c.reserve.Spend(func() error { return c.Catalog.SetAll(values) }))
 }
 
 func (c reservedCatalog) SetLazily(key string, value []byte) error {
-	return c.store.writeCatalog(c.Catalog.SetLazily, key, value)
+	return wrapStep("write the catalog", c.reserve.Spend(func() error { return c.Catalog.SetLazily(key, value) }))
 }

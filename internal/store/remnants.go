@@ -23,9 +23,9 @@ import (
 // remnants caches them, for readers.
 type remnants struct {
 	finding sync.Mutex
-	current atomic.Pointer[map[object.ID]bool] // nil when out of date; changes under [Store.mu]
+	current atomic.Pointer[map[object.ID]bool] // nil when out of date; changes under [entryTable.mu]
 
-	// The rest is under [Store.mu].
+	// The rest is under [entryTable.mu].
 	orders  withdrawals        // the last that were given, even if they couldn't be saved
 	watched map[object.ID]bool // the entries that the last search read
 	changes int
@@ -44,19 +44,19 @@ func (r *remnants) account(old index.Item, e index.Entry) {
 }
 
 // currentRemnants returns a set that must not be changed.
-func (s *Store) currentRemnants() map[object.ID]bool {
-	if found := s.remnants.current.Load(); found != nil {
+func (wh *withholder) currentRemnants() map[object.ID]bool {
+	if found := wh.entries.remnants.current.Load(); found != nil {
 		return *found
 	}
-	s.remnants.finding.Lock()
-	defer s.remnants.finding.Unlock()
-	if found := s.remnants.current.Load(); found != nil {
+	wh.entries.remnants.finding.Lock()
+	defer wh.entries.remnants.finding.Unlock()
+	if found := wh.entries.remnants.current.Load(); found != nil {
 		return *found
 	}
 	// The counts may change under a search, and a reader can't wait for them to settle.
 	const tries = 3
 	for try := 1; ; try++ {
-		if found, settled := s.findRemnants(); settled || try == tries {
+		if found, settled := wh.findRemnants(); settled || try == tries {
 			return found
 		}
 	}
@@ -64,24 +64,24 @@ func (s *Store) currentRemnants() map[object.ID]bool {
 
 // A remnantSearch takes counts away on paper.
 type remnantSearch struct {
-	store  *Store
-	taken  map[object.ID]int64
-	found  map[object.ID]bool
-	failed bool // a read did, and may not next time
+	withholder *withholder
+	taken      map[object.ID]int64
+	found      map[object.ID]bool
+	failed     bool // a read did, and may not next time
 }
 
-func (s *Store) findRemnants() (found map[object.ID]bool, settled bool) {
-	s.mu.Lock()
-	orders, began := s.remnants.orders, s.remnants.changes
-	s.remnants.watched = map[object.ID]bool{}
-	carriers := maps.Clone(s.carriers)
+func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
+	wh.entries.mu.Lock()
+	orders, began := wh.entries.remnants.orders, wh.entries.remnants.changes
+	wh.entries.remnants.watched = map[object.ID]bool{}
+	carriers := maps.Clone(wh.entries.carriers)
 	uncensused := map[object.ID]bool{}
 	for file, w := range orders {
-		uncensused[file] = s.overcounted[file] > 0 || !w.equal(s.withdrawals()[file])
+		uncensused[file] = wh.entries.overcounted[file] > 0 || !w.equal(wh.entries.withdrawals()[file])
 	}
-	s.mu.Unlock()
+	wh.entries.mu.Unlock()
 
-	search := remnantSearch{store: s, taken: map[object.ID]int64{}, found: map[object.ID]bool{}}
+	search := remnantSearch{withholder: wh, taken: map[object.ID]int64{}, found: map[object.ID]bool{}}
 	for file, w := range orders {
 		if w.Lifted {
 			continue
@@ -94,7 +94,7 @@ func (s *Store) findRemnants() (found map[object.ID]bool, settled bool) {
 			search.take(ref, counts)
 		}
 	}
-	s.dropOwnCarriers(carriers)
+	wh.dropOwnCarriers(carriers)
 	for id := range carriers {
 		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool {
 			w, ordered := orders[ref.File]
@@ -102,28 +102,28 @@ func (s *Store) findRemnants() (found map[object.ID]bool, settled bool) {
 		})
 	}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.remnants.changes != began || search.failed {
+	wh.entries.mu.Lock()
+	defer wh.entries.mu.Unlock()
+	if wh.entries.remnants.changes != began || search.failed {
 		return search.found, false
 	}
-	s.remnants.current.Store(&search.found)
+	wh.entries.remnants.current.Store(&search.found)
 	return search.found, true
 }
 
 // dropOwnCarriers takes out of a set the nodes of trees that hold no published files. If a piece
 // of the record has the bytes of a file that is taken down, it is as another file that contains it.
-func (s *Store) dropOwnCarriers(carriers map[object.ID]bool) {
+func (wh *withholder) dropOwnCarriers(carriers map[object.ID]bool) {
 	if len(carriers) == 0 {
 		return
 	}
 	var trees []object.ID
-	for _, ref := range s.Refs() {
+	for _, ref := range wh.refs.All() {
 		if !ref.Kind.HasFiles() {
 			trees = append(trees, ref.Tree)
 		}
 	}
-	_, _ = s.walk(context.Background(), asNodes(trees), func(c child) bool { // a failure only withholds more
+	_, _ = wh.reader.walk(context.Background(), asNodes(trees), func(c child) bool { // a failure only withholds more
 		defer delete(carriers, c.ID)
 		return carriers[c.ID]
 	})
@@ -131,11 +131,11 @@ func (s *Store) dropOwnCarriers(carriers map[object.ID]bool) {
 
 // take lowers an object's count. If none is left it is a remnant, and its own counts go too.
 func (r *remnantSearch) take(ref manifest.Ref, counts int64) {
-	s := r.store
-	s.mu.Lock()
-	s.remnants.watched[ref.ID] = true
-	s.mu.Unlock()
-	stored, err := s.index.Get(ref.ID)
+	wh := r.withholder
+	wh.entries.mu.Lock()
+	wh.entries.remnants.watched[ref.ID] = true
+	wh.entries.mu.Unlock()
+	stored, err := wh.index.Get(ref.ID)
 	if err != nil {
 		r.failed = true
 		return
@@ -155,12 +155,12 @@ func (r *remnantSearch) take(ref manifest.Ref, counts int64) {
 
 // takeFromChildren is take for each object that a node counts only for the chosen references.
 func (r *remnantSearch) takeFromChildren(id object.ID, counts int64, chosen func(manifest.Ref) bool) {
-	node, err := r.store.storedNode(context.Background(), id)
+	node, err := r.withholder.reader.storedNode(context.Background(), id)
 	if err != nil {
 		r.failed = r.failed || !errors.Is(err, fail.ErrCorrupt) // its repair is a change that is watched
 		return
 	}
-	needed := slices.DeleteFunc(slices.Collect(node.Refs()), r.store.Withdrawn)
+	needed := slices.DeleteFunc(slices.Collect(node.Refs()), r.withholder.entries.Withdrawn)
 	done := map[object.ID]bool{}
 	for _, ref := range needed {
 		done[ref.ID] = done[ref.ID] || !chosen(ref)

@@ -48,22 +48,22 @@ var errIncomplete = errors.New("incomplete")
 // keep it so. It costs only the nodes that are not yet sealed. It fails with a
 // [*MissingError], or with [fail.ErrCorrupt] if a node is malformed or misstates
 // a size. The node itself is kept only by a lease or a ref.
-func (s *Store) Seal(ctx context.Context, node object.ID) error {
-	if err := s.beginChange(); err != nil {
+func (rc *refCounter) Seal(ctx context.Context, node object.ID) error {
+	if err := rc.gate.beginChange(); err != nil {
 		return err
 	}
-	defer s.endChange()
-	return s.seal(ctx, node)
+	defer rc.gate.endChange()
+	return rc.seal(ctx, node)
 }
 
 // SealReady goes through the nodes in order, and seals each whose children are all present and
 // sealed by then. It returns the others, for [Store.Seal]. It takes the store's lock once for
 // many nodes, so that it doesn't queue behind writers for each.
-func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object.ID, err error) {
-	if err := s.beginChange(); err != nil {
+func (rc *refCounter) SealReady(ctx context.Context, nodes []object.ID) (left []object.ID, err error) {
+	if err := rc.gate.beginChange(); err != nil {
 		return nil, err
 	}
-	defer s.endChange()
+	defer rc.gate.endChange()
 	type prepared struct {
 		node    index.Found
 		content nodeContent
@@ -72,12 +72,12 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 		ready := make([]prepared, 0, len(group))
 		for _, id := range group {
 			p := prepared{}
-			decoded, err := s.loadNode(ctx, id)
+			decoded, err := rc.reader.loadNode(ctx, id)
 			if err == nil {
-				p.node, err = s.protect(id)
+				p.node, err = rc.protect(id)
 			}
 			if err == nil {
-				p.content, err = s.contentOf(decoded)
+				p.content, err = rc.reader.contentOf(decoded)
 			}
 			if err != nil {
 				left = append(left, id)
@@ -85,30 +85,30 @@ func (s *Store) SealReady(ctx context.Context, nodes []object.ID) (left []object
 			}
 			ready = append(ready, p)
 		}
-		w := sealer{store: s, limit: maxMissing}
-		s.mu.Lock()
+		w := sealer{counter: rc, limit: maxMissing}
+		rc.entries.mu.Lock()
 		for _, p := range ready {
 			if w.attach(p.node, p.content) != nil {
 				left = append(left, p.node.ID)
 			}
 		}
-		s.mu.Unlock()
-		if err := cmp.Or(s.checkpointIfDue(), ctx.Err()); err != nil {
+		rc.entries.mu.Unlock()
+		if err := cmp.Or(rc.checkpoints.checkpointIfDue(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
 	return left, nil
 }
 
-func (s *Store) seal(ctx context.Context, node object.ID) error {
-	return (&sealer{store: s, limit: maxMissing}).sealTree(ctx, node)
+func (rc *refCounter) seal(ctx context.Context, node object.ID) error {
+	return (&sealer{counter: rc, limit: maxMissing}).sealTree(ctx, node)
 }
 
 func (w *sealer) sealTree(ctx context.Context, node object.ID) error {
 	if node.IsZero() {
 		return nil
 	}
-	found, err := w.store.protect(node)
+	found, err := w.counter.protect(node)
 	if err != nil {
 		return err
 	}
@@ -122,8 +122,8 @@ func (w *sealer) sealTree(ctx context.Context, node object.ID) error {
 
 // sealer is one walk through the unsealed part of a tree.
 type sealer struct {
-	store *Store
-	limit int // of the missing objects that it lists
+	counter *refCounter
+	limit   int // of the missing objects that it lists
 	// held is for a tree that the store has taken already. A damaged blob then counts as
 	// present, as it would have under the old seal, and a full disk doesn't stop the walk.
 	held bool
@@ -136,7 +136,7 @@ type sealer struct {
 }
 
 func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
-	s := w.store
+	rc := w.counter
 	switch {
 	case !readable(node.Entry):
 		return w.miss(node.ID)
@@ -149,31 +149,31 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	decoded, err := s.loadNode(ctx, node.ID)
+	decoded, err := rc.reader.loadNode(ctx, node.ID)
 	if err != nil {
-		if now, lookupErr := s.index.Refresh(node); lookupErr == nil && !readable(now.Entry) {
+		if now, lookupErr := rc.index.Refresh(node); lookupErr == nil && !readable(now.Entry) {
 			return w.miss(node.ID)
 		}
 		return err
 	}
-	content, err := s.contentOf(decoded)
+	content, err := rc.reader.contentOf(decoded)
 	children := content.children
 	if err == nil {
 		err = w.sealChildren(ctx, children, depth)
 	}
 	// Sealing the children took time. Read what has changed before taking the lock.
 	if err == nil && slices.ContainsFunc(children, func(c child) bool { return c.needsSeal() }) {
-		err = s.lookUp(children)
+		err = rc.entries.lookUp(children)
 	}
 	if err == nil {
-		s.mu.Lock()
+		rc.entries.mu.Lock()
 		err = w.attach(node, content)
-		s.mu.Unlock()
+		rc.entries.mu.Unlock()
 	}
 	if err != nil || w.unsaved.Load() {
 		return err
 	}
-	if err := s.checkpointIfDue(); err != nil {
+	if err := rc.checkpoints.checkpointIfDue(); err != nil {
 		if !w.held {
 			return err
 		}
@@ -197,9 +197,9 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 			return nil
 		}
 		select {
-		case w.store.helpers <- struct{}{}:
+		case w.counter.helpers <- struct{}{}:
 			g.Go(func() error {
-				defer func() { <-w.store.helpers }()
+				defer func() { <-w.counter.helpers }()
 				return descend()
 			})
 		default:
@@ -215,21 +215,21 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 // attach checks a node's children and counts them, in one step as far as the
 // collector can see. That step alone decides whether a subtree is whole. The caller holds mu.
 func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
-	s := w.store
-	node, err = s.index.Refresh(node)
+	rc := w.counter
+	node, err = rc.index.Refresh(node)
 	if err != nil || node.Sealed {
 		return err
 	}
 	if !readable(node.Entry) {
 		return w.miss(node.ID)
 	}
-	if content.withdrawn != s.withdrawn.Load() {
-		if content.children, err = s.children(content.Node); err != nil {
+	if content.withdrawn != rc.entries.withdrawn.Load() {
+		if content.children, err = rc.reader.children(content.Node); err != nil {
 			return err
 		}
 	}
 	children := content.children
-	if err := s.refresh(children); err != nil {
+	if err := rc.entries.refresh(children); err != nil {
 		return err
 	}
 	for _, c := range children {
@@ -246,18 +246,18 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	if err != nil {
 		return err
 	}
-	s.observe(node.ID, content.Node)
+	rc.entries.observe(node.ID, content.Node)
 	for _, c := range distinct(children) {
 		if c.base != nil {
-			s.index.Add(c.ID, +1, 0)
+			rc.index.Add(c.ID, +1, 0)
 		} else {
-			s.addRef(c.Item)
+			rc.entries.addRef(c.Item)
 		}
 	}
 	sealed := node.Entry
 	sealed.Sealed = true
-	sealed.Seen = s.epoch.Load()
-	s.set(node.Item, sealed)
+	sealed.Seen = rc.entries.epoch.Load()
+	rc.entries.set(node.Item, sealed)
 	return nil
 }
 
@@ -290,90 +290,6 @@ func (w *sealer) missUnlessExplained(id object.ID) error {
 		return errIncomplete
 	}
 	return w.miss(id)
-}
-
-// child is a node's reference with the entry that it leads to.
-type child struct {
-	ref manifest.Ref
-	index.Found
-	// base, unless nil, is a tree that has the same reference. The entry has then not been read.
-	base *object.ID
-}
-
-func (c *child) needsSeal() bool { return c.ref.Node && !c.Sealed && c.base == nil }
-
-// nodeContent is a node with its children, as they were under some withdrawals.
-type nodeContent struct {
-	*manifest.Node
-	children  []child
-	withdrawn *withdrawals
-}
-
-// contentOf is children, but doesn't look up those that a base vouches for.
-func (s *Store) contentOf(node *manifest.Node) (nodeContent, error) {
-	withdrawn := s.withdrawn.Load()
-	children := childrenOf(node, *withdrawn)
-	s.findBases(children)
-	return nodeContent{node, children, withdrawn}, s.lookUp(children)
-}
-
-// children looks up what a node points to, sorted by ID. An ID repeats only if
-// the node says different things of it: a file's bytes can equal a node's.
-func (s *Store) children(node *manifest.Node) ([]child, error) {
-	children := childrenOf(node, s.withdrawals())
-	if err := s.lookUp(children); err != nil {
-		return nil, err
-	}
-	return children, nil
-}
-
-func childrenOf(node *manifest.Node, withdrawn withdrawals) []child {
-	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
-	for ref := range node.Refs() {
-		if !withdrawn.covers(ref) {
-			refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
-		}
-	}
-	slices.SortFunc(refs, func(a, b manifest.Ref) int { return compareIDs(a.ID, b.ID) })
-	refs = slices.Compact(refs)
-	children := make([]child, len(refs))
-	for i, ref := range refs {
-		children[i].ref = ref
-		children[i].ID = ref.ID
-	}
-	return children
-}
-
-// refresh brings the children's entries up to date, but for those that a base still vouches for.
-// The caller holds mu.
-func (s *Store) refresh(children []child) error {
-	s.checkBases(children)
-	return s.lookUp(children)
-}
-
-// lookUp brings up to date the entries of the children that have no base.
-func (s *Store) lookUp(children []child) (err error) {
-	for i := range children {
-		c := &children[i]
-		if c.base != nil {
-			continue
-		}
-		if c.Found, err = s.index.Refresh(c.Found); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func distinct(children []child) []child {
-	return slices.CompactFunc(children, func(a, b child) bool { return a.ID == b.ID })
-}
-
-// addRef raises an object's count. The caller holds mu.
-func (s *Store) addRef(item index.Item) {
-	e := item.Entry
-	e.Refs++
-	s.set(item, e)
 }
 
 func compareIDs(a, b object.ID) int { return bytes.Compare(a[:], b[:]) }

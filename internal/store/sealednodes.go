@@ -16,16 +16,16 @@ const sortedBatch = 1 << 17
 
 // eachSealed calls visit for the sealed nodes, in the order in which they lie on the disk. It may
 // leave out those that it has read and found to be of no interest.
-func (s *Store) eachSealed(ctx context.Context, interesting func(*manifest.Node) bool, visit func(index.Item) error) error {
+func (rd *objectReader) eachSealed(ctx context.Context, interesting func(*manifest.Node) bool, visit func(index.Item) error) error {
 	scanned := map[uint32]int64{} // how far
-	for _, p := range s.packs.all() {
-		s.mu.Lock()
+	for _, p := range rd.entries.packs.all() {
+		rd.entries.mu.Lock()
 		state := p.packState
-		s.mu.Unlock()
+		rd.entries.mu.Unlock()
 		if state.Unsorted || state.Nodes <= state.Objects*9/10 {
 			continue
 		}
-		intact, err := s.scanNodes(ctx, p, interesting, visit)
+		intact, err := rd.scanNodes(ctx, p, interesting, visit)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (s *Store) eachSealed(ctx context.Context, interesting func(*manifest.Node)
 		batch = batch[:0]
 		return nil
 	}
-	err := s.index.Each(func(item index.Item) error {
+	err := rd.index.Each(func(item index.Item) error {
 		if item.Sealed && (item.Damaged || int64(item.Offset) >= scanned[item.Pack]) {
 			batch = append(batch, item)
 		}
@@ -60,10 +60,12 @@ func (s *Store) eachSealed(ctx context.Context, interesting func(*manifest.Node)
 }
 
 // scanNodes is eachSealed for one pack. Failed reads only leave it not intact.
-func (s *Store) scanNodes(ctx context.Context, p *packFile, interesting func(*manifest.Node) bool, visit func(index.Item) error) (intact bool, failed error) {
+func (rd *objectReader) scanNodes(
+	ctx context.Context, p *packFile, interesting func(*manifest.Node) bool, visit func(index.Item) error,
+) (intact bool, failed error) {
 	buf := object.BorrowBuffer()
 	defer buf.Return()
-	intact, _ = s.scan(p, func(frame pack.Item) error {
+	intact, _ = rd.scan(p, func(frame pack.Item) error {
 		o, err := frame.VerifyInto(buf[:])
 		if err != nil {
 			return err
@@ -72,7 +74,7 @@ func (s *Store) scanNodes(ctx context.Context, p *packFile, interesting func(*ma
 			return ctx.Err()
 		}
 		var item index.Item
-		if item, failed = s.index.Locate(o.ID); item.Sealed {
+		if item, failed = rd.index.Locate(o.ID); item.Sealed {
 			failed = visit(item)
 		}
 		return failed

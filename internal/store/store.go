@@ -20,7 +20,8 @@
 //   - A checkpoint is saved only after the packs and the catalog that it relies on.
 //   - A pack is deleted only when no checkpoint on disk points into it.
 //
-// collect.go explains how objects are freed.
+// collect.go explains how objects are freed, base.go why an update reads only what changed, and
+// layout.go how files stay together on the disk.
 package store
 
 import (
@@ -29,17 +30,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
-	"github.com/harborline/slipway/internal/store/overlap"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/units"
 )
@@ -92,81 +88,39 @@ type Options struct {
 	FS FS
 }
 
-// Store is one process's hold on a store folder. All its methods are safe for
-// concurrent use.
+// Store is one process's hold on a store folder. All its methods are safe for concurrent use.
 //
-// Locks are taken in the order of the fields below.
+// It is made of parts, each of which keeps one invariant, and uses only those above it here.
+//
+// Locks are taken in this order: withdrawing, rereading, changes, collecting, checkpointing,
+// syncing, a lane, the reserve, leasing, mu. The refs may be read under any of them.
 type Store struct {
-	options    Options
-	minPack    int64
-	log        *slog.Logger
-	dir        disk.Dir
-	packDir    disk.Dir
-	lock       io.Closer
-	index      *index.Index
-	catalog    *catalog.Catalog
-	nodes      *manifest.Cache
-	budget     int                            // of memory
-	overlap    atomic.Pointer[overlap.Finder] // changes under mu
-	baseReads  atomic.Int64
-	savedReads atomic.Int64  // the reads up to the last checkpoint
-	tableLimit int           // changed index entries that call for a checkpoint
-	wake       chan struct{} // tells Maintain that there may be work
-	urgent     chan struct{} // and that it should not wait for more
-	helpers    chan struct{} // a token for each goroutine that Seal may add
-	background sync.WaitGroup
+	*changeGate
+	*entryTable
+	*objectReader
+	*diskSpace
+	*leaser
+	*packWriter
+	*checkpointer
+	*refCounter
+	*compactor
+	*withholder
+	*eraser
+	*recoverer
+	*collector
+	*scrubber
+	*defragmenter
 
-	withdrawing sync.Mutex
-	rereading   sync.Mutex
-	nextReread  time.Time // under rereading
-
-	// gate is shared by everything that changes the store, and held exclusively to
-	// close it or rebuild its index. Reads do not take it.
-	gate       sync.RWMutex
-	closed     atomic.Bool
-	rebuilding atomic.Bool                 // a miss in the index proves nothing
-	withdrawn  atomic.Pointer[withdrawals] // changes under mu
-
-	collecting    sync.Mutex
-	checkpointing sync.Mutex
-	postponed     atomic.Bool // no checkpoint is due until a recount has ended
-	flushing      atomic.Bool // a background checkpoint has been started
-	syncing       sync.Mutex
-	lanes         lanes
-	warmer        indexWarmer
-	defragmented  atomic.Uint64 // the last version whose files were
-	reserve       *disk.Reserve // for clean-up on a full disk
-	diskLimit     atomic.Int64  // 0 for none
-	full          atomic.Bool   // the last new object found no room
-	leasing       sync.Mutex    // orders changes to leases
-	refs          *refs.List    // may be read under mu
-
-	// mu orders changes to index entries and guards what is derived from them.
-	mu             sync.Mutex
-	packs          packTable
-	epoch          atomic.Uint32     // rises with each lease; may be read without mu
-	restarted      uint32            // the epoch in which the index was last recovered
-	leases         map[string]uint32 // the epoch in which each began
-	counted        countedTrees
-	released       map[object.ID]bool // counted trees that may no longer be held
-	garbage        []object.ID        // objects that have lost their last reference
-	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
-	unreadableNode *unreadableNode
-	miscounted     bool               // the counts and seals may be untrue; see recount.go
-	undercounted   bool               // and a count may be too low
-	overcounted    map[object.ID]int  // the changes to each withdrawal that no census has covered
-	census         *census            // nil unless one is under way
-	uncensused     map[object.ID]bool // the sealed nodes that a census couldn't read
-	// carriers are the sealed nodes above an entry that counts a file against an order in force,
-	// as in a publish that the order overtook. No lease keeps them.
-	carriers   map[object.ID]bool
-	remnants   remnants
-	erasure    erasure
-	recovering bool
-	damage     damage
-	spares     spares
-	arrivals   map[object.ID]*arrival
-	onArrival  func(object.ID) // nil until OnArrival
+	// The settings and the open files, of which each part is given those that it needs.
+	options Options
+	minPack int64
+	log     *slog.Logger
+	dir     disk.Dir
+	packDir disk.Dir
+	lock    io.Closer
+	catalog *catalog.Catalog
+	refs    *refs.List
+	index   *index.Index
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
@@ -175,38 +129,13 @@ func Open(dir string, o Options) (*Store, error) { return openSized(dir, o, minP
 
 // openSized is Open with the size below which no pack is closed.
 func openSized(dir string, o Options, minPack int64) (*Store, error) {
-	s := newStore(dir, o, minPack)
+	s := &Store{options: o, minPack: minPack, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler))}
+	s.dir = disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir}
+	s.packDir = s.dir.Sub(packDirName)
 	if err := s.open(); err != nil {
-		s.shut()
 		return nil, fmt.Errorf("open store %s: %w", dir, errors.Join(err, s.release()))
 	}
 	return s, nil
-}
-
-func newStore(dir string, o Options, minPack int64) *Store {
-	const tableEntryBytes = 128 // in a map, at its average load
-	budget := int(cmp.Or(o.MemoryBudget, 32<<20))
-	s := &Store{
-		options:    o,
-		minPack:    minPack,
-		warmer:     indexWarmer{limit: warmShare * int64(budget), due: make(chan struct{}, 1)},
-		budget:     budget,
-		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		dir:        disk.Dir{FS: cmp.Or(o.FS, disk.OS), Path: dir},
-		tableLimit: budget / 4 / tableEntryBytes, // as much again may be frozen
-		wake:       make(chan struct{}, 1),
-		urgent:     make(chan struct{}, 1),
-		helpers:    make(chan struct{}, parallelism()-1),
-		arrivals:   map[object.ID]*arrival{},
-	}
-	s.packs.finished.Size = o.OpenPacks
-	s.SetDiskLimit(o.DiskLimit)
-	s.packDir = s.dir.Sub(packDirName)
-	s.nodes = manifest.NewCache(s, budget/2)
-	s.forgetBases(nil)
-	s.damage.changed = make(chan struct{})
-	s.damage.supplied = s.urgent
-	return s
 }
 
 func (s *Store) open() (err error) {
@@ -218,7 +147,7 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("lock it (is another slipway using it?): %w", err)
 	}
 	s.lock = lock
-	s.reserve = disk.OpenReserve(s.dir)
+	reserve := disk.OpenReserve(s.dir)
 	var skipped int
 	if s.catalog, skipped, err = catalog.Open(s.dir, s.catalogPadding()); err != nil {
 		return err
@@ -226,22 +155,22 @@ func (s *Store) open() (err error) {
 	if skipped > 0 {
 		s.log.Warn("skipped torn or damaged lines in the store's catalog", "lines", skipped)
 	}
-	if err := errors.Join(s.loadRefs(), s.loadLeases()); err != nil {
-		return err
+	if s.refs, err = refs.Load(reservedCatalog{s.catalog, reserve}, func() { s.wakeMaintenance() }); err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
 	}
 	var state []byte
 	if s.index, state, err = index.Open(s.dir.Sub(indexDirName)); err != nil {
 		return err
 	}
-	s.gate.Lock()
-	defer s.gate.Unlock()
-	if !s.index.Damaged() {
-		err = s.recover(state)
+	s.assemble(reserve)
+	if err := s.loadLeases(); err != nil {
+		return err
 	}
-	if s.index.Damaged() {
-		return s.rebuild()
+	if err := s.start(state); err != nil {
+		s.shut()
+		return err
 	}
-	return err
+	return nil
 }
 
 // Close saves a checkpoint, so that the next Open has nothing to redo, and
@@ -256,17 +185,10 @@ func (s *Store) Close() error {
 	return errors.Join(s.checkpoint(), s.release())
 }
 
-// shut waits out all changes and refuses new ones. It reports whether it was first.
-func (s *Store) shut() (first bool) {
-	s.gate.Lock()
-	first = !s.closed.Swap(true)
-	s.gate.Unlock()
-	s.background.Wait()
-	return first
-}
-
-func (s *Store) release() error {
-	err := s.packs.close()
+func (s *Store) release() (err error) {
+	if s.entryTable != nil {
+		err = s.packs.close()
+	}
 	if s.index != nil {
 		err = errors.Join(err, s.index.Close())
 	}
@@ -277,51 +199,6 @@ func (s *Store) release() error {
 		err = errors.Join(err, s.lock.Close())
 	}
 	return err
-}
-
-// beginChange takes the gate for a change to the store. Unless it fails, endChange must follow.
-func (s *Store) beginChange() error {
-	s.gate.RLock()
-	if err := s.usable(); err != nil {
-		s.gate.RUnlock()
-		return err
-	}
-	return nil
-}
-
-func (s *Store) endChange() {
-	s.gate.RUnlock()
-	if s.index.Damaged() {
-		s.wakeMaintenance()
-	}
-}
-
-// change runs work between beginChange and endChange.
-func (s *Store) change(work func() error) error {
-	if err := s.beginChange(); err != nil {
-		return err
-	}
-	defer s.endChange()
-	return work()
-}
-
-func (s *Store) usable() error {
-	switch {
-	case s.closed.Load():
-		return ErrClosed
-	case s.rebuilding.Load():
-		return ErrRebuilding
-	}
-	return nil
-}
-
-func (s *Store) wakeMaintenance() { signal(s.wake) }
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // Stats describe a store at one moment.
@@ -346,4 +223,12 @@ func (s *Store) Stats() Stats {
 	stats.Damaged = s.damage.flagged + len(s.damage.wanted)
 	stats.LiveBytes = s.packs.live
 	return stats
+}
+
+// catalogPadding is the room that the catalog keeps, to record an expiry on a full disk.
+func (s *Store) catalogPadding() int64 {
+	if s.options.NoReserve {
+		return 0
+	}
+	return s.minPack / 4
 }

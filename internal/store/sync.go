@@ -12,73 +12,73 @@ import (
 )
 
 // Sync makes every object put so far durable, and every lease.
-func (s *Store) Sync() error {
-	if err := s.beginChange(); err != nil {
+func (pw *packWriter) Sync() error {
+	if err := pw.gate.beginChange(); err != nil {
 		return err
 	}
-	defer s.endChange()
-	s.lanes.unsynced.Store(0)
-	return s.syncAll()
+	defer pw.gate.endChange()
+	pw.lanes.unsynced.Store(0)
+	return pw.syncAll()
 }
 
-func (s *Store) syncAll() error {
-	if err := s.syncPacks(); err != nil {
+func (pw *packWriter) syncAll() error {
+	if err := pw.syncPacks(); err != nil {
 		return err
 	}
-	return wrapStep("sync the catalog", s.withReserve(s.catalog.Sync))
+	return wrapStep("sync the catalog", pw.space.withReserve(pw.catalog.Sync))
 }
 
-func (s *Store) syncPacks() error {
-	s.syncing.Lock()
-	defer s.syncing.Unlock()
-	if err := s.rescue(); err != nil {
+func (pw *packWriter) syncPacks() error {
+	pw.syncing.Lock()
+	defer pw.syncing.Unlock()
+	if err := pw.rescue(); err != nil {
 		return err
 	}
-	s.mu.Lock()
+	pw.entries.mu.Lock()
 	sizes := map[*packFile]int64{}
-	for _, p := range s.packs.unsynced {
+	for _, p := range pw.entries.packs.unsynced {
 		if !p.syncFailed {
 			sizes[p] = p.Size
 		}
 	}
-	newNames := s.packs.newNames
-	s.packs.newNames = false
-	s.mu.Unlock()
+	newNames := pw.entries.packs.newNames
+	pw.entries.packs.newNames = false
+	pw.entries.mu.Unlock()
 
 	var g errgroup.Group
-	g.SetLimit(len(s.lanes.content))
+	g.SetLimit(len(pw.lanes.content))
 	for p, size := range sizes {
 		g.Go(func() error {
-			finished, err := s.syncPack(p, size)
+			finished, err := pw.syncPack(p, size)
 			if finished {
-				s.packs.finished.Add(p.file)
+				pw.entries.packs.finished.Add(p.file)
 			}
 			return wrapStep("sync "+pack.Name(p.Number), err)
 		})
 	}
 	var err error
 	if newNames {
-		err = wrapStep("sync the packs' folder", s.packDir.Sync())
+		err = wrapStep("sync the packs' folder", pw.packDir.Sync())
 	}
 	failed := errors.Join(err, g.Wait())
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs.newNames = s.packs.newNames || err != nil
-	s.packs.unsynced = slices.DeleteFunc(s.packs.unsynced, func(p *packFile) bool { return p.synced == p.Size })
+	pw.entries.mu.Lock()
+	defer pw.entries.mu.Unlock()
+	pw.entries.packs.newNames = pw.entries.packs.newNames || err != nil
+	pw.entries.packs.unsynced = slices.DeleteFunc(pw.entries.packs.unsynced, func(p *packFile) bool { return p.synced == p.Size })
 	return failed
 }
 
 // syncPack also reports whether the pack is now durable to its final length.
-func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
+func (pw *packWriter) syncPack(p *packFile, size int64) (finished bool, err error) {
 	err = p.file.Sync()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	pw.entries.mu.Lock()
+	defer pw.entries.mu.Unlock()
 	if err == nil {
 		p.synced = size
 		return !p.open && size == p.Size, nil
 	}
 	// Replay prefers the copy in the later pack, so rescued objects need a new one.
-	for _, other := range s.packs.all() {
+	for _, other := range pw.entries.packs.all() {
 		other.open = false
 	}
 	p.syncFailed = true
@@ -87,16 +87,16 @@ func (s *Store) syncPack(p *packFile, size int64) (finished bool, err error) {
 
 // rescue rewrites the objects of packs whose sync has failed. The system may
 // have dropped their pages and would still report a second sync as a success.
-func (s *Store) rescue() error {
-	s.mu.Lock()
-	syncFailed := slices.DeleteFunc(slices.Clone(s.packs.unsynced), func(p *packFile) bool { return !p.syncFailed || p.Objects == 0 })
-	s.mu.Unlock()
+func (pw *packWriter) rescue() error {
+	pw.entries.mu.Lock()
+	syncFailed := slices.DeleteFunc(slices.Clone(pw.entries.packs.unsynced), func(p *packFile) bool { return !p.syncFailed || p.Objects == 0 })
+	pw.entries.mu.Unlock()
 	for _, p := range syncFailed {
-		left, err := s.evacuate(context.Background(), p)
+		left, err := pw.evacuate(context.Background(), p)
 		if err == nil && left > 0 {
 			if !p.recounted { // only seals keep those that no held tree needs
 				p.recounted = true
-				s.distrustSeals()
+				pw.entries.distrustSeals()
 			}
 			err = fmt.Errorf("%d objects in %s were lost, and must be put again", left, pack.Name(p.Number))
 		}

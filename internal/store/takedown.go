@@ -72,15 +72,15 @@ func (w withdrawals) inForce() bool {
 }
 
 // withdrawals returns those in force.
-func (s *Store) withdrawals() withdrawals {
-	if w := s.withdrawn.Load(); w != nil {
+func (t *entryTable) withdrawals() withdrawals {
+	if w := t.withdrawn.Load(); w != nil {
 		return *w
 	}
 	return nil
 }
 
 // Withdrawn reports whether a reference is that of an entry which has been taken down.
-func (s *Store) Withdrawn(ref manifest.Ref) bool { return s.withdrawals().covers(ref) }
+func (t *entryTable) Withdrawn(ref manifest.Ref) bool { return t.withdrawals().covers(ref) }
 
 // WithdrawnBy returns what [Store.Withdrawn] will say once [Store.Withdraw] has been given the orders.
 func WithdrawnBy(orders []trust.Order) func(manifest.Ref) bool { return withdrawalsOf(orders).covers }
@@ -90,70 +90,44 @@ func (w withdrawals) covers(ref manifest.Ref) bool {
 	return found && ref.Stamp <= one.Through
 }
 
-// NodesLessWithdrawn is Nodes for a walk of what the store should hold. It leaves
-// out the entries that have been taken down.
-func (s *Store) NodesLessWithdrawn() manifest.Loader { return lessWithdrawn{s} }
-
-type lessWithdrawn struct{ store *Store }
-
-func (l lessWithdrawn) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	withdrawn := func(e manifest.Entry) bool {
-		ref, ok := e.Ref()
-		return ok && l.store.Withdrawn(ref)
-	}
-	node, err := l.store.nodes.Load(ctx, id)
-	if err != nil || !slices.ContainsFunc(node.Entries, withdrawn) {
-		return node, err
-	}
-	return &manifest.Node{Entries: slices.DeleteFunc(slices.Clone(node.Entries), withdrawn)}, nil
-}
-
 // Withdraw durably takes the orders' files out of every tree. Their bytes stay in the
 // packs until [Store.Erase].
 //
 // The orders replace those given before. If one has gone, writers wait for a recount, and the
 // versions that list its file are [Store.Incomplete] until that has been put again.
-func (s *Store) Withdraw(orders []trust.Order) error {
+func (er *eraser) Withdraw(orders []trust.Order) error {
 	next := withdrawalsOf(orders)
-	s.withhold(next)
-	if maps.EqualFunc(s.withdrawals(), next, withdrawal.equal) {
+	er.withholder.withhold(next)
+	if maps.EqualFunc(er.entries.withdrawals(), next, withdrawal.equal) {
 		return nil
 	}
 	encoded, err := json.Marshal(next)
 	if err != nil {
 		return err
 	}
-	s.withdrawing.Lock()
-	defer s.withdrawing.Unlock()
-	restores := next.restores(s.withdrawals())
-	gate := s.gate.RLocker()
+	er.withdrawing.Lock()
+	defer er.withdrawing.Unlock()
+	restores := next.restores(er.entries.withdrawals())
+	gate := er.gate.changes.RLocker()
 	if restores {
-		gate = &s.gate
+		gate = &er.gate.changes
 	}
 	gate.Lock()
 	defer gate.Unlock()
-	if err := s.usable(); err != nil {
+	if err := er.gate.usable(); err != nil {
 		return err
 	}
-	if err := s.writeCatalog(s.catalog.Set, withdrawalsKey, encoded); err != nil {
+	if err := er.space.writeCatalog(er.catalog.Set, withdrawalsKey, encoded); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.setWithdrawals(next)
-	s.mu.Unlock()
-	defer s.wakeMaintenance()
+	er.entries.mu.Lock()
+	er.setWithdrawals(next)
+	er.entries.mu.Unlock()
+	defer er.gate.wakeMaintenance()
 	if restores {
-		return s.recountIfNeeded(context.Background())
+		return er.counter.recountIfNeeded(context.Background())
 	}
 	return nil
-}
-
-// withhold hides the orders' files from readers, whether or not the disk takes the orders.
-func (s *Store) withhold(orders withdrawals) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.remnants.orders = orders
-	s.remnants.invalidate()
 }
 
 // restores reports whether any entry that was withdrawn before needs its content again.
@@ -167,29 +141,29 @@ func (w withdrawals) restores(before withdrawals) bool {
 }
 
 // setWithdrawals puts a set into force, and notes the work that it brings. The caller holds mu.
-func (s *Store) setWithdrawals(next withdrawals) {
-	previous := s.withdrawals()
+func (er *eraser) setWithdrawals(next withdrawals) {
+	previous := er.entries.withdrawals()
 	if next.restores(previous) {
-		s.noteUndercount()
-		clear(s.spares.lost.Covered) // those nodes may need more than they counted
+		er.entries.noteUndercount()
+		clear(er.entries.spares.lost.Covered) // those nodes may need more than they counted
 	}
 	for file, w := range next {
 		was, known := previous[file]
 		if !known || w.Through != was.Through || (was.Lifted && !w.Lifted) {
-			s.overcounted[file]++
+			er.entries.overcounted[file]++
 		}
 	}
-	s.forgetBases(next) // first, so that whoever sees the new set compares under it
-	s.withdrawn.Store(&next)
-	s.remnants.invalidate()
+	er.reader.forgetBases(next) // first, so that whoever sees the new set compares under it
+	er.entries.withdrawn.Store(&next)
+	er.entries.remnants.invalidate()
 }
 
-func (s *Store) savedWithdrawals() (saved withdrawals, err error) {
-	if encoded := s.catalog.Get(withdrawalsKey); encoded != nil {
+func (er *eraser) savedWithdrawals() (saved withdrawals, err error) {
+	if encoded := er.catalog.Get(withdrawalsKey); encoded != nil {
 		err = json.Unmarshal(encoded, &saved)
-	} else if s.catalog.Get(oldWithdrawalsKey) != nil {
+	} else if er.catalog.Get(oldWithdrawalsKey) != nil {
 		var orders trust.SignedTakedowns
-		orders, err = trust.ParseTakedowns(s.catalog.Get(oldOrdersKey))
+		orders, err = trust.ParseTakedowns(er.catalog.Get(oldOrdersKey))
 		saved = withdrawalsOf(orders.Orders)
 	}
 	return saved, wrapStep("read the catalog's takedowns", err)

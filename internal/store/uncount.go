@@ -19,9 +19,9 @@ import (
 // Nothing is freed during a census, so the sealed nodes only grow in number, and each new one
 // reports itself.
 
-// A census finds the sealed nodes that count some objects. It is under [Store.mu].
+// A census finds the sealed nodes that count some objects. It is under [entryTable.mu].
 type census struct {
-	files   map[object.ID]int                // the withdrawals that it is for, from [Store.overcounted]
+	files   map[object.ID]int                // the withdrawals that it is for, from [entryTable.overcounted]
 	parents map[object.ID]map[object.ID]bool // by object, the nodes that count it
 	asNode  map[object.ID]bool               // the objects that any of those needs sealed
 	// grew says that more objects or carriers have come to light, so the nodes must be read again.
@@ -36,9 +36,9 @@ func (c *census) add(id object.ID) {
 }
 
 // observe takes note of a sealed node. The caller holds mu.
-func (s *Store) observe(id object.ID, node *manifest.Node) {
-	withdrawn := s.withdrawals()
-	c := s.census
+func (t *entryTable) observe(id object.ID, node *manifest.Node) {
+	withdrawn := t.withdrawals()
+	c := t.census
 	if c == nil && len(withdrawn) == 0 {
 		return
 	}
@@ -50,9 +50,9 @@ func (s *Store) observe(id object.ID, node *manifest.Node) {
 			continue
 		}
 		w, ordered := withdrawn[ref.File]
-		if carries := (ordered && !w.Lifted) || (ref.Node && s.carriers[ref.ID]); carries && !s.carriers[id] {
-			s.carriers[id] = true
-			s.remnants.invalidate()
+		if carries := (ordered && !w.Lifted) || (ref.Node && t.carriers[ref.ID]); carries && !t.carriers[id] {
+			t.carriers[id] = true
+			t.remnants.invalidate()
 			if c != nil {
 				c.grew = true
 			}
@@ -65,12 +65,12 @@ func (s *Store) observe(id object.ID, node *manifest.Node) {
 }
 
 // concernsCensus reports whether observe may have anything to note of a node.
-func (s *Store) concernsCensus(node *manifest.Node) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	withdrawn := s.withdrawals()
+func (er *eraser) concernsCensus(node *manifest.Node) bool {
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	withdrawn := er.entries.withdrawals()
 	for ref := range node.Refs() {
-		if _, ordered := withdrawn[ref.File]; ordered || s.carriers[ref.ID] || s.census.parents[ref.ID] != nil {
+		if _, ordered := withdrawn[ref.File]; ordered || er.entries.carriers[ref.ID] || er.entries.census.parents[ref.ID] != nil {
 			return true
 		}
 	}
@@ -79,63 +79,63 @@ func (s *Store) concernsCensus(node *manifest.Node) bool {
 
 // applyWithdrawals takes a census if any file has been withdrawn since the last, and then shreds
 // what it lets go. The collector must be kept out.
-func (s *Store) applyWithdrawals(ctx context.Context) error {
-	if err := errors.Join(s.checkUncensused(ctx), s.censusIfNeeded(ctx)); err != nil {
+func (er *eraser) applyWithdrawals(ctx context.Context) error {
+	if err := errors.Join(er.checkUncensused(ctx), er.censusIfNeeded(ctx)); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	begun := slices.Contains(slices.Collect(maps.Values(s.erasure.files)), false)
-	s.mu.Unlock()
+	er.entries.mu.Lock()
+	begun := slices.Contains(slices.Collect(maps.Values(er.entries.erasure.files)), false)
+	er.entries.mu.Unlock()
 	if begun {
-		_ = s.shredWithdrawn(ctx) // before the collector can free the chunk lists; Erase tries again, and reports
+		_ = er.shredWithdrawn(ctx) // before the collector can free the chunk lists; Erase tries again, and reports
 	}
 	return nil
 }
 
-func (s *Store) censusIfNeeded(ctx context.Context) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := &census{files: maps.Clone(s.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]bool{}}
+func (er *eraser) censusIfNeeded(ctx context.Context) error {
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	c := &census{files: maps.Clone(er.entries.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]bool{}}
 	for file := range c.files {
-		for _, ref := range s.withdrawals()[file].content(file) {
+		for _, ref := range er.entries.withdrawals()[file].content(file) {
 			c.add(ref.ID)
 		}
 	}
-	s.census = c
-	defer func() { s.census = nil }()
+	er.entries.census = c
+	defer func() { er.entries.census = nil }()
 	for c.grew {
 		c.grew = false
-		s.mu.Unlock()
-		err := s.eachSealed(ctx, s.concernsCensus, func(item index.Item) error { return s.observeStored(ctx, item) })
-		s.mu.Lock()
+		er.entries.mu.Unlock()
+		err := er.reader.eachSealed(ctx, er.concernsCensus, func(item index.Item) error { return er.observeStored(ctx, item) })
+		er.entries.mu.Lock()
 		if err != nil {
 			return err
 		}
 	}
 	for id, parents := range c.parents {
-		found, err := s.index.Get(id)
+		found, err := er.index.Get(id)
 		if err != nil {
 			return err
 		}
 		e := found.Entry
 		e.Refs = uint32(len(parents))
-		if s.counted.has(id) {
+		if er.entries.counted.has(id) {
 			e.Refs++
 		}
 		if e.Refs > 0 && (!e.Exists() || (c.asNode[id] && !e.Sealed)) {
-			s.noteUndercount() // release 0.4.0 has freed it from under a seal
+			er.entries.noteUndercount() // release 0.4.0 has freed it from under a seal
 		} else if e.Exists() {
-			s.set(found.Item, e)
-			s.garbage = append(s.garbage, id)
+			er.entries.set(found.Item, e)
+			er.entries.garbage = append(er.entries.garbage, id)
 		}
 	}
-	s.remnants.invalidate()
+	er.entries.remnants.invalidate()
 	for file, changes := range c.files {
-		if s.overcounted[file] == changes {
-			delete(s.overcounted, file)
+		if er.entries.overcounted[file] == changes {
+			delete(er.entries.overcounted, file)
 		}
-		if _, withdrawn := s.withdrawals()[file]; withdrawn {
-			s.erasure.begin(file)
+		if _, withdrawn := er.entries.withdrawals()[file]; withdrawn {
+			er.entries.erasure.begin(file)
 		}
 	}
 	return nil
@@ -143,18 +143,18 @@ func (s *Store) censusIfNeeded(ctx context.Context) error {
 
 // observeStored reads a node for the census. One that is damaged may be beyond repair, so it is
 // taken to count none of the objects, and checked if it ever comes back.
-func (s *Store) observeStored(ctx context.Context, item index.Item) error {
+func (er *eraser) observeStored(ctx context.Context, item index.Item) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	node, err := s.storedNode(ctx, item.ID)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	node, err := er.reader.storedNode(ctx, item.ID)
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
 	switch {
 	case err == nil:
-		s.observe(item.ID, node)
-	case errors.Is(err, fail.ErrCorrupt) && !s.index.Damaged():
-		s.uncensused[item.ID] = true
+		er.entries.observe(item.ID, node)
+	case errors.Is(err, fail.ErrCorrupt) && !er.index.Damaged():
+		er.entries.uncensused[item.ID] = true
 	default:
 		return err
 	}
@@ -163,31 +163,31 @@ func (s *Store) observeStored(ctx context.Context, item index.Item) error {
 
 // checkUncensused calls for a recount if a node that a census couldn't read has been repaired,
 // and needs the content of a withdrawn file.
-func (s *Store) checkUncensused(ctx context.Context) error {
-	s.mu.Lock()
-	nodes := maps.Clone(s.uncensused)
-	s.mu.Unlock()
+func (er *eraser) checkUncensused(ctx context.Context) error {
+	er.entries.mu.Lock()
+	nodes := maps.Clone(er.entries.uncensused)
+	er.entries.mu.Unlock()
 	for id := range nodes {
-		found, err := s.index.Get(id)
+		found, err := er.index.Get(id)
 		if err != nil {
 			return err
 		}
 		if found.Damaged {
 			continue
 		}
-		children, err := s.storedChildren(ctx, id)
+		children, err := er.reader.storedChildren(ctx, id)
 		if err != nil {
 			return err
 		}
-		content := s.withdrawals().contents()
-		s.mu.Lock()
+		content := er.entries.withdrawals().contents()
+		er.entries.mu.Lock()
 		for _, c := range children {
 			if _, named := content[c.ID]; named {
-				s.noteUndercount()
+				er.entries.noteUndercount()
 			}
 		}
-		delete(s.uncensused, id)
-		s.mu.Unlock()
+		delete(er.entries.uncensused, id)
+		er.entries.mu.Unlock()
 	}
 	return nil
 }

@@ -44,24 +44,24 @@ func (p Problem) String() string {
 // Verify hashes every stored object, and then checks that each ref
 // has all of its own, taking no seal on trust. It reports problems one at a time
 // and fails with [fail.ErrCorrupt] if there were any. A damaged index is rebuilt.
-func (s *Store) Verify(ctx context.Context, report func(Problem)) error {
-	if err := s.checkIndex(ctx); err != nil && !s.index.Damaged() {
+func (sc *scrubber) Verify(ctx context.Context, report func(Problem)) error {
+	if err := sc.checkIndex(ctx); err != nil && !sc.index.Damaged() {
 		return err
 	}
-	if err := s.rebuildIfDamaged(); err != nil {
+	if err := sc.recoverer.rebuildIfDamaged(); err != nil {
 		return err
 	}
-	if err := s.hashPacks(ctx); err != nil {
+	if err := sc.hashPacks(ctx); err != nil {
 		return err
 	}
-	if !s.catalog.Stored() && s.Stats().Objects > 0 {
+	if !sc.catalog.Stored() && sc.entries.packs.objects.Load() > 0 {
 		report(Problem{File: DirName + "/" + catalog.FileName, Fault: "missing"})
 		return fail.As(fail.ErrCorrupt, "the store has objects, but has lost the list of its versions")
 	}
-	v := verifier{store: s, report: report}
+	v := verifier{scrubber: sc, report: report}
 	var checked object.ID // a tree that was walked to its end
-	for _, ref := range oldestFirst(s.Refs()) {
-		release, ok := s.AcquireRef(ref)
+	for _, ref := range oldestFirst(sc.refs.All()) {
+		release, ok := sc.refs.Acquire(ref)
 		if !ok {
 			continue // it has ended meanwhile
 		}
@@ -95,13 +95,13 @@ func problemIn(ref refs.Ref) Problem {
 }
 
 // hashPacks reads the packs in order, which a disk does far faster than trees.
-func (s *Store) hashPacks(ctx context.Context) error {
-	packs := slices.Clone(s.packs.all())
+func (sc *scrubber) hashPacks(ctx context.Context) error {
+	packs := slices.Clone(sc.entries.packs.all())
 	var g errgroup.Group
 	g.SetLimit(parallelism())
 	for i, p := range packs {
 		g.Go(func() error {
-			if s.isSound(p, func(item pack.Item) error {
+			if sc.isSound(p, func(item pack.Item) error {
 				_, err := item.Verify()
 				return errors.Join(err, ctx.Err())
 			}) {
@@ -111,11 +111,11 @@ func (s *Store) hashPacks(ctx context.Context) error {
 		})
 	}
 	_ = g.Wait() // none fails
-	return s.inspectUnsound(ctx, slices.DeleteFunc(packs, func(p *packFile) bool { return p == nil }))
+	return sc.inspectUnsound(ctx, slices.DeleteFunc(packs, func(p *packFile) bool { return p == nil }))
 }
 
 type verifier struct {
-	store    *Store
+	scrubber *scrubber
 	mu       sync.Mutex
 	report   func(Problem)
 	problems int
@@ -128,7 +128,7 @@ func (v *verifier) checkTree(ctx context.Context, in Problem, checked, tree obje
 	g.SetLimit(parallelism())
 	before := v.problems
 	var stopped error
-	for id, err := range manifest.NewNodes(ctx, v.store.NodesLessWithdrawn(), checked, tree) {
+	for id, err := range manifest.NewNodes(ctx, v.scrubber.reader.NodesLessWithdrawn(), checked, tree) {
 		stopped = err
 		if err != nil {
 			break
@@ -143,14 +143,14 @@ func (v *verifier) checkTree(ctx context.Context, in Problem, checked, tree obje
 
 // checkNode checks a node and the blobs that it points to.
 func (v *verifier) checkNode(ctx context.Context, in Problem, id object.ID) error {
-	found, err := v.store.index.Get(id)
+	found, err := v.scrubber.index.Get(id)
 	if err != nil {
 		return err
 	}
 	if v.absent(in, found.Item) {
 		return nil
 	}
-	node, err := v.store.nodes.Load(ctx, id)
+	node, err := v.scrubber.reader.nodes.Load(ctx, id)
 	if errors.Is(err, fail.ErrCorrupt) {
 		v.found(in, id, "malformed")
 		return nil
@@ -158,7 +158,7 @@ func (v *verifier) checkNode(ctx context.Context, in Problem, id object.ID) erro
 	if err != nil {
 		return err
 	}
-	children, err := v.store.children(node)
+	children, err := v.scrubber.reader.children(node)
 	for _, c := range children {
 		if !c.ref.Node && !v.absent(in, c.Item) && uint64(c.Size) != c.ref.Size {
 			v.found(in, c.ID, "wrong size")

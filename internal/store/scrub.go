@@ -1,0 +1,164 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/catalog"
+	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/store/refs"
+)
+
+const (
+	// The scrub reads 400 GB in 27 hours, and rests five times as long as it worked.
+	scrubRate    = 4 << 20
+	scrubRest    = 5
+	minScrubRest = 6 * time.Hour
+	// scrubStart bounds the random wait before the first pass, and before a retry.
+	scrubStart = 10 * time.Minute
+	// scrubbedKey is the catalog's key for the time at which the last pass ended.
+	scrubbedKey = "scrubbed"
+)
+
+// The scrubber reads all that is stored, so that damage is found before a reader meets it.
+type scrubber struct {
+	gate      *changeGate
+	entries   *entryTable
+	reader    *objectReader
+	space     *diskSpace
+	writer    *packWriter
+	compactor *compactor
+	recoverer *recoverer
+	log       *slog.Logger
+	index     *index.Index
+	catalog   *catalog.Catalog
+	refs      *refs.List
+}
+
+func (sc *scrubber) scrubLoop(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
+	for rest := rand.N(scrubStart); ; {
+		if !delay.For(ctx, rest) {
+			return ctx.Err()
+		}
+		began := time.Now()
+		err := sc.scrub(ctx, limiter)
+		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
+			return err
+		}
+		rest = max(minScrubRest, scrubRest*time.Since(began))
+		if err != nil {
+			rest = scrubStart
+			sc.log.Warn("store scrub failed and will be tried again", "error", err)
+		}
+	}
+}
+
+// scrub finishes a pass over the packs, which a restart resumes, and then checks
+// the index.
+func (sc *scrubber) scrub(ctx context.Context, limiter *rate.Limiter) error {
+	if err := sc.compactor.asCollector(sc.recoverer.reread); err != nil {
+		return err
+	}
+	sc.entries.mu.Lock()
+	done := sc.entries.damage.scrubbed
+	sc.entries.mu.Unlock()
+	var unsound []*packFile
+	for _, p := range sc.entries.packs.all() {
+		if p.Number <= done {
+			continue
+		}
+		unpaced := 0
+		sound := sc.isSound(p, func(item pack.Item) error {
+			// Wait for the limiter in large steps, so that an idle server seldom wakes.
+			unpaced += int(item.Length)
+			if unpaced < object.MaxSize {
+				return nil
+			}
+			defer func() { unpaced = 0 }()
+			return limiter.WaitN(ctx, min(unpaced, limiter.Burst()))
+		})
+		if !sound {
+			unsound = append(unsound, p)
+			continue // one pass through the index serves a whole row of lost packs
+		}
+		if err := sc.inspectUnsound(ctx, unsound); err != nil {
+			return err
+		}
+		unsound = nil
+		sc.setScrubbed(p.Number)
+	}
+	if err := sc.inspectUnsound(ctx, unsound); err != nil {
+		return err
+	}
+	sc.setScrubbed(0)
+	if err := sc.checkIndex(ctx); err != nil {
+		return err
+	}
+	now := time.Now().UTC().AppendFormat(nil, time.RFC3339)
+	_ = sc.gate.change(func() error { return sc.space.writeCatalog(sc.catalog.SetLazily, scrubbedKey, now) }) // not worth another pass
+	return nil
+}
+
+func (sc *scrubber) scrubbedAt() time.Time {
+	at, err := time.Parse(time.RFC3339, string(sc.catalog.Get(scrubbedKey)))
+	if err != nil {
+		return time.Time{}
+	}
+	return at
+}
+
+// isSound reads a pack and reports whether it is all there, or not needed.
+func (sc *scrubber) isSound(p *packFile, each func(pack.Item) error) bool {
+	intact, _ := sc.reader.scan(p, each) // an error leaves it not intact
+	// A deleted file stays readable while it is open, but not after a restart.
+	_, statErr := p.file.Size()
+	sc.entries.mu.Lock()
+	defer sc.entries.mu.Unlock()
+	p.Flawed = p.Flawed || errors.Is(statErr, fs.ErrNotExist)
+	p.drained = false // what could not be read last time may be readable now
+	return intact || p.Objects == 0
+}
+
+func (sc *scrubber) inspectUnsound(ctx context.Context, packs []*packFile) error {
+	if err := errors.Join(ctx.Err(), sc.gate.usable()); err != nil || len(packs) == 0 {
+		return err
+	}
+	if err := sc.gate.beginChange(); err != nil {
+		return err
+	}
+	defer sc.gate.endChange()
+	_, err := sc.writer.inspect(ctx, packs...)
+	return err
+}
+
+func (sc *scrubber) checkIndex(ctx context.Context) error {
+	if err := sc.gate.beginChange(); err != nil {
+		return err
+	}
+	defer sc.gate.endChange()
+	if err := sc.index.Check(ctx); err != nil {
+		return err
+	}
+	return sc.index.Each(func(item index.Item) error {
+		if item.BelowZero() {
+			sc.entries.distrustCounts()
+		}
+		return ctx.Err()
+	})
+}
+
+func (sc *scrubber) setScrubbed(number uint32) {
+	sc.entries.mu.Lock()
+	defer sc.entries.mu.Unlock()
+	sc.entries.damage.scrubbed = number
+}
