@@ -27,6 +27,7 @@ const Description = `It needs nginx, taskset and four cores. The loads are:
   ranges     4 KiB ranges of that
   indexes    four text files of 32 MB
   slow       400 readers of the ISO at 1 MB/s
+  slowtext   --crowd readers of one index at 100 kB/s
   crowd      --crowd slow readers of packages, while 10 MB changes are published
 With /tls each server speaks HTTPS itself. With /proxy the mirror is behind nginx's HTTPS, and both count.`
 

@@ -98,6 +98,8 @@ func (t *tree) load(name string, o Options) (load, error) {
 		return load{readers: 8, next: func() request { return whole(t.indexes[rand.N(len(t.indexes))]) }}, nil
 	case "slow":
 		return load{readers: 400, rate: 1e6, next: anywhereIn(t.iso, len(t.iso.bytes)/16)}, nil
+	case "slowtext":
+		return load{readers: o.Crowd, rate: 100e3, next: anywhereIn(t.indexes[0], 8<<20)}, nil
 	case "crowd":
 		return load{readers: o.Crowd, rate: float64(o.CrowdRate) / float64(o.Crowd), next: popular(t.packages)}, nil
 	}
