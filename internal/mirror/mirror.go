@@ -153,7 +153,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	m.server = serve.New(serve.Config{
 		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Logger: m.log,
-		PublicURL: string(m.config.Advertise), Memory: m.config.Memory, Tuning: m.tuning, Settings: m.config.Settings,
+		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, Tuning: m.tuning, Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 

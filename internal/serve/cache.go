@@ -3,7 +3,6 @@ package serve
 import (
 	"bytes"
 	"math"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -51,20 +50,6 @@ func (c *cache) clear() {
 	defer c.mu.Unlock()
 	c.entries.Purge()
 	c.size = 0
-}
-
-// admitOneIn is how many values a full cache is offered for each that it takes.
-const admitOneIn = 32
-
-// offer is put for a piece of a large file. Files are read from end to end, so a full cache that took
-// every piece would drop each just before its next use. One that takes few keeps what it has, and what is read most gets in.
-func (c *cache) offer(key cacheKey, value []byte) {
-	c.mu.Lock()
-	fits := c.size+entryBytes+len(value) <= c.room()
-	c.mu.Unlock()
-	if fits || rand.N(admitOneIn) == 0 {
-		c.put(key, value)
-	}
 }
 
 // put keeps a copy of value, and returns the copy.

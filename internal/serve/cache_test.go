@@ -3,7 +3,6 @@ package serve
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -77,13 +76,13 @@ func TestTheCacheYieldsToACrowd(t *testing.T) {
 	c := newCache(func() int { return sizeFor(Config{}).cacheRoom(downloads) })
 	value := make([]byte, 1<<20)
 	for n := range byte(64) {
-		c.put(keyOf(object.ID{n}, keptChunk), value)
+		c.put(keyOf(object.ID{n}, keptFile), value)
 	}
 	if c.size < 50<<20 || c.size > 56<<20 {
 		t.Fatalf("with no crowd it kept %d bytes", c.size)
 	}
 	downloads = 800
-	c.get(keyOf(object.ID{}, keptChunk))
+	c.get(keyOf(object.ID{}, keptFile))
 	if c.size < 8<<20 || c.size > 25<<20 {
 		t.Errorf("beside 800 downloads it kept %d bytes", c.size)
 	}
@@ -108,40 +107,6 @@ func TestRememberedFoldersChangeNoAnswer(t *testing.T) {
 		for _, path := range []string{"/v/1/alias/f", "/v/2/d/e/g", "/v/2/d/g/f", "/v/2/d/empty/f", "/v/2/d/e/f/", "/v/2/alias/g", "/v/2/d/x/y/z/f"} {
 			s.want(s.do(path), 404)
 		}
-	}
-}
-
-func TestFilesTwiceTheCachesSizeStillHitIt(t *testing.T) {
-	const pieces, passes = 2000, 10
-	c := newCache(func() int { return pieces / 2 * (entryBytes + 1024) })
-	hits := 0
-	for n := range pieces * passes {
-		key := keyOf(object.Sum(fmt.Append(nil, n%pieces)), keptChunk)
-		if _, ok := c.get(key); ok {
-			hits++
-		} else {
-			c.offer(key, make([]byte, 1024))
-		}
-	}
-	if hits < pieces*passes/3 {
-		t.Errorf("%d of %d reads were hits", hits, pieces*passes)
-	}
-}
-
-func TestAnyChunksMayBeMissingFromTheCache(t *testing.T) {
-	s := newSite(t)
-	content := noise(2 << 20)
-	s.publish(files{"f": content})
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, chunk := range s.chunks("f") {
-		if random.IntN(3) > 0 {
-			s.server.cache.put(keyOf(chunk.ID, keptChunk), []byte(content[chunk.Offset:][:chunk.Size]))
-		}
-	}
-	for range 100 {
-		from := random.IntN(len(content))
-		to := from + 1 + random.IntN(len(content)-from)
-		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])
 	}
 }
 

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 
@@ -37,49 +36,29 @@ func checkChunkSize(c manifest.Chunk, size int) error {
 	return nil
 }
 
-// sendCached writes a part of the file that lies in one chunk for as long as the
-// cache has it, and returns the offset at which it stopped.
-func (s *Server) sendCached(out *bufio.Writer, chunk manifest.Chunk, part extent) (uint64, error) {
-	for part.from < part.to {
-		if out.Available() == 0 {
-			if err := out.Flush(); err != nil {
-				return 0, err
+// sendChunks writes a part of a file.
+func (s *sender) sendChunks(file manifest.Entry, part extent) (err error) {
+	// The list is read some way ahead, so that the stack is shallow while the client is waited for.
+	window := make([]manifest.Chunk, 0, 16)
+	for chunks := window; part.from < part.to; {
+		if len(chunks) == 0 {
+			if chunks, err = s.nextChunks(window, file, part); err != nil {
+				return err
 			}
 		}
-		plain, ok := s.cache.get(keyOf(chunk.ID, keptChunk))
-		if !ok {
-			break
-		}
-		data := plain[part.from-chunk.Offset : part.to-chunk.Offset]
-		// A write that waits for the client keeps the whole chunk in memory.
-		if len(data) > out.Size() && s.limits.spare(s.limits.memory, int64(len(plain))) {
-			defer s.limits.memory.Release(int64(len(plain)))
-			return part.to, writeThrough(out, data)
-		}
-		n, err := out.Write(data[:min(len(data), out.Available())]) // only copies
-		if err != nil {
-			return 0, err
-		}
-		part.from += uint64(n)
-	}
-	return part.from, nil
-}
-
-// sendChunks writes a part of a file.
-func (s *sender) sendChunks(file manifest.Entry, whole extent) error {
-	// The list is read some way ahead, so that the stack is shallow while the client is waited for.
-	chunks := make([]manifest.Chunk, 0, 16)
-	for whole.from < whole.to {
-		chunks, err := s.nextChunks(chunks, file, whole)
+		n, _, err := s.sendSome(func(buf []byte) (piece, error) {
+			p, err := s.loadChunks(chunks, buf)
+			if err != nil {
+				return piece{}, fmt.Errorf("chunk at %d: %w", chunks[0].Offset, err)
+			}
+			return p.slice(0, int(min(uint64(len(p.data)), part.to-chunks[0].Offset))), nil
+		}, int(part.from-chunks[0].Offset))
 		if err != nil {
 			return err
 		}
-		for _, chunk := range chunks {
-			part := extent{whole.from, min(whole.to, chunk.Offset+chunk.Size)}
-			if err := s.sendChunk(chunk, part); err != nil {
-				return fmt.Errorf("chunk at %d: %w", chunk.Offset, err)
-			}
-			whole.from = part.to
+		part.from += uint64(n)
+		for len(chunks) > 0 && chunks[0].Offset+chunks[0].Size <= part.from {
+			chunks = chunks[1:]
 		}
 	}
 	return nil
@@ -99,29 +78,45 @@ func (s *sender) nextChunks(chunks []manifest.Chunk, file manifest.Entry, part e
 	return chunks, nil
 }
 
-// sendChunk writes a part of the file that lies in one chunk.
-func (s *sender) sendChunk(chunk manifest.Chunk, part extent) (err error) {
-	if _, cached := s.server.cache.get(keyOf(chunk.ID, keptChunk)); cached {
-		if part.from, err = s.server.sendCached(s.body.writer(), chunk, part); err != nil {
-			return err
-		}
+// loadChunks returns the bytes of the first chunk, and perhaps of some that follow.
+func (s *sender) loadChunks(chunks []manifest.Chunk, buf []byte) (piece, error) {
+	copies := s.server.copies
+	if data, at := copies.Read(chunks, buf); data != nil {
+		return piece{data, at}, nil
 	}
-	if part.from == part.to {
-		return nil
+	ticket, admitted := copies.Admit(len(buf))
+	first, err := s.loadChunk(chunks[0], buf)
+	if err != nil || first.at.Pack != nil || !admitted {
+		return first, err
 	}
-	return s.send(func(buf []byte) (piece, error) {
-		p, err := s.plain(chunk.ID, buf)
-		if err != nil {
-			return piece{}, err
+	plain, count := s.appendCompressed(append(buf[:0], first.data...), chunks[1:])
+	return piece{plain, copies.Add(ticket, chunks[:1+count], plain)}, nil
+}
+
+// appendCompressed appends the bytes of chunks for as long as they fit, are stored compressed and have no copy.
+func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []byte, count int) {
+	scratch := object.BorrowBuffer()
+	defer scratch.Return()
+	for _, chunk := range chunks {
+		if chunk.Size > uint64(cap(plain)-len(plain)) || s.server.copies.Has(chunk.ID) {
+			break
 		}
-		if err := checkChunkSize(chunk, len(p.data)); err != nil {
-			return piece{}, err
+		p, err := s.loadChunk(chunk, scratch[:])
+		if err != nil || p.at.Pack != nil {
+			break // its own turn will meet the error again
 		}
-		if p.at.Pack == nil {
-			s.server.cache.offer(keyOf(chunk.ID, keptChunk), p.data)
-		}
-		return p.slice(int(part.from-chunk.Offset), int(part.to-chunk.Offset)), nil
-	})
+		plain = append(plain, p.data...)
+		count++
+	}
+	return plain, count
+}
+
+func (s *sender) loadChunk(chunk manifest.Chunk, buf []byte) (piece, error) {
+	p, err := s.plain(chunk.ID, buf)
+	if err != nil {
+		return piece{}, err
+	}
+	return p, checkChunkSize(chunk, len(p.data))
 }
 
 // plain returns an object's plain bytes. They were hashed when they arrived, and

@@ -30,8 +30,6 @@ const (
 	keptFile
 	// keptFrame is a small file under zstd.
 	keptFrame
-	// keptChunk is the plain bytes of a chunk that is stored compressed.
-	keptChunk
 	// keptDeflated is a piece of a chunk, deflated.
 	keptDeflated
 	// keptSearched is the version up to which a search of the versions found nothing, by the hash of its question.

@@ -80,7 +80,7 @@ func newSite(t testing.TB, configure ...func(*Config)) *site {
 	s.board = must(bulletin.Open(s.store, must(must(trust.NewChain("harborline", rootKey.Public())).Extend(keys))))
 	s.status.Store(&wire.Status{Role: "mirror"})
 
-	c := Config{Store: s.store, Board: s.board, Node: s, Logger: slog.New(slog.DiscardHandler)}
+	c := Config{Store: s.store, Board: s.board, Node: s, ScratchDir: s.dir, Logger: slog.New(slog.DiscardHandler)}
 	for _, change := range configure {
 		change(&c)
 	}

@@ -45,6 +45,7 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return errors.Join(err, ln.Close())
 	}
 	defer closeLog()
+	defer s.copies.Clear()
 	s.Board.OnTakedown(s.forgetTakenDown)
 	return s.port.Serve(ctx, ln, s, func() time.Duration {
 		s.stop()

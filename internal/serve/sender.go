@@ -43,7 +43,7 @@ func (s *Server) bufferedSender(ctx context.Context, w *reply, out *bufio.Writer
 // piece is bytes that have just been checked.
 type piece struct {
 	data []byte
-	// at is where the same bytes lie in a pack. It is zero for bytes that were decompressed.
+	// at is where the same bytes lie in a pack or a plain copy. It is zero if they are only in memory.
 	at store.Extent
 }
 
@@ -59,19 +59,25 @@ type loader func(buf []byte) (piece, error)
 // send writes a piece. It may load that several times, and must get the same bytes.
 func (s *sender) send(load loader) error {
 	for sent := 0; ; {
-		left, write, err := s.prepare(load, sent)
-		if err != nil {
+		n, left, err := s.sendSome(load, sent)
+		if err != nil || left == 0 {
 			return err
-		}
-		n, err := write()
-		if err != nil && !errors.Is(err, errCheckAgain) {
-			return err
-		}
-		if n == left {
-			return nil
 		}
 		sent += n
 	}
+}
+
+// sendSome loads a piece of which some has been sent, and writes as much more as that one load allows.
+func (s *sender) sendSome(load loader, sent int) (n, left int, err error) {
+	left, write, err := s.prepare(load, sent)
+	if err != nil {
+		return 0, 0, err
+	}
+	n, err = write()
+	if errors.Is(err, errCheckAgain) {
+		err = nil
+	}
+	return n, left - n, err
 }
 
 // prepare loads a piece, of which some has been sent. It returns how much is left, and the

@@ -32,8 +32,8 @@ import (
 func everyWay(t *testing.T, test func(*testing.T, *site)) {
 	t.Run("from the pack", func(t *testing.T) { test(t, newSite(t)) })
 	t.Run("under TLS", func(t *testing.T) { test(t, newSite(t, withTLS)) })
-	t.Run("under TLS with no memory", func(t *testing.T) {
-		s := newSite(t, withTLS)
+	t.Run("under TLS with no memory or disk", func(t *testing.T) {
+		s := newSite(t, withTLS, func(c *Config) { c.ScratchDir = "" })
 		s.exhaustMemory()
 		test(t, s)
 	})
@@ -200,6 +200,23 @@ func TestATakedownCutsItsOwnDownloadsBeforeItIsReported(t *testing.T) {
 			t.Errorf("another file gave %d bytes, %v", len(got), err)
 		}
 	})
+}
+
+func TestADownloadOutlastsItsPlainCopiesAndATakedownDropsThem(t *testing.T) {
+	s := newSite(t)
+	content := indexText(pastBuffers / 100)
+	s.publish(files{"index": content, "bad": "bad"})
+	s.wantBody(s.do("/v/1/index"), 200, content)
+	first := s.chunks("index")[0].ID
+	if !s.server.copies.Has(first) {
+		t.Fatal("no copy was made")
+	}
+	underWay := s.begin("/v/1/index")
+	bad := object.Sum([]byte("bad"))
+	s.takeDown(trust.Order{File: bad, Objects: []object.ID{bad}, Versions: []uint64{1}})
+	if got, err := io.ReadAll(underWay); string(got) != content || s.server.copies.Has(first) {
+		t.Errorf("got %d bytes, %v, or the copies stayed", len(got), err)
+	}
 }
 
 func TestAStopLetsDownloadsFinishForItsTime(t *testing.T) {

@@ -36,6 +36,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -73,6 +74,7 @@ type Store interface {
 	VersionNumbers() []uint64
 	Kept() store.Kept
 	Stats() store.Stats
+	Room() int64
 }
 
 // Config describes a Server. Store, Board and Node are required.
@@ -98,6 +100,8 @@ type Config struct {
 	Registry *prometheus.Registry
 	// PublicURL is the address that clients use, path prefix included.
 	PublicURL string
+	// ScratchDir is a folder on the store's disk, for package copies. Without one, text is decompressed for each response.
+	ScratchDir string
 	// Memory is what the whole process may use, of which the Server takes its part.
 	// The default is [DefaultMemory] on a mirror, and four times that on an origin node.
 	Memory units.Bytes
@@ -112,6 +116,7 @@ type Server struct {
 	Config
 	prefix  string // PublicURL's path
 	cache   *cache
+	copies  *copies.Cache
 	limits  *limits
 	port    *conns.Port
 	metrics *metrics
@@ -145,6 +150,7 @@ func New(c Config) *Server {
 	s := &Server{Config: c, limits: newLimits(size)}
 	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Certificate: c.Certificate, Link: link, Logger: c.Logger})
 	s.Tune(c.Tuning)
+	s.copies = copies.New(c.ScratchDir, size.copies, func() int64 { return c.Store.Room() })
 	s.cache = newCache(func() int { return size.cacheRoom(s.port.Open()) })
 	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
 	s.verdicts, _ = lru.New[verdictKey, bool](maxVerdicts)

@@ -30,6 +30,7 @@ type size struct {
 	connectionBytes int
 	cache           int // bytes, while there are no connections
 	unsent          int // bytes in the kernel's sockets
+	copies          int // bytes on disk
 	// scale multiplies the smallest server's pools.
 	scale int64
 }
@@ -57,10 +58,12 @@ func sizeWithin(c Config, files int) size {
 	memory := int(min(cmp.Or(c.Memory, usual), math.MaxInt))
 	s := size{
 		connectionBytes: plainBytes,
-		// The least has room for a 32 MB index beside the popular small files.
-		cache:  56<<20 + (memory-int(usual))/2,
-		unsent: memory / 5,
-		scale:  int64(min(memory/int(DefaultMemory), 16)),
+		cache:           56<<20 + (memory-int(usual))/2,
+		unsent:          memory / 5,
+		scale:           int64(min(memory/int(DefaultMemory), 16)),
+	}
+	if c.ScratchDir != "" {
+		s.copies = max(memory, 256<<20)
 	}
 	if c.Certificate != nil {
 		s.connectionBytes = tlsBytes

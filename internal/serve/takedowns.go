@@ -96,8 +96,9 @@ func (s *Server) beginObject(w *reply, id object.ID) error {
 	return s.checkObject(id)
 }
 
-// forgetTakenDown cuts off the responses that a new order forbids, and empties the cache.
+// forgetTakenDown cuts off the responses that a new order forbids, and empties the caches.
 func (s *Server) forgetTakenDown() {
 	s.port.CutForbidden()
 	s.cache.clear()
+	s.copies.Clear()
 }

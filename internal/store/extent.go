@@ -105,3 +105,6 @@ func (c *Cursor) readAhead(item index.Item, bytes uint64) {
 		c.askedTo = int64(item.Offset) + length
 	}
 }
+
+// Room is how many more bytes the disk and the limit allow, for a server that keeps files beside the store.
+func (s *Store) Room() int64 { return s.room() }
