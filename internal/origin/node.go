@@ -224,7 +224,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
 		Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
-		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
+		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()
 	return n

@@ -45,11 +45,11 @@ var bugs = map[string][]edit{
 	// A small file's zstd frame is sent without its last byte.
 	"cut-the-frame": {{"serve/file.go", `Type"], frame)`, `Type"], frame[:len(frame)-1])`}},
 	// An object that comes from another server isn't hashed.
-	"trust-the-relay": {{"object/object.go", " || Sum(plain) != r.ID", ""}},
+	"trust-the-relay": {{"object/object.go", "Sum(plain) != r.ID", "false"}},
 	// Nothing that is read from a pack is checked.
 	"trust-the-disk": {
 		{"store/pack/pack.go", " || binary.LittleEndian.Uint32(rest) != disk.Checksum(b[:end])^p.mask()", ""},
-		{"object/object.go", " || Sum(plain) != r.ID", ""},
+		{"object/object.go", "Sum(plain) != r.ID", "false"},
 	},
 	// A mirror rebuilds wrong bytes from a patch, under the right name.
 	"trust-the-patch": {{"patch/follower.go", "return w.Put(compressor.Compress(o))", "o.Plain[0] ^= 1\nreturn w.Put(compressor.Compress(o))"}},
