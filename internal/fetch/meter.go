@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -81,26 +82,35 @@ func (m *meter) hold(work func() error) error {
 // each byte arrive, where otherwise one large object on a slow link would look
 // like a stall. All responses together are read no faster than limit; zero
 // means no limit.
-func Transport(base http.RoundTripper, limit units.Rate) http.RoundTripper {
-	t := &transport{base: base}
-	if limit > 0 {
-		t.limiter = rate.NewLimiter(rate.Limit(limit), max(int(limit/20), 512)) // bursts of 50 ms
-	}
+func Transport(base http.RoundTripper, limit units.Rate) *MeteredTransport {
+	t := &MeteredTransport{base: base}
+	t.SetLimit(limit)
 	return t
 }
 
-type transport struct {
+// MeteredTransport is what [Transport] returns.
+type MeteredTransport struct {
 	base    http.RoundTripper
-	limiter *rate.Limiter
+	limiter atomic.Pointer[rate.Limiter] // nil without a limit
 }
 
-func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+// SetLimit replaces the limit, for responses under way too.
+func (t *MeteredTransport) SetLimit(limit units.Rate) {
+	var limiter *rate.Limiter
+	if limit > 0 {
+		limiter = rate.NewLimiter(rate.Limit(limit), max(int(limit/20), 512)) // bursts of 50 ms
+	}
+	t.limiter.Store(limiter)
+}
+
+// RoundTrip implements [http.RoundTripper].
+func (t *MeteredTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	m, _ := request.Context().Value(meterKey{}).(*meter)
-	body := &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: t.limiter, meter: m, start: time.Now()}
+	body := &meteredBody{ReadCloser: response.Body, ctx: request.Context(), limiter: &t.limiter, meter: m, start: time.Now()}
 	if m != nil {
 		m.metered = true
 		body.least = m.piece
@@ -113,8 +123,8 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 type meteredBody struct {
 	io.ReadCloser
 	ctx     context.Context
-	limiter *rate.Limiter // nil without a limit
-	meter   *meter        // nil unless a pool made the request
+	limiter *atomic.Pointer[rate.Limiter]
+	meter   *meter // nil unless a pool made the request
 	start   time.Time
 	read    int
 	guess   float64 // this body's share of the link's rate
@@ -131,24 +141,25 @@ func (b *meteredBody) piece() int {
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
-	if b.limiter != nil {
-		p = p[:min(len(p), b.limiter.Burst())]
+	limiter := b.limiter.Load()
+	if limiter != nil {
+		p = p[:min(len(p), limiter.Burst())]
 	}
 	n, err := b.ReadCloser.Read(p[:min(len(p), b.piece())])
 	b.read += n
 	if b.meter != nil {
 		b.meter.add(n)
 	}
-	if b.limiter != nil {
-		if waitErr := b.pay(n); waitErr != nil {
+	if limiter != nil {
+		if waitErr := b.pay(limiter, n); waitErr != nil {
 			return n, waitErr
 		}
 	}
 	return n, err
 }
 
-func (b *meteredBody) pay(n int) error {
-	wait := func() error { return b.limiter.WaitN(b.ctx, n) }
+func (b *meteredBody) pay(limiter *rate.Limiter, n int) error {
+	wait := func() error { return limiter.WaitN(b.ctx, n) }
 	if b.meter == nil {
 		return wait()
 	}

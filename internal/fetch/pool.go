@@ -83,6 +83,9 @@ func NewPool(o PoolOptions) *Pool {
 	}
 }
 
+// SetLimit replaces [PoolOptions.Limit].
+func (p *Pool) SetLimit(limit units.Rate) { p.note(func(time.Time) { p.scheduler.SetLimit(limit) }) }
+
 // note tells the scheduler something that calls for no new decision.
 func (p *Pool) note(event func(now time.Time)) {
 	p.mu.Lock()

@@ -63,6 +63,8 @@ func (m *Mirror) reload(c Config) error {
 		return err
 	}
 	m.server.Tune(tuning)
+	m.sources.transport.SetLimit(c.DownloadLimit)
+	m.sources.pool.SetLimit(c.DownloadLimit)
 	m.store.SetDiskLimit(c.DiskLimit)
 	m.log.Info("reloaded the limits and any certificate")
 	if !reflect.DeepEqual(c.fixed(), m.config.fixed()) {
@@ -73,7 +75,7 @@ func (m *Mirror) reload(c Config) error {
 
 // fixed returns the settings that a reload leaves alone.
 func (c Config) fixed() Config {
-	c.UploadLimit, c.DiskLimit, c.Drain = 0, 0, 0
+	c.UploadLimit, c.DownloadLimit, c.DiskLimit, c.Drain = 0, 0, 0, 0
 	c.TLSCert, c.TLSKey = "", ""
 	return c
 }

@@ -25,11 +25,12 @@ const drawnRelays = 8
 // sources are the servers that a mirror fetches from: the relays in its plan, some spares, and
 // the origin's nodes.
 type sources struct {
-	pool  *fetch.Pool
-	repo  config.Repo
-	self  string       // the mirror's URL, if it is a relay
-	seed  maphash.Seed // gives it an order of its own among equal relays
-	close func()
+	transport *fetch.MeteredTransport
+	pool      *fetch.Pool
+	repo      config.Repo
+	self      string       // the mirror's URL, if it is a relay
+	seed      maphash.Seed // gives it an order of its own among equal relays
+	close     func()
 	// originHTTP reaches the origin's nodes, and relayHTTP the addresses that mirrors chose.
 	originHTTP, relayHTTP *http.Client
 	// rearranged wakes whoever keeps a stream of offers open to each peer.
@@ -51,8 +52,10 @@ type sources struct {
 
 func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
 	direct := wire.NewLimitedHTTPClient(downloadLimit)
-	metered := &http.Client{Transport: fetch.Transport(direct.Transport, downloadLimit)}
+	transport := fetch.Transport(direct.Transport, downloadLimit)
+	metered := &http.Client{Transport: transport}
 	s := &sources{
+		transport:  transport,
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		originHTTP: metered,
 		relayHTTP:  wire.Confine(metered, repo.Origins, wire.Literal(repo.Mirrors)),

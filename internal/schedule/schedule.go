@@ -299,3 +299,6 @@ func later(a, b time.Time) time.Time {
 	}
 	return a
 }
+
+// SetLimit replaces [Options.Limit].
+func (s *Scheduler) SetLimit(limit units.Rate) { s.window.limit = limit }
