@@ -84,7 +84,7 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir}}
+	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir, perHour: o.PerHour}}
 	random := rand.New(rand.NewPCG(o.Seed, 'l'))
 	choose := chooser(o.Mirrors)
 	record := newRecord(file)
