@@ -52,7 +52,7 @@ func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *wor
 	}
 	amendments := wc.NewEdits()
 	defer amendments.Close()
-	scan := u.newScan(ctx, d.newSink, amendments)
+	scan := u.newScan(d.newSink, amendments)
 	scan.Exclude = nil // the ignore files are for the trees that they came from
 	if err := wc.Scan(ctx, scan); err != nil {
 		return err

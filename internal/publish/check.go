@@ -28,7 +28,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree *treeSource, edits *work
 	}
 	again := workcopy.NewEdits(p.StateDir)
 	defer again.Close()
-	scan := p.newScan(ctx, discard, again)
+	scan := p.newScan(discard, again)
 	scan.Only = tree.only
 	scan.Build = nil // nothing that it reads is published
 	if err := tree.scan(ctx, scan); err != nil {
@@ -45,7 +45,7 @@ func (p *Publisher) checkTree(ctx context.Context, tree *treeSource, edits *work
 func (p *Publisher) refuseUnlisted(ctx context.Context, tree *treeSource, d *draft, version uint64) error {
 	whole := workcopy.NewEdits(p.StateDir)
 	defer whole.Close()
-	scan := p.newScan(ctx, discard, whole)
+	scan := p.newScan(discard, whole)
 	scan.Build = nil // nothing that it reads is published
 	if err := tree.scan(ctx, scan); err != nil {
 		return err

@@ -21,6 +21,13 @@ const (
 	maxWindow = 128 << 20
 )
 
+const (
+	gzipMagic  = "\x1f\x8b\x08"
+	bzip2Magic = "BZh"
+	xzMagic    = "\xfd7zXZ\x00"
+	zstdMagic  = "\x28\xb5\x2f\xfd"
+)
+
 // A codec is a compressor that tar programs run by an option.
 type codec struct {
 	name, magic string
@@ -30,10 +37,10 @@ type codec struct {
 }
 
 var codecs = []codec{
-	{"gzip", "\x1f\x8b\x08", func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
-	{"bzip2", "BZh", func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
-	{"xz", "\xfd7zXZ\x00", func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
-	{"zstd", "\x28\xb5\x2f\xfd", openZstd, zstd.ErrMagicMismatch},
+	{"gzip", gzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
+	{"bzip2", bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
+	{"xz", xzMagic, func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
+	{"zstd", zstdMagic, openZstd, zstd.ErrMagicMismatch},
 	{"zstd", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
 }
 

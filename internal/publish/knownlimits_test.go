@@ -31,7 +31,7 @@ func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 	check(t, err)
 	var fault error
 	encoded := base64.StdEncoding.EncodeToString([]byte(secret))
-	if _, err := buildPublic(t.Context(), "secret.yaml", strings.NewReader(encoded), manifest.Discard); err == nil {
+	if _, err := buildPublic("secret.yaml", strings.NewReader(encoded), manifest.Discard); err == nil {
 		fault = errors.New("it would be published")
 	}
 	testbug.Known(t, "069-secret-guard-holes", fault)

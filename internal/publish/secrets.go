@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -23,47 +22,47 @@ const (
 
 var windows = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, searchWindow) }}
 
-// builder returns [buildPublic], but for the files that the user has exempted.
-func (p *Publisher) builder(ctx context.Context) workcopy.Builder {
-	return func(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
-		build := func(sink manifest.Sink) (manifest.Entry, error) {
-			if slices.Contains(p.AllowKeys, path) {
-				return manifest.StreamFile(content, sink)
-			}
-			return buildPublic(ctx, path, content, sink)
+// build is [buildPublic], but for the files that the user has exempted.
+func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+	build := func(sink manifest.Sink) (manifest.Entry, error) {
+		if slices.Contains(p.AllowKeys, path) {
+			return manifest.StreamFile(content, sink)
 		}
-		if dates, dryRun := sink.(*indexDates); dryRun {
-			return dates.note(build)
-		}
-		return build(sink)
+		return buildPublic(path, content, sink)
 	}
+	if dates, dryRun := sink.(*indexDates); dryRun {
+		return dates.note(build)
+	}
+	return build(sink)
 }
 
 // buildPublic builds a file's entry and objects. It refuses a file with a Slipway secret
 // in it, before that part of the file reaches the sink.
-func buildPublic(ctx context.Context, path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
 	plain := newSearcher(path, content)
 	defer plain.close()
 	head, err := plain.window()
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	content = plain
-	if holdsStreams(head) {
-		decoders <- struct{}{}
-		defer func() { <-decoders }()
-		inside := newCompressedSearcher(ctx, path, plain)
-		defer inside.close()
-		content = inside
+	if isSmallArchive(head) {
+		if secret := findPackedSecret(head); secret != "" {
+			return manifest.Entry{}, refuseSecret(path, secret)
+		}
 	}
 	if l, uploading := sink.(*batcher); uploading && len(head) == searchWindow {
-		file, err := l.streamFile(path, content)
+		file, err := l.streamFile(path, plain)
 		if err == nil && file.Size > batchBytes { // its end shouldn't wait for other files to be read
 			err = l.dispatch()
 		}
 		return file, err
 	}
-	return manifest.StreamFile(content, sink)
+	return manifest.StreamFile(plain, sink)
+}
+
+func refuseSecret(path, secret string) error {
+	return fail.As(workcopy.ErrSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it; "+
+		"if the key is no secret, as a test's isn't, give that path to --allow-key", path, secret)
 }
 
 // A searcher gives only bytes that no secret begins in.
@@ -89,8 +88,7 @@ func (s *searcher) close() {
 func (s *searcher) window() ([]byte, error) {
 	text, err := s.source.Peek(searchWindow)
 	if secret := credential.FindSecret(text); secret != "" {
-		err = fail.As(workcopy.ErrSecret, "%q holds a Slipway %s, and would be published; keep it elsewhere, or --exclude it; "+
-			"if the key is no secret, as a test's isn't, give that path to --allow-key", s.path, secret)
+		err = refuseSecret(s.path, secret)
 	}
 	s.end = err
 	switch {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-func makeZip(t *testing.T, members ...string) string {
+func makeZip(t testing.TB, members ...string) string {
 	var out bytes.Buffer
 	w := zip.NewWriter(&out)
 	for i, content := range members {
@@ -43,7 +44,7 @@ func TestASecretInACompressedMemberIsRefused(t *testing.T) {
 	tarOf := func(content string) string { return string(makeTar(t, "first=1", "second="+content, "third=3")) }
 	archives := map[string]func(text string) string{
 		"tar": func(text string) string { return tarOf(compress(t, "gzip", text)) },
-		"zip": func(text string) string { return makeZip(t, "first", randomText(1, 1<<20), text, "last") },
+		"zip": func(text string) string { return makeZip(t, "first", randomText(1, 200<<10), text, "last") },
 		"rpm": func(text string) string {
 			return "\xed\xab\xee\xdb" + randomText(2, 20_000) + compress(t, "zstd", tarOf(text))
 		},
@@ -58,12 +59,12 @@ func TestASecretInACompressedMemberIsRefused(t *testing.T) {
 	}
 	for name, pack := range archives {
 		// Repeating the key makes sure that it is compressed.
-		if _, err := buildPublic(t.Context(), "f", strings.NewReader(pack(strings.Repeat(secret+"\n", 100))), manifest.Discard); !errors.Is(err, fail.ErrUsage) {
+		if _, err := buildPublic("f", strings.NewReader(pack(strings.Repeat(secret+"\n", 100))), manifest.Discard); !errors.Is(err, fail.ErrUsage) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		harmless := pack("harmless")
 		for _, content := range []string{harmless, harmless[:len(harmless)*3/4]} {
-			if e, err := buildPublic(t.Context(), "f", strings.NewReader(content), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(content)) {
+			if e, err := buildPublic("f", strings.NewReader(content), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(content)) {
 				t.Errorf("%s with no key: got %d of %d bytes, %v", name, e.Size, len(content), err)
 			}
 		}
@@ -76,7 +77,62 @@ func TestTheSearchOfAnArchiveThatExpandsWithoutBoundEnds(t *testing.T) {
 	for range 2 {
 		bomb = compress(t, "zstd", strings.Repeat(bomb, 5000))
 	}
-	if e, err := buildPublic(t.Context(), "f", strings.NewReader(bomb), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(bomb)) {
+	if e, err := buildPublic("f", strings.NewReader(bomb), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(bomb)) {
 		t.Errorf("got %d of %d bytes, %v", e.Size, len(bomb), err)
 	}
+}
+
+func TestOnlyASmallArchiveIsSearchedInside(t *testing.T) {
+	t.Parallel()
+	for codec, limit := range map[string]int{"gzip": 256 << 10, "zstd": 256 << 10, "xz": 32 << 10} {
+		packed := compress(t, codec, repeatedKey(t))
+		packed += strings.Repeat("\x00", limit-len(packed))
+		if err := search(packed[:limit-1]); !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("%s, under the limit: got %v", codec, err)
+		}
+		if err := search(packed); err != nil {
+			t.Errorf("%s, at the limit: got %v", codec, err)
+		}
+	}
+}
+
+func TestAFolderOfKeysIsRefusedWhateverPackedIt(t *testing.T) {
+	t.Parallel()
+	u := &user{t: t, dir: t.TempDir()}
+	u.write("conf/root.key", repeatedKey(t))
+	for _, script := range []string{
+		"tar -cz conf", "tar -cj conf", "tar -cJ conf", "tar -c --zstd conf", "tar -c conf | xz -9 -T2", "tar -c conf | xz --x86 --lzma2",
+		"tar -c conf | zstd --long=31", "tar -c conf | pzstd", "zip -r - conf", "bsdtar -cf - --format=zip conf", "bsdtar -czf - --format=cpio conf",
+	} {
+		t.Run(script, func(t *testing.T) {
+			cmd := exec.Command("sh", "-c", script)
+			cmd.Dir = u.dir
+			archive, err := cmd.Output()
+			if err != nil {
+				t.Skipf("this machine can't write it: %v", err)
+			}
+			if err := search(string(archive)); !errors.Is(err, fail.ErrUsage) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// No damaged stream hides one that follows it.
+func FuzzArchiveSearch(f *testing.F) {
+	secret, _, err := trust.GenerateKey("example-root")
+	check(f, err)
+	packed := compress(f, "gzip", strings.Repeat(secret+"\n", 100))
+	for _, codec := range []string{"gzip", "zstd", "xz"} {
+		f.Add(compress(f, codec, strings.Repeat("hello", 100)))
+	}
+	f.Add(makeZip(f, "hello"))
+	f.Add("BZh91AY&SY")
+	f.Fuzz(func(t *testing.T, before string) {
+		before = before[:min(len(before), 1000)] // too little to use up the budget
+		findPackedSecret([]byte(before))
+		if findPackedSecret([]byte(before+packed)) == "" {
+			t.Error("the key was missed")
+		}
+	})
 }

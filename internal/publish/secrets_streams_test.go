@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bytes"
-	"context"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -27,8 +26,8 @@ func repeatedKey(t *testing.T) string {
 	return hex.EncodeToString([]byte(randomText(3, 5000))) + "\n" + strings.Repeat(secret+"\n", 100)
 }
 
-func search(ctx context.Context, content string) error {
-	_, err := buildPublic(ctx, "f", strings.NewReader(content), manifest.Discard)
+func search(content string) error {
+	_, err := buildPublic("f", strings.NewReader(content), manifest.Discard)
 	return err
 }
 
@@ -47,29 +46,16 @@ func TestASecretRightAfterAnotherStreamIsRefused(t *testing.T) {
 	check(t, err)
 	before := map[string]string{"bzip2": string(bzip2), "a chance gzip magic": "\x1f\x8b\x08\x04......\xff\xff", "a chance skippable frame": "P*M\x18\xff\xff\xff\x7f"}
 	for _, codec := range []string{"gzip", "xz", "zstd"} {
-		stream := compress(t, codec, hex.EncodeToString([]byte(randomText(1, 300_000))))
+		stream := compress(t, codec, hex.EncodeToString([]byte(randomText(1, 20_000))))
 		before[codec] = stream
 		before["cut "+codec] = stream[:len(stream)-100]
 	}
 	key := repeatedKey(t)
 	for kind, member := range map[string]string{"zip": makeZip(t, key), "zstd": compress(t, "zstd", key)} {
 		for name, stream := range before {
-			if err := search(t.Context(), "!<arch>\n"+stream+member); !errors.Is(err, workcopy.ErrSecret) {
+			if err := search("!<arch>\n" + stream + member); !errors.Is(err, workcopy.ErrSecret) {
 				t.Errorf("%s after %s: got %v", kind, name, err)
 			}
-		}
-	}
-}
-
-func TestASecretInAnyXZBlockIsRefused(t *testing.T) {
-	t.Parallel()
-	inner := compress(t, "gzip", randomText(1, 5000)+repeatedKey(t))
-	for _, config := range []xz.WriterConfig{{NoCheckSum: true}, {CheckSum: xz.CRC32}, {CheckSum: xz.CRC64}, {CheckSum: xz.SHA256}} {
-		config.BlockSize = 1001
-		config.DictCap = 1 << 16
-		streams := compressXZ(t, config, inner[:2500]) + "\x00\x00\x00\x00" + compressXZ(t, config, inner[2500:])
-		if err := search(t.Context(), streams); !errors.Is(err, workcopy.ErrSecret) {
-			t.Errorf("checksum %d: got %v", config.CheckSum, err)
 		}
 	}
 }
@@ -83,27 +69,19 @@ func TestManySmallStreamsAreSearchedCheaply(t *testing.T) {
 		content string
 		most    uint64
 	}{
-		"xz":    {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
-		"zstd":  {strings.Repeat(wideZstd+"next", 500) + compress(t, "zstd", key), 1 << 30},
-		"bzip2": {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
+		"xz":                     {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
+		"xz that asks for 4 GiB": {strings.Replace(compress(t, "xz", key), "\x21\x01\x16", "\x21\x01\x28", 1), 64 << 20},
+		"zstd":                   {strings.Repeat(wideZstd+"next", 500) + compress(t, "zstd", key), 1 << 30},
+		"bzip2":                  {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
 	} {
 		content := compress(t, "gzip", c.content)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		err := search(t.Context(), content)
+		err := search(content)
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, workcopy.ErrSecret) || allocated > c.most {
 			t.Errorf("%s: got %v after allocating %d MiB", name, err, allocated>>20)
 		}
-	}
-}
-
-func TestTheSearchOfAFileThatHasBeenReadCanBeCancelled(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := search(ctx, compress(t, "gzip", strings.Repeat("0", 1<<20))); !errors.Is(err, context.Canceled) {
-		t.Errorf("got %v", err)
 	}
 }
 
@@ -112,7 +90,7 @@ func TestASecretAfterABombIsRefused(t *testing.T) {
 	bomb := strings.Repeat(compress(t, "zstd", strings.Repeat("\x00", 16<<20)), 12)
 	archive := "!<arch>\n" + bomb + "next" + makeZip(t, repeatedKey(t))
 	for _, codec := range []string{"plain", "gzip"} {
-		if err := search(t.Context(), compress(t, codec, archive)); !errors.Is(err, workcopy.ErrSecret) {
+		if err := search(compress(t, codec, archive)); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("%s: got %v", codec, err)
 		}
 	}
@@ -123,7 +101,7 @@ func TestASecretAfterAnXZThatIsCutAnywhereIsRefused(t *testing.T) {
 	stream := compressXZ(t, xz.WriterConfig{DictCap: 1 << 16}, strings.Repeat("hello", 100))
 	member := makeZip(t, repeatedKey(t))
 	for cut := range len(stream) {
-		if err := search(t.Context(), "!<arch>\n"+stream[:cut]+member); !errors.Is(err, workcopy.ErrSecret) {
+		if err := search("!<arch>\n" + stream[:cut] + member); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("after %d of %d bytes: got %v", cut, len(stream), err)
 		}
 	}

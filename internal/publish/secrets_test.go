@@ -18,7 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-func compress(t *testing.T, codec, text string) string {
+func compress(t testing.TB, codec, text string) string {
 	var out bytes.Buffer
 	var w io.WriteCloser
 	var err error
@@ -46,16 +46,16 @@ func TestASecretIsRefusedBeforeItIsSent(t *testing.T) {
 	reordered := strings.TrimPrefix(secret, authority.CertificatePEM()) + authority.CertificatePEM()
 	for codec, offsets := range map[string][]int64{
 		"plain": {0, searchWindow - 300, 2*searchWindow - maxSecret - 300, 9 << 20},
-		"gzip":  {0, 9 << 20},
-		"zstd":  {0, 9 << 20},
-		"xz":    {0, searchWindow},
+		"gzip":  {0, smallArchive/2 - 2000},
+		"zstd":  {0, smallArchive/2 - 2000},
+		"xz":    {0, tinyArchive/2 - 2000},
 	} {
 		for _, offset := range offsets {
 			for _, key := range []string{secret, reordered} {
 				sent := 0
 				sink := manifest.PutFunc(func(o object.Object) error { sent += o.Size; return nil })
 				content := compress(t, codec, randomText(1, offset)+key+randomText(2, offset))
-				if _, err := buildPublic(t.Context(), "f", strings.NewReader(content), sink); !errors.Is(err, fail.ErrUsage) || int64(sent) > offset {
+				if _, err := buildPublic("f", strings.NewReader(content), sink); !errors.Is(err, fail.ErrUsage) || int64(sent) > offset {
 					t.Errorf("%s, at %d: got %v after sending %d bytes", codec, offset, err, sent)
 				}
 			}
@@ -70,27 +70,13 @@ func TestTheSearchChangesNoFile(t *testing.T) {
 		"empty": "", "one window": randomText(1, searchWindow), "gzip": packed, "cut off": packed[:3<<20],
 		"followed by more": packed + randomText(2, 1<<20), "only a magic number": "BZh" + randomText(3, 1<<20),
 	} {
-		e, err := buildPublic(t.Context(), "f", strings.NewReader(content), manifest.Discard)
+		e, err := buildPublic("f", strings.NewReader(content), manifest.Discard)
 		if err != nil || e.Sum != object.Sum([]byte(content)) {
 			t.Errorf("%s: got %d of %d bytes, %v", name, e.Size, len(content), err)
 		}
 		failing := io.MultiReader(strings.NewReader(content), iotest.ErrReader(errInterrupted))
-		if _, err := buildPublic(t.Context(), "f", failing, manifest.Discard); !errors.Is(err, errInterrupted) {
+		if _, err := buildPublic("f", failing, manifest.Discard); !errors.Is(err, errInterrupted) {
 			t.Errorf("%s: a failed read gave %v", name, err)
-		}
-	}
-}
-
-func TestAnXZWithAHugeWindowIsNotDecoded(t *testing.T) {
-	const start = "\xfd7zXZ\x00\x00\x04\xe6\xd6\xb4\x46\x02\x00\x21\x01"
-	for window, want := range map[string]bool{"\x16": true, "\x1e": true, "\x1f": false, "\x28": false} {
-		// A stored chunk follows, and the block's end is out of sight.
-		source := newTape(strings.NewReader(start + window + "\x00\x00\x00\x00\x00\x00\x00\x01\xff\xffhello"))
-		got := false
-		plain, err := openXZ(source, func(int) bool { got = true; return false })
-		check(t, err)
-		if _, err := plain.Read(make([]byte, 1)); !errors.Is(err, errXZ) || got != want {
-			t.Errorf("%q: asked for its window: %v; %v", window, got, err)
 		}
 	}
 }

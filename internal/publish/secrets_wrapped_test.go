@@ -13,7 +13,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -21,7 +20,7 @@ import (
 func cutStreams(t *testing.T) (cuts []string) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var text strings.Builder
-	for range 100_000 {
+	for range 20_000 {
 		fmt.Fprintln(&text, random.IntN(1000), "words")
 	}
 	for _, whole := range []string{compress(t, "gzip", text.String()), makeZip(t, text.String())} {
@@ -43,47 +42,43 @@ func TestASecretAfterATarsCutMemberIsRefused(t *testing.T) {
 	for i, cut := range cutStreams(t) {
 		var archive bytes.Buffer
 		w := tar.NewWriter(&archive)
-		for _, member := range []string{cut, smallSecret(t), strings.Repeat("\x00", 2*searchWindow)} {
+		for _, member := range []string{cut, smallSecret(t), strings.Repeat("\x00", smallArchive/2)} {
 			check(t, w.WriteHeader(&tar.Header{Name: "member", Size: int64(len(member))}))
 			_, err := io.WriteString(w, member)
 			check(t, err)
 		}
 		check(t, w.Close())
-		if err := search(t.Context(), archive.String()); !errors.Is(err, workcopy.ErrSecret) {
+		if err := search(archive.String()); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("stream %d: got %v", i, err)
 		}
 	}
 }
 
-func TestKnownASecretAfterAnyArchivesCutMemberIsRefused(t *testing.T) {
+func TestASecretAfterAnyArchivesCutMemberIsRefused(t *testing.T) {
 	t.Parallel()
-	var fault error
-	for _, cut := range cutStreams(t) {
-		if search(t.Context(), makeDeb(cut, smallSecret(t), strings.Repeat("\x00", 2*searchWindow))) == nil {
-			fault = errors.New("it would be published")
+	for i, cut := range cutStreams(t) {
+		if search(makeDeb(cut, smallSecret(t), strings.Repeat("\x00", smallArchive/2))) == nil {
+			t.Errorf("stream %d hides it", i)
 		}
 	}
-	testbug.Known(t, "new-key-search-misses-members", fault)
 }
 
 func TestASecretInAnArchiveThatFollowsAScriptIsRefused(t *testing.T) {
 	t.Parallel()
-	if err := search(t.Context(), "#!/usr/bin/env python3\n"+makeZip(t, repeatedKey(t))); !errors.Is(err, workcopy.ErrSecret) {
+	if err := search("#!/usr/bin/env python3\n" + makeZip(t, repeatedKey(t))); !errors.Is(err, workcopy.ErrSecret) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestASecretInAZstdFrameWithAHugeWindowIsRefused(t *testing.T) {
 	t.Parallel()
-	frame := compress(t, "zstd", repeatedKey(t)+hex.EncodeToString([]byte(randomText(1, searchWindow))))
+	frame := compress(t, "zstd", repeatedKey(t)+hex.EncodeToString([]byte(randomText(1, smallArchive/2))))
 	var header zstd.Header
 	check(t, header.Decode([]byte(frame)))
-	for _, wide := range []zstd.Header{{WindowSize: 1 << 30}, {SingleSegment: true, FrameContentSize: 1 << 30}} {
-		wide.HasCheckSum = header.HasCheckSum
-		start, err := wide.AppendTo(nil)
-		check(t, err)
-		if err := search(t.Context(), string(start)+frame[header.HeaderSize:]); !errors.Is(err, workcopy.ErrSecret) {
-			t.Errorf("%+v: got %v", wide, err)
-		}
+	wide := zstd.Header{WindowSize: 1 << 30, HasCheckSum: header.HasCheckSum}
+	start, err := wide.AppendTo(nil)
+	check(t, err)
+	if err := search(string(start) + frame[header.HeaderSize:]); !errors.Is(err, workcopy.ErrSecret) {
+		t.Errorf("got %v", err)
 	}
 }

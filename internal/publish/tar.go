@@ -81,7 +81,7 @@ func (p *Publisher) unpack(ctx context.Context, a *archive, newSink func() manif
 
 func (p *Publisher) hashTar(ctx context.Context, a *archive, newSink func() manifest.Sink, into *members) error {
 	hashers, ctx := errgroup.WithContext(ctx)
-	queue := newHashQueue(ctx, p.builder(ctx))
+	queue := newHashQueue(ctx, p.build)
 	for range workcopy.Workers() {
 		sink := newSink()
 		hashers.Go(func() error { return queue.hash(sink, into, &p.Progress.read) })

@@ -107,9 +107,9 @@ func (t *treeSource) close() {
 	t.deleted.Close()
 }
 
-func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
+func (p *Publisher) newScan(newSink func() manifest.Sink, into *workcopy.Edits) workcopy.Scan {
 	return workcopy.Scan{
-		NewSink: newSink, Build: p.builder(ctx), Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
+		NewSink: newSink, Build: p.build, Exclude: p.Exclude, KeepTimes: p.Request.KeepTimes,
 		AllowPrivate: p.AllowPrivate, Into: into, Tally: &p.Progress.read,
 	}
 }
@@ -118,7 +118,7 @@ func (p *Publisher) newScan(ctx context.Context, newSink func() manifest.Sink, i
 func (p *Publisher) readTree(ctx context.Context, tree *treeSource, copies *workcopy.Copies, d *draft) error {
 	tree.unknown.Close()
 	tree.unknown = workcopy.NewEdits(p.StateDir)
-	scan := p.newScan(ctx, d.newSink, d.edits)
+	scan := p.newScan(d.newSink, d.edits)
 	scan.Only = tree.only
 	scan.Copies = copies
 	scan.Unknown = func(path string) error { return tree.unknown.Add(manifest.Change{Path: path}) }

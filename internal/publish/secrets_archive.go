@@ -1,0 +1,194 @@
+package publish
+
+import (
+	"archive/zip"
+	"bytes"
+	"compress/bzip2"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
+
+	"github.com/harborline/slipway/internal/credential"
+)
+
+// A small archive or compressed file may be a folder of keys, so it is searched inside. Whatever its format,
+// each compressed stream is found by its magic number. journal/key-search.md has the reasons for the limits.
+const (
+	// smallArchive holds about a thousand keys. A tinyArchive, with over a hundred, is the limit for the slow decoders.
+	smallArchive = searchWindow
+	tinyArchive  = 32 << 10
+	// maxNesting is enough for a compressed file in a zip in a package.
+	maxNesting = 3
+	// A stream is decoded as far as maxExpansion times its format's limit.
+	maxExpansion = 16
+	// searchBudget is how much is decoded for one file. Opening a stream counts as openCost.
+	searchBudget = 32 << 20
+	openCost     = 8 << 10
+)
+
+// A streamFormat is a kind of compressed stream.
+type streamFormat struct {
+	magic string
+	limit int // it is decoded only in files that are smaller
+	// decode fills plain from the start of packed, up to the stream's end or any damage, and says how far it got.
+	decode func(d *decoders, plain, packed []byte) int
+}
+
+const zipMagic = "PK\x03\x04"
+
+var streamFormats = []streamFormat{
+	{zipMagic, smallArchive, (*decoders).zipMember},
+	{gzipMagic, smallArchive, (*decoders).gzip},
+	{zstdMagic, smallArchive, (*decoders).zstd},
+	{xzMagic, tinyArchive, (*decoders).xz},
+	{bzip2Magic, tinyArchive, (*decoders).bzip2},
+}
+
+// archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive, a tar and a zip say what
+// they are. So does a script, which may have an archive attached.
+var archiveMagics = []struct {
+	magic string
+	at    int
+}{{"!<arch>\n", 0}, {"\xed\xab\xee\xdb", 0}, {"07070", 0}, {"ustar", 257}, {zipMagic, 0}, {"#!", 0}}
+
+// isSmallArchive reports whether to search inside the file that has this first window.
+func isSmallArchive(head []byte) bool {
+	if len(head) >= smallArchive {
+		return false
+	}
+	for _, a := range archiveMagics {
+		if len(head) > a.at && bytes.HasPrefix(head[a.at:], []byte(a.magic)) {
+			return true
+		}
+	}
+	_, compressed := codecOf(head)
+	return compressed
+}
+
+// An archiveSearch is the state of one file's search, and memory that the next reuses.
+type archiveSearch struct {
+	size   int // of the file
+	budget int
+	plain  [maxNesting][]byte
+	decoders
+}
+
+var archiveSearches = sync.Pool{New: func() any { return new(archiveSearch) }}
+
+// findPackedSecret is [credential.FindSecret] for what a file's compressed streams hold.
+func findPackedSecret(file []byte) string {
+	s := archiveSearches.Get().(*archiveSearch)
+	defer archiveSearches.Put(s)
+	s.size = len(file)
+	s.budget = searchBudget
+	return s.find(file, 0)
+}
+
+func (s *archiveSearch) find(text []byte, depth int) string {
+	if depth == maxNesting {
+		return ""
+	}
+	for _, format := range streamFormats {
+		for rest := text; s.size < format.limit && s.budget > 0; rest = rest[1:] {
+			at := bytes.Index(rest, []byte(format.magic))
+			if at < 0 {
+				break
+			}
+			rest = rest[at:]
+			if secret := s.findInStream(format, rest, depth); secret != "" {
+				return secret
+			}
+		}
+	}
+	return ""
+}
+
+func (s *archiveSearch) findInStream(format streamFormat, packed []byte, depth int) string {
+	room := maxExpansion * format.limit
+	s.plain[depth] = slices.Grow(s.plain[depth], room)
+	plain := s.plain[depth][:room:room]
+	plain = plain[:format.decode(&s.decoders, plain, packed)]
+	s.budget -= openCost + len(plain)
+	if secret := credential.FindSecret(plain); secret != "" {
+		return secret
+	}
+	return s.find(plain, depth+1)
+}
+
+// decoders keeps those that can be used again.
+type decoders struct {
+	gunzip  gzip.Reader
+	inflate io.Reader
+}
+
+func fill(plain []byte, from io.Reader) int {
+	n, _ := io.ReadFull(from, plain)
+	return n
+}
+
+func (d *decoders) gzip(plain, packed []byte) int {
+	if err := d.gunzip.Reset(bytes.NewReader(packed)); err != nil {
+		return 0
+	}
+	return fill(plain, &d.gunzip)
+}
+
+// zipMember decodes what follows a member's local header.
+func (d *decoders) zipMember(plain, packed []byte) int {
+	var header struct {
+		_           [8]byte
+		Method      uint16
+		_           [16]byte
+		Name, Extra uint16 // their lengths
+	}
+	size, err := binary.Decode(packed, binary.LittleEndian, &header)
+	if err != nil {
+		return 0
+	}
+	if header.Method != zip.Deflate {
+		return 0
+	}
+	if d.inflate == nil {
+		d.inflate = flate.NewReader(nil)
+	}
+	_ = d.inflate.(flate.Resetter).Reset(skipping(size+int(header.Name)+int(header.Extra), packed), nil) // which can't fail
+	return fill(plain, d.inflate)
+}
+
+func skipping(n int, packed []byte) io.Reader { return bytes.NewReader(packed[min(n, len(packed)):]) }
+
+// unzstd decodes into the room that it is given, and so allocates no window.
+var unzstd = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxWindow(2<<30)) // the options are valid
+	return d
+})
+
+func (*decoders) zstd(plain, packed []byte) int {
+	decoded, _ := unzstd().DecodeAll(packed, plain[:0])
+	return copy(plain, decoded)
+}
+
+// xz decodes a stream's first block, which in a small file is the only one. The package's own reader would allocate
+// whatever window the block asks for: 64 MiB for a few bytes from xz -9, and up to 4 GiB.
+func (*decoders) xz(plain, packed []byte) int {
+	if len(packed) <= xz.HeaderLen {
+		return 0
+	}
+	blockHeader := 4 * (int(packed[xz.HeaderLen]) + 1)
+	block, err := lzma.Reader2Config{DictCap: len(plain)}.NewReader2(skipping(xz.HeaderLen+blockHeader, packed))
+	if err != nil {
+		return 0
+	}
+	return fill(plain, block)
+}
+
+func (*decoders) bzip2(plain, packed []byte) int {
+	return fill(plain, bzip2.NewReader(bytes.NewReader(packed)))
+}
