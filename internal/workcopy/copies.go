@@ -151,23 +151,26 @@ func (w *worker) likelyContent(dir *folder, old, file fileState) (_ fileState, o
 		return original, original.Kind == manifest.File && original.Size == file.Size
 	}
 	// Making a copy with hard links moves the change times of the originals, and no more.
+	// A small file costs little to read twice.
 	onlyLinked := old.seen != (fingerprint{}) && slices.Equal(old.seen[1:], file.seen[1:])
-	return old, onlyLinked && old.Exec == file.Exec
+	return old, old.Kind == manifest.File && old.Size == file.Size && old.Exec == file.Exec && (onlyLinked || file.Size < largeFile)
 }
 
-// readLikely reads a file whose content the origin probably has, and offers its
-// objects only if that turns out to be wrong.
+// readLikely reads a file whose content the origin probably has. Only if that turns out
+// to be wrong is the file searched and cut, and its objects offered.
 func (w *worker) readLikely(dir *folder, likely, file fileState) (fileState, error) {
 	if likely.provesUnchanged(file) { // renaming a directory leaves its files' fingerprints alone
 		file.Sum = likely.Sum
 		file.Tree = likely.Tree
 		return file, nil
 	}
-	quiet := w.files
-	quiet.sink = manifest.Discard
-	now, err := quiet.read(w.ctx, dir, file)
-	if err != nil || now.Sum == likely.Sum {
-		return now, err
+	now, err := w.sums.read(w.ctx, dir, file)
+	if err != nil {
+		return fileState{}, err
 	}
-	return w.files.read(w.ctx, dir, file)
+	if now.Sum != likely.Sum {
+		return w.files.read(w.ctx, dir, file)
+	}
+	now.Tree = likely.Tree
+	return now, nil
 }

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 )
 
 // A Builder turns the content of the file at a path into its entry and objects.
@@ -28,6 +30,18 @@ type fileHasher struct {
 func discardingHasher(progress *atomic.Uint64) fileHasher {
 	build := func(_ string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
 		return manifest.StreamFile(content, sink)
+	}
+	return fileHasher{build, manifest.Discard, progress}
+}
+
+// summingHasher finds only a file's size and SHA-256.
+func summingHasher(progress *atomic.Uint64) fileHasher {
+	hash := sha256.New()
+	buffer := make([]byte, 64<<10)
+	build := func(_ string, content io.Reader, _ manifest.Sink) (manifest.Entry, error) {
+		hash.Reset()
+		size, err := io.CopyBuffer(hash, content, buffer)
+		return manifest.Entry{Kind: manifest.File, Size: uint64(size), Sum: object.ID(hash.Sum(buffer[:0]))}, err
 	}
 	return fileHasher{build, manifest.Discard, progress}
 }

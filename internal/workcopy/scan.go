@@ -120,6 +120,7 @@ type worker struct {
 	*workerPool
 	record *cursor
 	files  fileHasher
+	sums   fileHasher
 	buffer [8 << 10]byte // about batchSize directory entries
 }
 
@@ -151,7 +152,7 @@ func (s Scan) run(parent context.Context, tree string, rec record) error {
 }
 
 func (c *workerPool) work(rec record) {
-	w := &worker{workerPool: c, record: rec.cursor(), files: discardingHasher(&c.Tally.Bytes)}
+	w := &worker{workerPool: c, record: rec.cursor(), files: discardingHasher(&c.Tally.Bytes), sums: summingHasher(&c.Tally.Bytes)}
 	if c.NewSink != nil {
 		w.files.sink = c.NewSink()
 	}
