@@ -28,8 +28,7 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return err
 	}
-	// The rest of the open files are for readers and the store.
-	port := gate.New(listener, int(min(files.Cur/4, gate.MaxConnections)))
+	port := gate.New(listener, gate.LimitFor(files.Cur))
 	routes := port.Sort(n.classify, n.routes())
 
 	const allCalls = math.MaxInt32

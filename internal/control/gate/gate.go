@@ -3,24 +3,21 @@
 package gate
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
-	"errors"
 	"math"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"sync"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/harborline/slipway/internal/credential"
 )
 
-// A Class is a kind of caller. Each has connections of its own, which no caller
-// of another class can take.
+// A Class is a kind of caller. Each has a [share] of the connections.
 type Class int
 
 // The classes.
@@ -41,58 +38,69 @@ const (
 	classes
 )
 
-// shares gives each class's connections in all, and the most for one key or address.
-var shares = [classes]struct{ total, each int }{
-	Stranger:  {1024, 1024},
-	returning: {512, 512},
-	Mirror:    {4096, 8}, // 2,000 mirrors keep one each
-	Publisher: {2048, 1024},
-	Admin:     {512, 512},
-	Member:    {960, 256},
-	Stream:    {64, 16},
+// A share is what a class may have.
+type share struct {
+	reserved int // no other class can take these, though it may borrow them while they are unused
+	total    int // with what it borrows
+	each     int // for one key or address
+}
+
+var shares = [classes]share{
+	Stranger:  {512, 2048, 2048},
+	returning: {512, 3072, 3072},
+	Mirror:    {6144, 8192, 8},    // each keeps one
+	Publisher: {1024, 4096, 4096}, // each command opens seven, and a farm may have one key
+	Admin:     {512, 4096, 4096},
+	Member:    {960, 960, 256},
+	Stream:    {64, 64, 16},
 }
 
 const (
-	// MaxConnections is the sum of the shares.
-	MaxConnections = 9216
+	// MaxConnections is the most that is worth allowing.
+	MaxConnections = 16384
 	// leastShare keeps every class working under a low limit on open files.
 	leastShare = 24
 	// strangerBytes is all that a stranger may send: enough for a handshake and a
 	// check-in. That bounds what one can make the node hold in memory.
 	strangerBytes = 32 << 10
 	// knownAddresses is how many addresses count as returning.
-	knownAddresses = 256
+	knownAddresses = 4096
 )
 
 // A Gate is a listener that gives each class of caller its own connections.
 //
-// It never stops accepting. When a class is full, it closes the least recently
-// used connection of whichever key or address has the most. Every call is safe
-// to repeat, so that costs the caller only time.
+// It never stops accepting. When there is no room, it closes a connection of the
+// class that has borrowed the most. Every call is safe to repeat, so that costs
+// the caller only time.
 type Gate struct {
 	net.Listener
+	limit int // at least the sum of what is reserved
 	known *lru.Cache[string, struct{}]
 
 	mu    sync.Mutex
 	pools [classes]pool
 }
 
-// A pool is the open connections of one class.
-type pool struct {
-	total, each int
-	open        int
-	uses        uint64                // counts arrivals and calls, to order them
-	byHolder    map[string]*list.List // of *gatedConn, least recently used first
+// LimitFor returns the connections that fit a node's limit on open files. Readers get half of that, and the store
+// a quarter, or 1,024 at most.
+func LimitFor(openFiles uint64) int {
+	return int(min(openFiles/2-min(openFiles/4, 1024), MaxConnections))
 }
 
 // New returns a listener that keeps about limit connections open at most.
 func New(inner net.Listener, limit int) *Gate {
 	g := &Gate{Listener: inner}
 	g.known, _ = lru.New[string, struct{}](knownAddresses) // the size is valid
-	for class, share := range shares {
-		total := max(leastShare, share.total*min(limit, MaxConnections)/MaxConnections)
-		g.pools[class] = pool{total: total, each: share.each, byHolder: map[string]*list.List{}}
+	wanted := 0
+	for _, s := range shares {
+		wanted += s.reserved
 	}
+	for class, s := range shares {
+		s.reserved = max(leastShare, s.reserved*min(limit, wanted)/wanted)
+		g.limit += s.reserved
+		g.pools[class] = pool{share: s, holders: map[string]*holder{}, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	}
+	g.limit = max(g.limit, limit)
 	return g
 }
 
@@ -108,7 +116,8 @@ func (g *Gate) Accept() (net.Conn, error) {
 	if g.known.Contains(conn.address) {
 		class = returning
 	}
-	g.place(conn, class, conn.address)
+	conn.turns = g.pools[class].turns
+	g.place(conn, class, conn.address, idle)
 	return conn, nil
 }
 
@@ -132,42 +141,51 @@ func (g *Gate) ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
 }
 
-// Sort puts each call's connection in its caller's class, before next sees the
-// call. A stranger gets its answer, and then loses the connection.
+// Sort puts each call's connection in its caller's class, before next sees the call.
 func (g *Gate) Sort(classify func(*http.Request) Class, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*gatedConn)
-		class := classify(r)
-		if class == Stranger {
+		if !g.admit(conn, classify(r), credential.Peer(*r.TLS).Key) {
 			w.Header().Set("Connection", "close")
+		} else {
+			defer conn.set(idle)
 		}
-		g.admit(conn, class, credential.Peer(*r.TLS).Key)
 		next.ServeHTTP(w, r)
 	})
 }
 
-// admit records a call by the holder of key.
-func (g *Gate) admit(conn *gatedConn, class Class, key string) {
-	if class == Stranger {
+// admit records a call by the holder of key, and reports whether its connection may stay open afterwards.
+// Mirrors call in turn, so one that took another's place would only make that one connect again.
+func (g *Gate) admit(conn *gatedConn, class Class, key string) (stays bool) {
+	if class == Stranger || (class == Mirror && g.displacesMirror(conn)) {
 		conn.allowance.Store(min(conn.allowance.Load(), strangerBytes))
-		g.place(conn, Stranger, conn.address)
-		return
+		g.place(conn, Stranger, conn.address, busy)
+		return false
 	}
 	conn.allowance.Store(math.MaxInt64)
-	g.place(conn, class, key)
+	g.place(conn, class, key, busy)
 	if class != Mirror {
 		g.known.Add(conn.address, struct{}{})
 	}
+	return true
+}
+
+func (g *Gate) displacesMirror(conn *gatedConn) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	mirrors := &g.pools[Mirror]
+	return conn.pool != mirrors && g.mustYield(mirrors) == mirrors
 }
 
 // place makes a connection its holder's most recently used in a class, and
 // closes another if that leaves too many.
-func (g *Gate) place(conn *gatedConn, class Class, holder string) {
+func (g *Gate) place(conn *gatedConn, class Class, holder string, now activity) {
 	g.mu.Lock()
 	var evicted *gatedConn
 	if !conn.closed {
 		conn.leavePool()
-		evicted = g.pools[class].add(conn, holder)
+		evicted = g.evictFor(&g.pools[class], holder)
+		g.pools[class].add(conn, holder, now)
 	}
 	g.mu.Unlock()
 	if evicted != nil {
@@ -175,87 +193,38 @@ func (g *Gate) place(conn *gatedConn, class Class, holder string) {
 	}
 }
 
-// add returns the connection that had to make way, if any.
-func (p *pool) add(conn *gatedConn, holder string) (evicted *gatedConn) {
-	own := p.byHolder[holder]
-	switch {
-	case own != nil && own.Len() >= p.each:
-		evicted = own.Front().Value.(*gatedConn)
-	case p.open >= p.total:
-		evicted = p.mostExpendable()
+// evictFor makes room for a holder's next connection, and returns the one to close, if any.
+func (g *Gate) evictFor(p *pool, holder string) (evicted *gatedConn) {
+	if own := p.holders[holder]; own != nil && own.open() >= p.each {
+		evicted = own.mostExpendable()
+	} else if yielding := g.mustYield(p); yielding != nil {
+		evicted = yielding.mostExpendable()
+	} else {
+		return nil
 	}
-	if evicted != nil {
-		evicted.leavePool()
-		evicted.closed = true
-	}
-	if p.byHolder[holder] == nil {
-		p.byHolder[holder] = list.New()
-	}
-	p.uses++
-	p.open++
-	conn.pool = p
-	conn.holder = holder
-	conn.usedAt = p.uses
-	conn.place = p.byHolder[holder].PushBack(conn)
+	evicted.leavePool()
+	evicted.closed = true
 	return evicted
 }
 
-// mostExpendable returns the least recently used connection of the holders with the most.
-func (p *pool) mostExpendable() (found *gatedConn) {
-	most := 0
-	for _, conns := range p.byHolder {
-		oldest := conns.Front().Value.(*gatedConn)
-		if conns.Len() > most || (conns.Len() == most && oldest.usedAt < found.usedAt) {
-			most = conns.Len()
-			found = oldest
+// mustYield returns the pool that loses a connection if this one gains one, or nil if there is room.
+func (g *Gate) mustYield(gaining *pool) *pool {
+	if gaining.open >= gaining.total {
+		return gaining
+	}
+	open := 0
+	yielding := gaining
+	borrowed := gaining.open + 1 - gaining.reserved
+	for class := range g.pools {
+		p := &g.pools[class]
+		open += p.open
+		if p.open-p.reserved > borrowed {
+			yielding = p
+			borrowed = p.open - p.reserved
 		}
 	}
-	return found
-}
-
-// A gatedConn is a connection with its place in a pool.
-type gatedConn struct {
-	net.Conn
-	gate      *Gate
-	address   string
-	allowance atomic.Int64 // the bytes that may still be read
-
-	// Guarded by the gate's lock.
-	closed bool
-	pool   *pool
-	holder string
-	usedAt uint64
-	place  *list.Element
-}
-
-var errStrangerSentTooMuch = errors.New("too much data from a caller with no granted key")
-
-func (c *gatedConn) Read(p []byte) (int, error) {
-	if c.allowance.Load() <= 0 {
-		return 0, errStrangerSentTooMuch
+	if open < g.limit {
+		return nil
 	}
-	n, err := c.Conn.Read(p)
-	c.allowance.Add(-int64(n))
-	return n, err
-}
-
-func (c *gatedConn) Close() error {
-	c.gate.mu.Lock()
-	c.leavePool()
-	c.closed = true
-	c.gate.mu.Unlock()
-	return c.Conn.Close()
-}
-
-func (c *gatedConn) leavePool() {
-	if c.pool == nil {
-		return
-	}
-	conns := c.pool.byHolder[c.holder]
-	conns.Remove(c.place)
-	if conns.Len() == 0 {
-		delete(c.pool.byHolder, c.holder)
-	}
-	c.pool.open--
-	c.pool = nil
+	return yielding
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 )
 
 // fakeConn is a connection that has endless data, from a chosen address.
@@ -16,8 +17,9 @@ type fakeConn struct {
 	closed bool
 }
 
-func (c *fakeConn) Read(p []byte) (int, error) { return len(p), nil }
-func (c *fakeConn) Close() error               { c.closed = true; return nil }
+func (c *fakeConn) Read(p []byte) (int, error)  { return len(p), nil }
+func (c *fakeConn) Write(p []byte) (int, error) { return len(p), nil }
+func (c *fakeConn) Close() error                { c.closed = true; return nil }
 func (c *fakeConn) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.from), 1))
 }
@@ -100,8 +102,116 @@ func TestOnlyAGrantedKeyMaySendMuch(t *testing.T) {
 	}
 	conn.Close()
 	for class, pool := range g.pools {
-		if pool.open != 0 || len(pool.byHolder) != 0 {
+		if pool.open != 0 || len(pool.holders) != 0 {
 			t.Errorf("class %d still counts a connection", class)
 		}
 	}
+}
+
+func host(i int) string { return fmt.Sprintf("10.0.%d.%d", i/256, i%256) }
+
+// checkIn connects a fleet, and returns the connections that may stay.
+func checkIn(t *testing.T, g *Gate, mirrors int) (kept []*fakeConn) {
+	for i := range mirrors {
+		conn, raw := connect(t, g, host(i))
+		stays := g.admit(conn, Mirror, fmt.Sprint("mirror-", i))
+		if raw.closed {
+			t.Fatalf("mirror %d got no answer", i)
+		}
+		if stays {
+			conn.set(idle)
+			kept = append(kept, raw)
+		} else {
+			conn.Close()
+		}
+	}
+	return kept
+}
+
+func TestAFleetAndAFarmOnOneKeyKeepWhatTheyUse(t *testing.T) {
+	for _, class := range []Class{Publisher, Admin} {
+		g := New(new(fakeListener), LimitFor(20_000))
+		fleet := checkIn(t, g, 5000)
+		var waiting []*fakeConn
+		for range 400 {
+			conn, raw := connect(t, g, "192.0.2.1")
+			g.admit(conn, class, "farm")
+			waiting = append(waiting, raw)
+		}
+		for range 400 * 32 {
+			spare, _ := connect(t, g, "192.0.2.1")
+			g.admit(spare, class, "farm")
+			spare.set(idle)
+		}
+		if stillOpen(fleet) != 5000 || stillOpen(waiting) != 400 {
+			t.Errorf("class %d: %d mirrors keep their connections, and %d builders their calls", class, stillOpen(fleet), stillOpen(waiting))
+		}
+	}
+}
+
+func TestMirrorsThatDoNotFitDisplaceNoOthers(t *testing.T) {
+	g := New(new(fakeListener), 2000)
+	if kept := checkIn(t, g, 5000); len(kept) < 1900 || stillOpen(kept) != len(kept) {
+		t.Errorf("%d were let stay, of which %d are open", len(kept), stillOpen(kept))
+	}
+}
+
+func TestBorrowedRoomIsGivenBack(t *testing.T) {
+	const limit = 2000
+	g := New(new(fakeListener), limit)
+	fleet := checkIn(t, g, limit)
+	var calls []*fakeConn
+	for _, class := range []Class{Publisher, Admin, Member, Stream} {
+		for i := range g.pools[class].reserved {
+			conn, raw := connect(t, g, "192.0.2.1")
+			g.admit(conn, class, fmt.Sprint("key-", i))
+			calls = append(calls, raw)
+		}
+	}
+	if stillOpen(calls) != len(calls) || stillOpen(fleet) < g.pools[Mirror].reserved || stillOpen(fleet)+len(calls) > limit+leastShare {
+		t.Errorf("%d of %d calls are open, and %d mirrors", stillOpen(calls), len(calls), stillOpen(fleet))
+	}
+}
+
+func TestACrowdEndsNoHandshakeThatHasBeenAnswered(t *testing.T) {
+	g := New(new(fakeListener), MaxConnections)
+	conn, answered := connect(t, g, "192.0.2.1")
+	_, _ = conn.Write([]byte("hello"))
+	for i := range 5000 {
+		connect(t, g, host(i))
+	}
+	if answered.closed {
+		t.Error("it was closed")
+	}
+}
+
+func TestACrowdsHandshakesTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(new(fakeListener), MaxConnections)
+		publisher, _ := connect(t, g, "192.0.2.1")
+		_, _ = publisher.Write(nil)
+		g.admit(publisher, Publisher, "key")
+		working := make(chan *gatedConn, 1000)
+		for i := range cap(working) {
+			conn, _ := connect(t, g, host(i))
+			go func() {
+				_, _ = conn.Read(make([]byte, 1))
+				working <- conn
+			}()
+		}
+		synctest.Wait()
+		if want := cap(g.pools[Stranger].turns); len(working) != want {
+			t.Errorf("%d handshakes are being worked on, want %d", len(working), want)
+		}
+		next, _ := connect(t, g, "192.0.2.1")
+		for _, conn := range []*gatedConn{publisher, next} { // a wait would be a deadlock
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Error(err)
+			}
+		}
+		for range cap(working) / 2 { // an answer passes the turn on, and so does a failure
+			_, _ = (<-working).Write(nil)
+			(<-working).Close()
+		}
+	})
 }
