@@ -78,7 +78,7 @@ func (h fileHasher) readOnce(ctx context.Context, dir *folder, file fileState) (
 		return fileState{}, false, dir.errorf(file.Name, "cannot be read: %w", err)
 	}
 	defer unix.Close(fd)
-	if dir.fileSystem.cleanPages(fd) != nil {
+	if !file.untracked && dir.fileSystem.cleanPages(fd) != nil {
 		settled = fingerprint{}
 	}
 	content := io.LimitReader(fileReader{ctx, dir, file.Name, fd, h.progress}, int64(file.Size))

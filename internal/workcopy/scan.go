@@ -190,6 +190,11 @@ func (w *worker) submit(in *folder, do func(*worker) error) error {
 // scanFolder visits first what the record has in dir, then whatever else the
 // disk has. If omitted is set, the record's side has yet to be read.
 func (w *worker) scanFolder(dir *folder, recorded page, omitted bool) error {
+	names, err := dir.names(w.buffer[:])
+	if err != nil {
+		return err
+	}
+	dir.spellings.first = slices.Clone(names)
 	var visited []string // in order, up to maxVisited or so
 	remember := func(piece page) {
 		if len(visited) < maxVisited {
@@ -210,20 +215,20 @@ func (w *worker) scanFolder(dir *folder, recorded page, omitted bool) error {
 	if err := w.visitRecorded(dir, recorded); err != nil {
 		return err
 	}
-	for {
-		names, err := dir.names(w.buffer[:])
-		if len(names) == 0 {
-			return err
-		}
-		if len(names) < batchSize/4 { // not worth a task
-			err = w.visitNew(dir, names, visited)
+	for len(names) > 0 {
+		if batch := names; len(batch) < batchSize/4 { // not worth a task
+			err = w.visitNew(dir, batch, visited)
 		} else {
-			err = w.submit(dir, func(w *worker) error { return w.visitNew(dir, names, visited) })
+			err = w.submit(dir, func(w *worker) error { return w.visitNew(dir, batch, visited) })
 		}
 		if err != nil {
 			return err
 		}
+		if names, err = dir.names(w.buffer[:]); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func (w *worker) visitRecorded(dir *folder, entries page) error {

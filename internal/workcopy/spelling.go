@@ -27,6 +27,7 @@ import (
 // spellings are what is known of how a folder spells its names.
 type spellings struct {
 	exact atomic.Bool // the folder has been seen to tell cases apart
+	first []string    // the start of its listing, which in most folders spares the test for that
 
 	list   sync.Once
 	listed map[string][]string // by folded name
@@ -37,7 +38,7 @@ type spellings struct {
 // cases apart it may miss one. It doesn't look up a name that has a twin, since a FUSE mount would go on
 // answering for that name after the twin has gone.
 func (s *spellings) twin(f *folder, name string) (string, error) {
-	if f.fd < 0 || s.exact.Load() {
+	if f.fd < 0 || s.exact.Load() || slices.Contains(s.first, name) {
 		return "", nil
 	}
 	if letter := strings.LastIndexFunc(name, isASCIILetter); letter >= 0 {
