@@ -6,9 +6,11 @@ cd "$3"; ip link set lo up
 [ -d conf ] || "$1" init conf --origin 127.0.0.1:12000 >/dev/null 2>&1
 SLIPWAY_MARK_DIR=$PWD taskset -c "${NODE_CPU:-0}" prlimit --nofile="${FILES:-20000}" "$1" origin --config conf/origin-0.toml --data data >log 2>&1 &
 node=$!; trap 'kill $node; wait' EXIT
-[ -f conf/0.key ] || "$2" conf grant 5000 0
-"$1" member vouch 127.0.0.1:12000 --repo conf/repo.toml --key conf/admin.key &>/dev/null || true # a lone node doubts its disk after a stop
-"$1" grants --repo conf/repo.toml --key conf/admin.key >/dev/null
+if [ -f conf/0.key ]; then
+  "$1" member vouch 127.0.0.1:12000 --repo conf/repo.toml --key conf/admin.key # a lone node doubts its disk after a stop
+else
+  "$2" conf grant 5000 0
+fi
 sleep 2; cpu() { awk '{print $14 + $15}' /proc/$node/stat; }; before=$(cpu)
 moment=$(($(date +%s) + 5))
 taskset -c "${LOAD_CPU:-1}" "$2" conf builders 400 $((moment + 1)) &
