@@ -13,7 +13,13 @@ else
 fi
 sleep 2; cpu() { awk '{print $14 + $15}' /proc/$node/stat; }; before=$(cpu)
 moment=$(($(date +%s) + 5))
+TIMEFORMAT=%R
+while [ "$(date +%s)" -lt $((moment + 25)) ]; do # a publisher whose address the node has seen
+  mkdir -p tree; date +%s%N >tree/file; sleep 0.3
+  time "$1" publish tree --repo conf/repo.toml --key conf/admin.key --state state &>/dev/null || echo 999
+done 2>&1 | sort -n | awk '{t[NR] = $1} END {print NR " publishes: median " t[int((NR + 1) / 2)] " s, worst " t[NR] " s"}' &
+publisher=$!
 taskset -c "${LOAD_CPU:-1}" "$2" conf builders 400 $((moment + 1)) &
 taskset -c "${LOAD_CPU:-1}" "$2" conf mirrors "${MIRRORS:-5000}" $moment
-wait $!
+wait $! $publisher
 echo "the node: $(($(cpu) - before))0 ms of CPU"; grep VmHWM /proc/$node/status
