@@ -20,7 +20,7 @@ Under 183,000 keyless connections in 12 s from the publisher's own address, each
 **Wrong guess:** that least recently used would protect what matters. A log stream is one call that never ends, so it was the first to go in its class, and calls passed on by
 a follower could fill that class. Streams now have their own, and passed-on calls count as publishers'.
 
-**Still open.** A granted publisher can have 1,024 calls waiting, each with up to a megabyte of IDs. A lower limit would evict the calls of many machines that share one key.
+**Still open.** A granted publisher can have 1,024 calls waiting ([now 4,096](crowds-at-the-port.md)), each with up to a megabyte of IDs. A lower limit would evict the calls of many machines that share one key.
 
 ## A publisher that reaches only followers
 

@@ -3,6 +3,7 @@ package workcopy
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -262,4 +263,21 @@ func TestAFileThatIsLinkedOrTouchedWhileReadIsReadAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyNewContentIsBuilt(t *testing.T) {
+	c := open(t, "edited", "rewritten")
+	commit(t, c, nil)
+	write(t, "rewritten")
+	check(t, os.WriteFile("edited", []byte("y"), 0o644))
+	built := make(chan string, 2)
+	_, err := scan(t, c, Scan{Build: func(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
+		built <- path
+		return manifest.StreamFile(content, sink)
+	}})
+	check(t, err)
+	if count := len(built); count != 1 || <-built != "edited" {
+		t.Errorf("%d files were built, want only the edited one", count)
+	}
+	commit(t, c, nil, "~edited")
 }

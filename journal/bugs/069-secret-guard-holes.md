@@ -1,6 +1,6 @@
 # 69. Slipway's own keys can be published
 
-State: partly fixed (a key in another encoding, such as base64 or 7z, isn't found)
+State: partly fixed (a key in another encoding, such as base64 or 7z, isn't found, nor since 0.6.0 a compressed one [in a large file](../key-search.md))
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 

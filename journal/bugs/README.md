@@ -231,7 +231,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A published ignore file guards only if the publish deletes it](new-kept-ignore-file-guards-nothing.md) | fixed |
 | [`recover --keep-takedown` keeps an order as lifted](new-kept-takedown-stays-lifted.md) | fixed |
 | [A key that follows a compressed file in a zip is published](new-key-after-stored-member-published.md) | fixed |
-| [Archives and diffs hide a key from the search](new-key-search-misses-members.md) | partly fixed |
+| [Archives and diffs hide a key from the search](new-key-search-misses-members.md) | fixed |
 | [A keyless mirror misses a takedown while its relays are cut off](new-keyless-mirror-misses-takedown.md) | fixed |
 | [An adoption that is killed early loses its guard](new-killed-adoption-restores-deleted.md) | fixed |
 | [A follower that is behind drops holds](new-lagging-follower-drops-holds.md) | fixed |

@@ -1,6 +1,6 @@
 # Archives and diffs hide a key from the search
 
-State: partly fixed (a compressed key after a cut-off member, in an archive other than a tar)
+State: fixed
 
 **Found by** a model that tested this round's code independently.
 
@@ -20,8 +20,8 @@ So was `TestFindSecret`, for the diffs. The tester's script passes.
 
 **What failed** Taking a zip's member for damaged unless another header follows passed the tester's script. But with text or zeros after the key, up to 40 of 40 cuts still hid it.
 
-**What remains** In a cpio archive, an `ar` archive or a zip, a cut-off deflate stream can still hide a compressed key that follows it, as `TestKnownASecretAfterAnyArchivesCutMemberIsRefused` shows.
-Ending that takes a parser for each format. A key that isn't compressed again is found. UTF-16 in the middle of a file, and a compressed member of a tar that predates ustar, are among
+**Later** In a cpio archive, an `ar` archive or a zip, a cut-off deflate stream could still hide a compressed key that followed it. That ended when [the search was limited to small files](../key-search.md),
+in which every magic number is tried: see `TestASecretAfterAnyArchivesCutMemberIsRefused`. UTF-16 in the middle of a file, and a compressed member of a tar that predates ustar, are among
 [the encodings that the search misses](069-secret-guard-holes.md).
 
 **For the changelog** Nothing: 0.4.0 searched no compressed file.

@@ -46,7 +46,7 @@ type share struct {
 }
 
 var shares = [classes]share{
-	Stranger:  {512, 2048, 2048},
+	Stranger:  {512, 1024, 1024},
 	returning: {512, 3072, 3072},
 	Mirror:    {6144, 8192, 8},    // each keeps one
 	Publisher: {1024, 4096, 4096}, // each command opens seven, and a farm may have one key
