@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 // fakeConn is a connection that has endless data, from a chosen address.
@@ -186,7 +188,7 @@ func TestACrowdEndsNoHandshakeThatHasBeenAnswered(t *testing.T) {
 }
 
 func TestACrowdsHandshakesTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		g := New(new(fakeListener), MaxConnections)
 		publisher, _ := connect(t, g, "192.0.2.1")
 		_, _ = publisher.Write(nil)
