@@ -152,6 +152,21 @@ func (s *Scheduler) rates() (best, all float64) {
 	return best, all
 }
 
+// standsFor is how many relays' work one that is still sending stands for, since others that were
+// no slower have finished. The end of a slow transfer is then no sign of starvation.
+func (s *Scheduler) standsFor(sending *Source) float64 {
+	var working, finished float64
+	for _, relay := range s.sources {
+		switch {
+		case relay.lanes > 0:
+			working++
+		case !relay.effort.passedOver && slowFactor*relay.effort.rate() > sending.effort.rate():
+			finished++
+		}
+	}
+	return 1 + finished/max(working, 1)
+}
+
 // holdsUp reports whether a relay would still be sending long after the transfer could have ended at that rate.
 func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
 	owes := relay.owes

@@ -176,7 +176,7 @@ func (s *Scheduler) credit(r *Request) {
 		return
 	}
 	r.Source.effort.bytes += float64(gain)
-	s.supply.fed(gain, &s.window)
+	s.supply.fed(gain, s.standsFor(r.Source), &s.window)
 }
 
 // Replied notes that a reply began that long after its request was sent.

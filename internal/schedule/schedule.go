@@ -119,7 +119,7 @@ type Plan struct {
 // Next returns what to do. It is to be called after every event.
 func (s *Scheduler) Next(now time.Time) Plan {
 	var plan Plan
-	s.window.sample(now)
+	s.window.sample(now, slices.ContainsFunc(s.sources, func(relay *Source) bool { return relay.lanes > 0 }))
 	s.supply.advance(now, s.waiting())
 	s.clock(now)
 	plan.Cancel = s.review(now)

@@ -87,13 +87,13 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	}
 }
 
-// fed counts bytes from an ordinary source.
-func (s *supply) fed(bytes int, link *window) {
+// fed counts bytes from an ordinary source, each as worth so many.
+func (s *supply) fed(bytes int, worth float64, link *window) {
 	if s.rescued > 0 || link.measured() == 0 || link.rate() > s.usual {
 		s.usual = link.rate()
 	}
 	fedRate := min(max(s.usual/16, leastFedRate, s.outrun), mostFedRate)
-	s.food = min(s.food+timeFor(bytes, fedRate), mostFood)
+	s.food = min(s.food+timeFor(bytes, fedRate/worth), mostFood)
 	s.hear()
 	if s.crumbs += bytes; s.crumbs >= partSize { // a lane brings no parts, and a whole object may take minutes
 		s.crumbs = 0

@@ -35,6 +35,8 @@ const (
 	shortSample = 100 * time.Millisecond
 	longSample  = 500 * time.Millisecond
 	sampleBytes = 128 << 10
+	// lumpySample is long enough that an object on each lane makes little difference.
+	lumpySample = time.Second
 	// rateSamples is how many samples the rate is the best of.
 	rateSamples = 8
 )
@@ -67,6 +69,8 @@ type window struct {
 	sampleStart     time.Time
 	sampleBytes     int
 	sampleSaturated bool // throughout
+	// lumpy says that it began while lanes had bytes that had arrived unseen.
+	lumpy bool
 }
 
 func newWindow(limit units.Rate) window {
@@ -137,17 +141,18 @@ func (w *window) beginSample(now time.Time) {
 	w.sampleStart = now
 	w.sampleBytes = 0
 	w.sampleSaturated = true
+	w.lumpy = false
 }
 
 // sample ends the sample if it is long enough. One that wasn't saturated
 // throughout shows only what the link can carry at least, so it can't lower the rate.
-func (w *window) sample(now time.Time) {
+func (w *window) sample(now time.Time, lanes bool) {
 	if w.sampleStart.IsZero() {
 		return
 	}
 	w.sampleSaturated = w.sampleSaturated && w.saturated
 	span := now.Sub(w.sampleStart)
-	if span < max(shortSample, w.nominal) || (span < longSample && w.sampleBytes < sampleBytes) {
+	if span < max(shortSample, w.nominal) || (span < longSample && w.sampleBytes < sampleBytes) || (w.lumpy && span < lumpySample) {
 		return
 	}
 	rate := float64(w.sampleBytes) / span.Seconds()
@@ -155,6 +160,7 @@ func (w *window) sample(now time.Time) {
 		w.addRate(rate)
 	}
 	w.beginSample(now)
+	w.lumpy = lanes
 }
 
 func (w *window) addRate(rate float64) {
