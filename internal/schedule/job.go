@@ -219,6 +219,9 @@ func (s *Scheduler) spread(job *Job, now time.Time) {
 	s.awaitPush(job, now)
 	job.lines = map[*Source][]*Want{}
 	if job.Priority == Normal {
+		if !s.overtaking() && slices.ContainsFunc(s.jobs, (*Job).spreading) {
+			s.supply.startAfresh() // a stage goes last everywhere, so its hunger says nothing of a version's
+		}
 		s.versionJobs++
 	}
 	if overtakes := s.versionJobs == 1 && job.Priority == Normal; overtakes || s.transfer.judgedAt.IsZero() {
@@ -255,6 +258,7 @@ func (s *Scheduler) Remove(job *Job, now time.Time) {
 	}
 	if job.spreading() && job.Priority == Normal {
 		s.versionJobs--
+		s.stagesResume = now.Add(stagePause)
 	}
 	if !slices.ContainsFunc(s.jobs, (*Job).spreading) {
 		s.endTransfer()

@@ -22,6 +22,9 @@ const (
 	// leastLaneRequest keeps small objects together.
 	leastLaneRequest = 64 << 10
 
+	// stagePause spans the gaps between a version's jobs. A stage that began in one would only lose its connections.
+	stagePause = 150 * time.Millisecond
+
 	// parkFor is how long a relay may keep a request waiting with nothing to send.
 	parkFor = 20 * time.Second
 	// parkNodesFor takes its place for manifest nodes. Each mirror comes upon those in an order
@@ -173,7 +176,9 @@ func (s *Scheduler) parkingFor(w *Want, c *choice) time.Duration {
 }
 
 // overtaken reports whether a job must stand aside for a version's.
-func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging && s.versionJobs > 0 }
+func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging && s.overtaking() }
+
+func (s *Scheduler) overtaking() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
 
 // reviewLane reports whether a lane's request should be cancelled.
 func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {

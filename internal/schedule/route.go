@@ -43,7 +43,7 @@ func (s *Scheduler) SetRoutes(r Routes) {
 
 // routeAll puts in line, for a relay or for the origin, the objects that are in no line or the wrong one.
 func (s *Scheduler) routeAll(c *choice) {
-	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.rescuing, s.supply.deserted(), s.versionJobs > 0}
+	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.rescuing, s.supply.deserted(), s.overtaking()}
 	changed := next != s.routing
 	s.routing = next
 	for _, job := range s.jobs {

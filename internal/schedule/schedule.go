@@ -76,16 +76,17 @@ type Scheduler struct {
 	trials   trials
 	paused   bool
 
-	routes      Routes
-	revision    int // counts the changes of routes and sources
-	routing     routing
-	transfer    transfer
-	push        push
-	clockedAt   time.Time
-	versionJobs int           // how many of the jobs are a version's
-	originOwes  int           // bytes of spreading trees, asked of the origin or in line for it
-	lanesFull   bool          // more would have been asked of the relays, had they had free lanes
-	replyDelay  time.Duration // until a relay's reply begins, smoothed
+	routes       Routes
+	revision     int // counts the changes of routes and sources
+	routing      routing
+	transfer     transfer
+	push         push
+	clockedAt    time.Time
+	versionJobs  int // how many of the jobs are a version's
+	stagesResume time.Time
+	originOwes   int           // bytes of spreading trees, asked of the origin or in line for it
+	lanesFull    bool          // more would have been asked of the relays, had they had free lanes
+	replyDelay   time.Duration // until a relay's reply begins, smoothed
 }
 
 // New returns a Scheduler with no sources.

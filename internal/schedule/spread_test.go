@@ -231,6 +231,33 @@ func TestAVersionOvertakesAStageAtOnce(t *testing.T) {
 	c.expect(stage.Done() && c.passedOver() == 0 && len(to(c.originNode, c.asked)) == 0, "the stage didn't go on as before")
 }
 
+func TestAStarvedStageDoesNotSendAVersionToTheOrigin(t *testing.T) {
+	c := newCell(t, 0, 0)
+	c.rates[c.originNode] = 0
+	c.play(c.Add(Batch{Items: c.items(64, chunk), Priority: Staging}, c.now), 10*time.Second)
+	c.asked = nil
+	c.play(c.await(64, chunk), patience)
+	c.expect(len(c.asked) > 0 && len(to(c.originNode, c.asked)) == 0, "the origin was asked")
+}
+
+func TestTheQuickerFeederTakesMore(t *testing.T) {
+	c := newCell(t, 2e6, 8e6)
+	c.routes.Feeders = []string{"0", "1"}
+	took := c.play(c.await(1000, chunk), time.Minute)
+	c.expect(took < 17*time.Second, "16 s of bytes took %v", took)
+}
+
+func TestTheStandbyHelpsALoneHolderOnlyIfThatIsSlow(t *testing.T) {
+	for rate, helps := range map[float64]bool{1e6: true, 8e6: false} {
+		c := newCell(t, rate)
+		standby := c.peer("standby", 3*near)
+		c.rates[standby] = 8e6
+		c.routes.Standby = []string{"standby"}
+		took := c.play(c.await(64, chunk), time.Minute)
+		c.expect(took < 2500*ms && (len(to(standby, c.asked)) > 0) == helps, "at %v it took %v, and the standby got %d requests", rate, took, len(to(standby, c.asked)))
+	}
+}
+
 func TestARescueBeginsWithLittle(t *testing.T) {
 	c := newCell(t, 0, 0)
 	c.rates[c.originNode] = 0

@@ -102,6 +102,11 @@ func (s *supply) fed(bytes int, worth float64, link *window) {
 	}
 }
 
+// startAfresh forgets all waiting so far.
+func (s *supply) startAfresh() {
+	*s = supply{widenFrom: s.widenFrom, updatedAt: s.updatedAt, usual: s.usual}
+}
+
 // hear notes that an ordinary source is alive.
 func (s *supply) hear() {
 	s.silent = 0
