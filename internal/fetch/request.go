@@ -39,7 +39,7 @@ func (p *Pool) start(planned *schedule.Request) {
 	if planned.Wait > 0 {
 		spread.Version, spread.Place = planned.Job.Version, p.place
 	}
-	ctx = wire.Spreading(ctx, spread)
+	ctx = wire.InPieces(wire.Spreading(ctx, spread), planned.Piece)
 	r.cancel = cancel
 	p.requests[planned] = r
 	r.job.requests.Go(func() {

@@ -133,7 +133,7 @@ func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 // From a server that takes only GET it gives the first id, and ErrGetOnly if there are more.
 func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
 	for batch := range slices.Chunk(ids, MaxBatch) {
-		req := request{path: PathObjects, query: c.relayQuery(ctx), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), versioned: true, once: true}
+		req := request{path: PathObjects, query: c.relayQuery(ctx), body: appendIDs(nil, batch...), silence: min(wait, MaxWait), records: true, versioned: true, once: true}
 		if wait > 0 {
 			req.query.Set("wait", wait.String())
 		}
@@ -148,12 +148,15 @@ func (c *Client) Objects(ctx context.Context, ids []object.ID, wait time.Duratio
 	return nil
 }
 
+// recordBuffer is the size of the buffer through which a batch is read.
+const recordBuffer = 16 << 10
+
 func readBatch(body io.Reader, ids []object.ID, each func(object.Record) error) error {
 	owed := make(map[object.ID]int, len(ids))
 	for _, id := range ids {
 		owed[id]++
 	}
-	r := bufio.NewReaderSize(body, 16<<10)
+	r := bufio.NewReaderSize(body, recordBuffer)
 	take := func(rec object.Record) error {
 		if owed[rec.ID] == 0 {
 			return fmt.Errorf("object %s wasn't asked for", rec.ID)

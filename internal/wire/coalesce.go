@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -34,7 +35,9 @@ type coalescedConn struct {
 	// framed says that a body is being read whose pieces are on their way, with no TLS in between.
 	// Any other reader may ask for bytes that will never come.
 	framed   atomic.Bool
-	received uint64 // in large reads
+	received atomic.Int64
+	// due is what received is certain to reach, and piece the most of that to wait for. See [promisedBody].
+	due, piece atomic.Int64
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -55,36 +58,87 @@ func coalescing(dial dialFunc, window uint64) dialFunc {
 }
 
 // doCoalesced sends a request, and tells its connection how the reply is framed.
-// atOnce says that the server sends the reply without a pause.
-func doCoalesced(client *http.Client, r *http.Request, atOnce bool) (*http.Response, error) {
-	var conn atomic.Pointer[coalescedConn]
+func doCoalesced(client *http.Client, r *http.Request, req request) (*http.Response, error) {
+	var got atomic.Pointer[promisedBody]
 	resp, err := client.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) {
-			c, _ := info.Conn.(*coalescedConn)
-			conn.Store(c)
-			if c != nil {
-				c.framed.Store(false)
-			}
-		},
+		GotConn: func(info httptrace.GotConnInfo) { got.Store(beginReply(info.Conn)) },
 	})))
-	if c := conn.Load(); c != nil && err == nil && (len(resp.TransferEncoding) > 0 || (atOnce && resp.ContentLength > 0)) {
-		c.framed.Store(true)
+	body := got.Load()
+	if body == nil || err != nil {
+		return resp, err
 	}
-	return resp, err
+	if !body.encrypted && (len(resp.TransferEncoding) > 0 || (req.atOnce && resp.ContentLength > 0)) {
+		body.conn.framed.Store(true)
+	}
+	if piece, _ := r.Context().Value(pieceKey{}).(int); piece > 0 && req.records && !resp.Uncompressed {
+		body.conn.piece.Store(int64(piece))
+		body.ReadCloser, resp.Body = resp.Body, body
+	}
+	return resp, nil
+}
+
+type pieceKey struct{}
+
+// InPieces returns a context in which [Client.Objects] may let that many bytes of a record arrive before it wakes.
+func InPieces(ctx context.Context, bytes int) context.Context {
+	return context.WithValue(ctx, pieceKey{}, bytes)
+}
+
+// promisedBody is a reply of records. TLS, or a proxy's small chunks, hide from the connection
+// how much of a record is to come. But they only add bytes, so at least the rest of it is.
+type promisedBody struct {
+	io.ReadCloser
+	conn      *coalescedConn
+	encrypted bool
+	reached   int64 // what conn had received before the reply, and the body's bytes since
+}
+
+// beginReply prepares a connection for a reply. It returns nil unless that is a coalescedConn.
+func beginReply(conn net.Conn) *promisedBody {
+	secure, encrypted := conn.(*tls.Conn)
+	if encrypted {
+		conn = secure.NetConn()
+	}
+	c, ok := conn.(*coalescedConn)
+	if !ok {
+		return nil
+	}
+	c.framed.Store(false)
+	c.due.Store(0) // the last reply may have broken its promise
+	return &promisedBody{conn: c, encrypted: encrypted, reached: c.received.Load()}
+}
+
+func (b *promisedBody) Read(p []byte) (int, error) {
+	if len(p) > recordBuffer { // only a record's data is read past that buffer
+		b.conn.due.Store(b.reached + int64(len(p)))
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.reached += int64(n)
+	return n, err
 }
 
 func (c *coalescedConn) Read(p []byte) (n int, err error) {
-	if len(p) < bulkRead || !c.framed.Load() {
-		return c.Conn.Read(p)
+	fills := len(p) >= bulkRead && c.framed.Load()
+	coming := func() int64 {
+		promised := min(c.due.Load()-c.received.Load(), c.piece.Load())
+		if fills {
+			return max(promised, int64(len(p)-n))
+		}
+		return promised
+	}
+	if coming() < bulkRead {
+		n, err = c.Conn.Read(p)
+		c.received.Add(int64(n))
+		return n, err
 	}
 	waited := false
 	closed := c.raw.Read(func(fd uintptr) (done bool) {
-		for n < len(p) && err == nil {
+		for n < len(p) && err == nil && (fills || n == 0) {
 			got, readErr := syscall.Read(int(fd), p[n:])
 			switch {
 			case errors.Is(readErr, syscall.EAGAIN):
 				waited = true
-				wakeAt(fd, min(uint64(len(p)-n), coldWait+c.received/warmShare))
+				wakeAt(fd, uint64(min(coming(), coldWait+c.received.Load()/warmShare)))
 				return false
 			case readErr != nil:
 				err = os.NewSyscallError("read", readErr)
@@ -92,7 +146,7 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 				err = io.EOF
 			default:
 				n += got
-				c.received += uint64(got)
+				c.received.Add(int64(got))
 			}
 		}
 		if waited {

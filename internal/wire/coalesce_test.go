@@ -68,8 +68,8 @@ func TestEachRecordIsDeliveredWithoutWaitingForMore(t *testing.T) {
 			} else {
 				server.Start()
 			}
-			for range 2 { // the second on the same connection
-				err := patient(server.URL, hc).Objects(t.Context(), ids, 0, func(r object.Record) error {
+			for _, piece := range []int{0, 0, object.MaxSize, object.MaxSize} { // on one connection
+				err := patient(server.URL, hc).Objects(InPieces(t.Context(), piece), ids, 0, func(r object.Record) error {
 					taken <- struct{}{}
 					_, err := r.Verify()
 					return err
@@ -119,7 +119,7 @@ func TestAChunkThatComesInPieces(t *testing.T) {
 				client.stall = 200 * time.Millisecond
 			}
 			var got []byte
-			err := client.Objects(t.Context(), ids, 0, func(r object.Record) error {
+			err := client.Objects(InPieces(t.Context(), object.MaxSize), ids, 0, func(r object.Record) error {
 				got = bytes.Clone(r.Data)
 				return nil
 			})

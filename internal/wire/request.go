@@ -81,6 +81,7 @@ type request struct {
 	head      bool          // makes it a HEAD
 	silence   time.Duration // how long the server was asked to wait
 	atOnce    bool          // the server has all of the reply when it begins
+	records   bool          // the reply is read by readBatch
 	versioned bool          // the reply must name our Protocol
 	once      bool          // the caller has its own answer to ErrBusy
 }
@@ -165,7 +166,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 	r.Header["Idempotency-Key"] = nil
 	client := *c.http
 	client.CheckRedirect = c.followRedirect(req.path)
-	resp, err := doCoalesced(&client, r, req.atOnce)
+	resp, err := doCoalesced(&client, r, req)
 	if ctx.Err() == nil && (err != nil || resp.StatusCode != http.StatusOK) {
 		c.moved.Store(nil) // it may have moved again
 	}
