@@ -5,10 +5,17 @@ import (
 	"github.com/harborline/slipway/internal/schedule"
 )
 
+// mostHops is more than the largest fleet has. The levels after those say nothing of hops.
+const mostHops = 4
+
 // Routes returns the plan as a scheduler takes it.
 func (p Plan) Routes() schedule.Routes {
 	relays := func(id object.ID) []string { return urlsIn(p.Route(id)) }
-	return schedule.Routes{Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
+	hops := 0
+	for _, feeder := range p.Feeders {
+		hops = max(hops, min(int(feeder.Place.Level)-1, mostHops))
+	}
+	return schedule.Routes{Hops: hops, Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
 }
 
 func urlsIn(relays []Relay) []string {

@@ -14,6 +14,7 @@ const (
 	// A relay is judged once it has been at work for leastGrace and a few round trips. That grows
 	// to a quarter of the transfer's length, up to mostGrace: a long transfer has long hiccups.
 	leastGrace = 250 * time.Millisecond
+	hopGrace   = 80 * time.Millisecond
 	mostGrace  = 3 * time.Second
 	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
 	slowFactor = 2
@@ -57,7 +58,7 @@ func (s *Scheduler) endTransfer() {
 // shortGrace is how long a relay that works may take over its first bytes. It must get them from
 // the origin first. If replies have been starting late, as on busy hosts, that is allowed for too.
 func (s *Scheduler) shortGrace(relay *Source) time.Duration {
-	return leastGrace + s.originDistance() + 2*max(relay.nearest, s.replyDelay)
+	return leastGrace + time.Duration(s.routes.Hops)*hopGrace + s.originDistance() + 2*max(relay.nearest, s.replyDelay)
 }
 
 func (s *Scheduler) grace(relay *Source) time.Duration {
@@ -137,6 +138,7 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 
 // rates returns the best relay's rate in this transfer, and the sum of them all. A lone relay is
 // measured against the origin. Several are not, or in a slow fleet every holder would take a whole copy.
+// No relay is expected to be quicker than the origin, to which a holder would turn in its place.
 func (s *Scheduler) rates() (best, all float64) {
 	relays := 0
 	for _, relay := range s.sources {
@@ -146,8 +148,11 @@ func (s *Scheduler) rates() (best, all float64) {
 			all += relay.effort.rate()
 		}
 	}
-	if origin := s.transfer.origin.rate(); relays == 1 && s.routes.Direct {
-		return max(best, origin), all + origin
+	if origin := s.transfer.origin; s.routes.Direct && origin.seconds > 0 {
+		if relays == 1 {
+			return origin.rate(), all + origin.rate()
+		}
+		best = min(best, origin.rate())
 	}
 	return best, all
 }

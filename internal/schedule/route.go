@@ -21,6 +21,8 @@ type Routes struct {
 	Feeders []string
 	// Standby are peers that become feeders too, for a transfer in which the relays are all slow.
 	Standby []string
+	// Hops is how many relays the objects pass before they reach the furthest feeder.
+	Hops int
 	// Direct says that the origin comes before the spares.
 	Direct bool
 	// Share is the fraction of all objects that other mirrors expect this one to have first.
