@@ -35,11 +35,19 @@ type effort struct {
 
 func (e effort) rate() float64 { return e.bytes / (e.seconds + slack.Seconds()) }
 
+func (e *effort) fade(elapsed, memory time.Duration) {
+	kept := math.Exp(-min(elapsed, 2*laneTick).Seconds() / memory.Seconds())
+	e.bytes *= kept
+	e.seconds *= kept
+}
+
 // transfer is a stretch of time in which some tree is spreading.
 type transfer struct {
 	age time.Duration
 	// enlisted says that the relays together have given under a third of the link's usual rate, so the standby helps them.
 	enlisted bool
+	recent   effort    // of all sources together, in the last moments
+	flowed   bool      // that has been a good part of the link's rate
 	origin   effort    // of its nodes together
 	judgedAt time.Time // zero between transfers
 }
@@ -66,7 +74,11 @@ func (s *Scheduler) grace(relay *Source) time.Duration {
 		return max(s.shortGrace(relay), mostGrace)
 	}
 	length := max(s.transfer.age, timeFor(s.left(), s.fairRate()))
-	return max(s.shortGrace(relay), min(length/4, mostGrace))
+	most := mostGrace
+	if s.transfer.flowed && !s.flowing() { // a hiccup is waited out only while the others keep the link busy
+		most = 2 * s.shortGrace(relay)
+	}
+	return max(s.shortGrace(relay), min(length/4, most))
 }
 
 // clock adds the time since the last call to the efforts of the relays at work.
@@ -78,12 +90,13 @@ func (s *Scheduler) clock(now time.Time) {
 		return
 	}
 	s.transfer.age += elapsed
+	s.transfer.recent.seconds += elapsed.Seconds()
 	if s.originOwes > 0 {
 		s.transfer.origin.seconds += elapsed.Seconds()
 	}
 	var sending sourceSet
 	for _, r := range s.requests {
-		if r.state == inLane && r.received > r.brought+r.answered*object.MaxHeaderSize {
+		if r.state == inLane && r.midObject() {
 			sending |= r.Source.bit
 		}
 	}
@@ -107,11 +120,9 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		return nil
 	}
 	s.transfer.judgedAt = now
-	for _, r := range s.requests {
-		if r.state == inLane && (r.replied || r.received > 0) {
-			r.Source.effort.silent = 0
-		}
-	}
+	s.transfer.flowed = s.transfer.flowed || s.flowing()
+	s.transfer.recent.fade(elapsed, leastGrace)
+	s.noteParked()
 	best, all := s.rates()
 	if all < mostFedRate { // a slow link is shared so unevenly that only next to nothing stands out
 		best /= 8
@@ -129,12 +140,34 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		if (lags || e.silent >= grace) && s.waiting() {
 			cancel = append(cancel, s.passOver(relay, now)...)
 		}
-		fade := math.Exp(-min(elapsed, 2*laneTick).Seconds() / grace.Seconds())
-		e.bytes *= fade
-		e.seconds *= fade
+		e.fade(elapsed, grace)
 	}
 	return cancel
 }
+
+// noteParked excuses the silence of relays that have answered, and are waiting for objects. One that
+// has stopped in the middle of an object has no such excuse.
+func (s *Scheduler) noteParked() {
+	var replied, midObject sourceSet
+	for _, r := range s.requests {
+		if r.state == inLane && r.replied {
+			replied |= r.Source.bit
+		}
+		if r.state == inLane && r.midObject() {
+			midObject |= r.Source.bit
+		}
+	}
+	for _, relay := range s.sources {
+		if replied&^midObject&relay.bit != 0 {
+			relay.effort.silent = 0
+		}
+	}
+}
+
+func (r *Request) midObject() bool { return r.received > r.brought+r.answered*object.MaxHeaderSize }
+
+// flowing reports whether the link is at least a third full.
+func (s *Scheduler) flowing() bool { return 3*s.transfer.recent.rate() >= s.fairRate() }
 
 // rates returns the best relay's rate in this transfer, and the sum of them all. A lone relay is
 // measured against the origin. Several are not, or in a slow fleet every holder would take a whole copy.

@@ -19,6 +19,7 @@ const (
 	fastLink = 12.5e6
 	// usualRoundTrip to a relay is assumed until one has been seen.
 	usualRoundTrip = 30 * time.Millisecond
+	fewPeers       = 3
 	// leastLaneRequest keeps small objects together.
 	leastLaneRequest = 64 << 10
 
@@ -45,7 +46,7 @@ type lanes struct {
 func (s *Scheduler) lanesAt(c *choice) *lanes {
 	l := &lanes{choice: c, rate: min(s.window.rate(), fastLink)}
 	for _, relay := range s.sources {
-		feeds := slices.Contains(s.routes.Feeders, relay.Name) || (s.transfer.enlisted && slices.Contains(s.routes.Standby, relay.Name))
+		feeds := slices.Contains(s.routes.Feeders, relay.Name) || s.enlisted(relay)
 		if feeds && relay.bit&(c.stalled|c.backedOff) == 0 {
 			l.feeders |= relay.bit
 		}
@@ -56,6 +57,14 @@ func (s *Scheduler) lanesAt(c *choice) *lanes {
 		l.owed += relay.owes
 	}
 	return l
+}
+
+// enlisted reports whether a peer is to help the relays. If the plan names no standby, the first few peers stand in.
+func (s *Scheduler) enlisted(peer *Source) bool {
+	if !s.transfer.enlisted || s.routes.Direct || peer.Role == LastResort {
+		return false
+	}
+	return slices.Contains(s.routes.Standby, peer.Name) || (len(s.routes.Standby) == 0 && slices.Index(s.sources, peer) < fewPeers)
 }
 
 // fillLanes gives the free lanes the earliest objects in their relays' lines.

@@ -171,11 +171,13 @@ func (s *Scheduler) Progress(r *Request, p Progress, now time.Time) {
 func (s *Scheduler) credit(r *Request) {
 	gain := max(r.received-r.lacked*object.MaxHeaderSize-r.credited, 0)
 	r.credited += gain
+	s.transfer.recent.bytes += float64(gain)
 	if r.Source.Role == LastResort {
 		s.transfer.origin.bytes += float64(gain)
 		return
 	}
 	r.Source.effort.bytes += float64(gain)
+	r.Source.effort.silent = 0
 	s.supply.fed(gain, s.standsFor(r.Source), &s.window)
 }
 
