@@ -46,6 +46,9 @@ type transfer struct {
 	age time.Duration
 	// enlisted says that the relays together have given under a third of the link's usual rate, so the standby helps them.
 	enlisted bool
+	// moves counts the times that relays have been passed over since the link was last busy. Each
+	// doubles the grace: if moving doesn't help, it only costs connections.
+	moves    int
 	recent   effort    // of all sources together, in the last moments
 	flowed   bool      // that has been a good part of the link's rate
 	origin   effort    // of its nodes together
@@ -120,7 +123,10 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		return nil
 	}
 	s.transfer.judgedAt = now
-	s.transfer.flowed = s.transfer.flowed || s.flowing()
+	if s.flowing() {
+		s.transfer.flowed, s.transfer.moves = true, 0
+	}
+	moves := s.transfer.moves
 	s.transfer.recent.fade(elapsed, leastGrace)
 	s.noteParked()
 	best, all := s.rates()
@@ -132,13 +138,14 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 			continue
 		}
 		e := &relay.effort
-		grace := s.grace(relay)
+		grace := s.grace(relay) << min(moves, maxDoublings)
 		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, s.fairRate()))
 		if e.worked >= grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
 			s.transfer.enlisted = true
 		}
 		if (lags || e.silent >= grace) && s.waiting() {
 			cancel = append(cancel, s.passOver(relay, now)...)
+			s.transfer.moves = moves + 1
 		}
 		e.fade(elapsed, grace)
 	}
@@ -249,6 +256,9 @@ func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
 	soon := relay.effort.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
 	for _, r := range s.requests {
 		if r.Source != relay || r.state != inLane || r.cancelled || float64(r.owed()) < soon {
+			continue
+		}
+		if s.supply.rescuing && r.midObject() { // in a starved fleet, bytes are too dear to drop
 			continue
 		}
 		elsewhere := func(w *Want) bool {

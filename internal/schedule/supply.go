@@ -26,6 +26,8 @@ const (
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
 	desertedAfter = 20 * time.Second
+	// Relays that have long been crawling get as long again, up to mostCrawl.
+	mostCrawl = 2 * time.Minute
 	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
 	// Later on, a full uplink can make a peer as silent.
 	frozenAfter = patience + widening
@@ -57,7 +59,9 @@ type supply struct {
 
 	// rescuing lasts from when the receiver is starved until its hunger is back within patience.
 	rescuing bool
-	rescued  int // bytes that the origin has given since then
+	// crawled is how long that had lasted when the sources last gave anything.
+	rescuingFor, crawled time.Duration
+	rescued              int // bytes that the origin has given since then
 
 	// usual is the link's best rate. Sources that all trickle look just like a link that has
 	// slowed, so it falls only once the origin has had its turn.
@@ -82,8 +86,10 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
 	}
-	if s.rescuing = s.starved() || (s.rescuing && s.hunger > patience); !s.rescuing {
-		s.rescued = 0
+	if s.rescuing = s.starved() || (s.rescuing && s.hunger > patience); s.rescuing {
+		s.rescuingFor += elapsed
+	} else {
+		s.rescued, s.rescuingFor, s.crawled = 0, 0, 0
 	}
 }
 
@@ -97,8 +103,7 @@ func (s *supply) fed(bytes int, worth float64, link *window) {
 	s.hear()
 	if s.crumbs += bytes; s.crumbs >= partSize { // a lane brings no parts, and a whole object may take minutes
 		s.crumbs = 0
-		s.unfed = 0
-		s.flowing = true
+		s.progress()
 	}
 }
 
@@ -116,14 +121,19 @@ func (s *supply) hear() {
 // gained notes an object or a part that was missing. A refusal's bytes show only that a source is alive.
 func (s *supply) gained(from *Source) {
 	if from.Role != LastResort {
-		s.unfed = 0
-		s.flowing = true
+		s.progress()
 	}
+}
+
+func (s *supply) progress() {
+	s.unfed = 0
+	s.flowing = true
+	s.crawled = s.rescuingFor
 }
 
 // deserted reports whether the ordinary sources have given nothing for too long to be merely slow.
 func (s *supply) deserted() bool {
-	return s.frozen() || s.unfed >= scale(desertedAfter, 1+2*s.widenFrom)
+	return s.frozen() || s.unfed >= scale(desertedAfter, 1+2*s.widenFrom)+min(s.crawled, mostCrawl)
 }
 
 func (s *supply) frozen() bool { return s.silent >= frozenAfter }
