@@ -64,7 +64,7 @@ func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log 
 		copiers:       c,
 		links:         newLinkIndex(),
 		contents:      newContents(),
-		warmer:        newWarmer(),
+		warmer:        newWarmer(l),
 		lister:        l,
 		log:           log,
 		owner:         fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())},
@@ -81,6 +81,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	file, err := f.inode(in.NodeId)
 	if err != nil {
 		return f.status(err)
+	}
+	if !isAhead(in.Flags) {
+		f.warmer.noteOpen(f.ctx, file)
 	}
 	return f.status(file.session.CheckOrders(f.ctx, file.Entry))
 }
@@ -289,7 +292,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 	if err != nil {
 		return nil, f.status(err)
 	}
-	if in.Offset == 0 {
+	if in.Offset == 0 && !isAhead(in.Flags) {
 		f.warmer.noteRead(f.ctx, file)
 	}
 	n, err := f.contents.read(f.ctx, file, buf[:in.Size], in.Offset)

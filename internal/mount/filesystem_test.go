@@ -100,6 +100,36 @@ func TestACopyFetchesSmallFilesTogether(t *testing.T) {
 	})
 }
 
+func TestACopyIsReadAheadOnlyAsFarAsTheCopierGoes(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		tree := testrepo.Files{}
+		for rank := 1; rank < (blocksAhead+3)*blockRanks; rank++ {
+			tree[fmt.Sprintf("%05d", rank)] = "x"
+		}
+		repo.Publish(tree)
+		k := newKernel(t, repo)
+		top, _ := k.lookup(versionsInode, "1")
+		wantNamed := func(after string, want int) {
+			synctest.Wait()
+			if got := bytes.Count(k.ahead.Next(k.ahead.Len()), []byte("/mnt/v/1/0")); got != want {
+				t.Errorf("after %s, %d files were read ahead, not %d", after, got, want)
+			}
+		}
+		for rank := range uint64(copyingReads) {
+			wantNamed("a few reads", 0)
+			k.read(top+1+rank, 1)
+		}
+		wantNamed("many", (blocksAhead+1)*blockRanks-1)
+		open := fuse.OpenIn{InHeader: fuse.InHeader{NodeId: top + blockRanks}, Flags: aheadFlag}
+		k.Open(nil, &open, new(fuse.OpenOut))
+		wantNamed("the lister's own open", 0)
+		open.Flags = 0
+		k.Open(nil, &open, new(fuse.OpenOut))
+		wantNamed("the copier's", blockRanks)
+	})
+}
+
 func TestAWalkIsListedAhead(t *testing.T) {
 	t.Parallel()
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {

@@ -77,14 +77,17 @@ func (l *lister) noteList(dir inode) {
 	}
 	l.planning.TryGo(func() (err error) {
 		for i := 0; i < len(blocks) && err == nil; i++ {
-			err = l.send(dir.top(), blocks[i]*blockRanks&rankMask)
+			err = l.send(dir.top(), blocks[i]*blockRanks&rankMask, func(e ranked) bool { return e.Kind != manifest.File })
 		}
 		return err
 	})
 }
 
-// send names the folders and symlinks among a block of ranks.
-func (l *lister) send(root inode, from uint64) error {
+// send names the wanted entries among a block of ranks.
+func (l *lister) send(root inode, from uint64, wanted func(ranked) bool) error {
+	if l.out == nil {
+		return nil
+	}
 	type folder struct {
 		path string
 		last uint64 // of the ranks beneath it
@@ -92,7 +95,8 @@ func (l *lister) send(root inode, from uint64) error {
 	open := []folder{{l.dir + "/v/" + strconv.FormatUint(root.session.Root().Version, 10) + "/", root.Count}}
 	var batch []byte
 	err := root.ranks.visit(root.ranked, from, from+blockRanks, true, func(e ranked) error {
-		if e.Kind == manifest.File {
+		named := e.rank >= from && wanted(e)
+		if !named && e.Kind != manifest.Dir {
 			return nil
 		}
 		for len(open) > 1 && open[len(open)-1].last < e.rank {
@@ -103,7 +107,7 @@ func (l *lister) send(root inode, from uint64) error {
 			path += "/"
 			open = append(open, folder{path, e.rank + e.Count})
 		}
-		if e.rank >= from {
+		if named {
 			batch = append(append(batch, path...), 0)
 		}
 		return nil
@@ -117,7 +121,7 @@ func (l *lister) send(root inode, from uint64) error {
 }
 
 // ListAhead does what a mount writes to its [Options.Lister], until that ends: it
-// lists each path that ends in a slash, and reads any other as a symlink. A NUL
+// lists each path that ends in a slash, and reads any other as a file or a symlink. A NUL
 // ends each path, and an empty one a batch. Only the kernel keeps the answers.
 //
 // It must run in another process. One that was killed while waiting for its own
@@ -140,7 +144,7 @@ func ListAhead(in io.Reader) {
 		full := batch
 		batch = nil
 		batches.Go(func() error {
-			discard := make([]byte, 32<<10)
+			discard := make([]byte, 128<<10)
 			for _, path := range full {
 				touch(path, discard)
 			}
@@ -149,18 +153,25 @@ func ListAhead(in io.Reader) {
 	}
 }
 
+// aheadFlag marks the files that [ListAhead] opens, so that reading ahead never leads to
+// more. It means nothing for a file that is only read, so no other program gives it.
+const aheadFlag = syscall.O_SYNC
+
+func isAhead(flags uint32) bool { return flags&aheadFlag == aheadFlag }
+
 // touch leaves any error for the walker to meet.
 func touch(path string, discard []byte) {
-	if !strings.HasSuffix(path, "/") {
+	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_CLOEXEC|aheadFlag, 0)
+	if err != nil {
 		_, _ = syscall.Readlink(path, discard)
 		return
 	}
-	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_DIRECTORY|syscall.O_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
 	defer syscall.Close(fd)
+	read := syscall.Read
+	if strings.HasSuffix(path, "/") {
+		read = syscall.ReadDirent
+	}
 	for n := 1; n > 0; {
-		n, _ = syscall.ReadDirent(fd, discard)
+		n, _ = read(fd, discard)
 	}
 }
