@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/testport"
 )
 
-// nginxConf has the location block of docs/mirroring.md.
+// nginxConf has the blocks of docs/mirroring.md.
 const nginxConf = `
 daemon off;
 master_process off;
@@ -19,12 +19,19 @@ http {
     access_log $W/access.log;
     client_body_temp_path $W/nginx; proxy_temp_path $W/nginx;
     fastcgi_temp_path $W/nginx; scgi_temp_path $W/nginx; uwsgi_temp_path $W/nginx;
+    upstream slipway {
+        server %[2]s;
+        keepalive 64;
+    }
     server {
-        listen %s;
+        listen %[1]s;
         location /harborline/ {
-            proxy_pass http://%s/;
+            proxy_pass http://slipway/;
             proxy_http_version 1.1;
+            proxy_set_header Connection "";
             proxy_buffering off;
+            proxy_buffer_size 64k;
+            proxy_buffers 4 64k;
             proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
             proxy_set_header Slipway-Connection $connection;
         }

@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testport"
+)
+
+func TestAMirrorSpeaksHTTPSAndRereadsItsCertificate(t *testing.T) {
+	need(t, "curl")
+	s := newLoneSite(t, time.Hour)
+	s.fill(1)
+	s.publish()
+	issue := func(name string) {
+		certificate, key := testnet.Certificate(name)
+		s.write(name+".pem", string(certificate))
+		s.write("cert.pem", string(certificate))
+		s.write("key.pem", string(key))
+	}
+	issue("first")
+	address := testport.Addr(t, "127.0.0.1")
+	s.serve(`sh -c 'echo $$ >pid; exec slipway mirror --data secure --listen %s --tls-cert cert.pem --tls-key key.pem 2>log'`, address)
+	s.awaitOutput("ok", "curl -fs --cacert first.pem https://%s/healthz", address)
+	s.sh("SSL_CERT_FILE=first.pem slipway checkout copy --mirror https://%s && diff -r tree copy", address)
+
+	s.write("key.pem", "half written")
+	s.sh("kill -HUP $(cat pid)")
+	s.awaitOutput("not reloaded", "cat log")
+	s.sh("curl -fsS --cacert first.pem https://%s/healthz", address)
+
+	issue("second")
+	s.sh("kill -HUP $(cat pid)")
+	s.awaitOutput("ok", "curl -fs --cacert second.pem https://%s/healthz", address)
+}
