@@ -23,7 +23,7 @@ func TestAMirrorSpeaksHTTPSAndRereadsItsCertificate(t *testing.T) {
 	address := testport.Addr(t, "127.0.0.1")
 	s.serve(`sh -c 'echo $$ >pid; exec slipway mirror --data secure --listen %s --tls-cert cert.pem --tls-key key.pem 2>log'`, address)
 	s.awaitOutput("ok", "curl -fs --cacert first.pem https://%s/healthz", address)
-	s.sh("SSL_CERT_FILE=first.pem slipway checkout copy --mirror https://%s && diff -r tree copy", address)
+	s.sh("SSL_CERT_FILE=first.pem slipway checkout copy --mirror https://%s && diff -r -x .slipway-copy tree copy", address)
 
 	s.write("key.pem", "half written")
 	s.sh("kill -HUP $(cat pid)")
