@@ -43,11 +43,3 @@ func (t *entryTable) Await(ctx context.Context, id object.ID) error {
 	}
 	return err
 }
-
-// OnArrival has notify called for each object that becomes readable from now on.
-// It is called under the store's lock, so it must be quick and not use the store.
-func (t *entryTable) OnArrival(notify func(object.ID)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.onArrival = notify
-}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -29,6 +30,7 @@ var (
 type bench struct {
 	*Store
 	path    string
+	setup   setup
 	version uint64
 	tree    object.ID
 }
@@ -60,7 +62,7 @@ func (s *bench) apply(b fataler, changes func(func(manifest.Change, error) bool)
 func load(b *testing.B) (s *bench, put, seal time.Duration) {
 	s = &bench{path: b.TempDir()}
 	var err error
-	s.Store, err = Open(s.path, Options{})
+	s.Store, err = openSized(s.path, s.setup.Options, cmp.Or(s.setup.minPack, minPackSize))
 	check(b, err)
 	b.Cleanup(func() { check(b, s.Close()) })
 	began := time.Now()
@@ -144,9 +146,7 @@ func BenchmarkLife(b *testing.B) {
 	b.ReportMetric(heapMiB(), "heap-MiB")
 
 	began := time.Now()
-	banned := object.Sum(content(make([]byte, *benchBytes), *benchFiles-1, 0))
-	check(b, s.Withdraw([]trust.Order{{File: banned, Stamp: 1, Objects: []object.ID{banned}}}))
-	check(b, s.Erase(ctx))
+	s.takeDownLastFile(b)
 	b.ReportMetric(time.Since(began).Seconds(), "erase-s")
 	began = time.Now()
 	s.distrustCounts()
@@ -165,7 +165,7 @@ func BenchmarkLife(b *testing.B) {
 func (s *bench) reopen(b *testing.B) time.Duration {
 	began := time.Now()
 	var err error
-	s.Store, err = Open(s.path, Options{})
+	s.Store, err = openSized(s.path, s.setup.Options, cmp.Or(s.setup.minPack, minPackSize))
 	check(b, err)
 	return time.Since(began)
 }
@@ -221,19 +221,11 @@ func BenchmarkVersions(b *testing.B) {
 	for range versions / group {
 		commit(group)
 	}
-	timed := func(name string, work func()) {
-		began := time.Now()
-		work()
-		b.ReportMetric(ms(time.Since(began)), name+"-ms")
-	}
-	timed("expire", func() { check(b, errors.Join(s.Expire(s.VersionNumbers()[:60]...), s.Collect(ctx))) })
+	timed(b, "expire", func() { check(b, errors.Join(s.Expire(s.VersionNumbers()[:60]...), s.Collect(ctx))) })
 	check(b, s.checkpoint())
 	commit(1)
-	timed("checkpoint", func() { check(b, s.checkpoint()) })
-	timed("idle", func() { check(b, s.Collect(ctx)) })
-	kill(s.Store)
-	timed("restart", func() { s.reopen(b) })
-	timed("first-commit", func() { commit(1) })
+	s.timeUpkeep(b)
+	timed(b, "first-commit", func() { commit(1) })
 	b.ReportMetric(heapMiB(), "heap-MiB")
 }
 
@@ -242,4 +234,76 @@ func heapMiB() float64 {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	return float64(memory.HeapAlloc) / (1 << 20)
+}
+
+func timed(b *testing.B, name string, work func()) {
+	began := time.Now()
+	work()
+	b.ReportMetric(ms(time.Since(began)), name+"-ms")
+}
+
+// timeUpkeep times the work that should not grow with the store.
+func (s *bench) timeUpkeep(b *testing.B) {
+	timed(b, "checkpoint", func() { check(b, s.checkpoint()) })
+	check(b, s.Collect(ctx))
+	timed(b, "idle", func() { check(b, s.Collect(ctx)) })
+	kill(s.Store)
+	timed(b, "restart", func() { s.reopen(b) })
+}
+
+// BenchmarkGrowth fills a store as a first copy does, and times each fifth. It ends a pack at each
+// thousandth file, so that tiny files give as many packs as terabytes would. Run it with -benchtime 1x.
+func BenchmarkGrowth(b *testing.B) {
+	const step = 20_000
+	s := &bench{path: b.TempDir(), setup: setup{Options{NoReserve: true}, 64 << 10}}
+	s.reopen(b)
+	defer func() { check(b, s.Close()) }()
+	fifth := *benchFiles / 5
+	for part := range 5 {
+		timed(b, fmt.Sprint("fifth-", part+1), func() {
+			for first := part * fifth; first < (part+1)*fifth; first += step {
+				s.addFiles(b, first, step)
+			}
+		})
+	}
+	s.background.Wait()
+	check(b, s.checkpoint())
+	before := s.replayReads()
+	b.ReportMetric(ms(s.edit(b)), "commit-ms")
+	b.ReportMetric(float64(s.replayReads()-before), "commit-reads")
+	s.timeUpkeep(b)
+	b.ReportMetric(s.timeGets(), "get-µs")
+	b.ReportMetric(heapMiB(), "heap-MiB")
+	timed(b, "erase", func() { s.takeDownLastFile(b) })
+	b.ReportMetric(float64(s.Stats().Objects), "objects")
+	b.ReportMetric(float64(len(s.packs.all())), "packs")
+	b.ReportMetric(float64(s.index.Size())/1e6, "index-MB")
+}
+
+func (s *bench) addFiles(b *testing.B, first, count int) {
+	var changes []manifest.Change
+	s.lanes.unsynced.Store(2 * bulkBytes)
+	w := s.NewWriter()
+	for file := first; file < first+count; file++ {
+		o := object.New(content(make([]byte, *benchBytes), file, 0))
+		_, err := s.Has(o.ID)
+		check(b, errors.Join(err, w.Put(o)))
+		changes = append(changes, change(file, o))
+		if file%1000 == 999 {
+			check(b, w.Flush())
+			s.mu.Lock()
+			if p := s.lanes.content[0].pack; p != nil {
+				p.open = false
+			}
+			s.mu.Unlock()
+		}
+	}
+	s.apply(b, sequence(changes))
+	check(b, errors.Join(w.Flush(), s.Commit(rootOf(b, s.version, s.tree))))
+}
+
+func (s *bench) takeDownLastFile(b *testing.B) {
+	banned := object.Sum(content(make([]byte, *benchBytes), *benchFiles-1, 0))
+	check(b, s.Withdraw([]trust.Order{{File: banned, Stamp: int64(s.version), Objects: []object.ID{banned}}}))
+	check(b, s.Erase(ctx))
 }

@@ -43,7 +43,6 @@ type entryTable struct {
 	damage     damage
 	spares     spares
 	arrivals   map[object.ID]*arrival
-	onArrival  func(object.ID)             // nil until OnArrival
 	withdrawn  atomic.Pointer[withdrawals] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
@@ -79,9 +78,6 @@ func (t *entryTable) pointAt(old index.Item, stored index.Entry) {
 	if a := t.arrivals[old.ID]; a != nil {
 		close(a.done)
 		delete(t.arrivals, old.ID)
-	}
-	if t.onArrival != nil {
-		t.onArrival(old.ID)
 	}
 }
 

@@ -223,6 +223,9 @@ func audit(t fataler, s *Store) {
 		if e.Refs == 0 {
 			total.Loose++
 		}
+		if e.Sealed {
+			total.Nodes++
+		}
 		if totals[e.Pack] = total; e.Damaged {
 			flagged++
 		}
@@ -244,7 +247,7 @@ func audit(t fataler, s *Store) {
 		t.Fatalf("%d referenced objects are missing; %d are flagged, against a total of %d", len(refs), flagged, s.damage.flagged)
 	}
 	for _, p := range s.packs.all() {
-		if want := totals[p.Number]; p.Live != want.Live || p.Objects != want.Objects || p.Loose != want.Loose {
+		if want := totals[p.Number]; p.Live != want.Live || p.Objects != want.Objects || p.Loose != want.Loose || p.Nodes != want.Nodes {
 			t.Fatalf("pack totals are %+v, want %+v", p.packState, want)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -248,4 +249,29 @@ func TestTakedownReadsPacksOfNodesWhole(t *testing.T) {
 		t.Errorf("a takedown among %d nodes took %d reads, or left the file", len(tr.nodes()), reads)
 	}
 	audit(t, s)
+}
+
+func TestPacksOfRelease050AreSortedOut(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	s, tr := open(t, usual(fs)), release(t, 1)
+	publish(t, s, 1, tr)
+	old := s.freeze().state
+	old.Counted = []object.ID{tr.id}
+	for _, p := range s.packs.all() {
+		p.Nodes = 0
+		old.Packs = append(old.Packs, p.packState)
+	}
+	encoded, err := json.Marshal(old)
+	check(t, errors.Join(err, s.index.Save(encoded, nil)))
+	kill(s)
+	check(t, open(t, usual(fs)).Close())
+
+	s = open(t, usual(fs))
+	defer kill(s)
+	check(t, s.improveLayout(ctx, &dutyCycle{}))
+	wantOnly(t, s, tr)
+	if p := s.lanes.movedNodes.pack; len(s.packs.all()) != 2 || int(p.Objects) != len(tr.nodes()) {
+		t.Errorf("there are %d packs, and the nodes' has %d objects", len(s.packs.all()), p.Objects)
+	}
 }
