@@ -28,7 +28,6 @@ type Client struct {
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
 	ids           sync.Map              // see idOf
 	leaderChecks  sync.Map              // by the id of a request that has begun
-	connected     sync.Once             // see connectAhead
 
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
 }

@@ -154,10 +154,10 @@ type leaderCheck struct {
 	leader *confirmation
 }
 
-// checkLeaderEarly polls in the background, so that the answer comes during the upload.
-func (c *Client) checkLeaderEarly(ctx context.Context) *leaderCheck {
-	if len(*c.origins.Load()) == 1 {
-		return &leaderCheck{client: c}
+// checkLeaderEarly polls in the background if it must, so that the answer comes during the upload.
+func (c *Client) checkLeaderEarly(ctx context.Context, issuer string, ticket Ticket) *leaderCheck {
+	if leader := c.endorsed(issuer, ticket.Endorsements); leader != nil || len(*c.origins.Load()) == 1 {
+		return &leaderCheck{client: c, leader: leader}
 	}
 	early := make(chan *confirmation, 1)
 	go func() {

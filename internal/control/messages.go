@@ -53,6 +53,8 @@ type Ticket struct {
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	Doubt     *Doubt `json:"doubt,omitempty"`
+	// Endorsements are the followers' latest, each an [Endorsement].
+	Endorsements []credential.Statement `json:"endorsements,omitempty"`
 	// Unfolds says that the origin takes a request's Folding.
 	Unfolds bool `json:"unfolds,omitempty"`
 	// Judges says that the origin takes a request's Intent.
@@ -110,6 +112,8 @@ type Request struct {
 	Seen []byte `json:"seen,omitempty"`
 	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
 	KeyList []byte `json:"key_list,omitempty"`
+	// Unanswered are the absent members of a [Doubt] whose servers got their full time, and were not all heard.
+	Unanswered []string `json:"unanswered,omitempty"`
 	// Sent is what the publisher's clock showed. [Client.Publish] sets it.
 	Sent time.Time `json:"sent,omitzero"`
 }

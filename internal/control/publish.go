@@ -21,24 +21,18 @@ const (
 	// publishPath refuses a request with a field that it doesn't know.
 	publishPath = "/v1/publish4"
 	maxRequest  = 64 << 10 // bytes of the line that holds a Request
-
-	// A new connection takes two round trips. That is worth overlapping once an
-	// answer has taken connectAfter, which is longer than a nearby origin needs.
-	connectAfter     = 8 * time.Millisecond
-	earlyConnections = 6
 )
 
 // Begin is BeginNamed for a request with no name.
 func (c *Client) Begin(ctx context.Context) (Ticket, error) { return c.BeginNamed(ctx, "") }
 
-// BeginNamed opens a publish. While ctx lasts, the other nodes are asked to confirm the leader.
+// BeginNamed opens a publish. Unless they have endorsed the leader, the other nodes are asked to confirm it while ctx lasts.
 func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
-	check := c.checkLeaderEarly(ctx)
-	ticket, err := c.begin(ctx, Opening{Name: name})
+	ticket, leader, err := c.begin(ctx, Opening{Name: name})
 	if err != nil {
 		return Ticket{}, err
 	}
-	c.leaderChecks.Store(ticket.ID, check)
+	c.leaderChecks.Store(ticket.ID, c.checkLeaderEarly(ctx, leader, ticket))
 	context.AfterFunc(ctx, func() { c.leaderChecks.Delete(ticket.ID) })
 	return ticket, nil
 }
@@ -51,18 +45,14 @@ func (c *Client) leaderCheck(request string) *leaderCheck {
 	return &leaderCheck{client: c}
 }
 
-// begin looks for the leader, if it must, with the call itself. It opens the
-// uploads' first connections while it waits.
-func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, err error) {
-	connect := time.AfterFunc(connectAfter, func() {
-		c.connected.Do(func() { c.connectAhead(ctx) })
-	})
-	defer connect.Stop()
+// begin looks for the leader, if it must, with the call itself.
+func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, leader string, err error) {
 	s := c.newLeaderSearch(string(Begin))
 	if s.fields, err = json.Marshal(opening); err != nil {
-		return Ticket{}, err
+		return Ticket{}, "", err
 	}
 	err = s.retry(ctx, func(try *attempt) error {
+		leader = try.node
 		if s.reply != nil {
 			return json.Unmarshal(s.reply, &ticket)
 		}
@@ -72,9 +62,9 @@ func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, err
 		err = c.RefuseLoneFounder(ticket)
 	}
 	if err != nil {
-		return Ticket{}, err
+		return Ticket{}, "", err
 	}
-	return ticket, nil
+	return ticket, leader, nil
 }
 
 // RefuseLoneFounder fails if a ticket is from a node that has never had a peer, though the client knows of several.
@@ -84,16 +74,6 @@ func (c *Client) RefuseLoneFounder(ticket Ticket) error {
 			"on an old or empty disk: start it with its current config or, if it is the only node, correct repo.toml", listed)
 	}
 	return nil
-}
-
-// connectAhead leaves idle connections to every node, since any may turn out to lead.
-func (c *Client) connectAhead(ctx context.Context) {
-	s := c.newLeaderSearch(string(Leads))
-	for _, node := range *c.origins.Load() {
-		for range earlyConnections {
-			go func() { _ = s.attempt(ctx, route{node: node}).post(s.probe, noFields(), &None{}) }()
-		}
-	}
 }
 
 // Settle decides a request for good: it returns the outcome if the request

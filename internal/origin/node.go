@@ -90,6 +90,7 @@ type node struct {
 	leadership  *leadership
 	housekeeper *housekeeper
 	orders      *orderWatcher
+	endorser    *endorser
 
 	public  *serve.Server
 	toPeers *serve.Server // the other nodes' own reader, which the public can't crowd
@@ -135,7 +136,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	noteIfRestored(objects, raft)
 
 	group, ctx := errgroup.WithContext(ctx)
-	n := newNode(ctx, c, host, r, raft)
+	n := newNode(ctx, c, host, key, r, raft)
 	defer n.background.Wait()
 
 	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
@@ -157,7 +158,9 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
 		n.fence.watch,
+		n.fence.watchSilence,
 		n.orders.run,
+		n.endorser.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
 		r.enforceTakedowns,
@@ -176,7 +179,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 }
 
 // newNode connects a node's parts. running ends when the node stops.
-func newNode(running context.Context, c Config, host Host, r *replica, raft *consensus.Node) *node {
+func newNode(running context.Context, c Config, host Host, key *credential.Credential, r *replica, raft *consensus.Node) *node {
 	members := peer.NewMembership(raft, r.peers)
 	n := &node{config: c, log: r.log, raft: raft, members: members, peers: r.peers, replica: r}
 	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
@@ -220,6 +223,8 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
+	n.endorser = &endorser{address: c.Address(), key: key, now: host.Now, members: members, replica: r, mayVote: n.gate(standing.Vote)}
+	n.publishes.endorser = n.endorser
 
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),

@@ -28,6 +28,7 @@ type publishService struct {
 	spoolDir    string
 	gateway     *gateway
 	fence       *fence
+	endorser    *endorser
 	succession  *succession
 	activity    *activity
 	replica     *replica
@@ -61,6 +62,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 		return control.Ticket{}, err
 	}
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
+	ticket.Endorsements = s.endorser.latest()
 	s.replica.mu.RLock()
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state
@@ -126,6 +128,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	}
 	if result.Outcome.Made && !result.Outcome.Repeated {
 		leader.register.Published(result.Outcome.Version, time.Now())
+		s.fence.noteUnanswered(request.Unanswered)
 	}
 	return result.Outcome, result.Err
 }

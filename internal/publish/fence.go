@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
@@ -31,8 +32,9 @@ func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 
 type fenced struct {
 	Origin
-	chain  *trust.Chain
-	asking sync.WaitGroup
+	chain      *trust.Chain
+	asking     sync.WaitGroup
+	unanswered atomic.Pointer[[]string] // for [control.Request.Unanswered]
 
 	mu     sync.Mutex
 	newest trust.KeyList
@@ -66,13 +68,17 @@ func (f *fenced) ask(ctx context.Context, doubt control.Doubt) {
 		full.Recent = false
 		go func() {
 			defer close(answered)
+			began := time.Now()
 			f.learn(full.Ask(ctx, f.chain))
+			if time.Since(began) >= control.AskTimeout {
+				f.unanswered.Store(&full.Absent)
+			}
 		}()
-		if doubt.Recent {
+		if doubt.Recent && !doubt.Waited {
 			f.asking.Go(func() { f.learn(doubt.Ask(ctx, f.chain)) })
 		}
 	}
-	if answered := f.answered; !doubt.Recent {
+	if answered := f.answered; !doubt.Recent && !doubt.Waited {
 		f.asking.Go(func() { <-answered })
 	}
 }
@@ -92,6 +98,9 @@ func (f *fenced) learn(note []byte) {
 
 func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	f.asking.Wait()
+	if absent := f.unanswered.Swap(nil); absent != nil {
+		request.Unanswered = *absent
+	}
 	f.mu.Lock()
 	request.KeyList = f.proof
 	f.mu.Unlock()

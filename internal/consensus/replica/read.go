@@ -8,7 +8,7 @@ import (
 )
 
 // reads are numbered as they begin. The leader's answer to one also serves all
-// before it, so one question is in flight for any number of readers.
+// before it, so a crowd of readers shares its questions.
 type reads struct {
 	waiting []*read
 	begun   uint64 // the last number given out
@@ -16,6 +16,9 @@ type reads struct {
 	askedAt int64  // when
 	askedOf uint64 // the leader that it was sent to
 }
+
+// eagerReads may each have a question of their own in flight. The rest wait a round trip more.
+const eagerReads = 64
 
 type read struct {
 	number uint64
@@ -62,7 +65,8 @@ func (r *Replica) runReads() {
 	unanswered := s.waiting[len(s.waiting)-1].index == 0
 	inFlight := s.asked != 0 && s.askedOf == r.leader && r.now-s.askedAt < 2
 	following := r.leaderState == nil && r.leader != 0
-	if unanswered && !inFlight && (r.leading() || following) {
+	eager := s.begun > s.asked && len(s.waiting) <= eagerReads
+	if unanswered && (eager || !inFlight) && (r.leading() || following) {
 		s.asked = s.begun
 		s.askedAt = r.now
 		s.askedOf = r.leader
