@@ -41,6 +41,8 @@ func (p *Path) UnmarshalText(text []byte) error {
 // An Opening asks for a [Ticket].
 type Opening struct {
 	Name string `json:"name,omitempty"` // that the request will have
+	// Quick says that the ticket may be Unconfirmed.
+	Quick bool `json:"quick,omitempty"`
 }
 
 // A Ticket opens one publish.
@@ -48,11 +50,13 @@ type Ticket struct {
 	// ID names the request. The origin issues it so that it can tell a request
 	// that it has never seen from one that it has forgotten.
 	ID        string `json:"id"`
-	Version   uint64 `json:"version"`        // the head, confirmed by a quorum
+	Version   uint64 `json:"version"`        // the head
 	Root      []byte `json:"root,omitempty"` // the head's signed note
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	Doubt     *Doubt `json:"doubt,omitempty"`
+	// Unconfirmed says that no quorum was asked, as it is far away. Version may then be behind.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Endorsements are the followers' latest, each an [Endorsement].
 	Endorsements []credential.Statement `json:"endorsements,omitempty"`
 	// Unfolds says that the origin takes a request's Folding.

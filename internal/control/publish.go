@@ -26,9 +26,14 @@ const (
 // Begin is BeginNamed for a request with no name.
 func (c *Client) Begin(ctx context.Context) (Ticket, error) { return c.BeginNamed(ctx, "") }
 
-// BeginNamed opens a publish. Unless they have endorsed the leader, the other nodes are asked to confirm it while ctx lasts.
+// BeginNamed is BeginWith for a ticket that a quorum has confirmed.
 func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
-	ticket, leader, err := c.begin(ctx, Opening{Name: name})
+	return c.BeginWith(ctx, Opening{Name: name})
+}
+
+// BeginWith opens a publish. Unless they have endorsed the leader, the other nodes are asked to confirm it while ctx lasts.
+func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error) {
+	ticket, leader, err := c.begin(ctx, opening)
 	if err != nil {
 		return Ticket{}, err
 	}

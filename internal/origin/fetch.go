@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,7 +73,7 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 		defer r.leases.Use(upload)()
 	}
 	if len(entries) == 1 { // any more have waited already
-		r.inbox.Await(ctx, trees[len(trees)-1])
+		r.inbox.Await(ctx, time.Second, trees[len(trees)-1])
 	}
 	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].Index)
 	r.noteFetch(err, uploads...)

@@ -208,7 +208,7 @@ func newNode(running context.Context, c Config, host Host, key *credential.Crede
 	}
 	n.publishes = &publishService{
 		config: c, spoolDir: host.Dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
-		replica: r, members: members, checker: checker, compressors: compressors,
+		replica: r, members: members, replicator: replicator, checker: checker, compressors: compressors,
 		calls: perPublisher{limit: publishesAtOnce}, turns: perPublisher{limit: publishesAtOnce},
 	}
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession}

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -33,6 +34,7 @@ type publishService struct {
 	activity    *activity
 	replica     *replica
 	members     *peer.Membership
+	replicator  *replication.Leader
 	checker     *filecheck.Checker
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
@@ -57,10 +59,25 @@ func (s *publishService) leads(context.Context, control.Caller, control.None) (c
 
 // begin serves [control.BeginNamed]. It gives the publisher a request ID and the head.
 func (s *publishService) begin(ctx context.Context, from control.Caller, opening control.Opening) (control.Ticket, error) {
+	if opening.Quick && s.replicator.QuorumIsFar() && s.succession.quorumHasRoom() {
+		_, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+		if err != nil {
+			return control.Ticket{}, err
+		}
+		ticket, refusal := s.newTicket(from, grant, opening)
+		if refusal == nil && !ticket.NameUsed && ticket.Version > 0 { // anything else is an answer, which only a confirmed leader may give
+			ticket.Unconfirmed = true
+			return ticket, nil
+		}
+	}
 	grant, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher)
 	if err != nil {
 		return control.Ticket{}, err
 	}
+	return s.newTicket(from, grant, opening)
+}
+
+func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Endorsements = s.endorser.latest()
 	s.replica.mu.RLock()

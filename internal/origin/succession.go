@@ -211,7 +211,12 @@ func (s *succession) pollAmong(ctx context.Context, members []consensus.MemberSt
 			go func() {
 				ctx, cancel := context.WithTimeout(s.running, timeout)
 				defer cancel()
-				answers <- ask(ctx, s.peers.Control(m.Member))
+				began := time.Now()
+				yes := ask(ctx, s.peers.Control(m.Member))
+				if yes {
+					s.peers.RoundTrips.Note(m.ID, time.Since(began))
+				}
+				answers <- yes
 			}()
 		}
 	}

@@ -2,22 +2,64 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
 // This file has the tools of a [source]'s compare step.
+
+var errUnconfirmed = errors.New("the head has not been confirmed")
+
+// compare runs that step. Most have no need of the head, which spares the leader a round trip to its
+// quorum. One that would read it, or refuse, is run again with a confirmed one.
+func (p *Publisher) compare(ctx context.Context, from source, d *draft, ticket control.Ticket) error {
+	if from.compare == nil || ticket.NameUsed {
+		return nil
+	}
+	p.unconfirmed = ticket.Unconfirmed
+	err := from.compare(ctx, d, ticket)
+	p.unconfirmed = false
+	if err == nil || !ticket.Unconfirmed {
+		return err
+	}
+	if ticket, err = p.confirm(ctx, ticket); err != nil {
+		return err
+	}
+	return p.compare(ctx, from, d, ticket)
+}
+
+// confirm returns a ticket for the same request, with a head that a quorum has confirmed.
+func (p *Publisher) confirm(ctx context.Context, ticket control.Ticket) (control.Ticket, error) {
+	if !ticket.Unconfirmed {
+		return ticket, nil
+	}
+	confirmed, err := p.Origin.BeginNamed(ctx, p.Request.Name)
+	confirmed.ID = ticket.ID
+	confirmed.Unconfirmed = false
+	return confirmed, err
+}
+
+// open reads the version that a source compares with.
+func (p *Publisher) open(ctx context.Context, version uint64) (*session.Session, error) {
+	if p.unconfirmed {
+		return nil, errUnconfirmed
+	}
+	return p.Reader.At(ctx, version)
+}
 
 // withScope calls use with a version's folder for the prefix. Version 0 is empty.
 func (p *Publisher) withScope(ctx context.Context, version uint64, use func(manifest.Tree) error) error {
 	if version == 0 {
 		return use(manifest.Tree{})
 	}
-	s, err := p.Reader.At(ctx, version)
+	s, err := p.open(ctx, version)
 	if err != nil {
 		return err
 	}
@@ -34,7 +76,7 @@ func (p *Publisher) drift(ctx context.Context, wc *workcopy.Copy, version uint64
 	if version == 0 {
 		return &workcopy.Drift{Edits: wc.NewEdits()}, nil
 	}
-	head, err := p.Reader.At(ctx, version)
+	head, err := p.open(ctx, version)
 	if err != nil {
 		return nil, err
 	}

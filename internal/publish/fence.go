@@ -46,7 +46,11 @@ type fenced struct {
 }
 
 func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
-	ticket, err := f.Origin.BeginNamed(ctx, name)
+	return f.BeginWith(ctx, control.Opening{Name: name})
+}
+
+func (f *fenced) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
+	ticket, err := f.Origin.BeginWith(ctx, opening)
 	if err == nil && ticket.Doubt != nil {
 		// This runs beside the upload, and may outlast it and its context.
 		f.ask(context.WithoutCancel(ctx), *ticket.Doubt)

@@ -22,6 +22,9 @@ func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, b
 	}
 	p.Request.Overwrite = false
 	overHead := source{second.read, func(ctx context.Context, d *draft, ticket control.Ticket) error {
+		if ticket.Unconfirmed {
+			return errUnconfirmed
+		}
 		d.request.Base = ticket.Version
 		d.request.Intact = true
 		return second.compare(ctx, d, ticket)

@@ -51,6 +51,7 @@ const maxAttempts = 10
 // Origin is the part of [control.Client] that a publisher uses.
 type Origin interface {
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
+	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
@@ -101,8 +102,9 @@ type Publisher struct {
 	// obeyed has the text of Exclude, and of the ignore files that have been read.
 	obeyed *pathlist.Transcript
 	// Of the attempt under way.
-	bases  *baseCache
-	opaque *opaqueIndexes
+	bases       *baseCache
+	opaque      *opaqueIndexes
+	unconfirmed bool // a source is comparing, and its ticket's version may be behind
 }
 
 // A Dependency is a path that a change was worked out from.
@@ -297,7 +299,7 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		ticket, err = p.Origin.BeginNamed(attempt, p.Request.Name)
+		ticket, err = p.Origin.BeginWith(attempt, control.Opening{Name: p.Request.Name, Quick: p.reversal == nil})
 		answered <- err
 	}()
 	return sync.OnceValues(func() (control.Ticket, error) {
@@ -323,10 +325,8 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 	if err != nil {
 		return err
 	}
-	if from.compare != nil && !ticket.NameUsed {
-		if err := from.compare(ctx, d, ticket); err != nil {
-			return err
-		}
+	if err := p.compare(ctx, from, d, ticket); err != nil {
+		return err
 	}
 	if d.request.Sync && d.request.Scope != "" { // which must name its folder
 		if err := d.edits.Add(manifest.Change{New: manifest.Entry{Kind: manifest.Dir}}); err != nil {

@@ -22,11 +22,14 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, d *dr
 		return fmt.Errorf("nothing was published: an interrupted run had already made this revert, as version %d, "+
 			"with another --run or --run-in; to revert anew, give a new --id", earlier.Version)
 	}
+	ticket, err := p.confirm(ctx, ticket)
+	if err != nil {
+		return err
+	}
 	// A base from before that outcome shows a request that was made without knowing of it.
 	olderBase := p.reversal == nil && !p.Request.Overwrite && p.Request.Base != 0 && p.Request.Base < earlier.Version
 	stillHead := earlier.Version >= ticket.Version
 	stands := p.Request.Name != "" || (sameTerms && (olderBase || stillHead))
-	var err error
 	switch {
 	case stands:
 	case p.reversal != nil:

@@ -198,8 +198,8 @@ type outdated struct {
 	late bool
 }
 
-func (o outdated) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
-	ticket, err := o.Origin.BeginNamed(ctx, name)
+func (o outdated) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
+	ticket, err := o.Origin.BeginWith(ctx, opening)
 	ticket.Judges = o.late
 	return ticket, err
 }

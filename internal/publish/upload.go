@@ -20,18 +20,21 @@ const (
 	batchObjects = 2048
 	// batchesInFlight follows the round trip, not the cores: a routine publish waits for no slot.
 	batchesInFlight = 32
+	// An upload of up to unaskedBytes in all is sent without asking what the origin has, which saves a round trip.
+	unaskedBytes = 32 << 10
 )
 
 // An uploader sends the objects that the origin lacks, each once. It tracks only the objects in
 // flight. For all others it asks the origin, so its memory doesn't grow with the publish.
 type uploader struct {
-	ctx     context.Context
-	hintCtx context.Context // for leaf hints, which nothing waits for and so may outlast work
-	work    *errgroup.Group
-	origin  Origin
-	begin   func() (control.Ticket, error)
-	sent    *atomic.Uint64
-	slots   chan struct{} // one for each batch in flight
+	ctx        context.Context
+	hintCtx    context.Context // for leaf hints, which nothing waits for and so may outlast work
+	work       *errgroup.Group
+	origin     Origin
+	begin      func() (control.Ticket, error)
+	sent       *atomic.Uint64
+	dispatched atomic.Bool
+	slots      chan struct{} // one for each batch in flight
 
 	bases    *baseCache
 	opaque   *opaqueIndexes
@@ -62,6 +65,7 @@ type batch struct {
 	memory  []byte
 	objects []object.Object
 	leaves  []control.Leaf
+	unasked bool
 }
 
 // reuse takes a spare, or else a zero value. A [sync.Pool] would make one for each
@@ -144,6 +148,7 @@ func (u *uploader) flush() error {
 	if last == nil {
 		return nil
 	}
+	last.open.unasked = !u.dispatched.Load() && len(last.open.memory) <= unaskedBytes
 	return last.dispatch()
 }
 
@@ -154,11 +159,12 @@ func (l *batcher) dispatch() error {
 	}
 	b := l.open
 	l.open = nil
+	l.dispatched.Store(true)
 	l.work.Go(func() error {
 		defer func() { <-l.slots }()
 		ticket, err := l.begin()
 		if err == nil {
-			err = l.send(ticket.ID, b.objects)
+			err = l.send(ticket.ID, b)
 		}
 		if err != nil {
 			return err
@@ -173,11 +179,14 @@ func (l *batcher) dispatch() error {
 }
 
 // send asks the origin which of a batch's objects it lacks, and uploads those.
-func (u *uploader) send(request string, batch []object.Object) error {
-	batch, ids := u.claim(batch)
+func (u *uploader) send(request string, b *batch) error {
+	batch, ids := u.claim(b.objects)
 	defer u.release(ids)
 	if len(ids) == 0 {
 		return nil
+	}
+	if b.unasked {
+		return u.upload(request, u.compress(batch, ids))
 	}
 	missing, err := u.origin.Missing(u.ctx, request, ids)
 	if err != nil || len(missing) == 0 {

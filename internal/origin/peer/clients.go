@@ -57,6 +57,7 @@ type Clients struct {
 	Pool *fetch.Pool
 	// OwnMirrors are the URLs of mirrors whose addresses the admin chose. Set it before any use.
 	OwnMirrors []string
+	RoundTrips RoundTrips
 
 	self       uint64
 	otherPools atomic.Uint64 // the bytes given to CountFetched
@@ -74,7 +75,7 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 		DialContext:         dial,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: Timeout,
-		MaxIdleConnsPerHost: 32,
+		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 		ReadBufferSize:      64 << 10,
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/harborline/slipway/internal/origin/peer"
 )
 
+// pushWait is the longest that a request waits for what was pushed, before it fetches that.
+const pushWait = 4 * time.Second
+
 // Follower is the receiving side of the two prefetches.
 type Follower struct {
 	Members *peer.Membership
@@ -61,8 +64,9 @@ func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.
 	if err := f.Leases.CheckQuota(request.Upload); err != nil {
 		return err
 	}
+	f.Inbox.Await(ctx, pushWait, request.Pushed...)
 	err := f.fetchObjects(ctx, request.Objects, pool)
-	f.Leases.Charge(request.Upload, int(pool.Received()))
+	f.Leases.Charge(request.Upload, max(request.PushedBytes, int(pool.Received())))
 	return err
 }
 
@@ -70,9 +74,7 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 	if err := f.Fetcher.RequireTakedowns(ctx, request.Takedowns); err != nil {
 		return err
 	}
-	if request.Pushed {
-		f.Inbox.Await(ctx, request.Tree)
-	}
+	f.Inbox.Await(ctx, pushWait, request.Pushed...)
 	_ = f.fetchObjects(ctx, request.Objects, pool) // the tree may not need them all, and its fetch says if it does
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
 		return err

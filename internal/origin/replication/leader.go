@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,12 @@ const (
 	BatchBytes = 1 << 20
 	// minBatchBytes are enough when a call ends. Less than that waits to go with the tree.
 	minBatchBytes = 64 << 10
-	// batchesInFlight to each follower fill 1 Gbit/s at a round trip of 30 ms.
-	batchesInFlight = 8
+	// The batches in flight to a follower fill a link of linkRate, within these limits.
+	linkRate    = 1e9 / 8
+	minInFlight = 8
+	maxInFlight = 48
+	// pushedBatches of an upload go to far followers without waiting for new connections.
+	pushedBatches = 16
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
 	maxBacklog = 1024
@@ -68,7 +74,19 @@ func (l *Leader) chain() (chain []consensus.Member) {
 			chain = append(chain, m.Member)
 		}
 	}
+	slices.SortStableFunc(chain, func(a, b consensus.Member) int {
+		return cmp.Compare(l.roundTrip(a.ID)/peer.Far, l.roundTrip(b.ID)/peer.Far)
+	})
 	return chain
+}
+
+func (l *Leader) roundTrip(follower uint64) time.Duration { return l.Clients.RoundTrips.To(follower) }
+
+// QuorumIsFar reports whether a majority is in touch, but only with a far follower.
+func (l *Leader) QuorumIsFar() bool {
+	chain := l.chain()
+	needed := l.Members.Majority() - 1
+	return needed > 0 && len(chain) >= needed && l.roundTrip(chain[needed-1].ID) >= peer.Far
 }
 
 // quorum returns the followers that may count for an entry, and how many of them must. With
@@ -119,18 +137,22 @@ type Forwarder struct {
 	mu      sync.Mutex
 	pending Batch              // not yet full
 	windows map[uint64]*window // by follower
+	batches int                // so far
 }
 
 // A window counts the batches on their way to one follower.
 type window struct {
 	inFlight *semaphore.Weighted
 	owed     *semaphore.Weighted // those in flight, and those that wait for a turn or for the follower before
+	pushed   []object.ID         // of the batches that count in neither; guarded by the forwarder's mu
+	failed   atomic.Bool
 }
 
 // A hop is a follower that is owed a batch.
 type hop struct {
 	to     consensus.Member
 	window *window
+	pushed bool
 }
 
 // NewForwarder returns the forwarder of the named upload. Its work ends with term, or soon after ctx.
@@ -167,48 +189,67 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	if !f.pending.Full(enough) {
 		return
 	}
-	ids := f.pending.IDs
+	batch := f.pending
 	f.pending = Batch{}
+	f.batches++
 
 	chain := f.leader.chain()
 	if len(chain) == 0 || f.leader.backlog.Load() >= maxBacklogs {
 		return
 	}
 	var hops []hop
-	for _, m := range chain {
+	for i, m := range chain {
 		window := f.window(m.ID)
-		if window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
-			hops = append(hops, hop{m, window})
+		urgent := f.batches <= pushedBatches && i < f.leader.Members.Majority()-1 && !window.failed.Load()
+		if urgent && f.leader.Pusher.pushBulk(m.ID, batch.IDs) {
+			window.pushed = append(window.pushed, batch.IDs...)
+			hops = append(hops, hop{m, window, true})
+		} else if window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
+			hops = append(hops, hop{m, window, false})
 		}
 	}
 	f.leader.backlog.Add(1)
 	f.leader.Go(func() {
 		defer f.leader.backlog.Add(-1)
-		f.sendBatch(ids, hops)
+		f.sendBatch(batch, hops)
 	})
 }
 
 // sendBatch takes one batch down the chain. Each follower is told of it only once
 // the one before holds it, so none has cause to turn to the leader.
-func (f *Forwarder) sendBatch(ids []object.ID, hops []hop) {
+func (f *Forwarder) sendBatch(batch Batch, hops []hop) {
 	leader := f.leader.Members.Self
 	from := []uint64{leader}
 	for _, hop := range hops {
-		if err := hop.window.inFlight.Acquire(f.queueing, 1); err == nil {
-			err := f.leader.send(f.sending, hop.to, Request{Upload: f.upload, Objects: ids, From: from})
-			if err == nil {
-				from = []uint64{hop.to.ID, leader}
-			}
-			hop.window.inFlight.Release(1)
+		if err := f.sendHop(batch, hop, from); err != nil {
+			hop.window.failed.Store(true)
+			continue
 		}
-		hop.window.owed.Release(1)
+		from = []uint64{hop.to.ID, leader}
 	}
+}
+
+func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) error {
+	request := Request{Upload: f.upload, Objects: batch.IDs, From: from}
+	if hop.pushed {
+		request.Pushed = batch.IDs
+		request.PushedBytes = batch.Bytes
+		return f.leader.send(f.sending, hop.to, request)
+	}
+	defer hop.window.owed.Release(1)
+	if err := hop.window.inFlight.Acquire(f.queueing, 1); err != nil {
+		return err
+	}
+	defer hop.window.inFlight.Release(1)
+	return f.leader.send(f.sending, hop.to, request)
 }
 
 // window needs mu.
 func (f *Forwarder) window(follower uint64) *window {
 	if f.windows[follower] == nil {
-		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(batchesInFlight), owed: semaphore.NewWeighted(maxBacklog)}
+		// A batch takes two round trips: the request, and the fetch within it.
+		size := int64(2 * f.leader.roundTrip(follower).Seconds() * linkRate / BatchBytes)
+		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(min(max(size, minInFlight), maxInFlight)), owed: semaphore.NewWeighted(maxBacklog)}
 	}
 	return f.windows[follower]
 }
@@ -223,16 +264,17 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
 	objects := append(f.stopBatches(), newNodes...)
-	pushed := len(newNodes) > 0 && len(newNodes) <= PushNodes
-	if pushed {
-		f.leader.Pusher.Push(objects)
+	var pushed []object.ID
+	if len(newNodes) <= PushNodes {
+		pushed = objects
+		f.leader.Pusher.Push(pushed)
 	}
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
-		request := Request{Upload: f.upload, Objects: objects, Pushed: pushed, Tree: tree, From: from, Takedowns: takedowns}
+		request := Request{Upload: f.upload, Objects: objects, Pushed: slices.Concat(pushed, f.pushedTo(m.ID)), Tree: tree, From: from, Takedowns: takedowns}
 		from = []uint64{m.ID, leader}
 		go func() {
 			f.awaitBatches(sending, m.ID)
@@ -253,6 +295,12 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	return &control.RetryError{Reason: reason} // the followers' errors are not this node's disk's
 }
 
+func (f *Forwarder) pushedTo(follower uint64) []object.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.window(follower).pushed
+}
+
 // stopBatches returns the objects that are in no batch yet. The backlog gets a moment
 // to pass down the chain. What is left of it then is dropped in favour of the tree's
 // fetch, which can go round a slow follower.
@@ -268,7 +316,7 @@ func (f *Forwarder) stopBatches() []object.ID {
 // awaitBatches gives a follower's batches a moment to arrive, or its fetch of the
 // tree would ask for the same objects.
 func (f *Forwarder) awaitBatches(ctx context.Context, follower uint64) {
-	ctx, cancel := context.WithTimeout(ctx, chainWait)
+	ctx, cancel := context.WithTimeout(ctx, chainWait+4*f.leader.roundTrip(follower))
 	defer cancel()
 	f.mu.Lock()
 	window := f.window(follower)

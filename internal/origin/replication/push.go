@@ -4,16 +4,14 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"iter"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/store"
 )
@@ -27,15 +25,16 @@ const (
 	PushBytes = 256 << 10
 	// PushNodes is the same for its new manifest nodes, which then take about a megabyte.
 	PushNodes = 500
-	// queuedParcels may wait for one follower. It misses any more.
-	queuedParcels = 256
+	// queuedParcels may wait on one route. The follower misses any more.
+	queuedParcels = 1024
+	// bulkCalls share the content for a far follower. Each starts with TCP's small window after a pause,
+	// so 10 MB takes six round trips where one call would take ten.
+	bulkCalls = 16
 	// idleParcelEvery keeps the call from timing out.
 	idleParcelEvery = time.Second
 	redialEvery     = 100 * time.Millisecond
 
-	// A follower waits for a parcel while objects keep coming with gaps under parcelGap, up to parcelLife.
-	// That is also how long it keeps one for which nothing has asked.
-	parcelGap  = 200 * time.Millisecond
+	// parcelLife is how long a follower keeps a parcel for which nothing has asked.
 	parcelLife = time.Second
 )
 
@@ -46,47 +45,93 @@ type Pusher struct {
 	Clients *peer.Clients
 	Store   *store.Store
 
-	queues sync.Map // of chan []object.ID, by follower
+	queues sync.Map // of chan []object.ID, by route
 }
 
-// Run keeps a call open to each member that is in touch, until ctx ends.
+// A route leads to a follower. Bulk content has its own, so that no entry's objects wait behind it.
+type route struct {
+	to   uint64
+	bulk bool
+}
+
+// Run keeps calls open to each member that is in touch, until ctx ends.
 func (p *Pusher) Run(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+	var routes sync.WaitGroup
+	defer routes.Wait()
+	keepOpen := func(to consensus.Member, bulk bool, calls int) {
+		r := route{to.ID, bulk}
+		if p.queue(r) != nil {
+			return
+		}
+		queue := make(chan []object.ID, queuedParcels)
+		p.queues.Store(r, queue)
+		routes.Go(func() {
+			defer p.queues.Delete(r)
+			p.serve(ctx, to, calls, queue)
+		})
+	}
 	for ; ctx.Err() == nil; delay.For(ctx, redialEvery) {
 		for _, m := range p.Members.Status().Members {
-			if _, open := p.queues.Load(m.ID); open || m.ID == p.Members.Self || !m.Reachable {
+			if m.ID == p.Members.Self || !m.Reachable {
 				continue
 			}
-			queue := make(chan []object.ID, queuedParcels)
-			p.queues.Store(m.ID, queue)
-			calls.Go(func() {
-				defer p.queues.Delete(m.ID)
-				p.call(ctx, m.Member, queue)
-			})
+			keepOpen(m.Member, false, 1)
+			if p.Clients.RoundTrips.To(m.ID) >= peer.Far {
+				keepOpen(m.Member, true, bulkCalls)
+			}
 		}
+	}
+}
+
+// queue returns nil unless the route is open.
+func (p *Pusher) queue(r route) chan []object.ID {
+	found, _ := p.queues.Load(r)
+	queue, _ := found.(chan []object.ID)
+	return queue
+}
+
+func (p *Pusher) offer(r route, parcel []object.ID) {
+	select {
+	case p.queue(r) <- parcel:
+	default:
 	}
 }
 
 // Push sends a parcel to every follower, in the given order. It doesn't wait.
 func (p *Pusher) Push(ids []object.ID) {
-	for _, queue := range p.queues.Range {
-		select {
-		case queue.(chan []object.ID) <- ids:
-		default:
-		}
+	for _, m := range p.Members.Status().Members {
+		p.offer(route{to: m.ID}, ids)
 	}
 }
 
-func (p *Pusher) call(ctx context.Context, to consensus.Member, queue <-chan []object.ID) {
+// pushBulk spreads a batch over the calls to a far follower. It reports false if there are none, or they are too busy.
+func (p *Pusher) pushBulk(to uint64, ids []object.ID) bool {
+	r := route{to, true}
+	queue := p.queue(r)
+	if queue == nil || len(queue) > queuedParcels/2 || p.Clients.RoundTrips.To(to) < peer.Far {
+		return false
+	}
+	for parcel := range slices.Chunk(ids, len(ids)/bulkCalls+1) {
+		p.offer(r, parcel)
+	}
+	return true
+}
+
+// serve empties a queue into some calls, until one of them fails.
+func (p *Pusher) serve(ctx context.Context, to consensus.Member, calls int, queue <-chan []object.ID) {
 	ctx, cancel := p.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
-	body, pipe := io.Pipe()
-	context.AfterFunc(ctx, func() { body.Close() })
-	var writing sync.WaitGroup
-	defer writing.Wait()
 	defer cancel()
-	writing.Go(func() { pipe.CloseWithError(p.write(ctx, pipe, queue)) })
-	_ = PushCall.Do(ctx, p.Clients.Control(to), body) // Run calls again
+	var running sync.WaitGroup
+	for range calls {
+		body, pipe := io.Pipe()
+		context.AfterFunc(ctx, func() { body.Close() })
+		running.Go(func() { pipe.CloseWithError(p.write(ctx, pipe, queue)) })
+		running.Go(func() {
+			defer cancel()
+			_ = PushCall.Do(ctx, p.Clients.Control(to), body) // Run calls again
+		})
+	}
+	running.Wait()
 }
 
 func (p *Pusher) write(ctx context.Context, to io.Writer, queue <-chan []object.ID) error {
@@ -113,73 +158,6 @@ func (p *Pusher) write(ctx context.Context, to io.Writer, queue <-chan []object.
 			parcel = nil
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-	}
-}
-
-// An Inbox stores what a leader pushes.
-type Inbox struct {
-	Store  *store.Store
-	Leases *lease.Table
-
-	calls    atomic.Int64  // open now
-	received atomic.Uint64 // bytes of objects
-}
-
-// Receive answers a [PushCall].
-func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[object.Record, error]) error {
-	in.calls.Add(1)
-	defer in.calls.Add(-1)
-	next, stop := iter.Pull2(records)
-	defer stop()
-	for {
-		if err := in.receiveParcel(next); err != nil {
-			return err
-		}
-	}
-}
-
-// receiveParcel passes over a failure to store, which the fetch will meet again.
-func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
-	release := in.Leases.UseOnce()
-	life := time.Duration(0)
-	defer func() { time.AfterFunc(life, release) }()
-	w := in.Store.NewWriter()
-	defer func() { _ = w.Flush() }()
-	for {
-		record, err, more := next()
-		switch {
-		case !more:
-			return io.ErrUnexpectedEOF
-		case err != nil:
-			return err
-		case record.Codec == object.Missing:
-			return nil
-		}
-		verified, err := record.Verify()
-		if err != nil {
-			return err
-		}
-		_ = w.Put(verified)
-		in.received.Add(uint64(len(record.Data)))
-		life = parcelLife
-	}
-}
-
-// Received returns the bytes of all the objects so far.
-func (in *Inbox) Received() uint64 { return in.received.Load() }
-
-// Await gives a parcel time to arrive, given its last object.
-func (in *Inbox) Await(ctx context.Context, last object.ID) {
-	ctx, cancel := context.WithTimeout(ctx, parcelLife)
-	defer cancel()
-	for in.calls.Load() > 0 && ctx.Err() == nil {
-		before := in.received.Load()
-		gap, cancel := context.WithTimeout(ctx, parcelGap)
-		arrived := in.Store.Await(gap, last) == nil
-		cancel()
-		if arrived || in.received.Load() == before {
-			return
 		}
 	}
 }

@@ -19,7 +19,7 @@
 //
 // Both prefetches use chain replication: the leader sends each follower a
 // [Request] to fetch from the follower before it, so the leader's link carries
-// only one copy.
+// only one copy. The nearest comes first. A far one also has an upload's first batches pushed.
 package replication
 
 import (
@@ -41,8 +41,9 @@ type Request struct {
 	Upload string `json:"upload"`
 	// Objects are fetched first. With a Tree, they save a round trip for each of its levels.
 	Objects []object.ID `json:"objects,omitempty"`
-	// Pushed says that they are on their way already.
-	Pushed bool `json:"pushed,omitempty"`
+	// Pushed are on their way already. Those of a batch have PushedBytes.
+	Pushed      []object.ID `json:"pushed,omitempty"`
+	PushedBytes int         `json:"pushed_bytes,omitempty"`
 	// Tree is zero for a batch.
 	Tree object.ID `json:"tree,omitzero"`
 	// From are the members to ask, in order. The first may still be fetching too,

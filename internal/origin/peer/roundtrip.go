@@ -1,0 +1,35 @@
+package peer
+
+import (
+	"sync"
+	"time"
+)
+
+// Far is the round trip from which one is worth some work to save.
+const Far = 20 * time.Millisecond
+
+// RoundTrips estimates the time to each member and back. The zero value is ready, and safe for concurrent use.
+type RoundTrips struct {
+	mu   sync.Mutex
+	byID map[uint64]time.Duration
+}
+
+// Note takes the time of a small call. Handshakes and queues only add to it, so the estimate falls at once and rises slowly.
+func (r *RoundTrips) Note(member uint64, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID == nil {
+		r.byID = map[uint64]time.Duration{}
+	}
+	if last, known := r.byID[member]; known {
+		took = min(took, last+last/16+100*time.Microsecond)
+	}
+	r.byID[member] = took
+}
+
+// To returns zero for a member that has yet to answer.
+func (r *RoundTrips) To(member uint64) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byID[member]
+}

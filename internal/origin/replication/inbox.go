@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// An Inbox stores what a leader pushes.
+type Inbox struct {
+	Store  *store.Store
+	Leases *lease.Table
+
+	calls    atomic.Int64  // open now
+	received atomic.Uint64 // bytes of objects
+}
+
+// Receive answers a [PushCall].
+func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[object.Record, error]) error {
+	in.calls.Add(1)
+	defer in.calls.Add(-1)
+	next, stop := iter.Pull2(records)
+	defer stop()
+	for {
+		if err := in.receiveParcel(next); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveParcel passes over a failure to store, which the fetch will meet again.
+func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
+	release := in.Leases.UseOnce()
+	life := time.Duration(0)
+	defer func() { time.AfterFunc(life, release) }()
+	w := in.Store.NewWriter()
+	defer func() { _ = w.Flush() }()
+	for {
+		record, err, more := next()
+		switch {
+		case !more:
+			return io.ErrUnexpectedEOF
+		case err != nil:
+			return err
+		case record.Codec == object.Missing:
+			return nil
+		}
+		verified, err := record.Verify()
+		if err != nil {
+			return err
+		}
+		_ = w.Put(verified)
+		in.received.Add(uint64(len(record.Data)))
+		life = parcelLife
+	}
+}
+
+// Received returns the bytes of all the objects so far.
+func (in *Inbox) Received() uint64 { return in.received.Load() }
+
+// Await gives pushed objects time to arrive, up to a limit. It gives up if none at all comes for a quarter of that.
+func (in *Inbox) Await(ctx context.Context, limit time.Duration, ids ...object.ID) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for len(ids) > 0 && in.calls.Load() > 0 && ctx.Err() == nil {
+		before := in.received.Load()
+		gap, cancel := context.WithTimeout(ctx, limit/4)
+		err := in.Store.Await(gap, ids[0])
+		cancel()
+		if err == nil {
+			ids = ids[1:]
+		} else if in.received.Load() == before {
+			return
+		}
+	}
+}
