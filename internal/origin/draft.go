@@ -34,8 +34,9 @@ type draft struct {
 	// must not be decided again, as the changes may be unchecked or still arriving.
 	refusalStands bool
 
-	slow  bool // judging it takes too long for a turn
-	bulky bool // so does remaking its nodes, or sending them
+	slow      bool // judging it takes too long for a turn
+	bulky     bool // so does remaking its nodes, or sending them
+	storeTook time.Duration
 
 	// The followers have yet to be sent these. Only the first nodes are listed.
 	unsentContent, unsentNodes []object.ID
@@ -125,6 +126,7 @@ func (d *draft) seal(ctx context.Context) error {
 func (d *draft) store(ctx context.Context) error {
 	defer d.activity.begin()()
 	d.replica.patches.Prepare(d.on.Tree, d.tree())
+	began := time.Now()
 	var storing errgroup.Group
 	storing.Go(func() error {
 		release, err := d.replica.pins.pin(d.tree())
@@ -139,6 +141,7 @@ func (d *draft) store(ctx context.Context) error {
 		return err
 	})
 	err := storing.Wait()
+	d.storeTook = time.Since(began)
 	d.unsentContent = nil
 	d.unsentNodes = nil
 	return err

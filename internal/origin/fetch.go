@@ -111,9 +111,10 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 	return r.replaceDamaged(ctx, leader)
 }
 
-// gather fetches for many trees in the round trips of two: first the newest, which has most
-// of the bytes, and then what the others had in place of its objects, a level of all at a time.
+// gather fetches for many trees in the round trips of a few. It takes the latest together, a level of all at a time.
+// Then it finishes the newest, after which the rest have little in common that is missing.
 func (r *replica) gather(ctx context.Context, trees []object.ID) error {
+	transfer.Gather(ctx, r.store, r.peers.Pool, trees[max(0, len(trees)-4*gathered):])
 	if err := r.fetcher.Tree(ctx, trees[len(trees)-1], r.peers.Pool); err != nil {
 		return err
 	}

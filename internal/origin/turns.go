@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
@@ -30,8 +31,8 @@ const (
 	// A publish reserves a path at its second overlap, and the whole tree after maxMisses.
 	freeOverlaps = 1
 	maxMisses    = 6
-	// restampedPerSecond is a low guess at how many changes can be remade and copied to a follower.
-	restampedPerSecond = 150_000
+	// remakeEach is a high guess at the time to remake one change.
+	remakeEach = 6 * time.Microsecond
 	// stampMargin is how many seconds before its stamp a version that was made ahead may commit.
 	stampMargin = 2
 )
@@ -203,7 +204,9 @@ func (c *contender) stampFor(head sequencer.Head) int64 {
 	case !c.draft.bulky:
 		return c.now()
 	case c.misses == 1:
-		c.lead = int64(result.Added+result.Changed+result.Deleted) / restampedPerSecond
+		remake := time.Duration(result.Added+result.Changed+result.Deleted) * remakeEach
+		store := min(c.draft.storeTook*5/4, 4*remake) // the first time, content had to be sent too
+		c.lead = int64((remake + store).Seconds())
 	case result.Overtaken(head.Head):
 		c.lead = 2 * (c.lead + 1 + head.Stamp - result.Stamp)
 	}

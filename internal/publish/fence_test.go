@@ -24,7 +24,7 @@ type doubtingOrigin struct {
 	shown []byte // the last request's key list
 }
 
-func (o *doubtingOrigin) BeginNamed(context.Context, string) (control.Ticket, error) {
+func (o *doubtingOrigin) BeginWith(context.Context, control.Opening) (control.Ticket, error) {
 	return control.Ticket{Doubt: new(o.doubt)}, nil
 }
 

@@ -1,0 +1,83 @@
+package origin_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// manyFolders has too many nodes to be remade in a turn.
+func manyFolders() files {
+	all := files{}
+	for i := range 1200 {
+		all[fmt.Sprint("pool/large/", i, "/f")] = fmt.Sprint(i)
+	}
+	return all
+}
+
+// keepPublishing sends one change after another. stop returns the longest that one took.
+func keepPublishing(t *testing.T, client *control.Client, next func(i int) change) (stop func() time.Duration) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var longest time.Duration
+	var running sync.WaitGroup
+	running.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			began := time.Now()
+			if _, err := next(i).Send(t.Context(), client); err != nil {
+				t.Error(err)
+				return
+			}
+			longest = max(longest, time.Since(began))
+		}
+	})
+	return func() time.Duration {
+		cancel()
+		running.Wait()
+		return longest
+	}
+}
+
+func TestALargePublishLandsAmongSmallOnesAndDelaysNone(t *testing.T) {
+	acrossRegions(t, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stop := keepPublishing(t, client, ownFile)
+		version := testrepo.Must(change{Files: manyFolders()}.Send(t.Context(), client)).Version
+		at := fmt.Sprint(c.Leader().URL, "/v/", version, "/pool/")
+		large, lastSmall := lastModified(t, at+"large/7/f"), lastModified(t, at+fmt.Sprint(version-3))
+		if ahead := time.Until(large); ahead > 2*time.Second || !large.After(lastSmall) {
+			t.Errorf("its files are %v ahead of the clock, and %v after the version before", ahead, large.Sub(lastSmall))
+		}
+		if longest := stop(); longest > 3*roundTrip {
+			t.Errorf("a small publish took %v", longest)
+		}
+		want := files{"pool/large/1199/f": "1199"}
+		for i := range int(version) - 2 {
+			want[fmt.Sprint("pool/", i)] = fmt.Sprint("package ", i)
+		}
+		wantFiles(t, follower(c), version, want)
+	})
+}
+
+func TestOnlyThoseWhoKeepChangingALargePublishsPathWaitForIt(t *testing.T) {
+	acrossRegions(t, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stopOthers := keepPublishing(t, client, ownFile)
+		stopRival := keepPublishing(t, client, func(i int) change {
+			return change{Request: request{Overwrite: true}, Files: files{"index": fmt.Sprint(i)}}
+		})
+		large := change{Request: request{Overwrite: true}, Files: manyFolders()}
+		large.Files["index"] = "large"
+		outcome, err := large.Send(t.Context(), client)
+		stopRival()
+		if longest := stopOthers(); longest > 3*roundTrip {
+			t.Errorf("a publish to other paths took %v", longest)
+		}
+		check(t, err)
+		wantFiles(t, follower(c), outcome.Version, files{"index": "large", "pool/large/7/f": "7", "pool/0": "package 0"})
+	})
+}
