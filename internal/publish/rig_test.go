@@ -204,6 +204,7 @@ type meter struct {
 	mu                sync.Mutex
 	offered, uploaded int
 	bytes             int
+	asked             bool
 }
 
 func (m *meter) option(p *Publisher) { m.Origin, p.Origin = p.Origin, m }
@@ -211,12 +212,16 @@ func (m *meter) option(p *Publisher) { m.Origin, p.Origin = p.Origin, m }
 func (m *meter) Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error) {
 	m.mu.Lock()
 	m.offered += len(ids)
+	m.asked = true
 	m.mu.Unlock()
 	return m.Origin.Missing(ctx, request, ids)
 }
 
 func (m *meter) Upload(ctx context.Context, request string, records []object.Record) error {
 	m.mu.Lock()
+	if !m.asked {
+		m.offered += len(records)
+	}
 	for _, r := range records {
 		m.uploaded, m.bytes = m.uploaded+1, m.bytes+r.Size
 	}

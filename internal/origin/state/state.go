@@ -284,6 +284,7 @@ func (s *State) tick(t Tick) {
 	s.drop(s.Ledger.Due())
 }
 
+// drop takes versions in rising order.
 func (s *State) drop(versions []uint64) {
 	if len(versions) == 0 {
 		return
@@ -291,5 +292,8 @@ func (s *State) drop(versions []uint64) {
 	for _, version := range versions {
 		s.Ledger.Remove(version)
 	}
-	s.roots = slices.DeleteFunc(slices.Clone(s.roots), func(r trust.SignedRoot) bool { return slices.Contains(versions, r.Version) })
+	s.roots = slices.DeleteFunc(slices.Clone(s.roots), func(r trust.SignedRoot) bool {
+		_, dropped := slices.BinarySearch(versions, r.Version)
+		return dropped
+	})
 }
