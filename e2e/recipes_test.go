@@ -18,10 +18,9 @@ import (
 
 // recipe returns the manual's block of commands that runs a program on pinned URLs.
 func recipe(program string) string {
-	manual := string(must(os.ReadFile("../docs/reading.md")))
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(manual, -1) {
-		if strings.Contains(block[1], "$(cat urls)") && strings.Contains(block[1], program+" ") {
-			return "set +e; n=$(cat version)\n" + block[1]
+	for _, block := range blocksOf("reading.md") {
+		if strings.Contains(block, "$(cat urls)") && strings.Contains(block, program+" ") {
+			return "set +e; n=$(cat version)\n" + block
 		}
 	}
 	panic("the manual has no recipe for " + program)

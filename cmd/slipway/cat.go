@@ -19,7 +19,7 @@ func newCatCommand() *cobra.Command {
 		Long:  "Print files from one version. Every byte is verified before it is printed.",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	flags := addReadFlags(cmd)
+	flags := addReadFlags(cmd).orStage(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		paths, err := cleanArgs("PATH", args)
 		if err != nil {

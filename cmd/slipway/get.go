@@ -30,7 +30,7 @@ func newGetCommand() *cobra.Command {
 version. With no PATH and no list it copies the whole tree. It replaces files of
 the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 	}
-	flags := addReadFlags(cmd)
+	flags := addReadFlags(cmd).orStage(cmd)
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the `DIR` to write in")
 	cmd.Flags().StringVar(&listFile, "paths-from", "", "also copy the paths listed in this `file`; - is standard input")
 	cmd.Flags().BoolVarP(&nul, "null", "0", false, "the list is NUL-separated")
@@ -78,6 +78,9 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 			stop()
 			if err != nil {
 				return err
+			}
+			if flags.staged.Name != "" {
+				return printResult(cmd, flags.staged, strconv.FormatUint(flags.staged.Revision, 10))
 			}
 			return printVersion(cmd, s, nil)
 		})

@@ -23,7 +23,7 @@ func newLsCommand() *cobra.Command {
 A name that holds a control character is quoted; -0 and --json keep any name exactly.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	flags := addReadFlags(cmd)
+	flags := addReadFlags(cmd).orStage(cmd)
 	cmd.Flags().BoolVarP(&recursive, "recursive", "R", false, "list everything beneath, by path from the tree's root")
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "add each entry's type, size and time")
 	cmd.Flags().BoolVarP(&nul, "null", "0", false, "end each entry with NUL, and quote nothing")

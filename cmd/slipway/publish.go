@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/publish"
@@ -26,6 +27,8 @@ type publishOptions struct {
 	delete, exclude        []string
 	depends                []string
 	checkCommand           string
+	fromStage              string
+	whenSpread             float64
 }
 
 func newPublishCommand() *cobra.Command {
@@ -44,6 +47,9 @@ A tar, or TREE with --base, is a change with no working copy. It may overwrite
 and delete only paths unchanged since version --base, and otherwise only adds.
 With --sync it also deletes whatever the source lacks. An index that was made
 from a folder of that version should name the folder with --depends.
+
+A large change holds up every later version until mirrors have fetched it. With
+--when-spread they fetch it first. See also "slipway stage".
 
 A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 		Example: `  slipway publish tree -m "curl 8.9"
@@ -65,7 +71,13 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags.StringArrayVar(&o.exclude, "exclude", nil, "leave out the paths that match this gitignore `pattern` (repeatable)")
 	flags.BoolVar(&o.request.KeepTimes, "keep-times", false, "keep the source's modification times, in folders that are new to the repository")
 	flags.StringVar(&o.checkCommand, "check", "", "publish only if this shell `command` passes; it runs in TREE")
-	refuseRepeats(cmd, "paths-from", "tar", "check")
+	flags.StringVar(&o.request.Stage, "stage", "", "add the change to the stage with this `name`, not to the head, and print its revision")
+	flags.StringVar(&o.fromStage, "from-stage", "", "land the changes of this `stage`, given as NAME or NAME@REVISION, in the same version")
+	flags.Float64Var(&o.whenSpread, "when-spread", 0, "publish only once this `share` of the mirrors has the content, such as 0.9")
+	refuseRepeats(cmd, "paths-from", "tar", "check", "stage", "from-stage")
+	for _, other := range []string{"from-stage", "when-spread", "depends", "keep-times"} {
+		cmd.MarkFlagsMutuallyExclusive("stage", other)
+	}
 	cmd.MarkFlagsMutuallyExclusive("tar", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "delete")
@@ -73,15 +85,17 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 }
 
 func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error {
-	for _, flag := range []struct{ name, value string }{{"tar", o.tar}, {"paths-from", o.pathsFrom}} {
+	for _, flag := range []struct{ name, value string }{{"tar", o.tar}, {"paths-from", o.pathsFrom}, {"stage", o.request.Stage}} {
 		if given(flag.name) && flag.value == "" {
 			return fail.As(fail.ErrUsage, "--%s is empty", flag.name)
 		}
 	}
 	deletes := len(o.delete) > 0
 	switch {
-	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes:
+	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes && !given("from-stage"):
 		return fail.As(fail.ErrUsage, "give either TREE or --tar FILE")
+	case given("when-spread") && !validFraction(o.whenSpread):
+		return fail.As(fail.ErrUsage, "--when-spread must be above 0 and at most 1, such as 0.9")
 	case given("paths-from") && !hasTree:
 		return fail.As(fail.ErrUsage, "--paths-from needs TREE")
 	case o.nul && !given("paths-from"):
@@ -100,6 +114,9 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 
 func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	if err := o.check(cmd.Flags().Changed, len(args) == 1); err != nil {
+		return err
+	}
+	if err := o.parseStages(cmd.Flags().Changed); err != nil {
 		return err
 	}
 	prefix, err := prefixFlag(cmd, o.prefix)
@@ -149,7 +166,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		input = file
 	}
 	o.request.Base = o.base
-	return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error {
+	return o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
 		p.Delete = deletions
 		p.Depends = depends
@@ -164,7 +181,32 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 			return p.Overlay(ctx, args[0], paths)
 		}
 		return p.Tree(ctx, args[0], paths)
-	})
+	}))
+}
+
+func (o *publishOptions) parseStages(given func(flag string) bool) (err error) {
+	if given("stage") {
+		return control.CheckStageName(o.request.Stage)
+	}
+	if given("from-stage") {
+		o.request.FromStage, err = control.ParseStageRevision(o.fromStage)
+	}
+	return err
+}
+
+type publishing = func(context.Context, *publish.Publisher) error
+
+// spreadFirst applies --when-spread, if it was given.
+func (o *publishOptions) spreadFirst(work publishing) publishing {
+	if o.whenSpread == 0 {
+		return work
+	}
+	return func(ctx context.Context, p *publish.Publisher) error {
+		return withStages(func(s stages) error {
+			p.Origin = &publish.WhenSpread{Origin: p.Origin, Stages: spreader{s, o.whenSpread, &p.Progress}, Logger: p.Logger}
+			return work(ctx, p)
+		})
+	}
 }
 
 func parseDependencies(values []string) (dependencies []publish.Dependency, _ error) {

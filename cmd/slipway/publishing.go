@@ -122,8 +122,12 @@ func repoAndState() (repo config.Repo, state string, _ error) {
 
 func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {
 	text := strconv.FormatUint(o.Version, 10)
+	target := "version " + text
+	if o.Staged != nil {
+		text, target = strconv.FormatUint(o.Staged.Revision, 10), "stage "+o.Staged.Name
+	}
 	if dryRun {
-		text = fmt.Sprintf("would add %d, change %d and delete %d paths of version %d", o.Added, o.Changed, o.Deleted, o.Version)
+		text = fmt.Sprintf("would add %d, change %d and delete %d paths of %s", o.Added, o.Changed, o.Deleted, target)
 	}
 	o.Root = nil
 	return printResult(cmd, o, text)

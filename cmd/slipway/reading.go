@@ -20,6 +20,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/session"
 )
@@ -31,6 +32,10 @@ type readFlags struct {
 	httpsOnly bool
 	// expected are paths that the command will read, to be asked for along with the version.
 	expected []string
+
+	stage string
+	// staged is the revision that is being read, if a stage is.
+	staged control.StageRevision
 }
 
 func addReadFlags(cmd *cobra.Command) *readFlags {
@@ -38,6 +43,31 @@ func addReadFlags(cmd *cobra.Command) *readFlags {
 	cmd.Flags().StringVar(&f.version, "version", "", "read version `N` (or $SLIPWAY_VERSION; default: the newest on offer)")
 	cmd.Flags().StringArrayVar(&f.mirrors, "mirror", nil, "use only the server at this `URL`; repeat it for more, in order")
 	return f
+}
+
+// orStage lets the command read a stage in place of a version.
+func (f *readFlags) orStage(cmd *cobra.Command) *readFlags {
+	cmd.Flags().StringVar(&f.stage, "stage", "", "read the files of this `stage`, given as NAME or NAME@REVISION, with a publisher's key")
+	cmd.MarkFlagsMutuallyExclusive("stage", "version")
+	cmd.MarkFlagsMutuallyExclusive("stage", "mirror")
+	return f
+}
+
+func (f *readFlags) withStage(ctx context.Context, use func(context.Context, *session.Session) error) (err error) {
+	if f.staged, err = control.ParseStageRevision(f.stage); err != nil {
+		return err
+	}
+	return withStages(func(all stages) error {
+		return f.withReader(func(r *session.Reader) error {
+			s, revision, err := all.open(ctx, r, f.staged)
+			if err != nil {
+				return err
+			}
+			defer s.Close()
+			f.staged.Revision = revision
+			return use(ctx, s)
+		})
+	})
 }
 
 // chosen returns the version that the user named, if any.
@@ -101,6 +131,9 @@ func (f *readFlags) withReader(use func(*session.Reader) error) error {
 
 // withSession runs use on the version that the user named, or else on the newest on offer.
 func (f *readFlags) withSession(cmd *cobra.Command, use func(context.Context, *session.Session) error) error {
+	if cmd.Flags().Changed("stage") {
+		return f.withStage(cmd.Context(), use)
+	}
 	version, named, err := f.chosen(cmd)
 	if err != nil {
 		return err

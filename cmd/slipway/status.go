@@ -27,7 +27,7 @@ func init() { register(newStatusCommand) }
 func newStatusCommand() *cobra.Command {
 	var goal admin.Goal
 	cmd := &cobra.Command{
-		Use:   "status [--wait N [--fraction F] [--deadline TIME]]",
+		Use:   "status [--wait N | --wait-stage NAME] [--fraction F] [--deadline TIME]",
 		Short: "Show the origin's members, and each mirror's version and lag",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -46,7 +46,7 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			var status admin.Status
-			if goal.Version > 0 {
+			if goal.Version > 0 || goal.Stage.Name != "" {
 				status, err = admin.AwaitFleet(cmd.Context(), repo, goal, timeout())
 			} else {
 				status, err = admin.ReadStatus(cmd.Context(), repo, timeout())
@@ -58,6 +58,8 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint64Var(&goal.Version, "wait", 0, "wait until every running mirror, and at least one, has version `N`")
+	cmd.Flags().StringVar(&goal.Stage.Name, "wait-stage", "", "wait in the same way for the stage with this `NAME`, which must be spreading")
+	cmd.MarkFlagsMutuallyExclusive("wait", "wait-stage")
 	cmd.Flags().Float64Var(&goal.Fraction, "fraction", 0, "wait only for this share `F` of all mirrors, silent ones included, such as 0.95")
 	cmd.Flags().DurationVar(&goal.Deadline, "deadline", 0, "exit 6 after this `TIME`, and not before (default: after --timeout with no progress)")
 	return cmd
@@ -76,17 +78,20 @@ func foundIfNew(ctx context.Context, repo config.Repo) error {
 
 func checkGoal(cmd *cobra.Command, goal admin.Goal) error {
 	given := cmd.Flags().Changed
-	validFraction := 0 < goal.Fraction && goal.Fraction <= 1
 	switch {
-	case goal.Version == 0 && (given("wait") || given("fraction") || given("deadline")):
+	case goal.Version == 0 && !given("wait-stage") && (given("wait") || given("fraction") || given("deadline")):
 		return fail.As(fail.ErrUsage, "give a version to wait for, as in --wait 7; versions start at 1")
-	case given("fraction") && !validFraction:
+	case given("fraction") && !validFraction(goal.Fraction):
 		return fail.As(fail.ErrUsage, "--fraction must be above 0 and at most 1, such as 0.95")
 	case given("deadline") && goal.Deadline <= 0:
 		return fail.As(fail.ErrUsage, "--deadline must be above 0, such as 5m")
+	case given("wait-stage"):
+		return control.CheckStageName(goal.Stage.Name)
 	}
 	return nil
 }
+
+func validFraction(share float64) bool { return 0 < share && share <= 1 }
 
 func describeStatus(s admin.Status) string {
 	var text strings.Builder
@@ -102,6 +107,9 @@ func describeStatus(s admin.Status) string {
 		row(fmt.Sprintf("%s has version %d, but %s can't offer any now", s.Repository, s.NewestKnown, s.Name))
 	} else {
 		row(fmt.Sprintf("%s is at version %d, with %d retained", s.Repository, s.Version, s.Retained))
+	}
+	for _, stage := range s.Stages {
+		row(fmt.Sprintf("stage %s@%d, of %s, is %s", stage.Name, stage.Revision, units.Bytes(stage.Size), stage))
 	}
 	for _, problem := range s.Problems {
 		row("problem: " + problem)

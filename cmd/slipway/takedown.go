@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -23,7 +24,7 @@ const complianceWait = time.Minute
 func newTakedownCommand() *cobra.Command {
 	var request control.Takedown
 	var lift uint64
-	var version string
+	var version, stage string
 	cmd := &cobra.Command{
 		Use:   "takedown [PATH --reason TEXT | --lift ID]",
 		Short: "Withdraw a file's bytes from every version and server",
@@ -40,17 +41,23 @@ With no arguments it lists the orders, and who has complied.`,
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "the `text` that readers are given")
 	cmd.Flags().StringVar(&version, "version", "", "look PATH up in version `N` (default: the newest)")
 	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the order with this `ID`")
+	cmd.Flags().StringVar(&stage, "stage", "", "look PATH up in this `stage`, given as NAME or NAME@REVISION")
 	refuseRepeats(cmd, "lift")
 	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
-	cmd.MarkFlagsMutuallyExclusive("lift", "version")
+	cmd.MarkFlagsMutuallyExclusive("lift", "version", "stage")
 	cmd.RunE = asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 		hasPath := len(args) == 1
 		switch {
-		case hasPath != cmd.Flags().Changed("reason"), !hasPath && cmd.Flags().Changed("version"):
+		case hasPath != cmd.Flags().Changed("reason"), !hasPath && (cmd.Flags().Changed("version") || cmd.Flags().Changed("stage")):
 			return fail.As(fail.ErrUsage, "a takedown needs both a PATH and --reason")
 		case hasPath:
 			var err error
-			if request.Version, err = takedownVersion(cmd, version); err != nil {
+			if cmd.Flags().Changed("stage") {
+				request.Stage, err = takedownStage(cmd.Context(), stage)
+			} else {
+				request.Version, err = takedownVersion(cmd, version)
+			}
+			if err != nil {
 				return err
 			}
 			request.Path = control.Path(args[0])
@@ -79,6 +86,18 @@ func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
 		err = fail.As(fail.ErrNotFound, "there is no version 0")
 	}
 	return version, err
+}
+
+// takedownStage makes sure that the origin has the stage. One of an earlier release would look in the head instead.
+func takedownStage(ctx context.Context, text string) (control.StageRevision, error) {
+	at, err := control.ParseStageRevision(text)
+	if err != nil {
+		return at, err
+	}
+	return at, withStages(func(s stages) error {
+		_, err := s.origin.FindStage(ctx, at.Name)
+		return err
+	})
 }
 
 func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
@@ -22,7 +23,9 @@ const (
 	nodeTimeout = 2 * time.Second
 	// followerWait is how long the followers get once the leader has answered.
 	followerWait = 200 * time.Millisecond
-	pollEvery    = 100 * time.Millisecond
+	// viewAge is how long a node may give the same view of the fleet.
+	viewAge   = time.Second
+	pollEvery = 100 * time.Millisecond
 )
 
 // Status is the origin and its fleet, as one node sees them. It comes from the
@@ -46,6 +49,10 @@ func ReadStatus(ctx context.Context, repo config.Repo, timeout time.Duration) (S
 // A Goal is a state of the fleet to wait for.
 type Goal struct {
 	Version uint64
+	// Stage, if set, is what to wait for in place of a version. It is waited for as it grows.
+	Stage control.StageRevision
+	// Observe, if set, sees each status on the way.
+	Observe func(Status)
 	// Fraction is the share of all known mirrors, silent ones included, that must
 	// hold the version. Zero means every running mirror. At least one always must.
 	Fraction float64
@@ -56,6 +63,9 @@ type Goal struct {
 // AwaitFleet returns once the fleet meets the goal. It fails at the goal's
 // deadline or, if that has none, once the fleet has come no closer for timeout.
 func AwaitFleet(ctx context.Context, repo config.Repo, goal Goal, timeout time.Duration) (Status, error) {
+	if goal.Stage.Name != "" && goal.Stage.Revision == 0 {
+		delay.For(ctx, viewAge) // or a revision that was saved before this call could be missed
+	}
 	if goal.Deadline == 0 {
 		return poll(ctx, repo, timeout, goal.unmet)
 	}
@@ -69,7 +79,19 @@ func AwaitFleet(ctx context.Context, repo config.Repo, goal Goal, timeout time.D
 }
 
 // unmet says how s falls short of the goal.
-func (g Goal) unmet(s Status) error {
+func (g *Goal) unmet(s Status) error {
+	if g.Observe != nil {
+		g.Observe(s)
+	}
+	what := fmt.Sprint("version ", g.Version)
+	if g.Stage.Name != "" {
+		view, spreading := s.Stage(g.Stage.Name)
+		if !spreading {
+			return fmt.Errorf(`no stage %q is spreading; see "slipway stage"`, g.Stage.Name)
+		}
+		g.Stage.Revision = max(g.Stage.Revision, view.Revision)
+		what = fmt.Sprint("stage ", g.Stage)
+	}
 	if s.Version < g.Version {
 		return fmt.Errorf("the origin is at version %d", s.Version)
 	}
@@ -81,11 +103,15 @@ func (g Goal) unmet(s Status) error {
 			continue
 		}
 		running++
-		if m.Version >= g.Version {
-			holding++
-		} else {
+		switch stage := m.Stages[g.Stage.Name]; {
+		case m.Version < g.Version:
 			lacking = append(lacking, fmt.Sprintf("%s (at %d)", m.Name, m.Version))
 			left += m.Left
+		case stage.Held < g.Stage.Revision:
+			lacking = append(lacking, m.Name)
+			left += m.Left + stage.Left
+		default:
+			holding++
 		}
 	}
 	known := len(s.Mirrors) + s.Unheard
@@ -101,7 +127,7 @@ func (g Goal) unmet(s Status) error {
 	if met && holding > 0 {
 		return nil
 	}
-	text := fmt.Sprintf("%d of %d mirrors have version %d", holding, known, g.Version)
+	text := fmt.Sprintf("%d of %d mirrors have %s", holding, known, what)
 	if known > running {
 		text += fmt.Sprintf("; %d silent", known-running)
 	}

@@ -27,6 +27,7 @@ const (
 	idsFrom    section = 'f'
 	members    section = 'm'
 	recoveries section = 'r'
+	stages     section = 's'
 	takedowns  section = 't'
 	versions   section = 'v'
 )
@@ -48,6 +49,7 @@ type Contents struct {
 	Cluster    Cluster
 	Takedowns  trust.SignedTakedowns
 	Recoveries []Recovery // oldest first
+	Stages     []Stage    // that are spreading
 }
 
 // A Version is the ID of the root that has a number.
@@ -236,6 +238,9 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		return Contents{}, fmt.Errorf("the checkpoint's ids: %w", err)
 	}
 	if all.Takedowns, err = trust.ParseTakedowns([]byte(table.get(takedowns.key()))); err != nil {
+		return Contents{}, err
+	}
+	if all.Stages, err = c.Stages(); err != nil {
 		return Contents{}, err
 	}
 	for r := range table.changedAfter(0) {

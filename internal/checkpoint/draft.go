@@ -60,6 +60,7 @@ func (d *Draft) Add(all Contents) {
 		d.SetGrant(g)
 	}
 	d.SetCluster(all.Cluster)
+	d.SetStages(all.Stages)
 	d.SetTakedowns(all.Takedowns)
 	for _, r := range all.Recoveries {
 		d.set(recoveries.numbered(r.Epoch), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom))

@@ -88,6 +88,10 @@ type Request struct {
 	Expect *object.ID `json:"expect,omitempty"`
 	// Intact requires that the head still has all that Base has beneath Scope, but for excluded paths.
 	Intact bool `json:"intact,omitempty"`
+	// Stage, if set, names the stage that takes the changes, in place of the head.
+	Stage string `json:"stage,omitempty"`
+	// FromStage, if set, names staged changes that land ahead of the request's own, in the same version.
+	FromStage StageRevision `json:"from_stage,omitzero"`
 	// Intent is the rest of what the user meant. Without one, the changes are taken literally.
 	// It is sent after the request, in IntentSize bytes. [Client.Publish] sets that.
 	Intent     *Intent `json:"-"`
@@ -129,6 +133,10 @@ type Outcome struct {
 	Version uint64 `json:"version"`
 	Root    []byte `json:"root,omitempty"` // Version's signed note, unless it has expired
 	Made    bool   `json:"made"`           // whether the publish made a version
+	// Staged is set for a publish to a stage. Made then says whether it made that revision, and Version was the head.
+	Staged *StageRevision `json:"staged,omitempty"`
+	// FromStage is the last revision that the publish landed, if any.
+	FromStage *StageRevision `json:"from_stage,omitempty"`
 	// Repeated says that an earlier request with the same Name did this.
 	Repeated bool   `json:"repeated,omitempty"`
 	Added    uint64 `json:"added"`

@@ -116,7 +116,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	var reply any = &outcome
 	request.ListEffects = request.DryRun && request.Effects != nil
 	if request.ListEffects {
-		reply = receiveEffects(&outcome, request.Effects)
+		reply = receiveChanges(&outcome, request.Effects)
 	}
 	check := c.leaderCheck(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
@@ -197,7 +197,7 @@ func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Call
 				return nil, malformed(err)
 			}
 			if request.ListEffects {
-				request.Effects = sendEffects(from)
+				request.Effects = sendChanges[Outcome](from)
 			}
 			return serve(r.Context(), from, request, body)
 		})

@@ -42,6 +42,10 @@ const (
 	Lifted    Action = "lift"
 	Rotated   Action = "rotate"
 	Recovered Action = "recover"
+
+	Staged        Action = "stage"
+	SpreadAStage  Action = "spread"
+	DroppedAStage Action = "drop"
 )
 
 // A RecordQuery asks for acts, newest first.

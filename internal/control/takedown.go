@@ -14,6 +14,8 @@ type Takedown struct {
 	Path    Path   `json:"path"`
 	Version uint64 `json:"version,omitempty"` // 0 for the newest, which makes the call unsafe to repeat
 	Reason  string `json:"reason"`
+	// Stage, if set, has the file, in place of a version.
+	Stage StageRevision `json:"stage,omitzero"`
 }
 
 // Compliance is the orders, and how far each server has got with them.

@@ -44,6 +44,7 @@ func (r Report) bounded() (Report, error) {
 	r.Checkpoint, r.Displaced = nil, nil
 	r.Release = oneLine(r.Release, maxRelease)
 	r.Problem = oneLine(r.Problem, maxSentence)
+	r.Stages = boundedStages(r.Stages)
 	r.Left = min(r.Left, maxLeft)
 	r.Held = min(max(r.Held, 0), maxHeld)
 	r.OriginRTT = min(max(r.OriginRTT, 0), farthest)

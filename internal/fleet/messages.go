@@ -53,6 +53,8 @@ type Report struct {
 	ErasedNote object.ID `json:"erased_note,omitzero"`
 	// Left is how many bytes its target still lacks.
 	Left uint64 `json:"left,omitempty"`
+	// Stages are those that are spreading, by name.
+	Stages map[string]StageProgress `json:"stages,omitempty"`
 	// Stopped says that it cannot sync, as with a full disk.
 	Stopped bool `json:"stopped,omitempty"`
 	// Leaving says that it has been told to stop, and is only finishing its downloads.

@@ -54,6 +54,7 @@ type View struct {
 	Unheard int          `json:"unheard,omitempty"`
 	Mirrors []MirrorView `json:"mirrors"`
 	Spreads []SpreadView `json:"spreads"`
+	Stages  []StageView  `json:"stages,omitempty"` // that are spreading
 }
 
 // MirrorView is one mirror's state.
@@ -69,9 +70,10 @@ type MirrorView struct {
 	Alive   bool          `json:"alive"`
 	Left    uint64        `json:"left,omitempty"`
 	Stopped bool          `json:"stopped,omitempty"`
-	// Problem and Release are the mirror's own word.
-	Problem string `json:"problem,omitempty"`
-	Release string `json:"release,omitempty"`
+	// Problem, Release and Stages are the mirror's own word.
+	Stages  map[string]StageProgress `json:"stages,omitempty"`
+	Problem string                   `json:"problem,omitempty"`
+	Release string                   `json:"release,omitempty"`
 	// Erased and ErasedNote are as in its [Report].
 	Erased     uint64    `json:"erased,omitempty"`
 	ErasedNote object.ID `json:"-"`
@@ -106,7 +108,7 @@ func (r *Register) View(now time.Time) View {
 	for _, m := range r.sorted {
 		v := MirrorView{
 			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
+			Stages: m.Stages, Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
 			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link,
 		}
 		if n := r.planner.nodes[m.name]; n.level < fedLevel {

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"context"
+	"iter"
 	"strconv"
 
 	"github.com/harborline/slipway/internal/object"
@@ -40,4 +41,12 @@ func (t Tree) Graft(ctx context.Context, base, other object.ID, stamp int64, put
 	})
 	result, err := t.Apply(ctx, others, ApplyOptions{Stamp: stamp, Put: put, verbatim: true})
 	return result.Root, madeByBoth, err
+}
+
+// Place puts each change's New in the tree as it is, with its stamp and all beneath it, and returns the root.
+// The folders on the way get the given stamp.
+func (t Tree) Place(ctx context.Context, changes iter.Seq2[Change, error], stamp int64, put func(object.Object) error) (Entry, error) {
+	result, err := t.Apply(ctx, changes, ApplyOptions{Stamp: stamp, Overwrite: true, Put: put, verbatim: true})
+	result.Root.Stamp = stamp
+	return result.Root, err
 }

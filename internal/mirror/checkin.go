@@ -100,6 +100,18 @@ func (f *membership) noteSwitch(version uint64) {
 	if len(f.unreported) < fleet.MaxEntries {
 		f.unreported[version] = now
 	}
+	f.prompt(now)
+}
+
+// noteNews has a check-in come soon, as a switch does.
+func (f *membership) noteNews() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.prompt(time.Now())
+}
+
+// prompt needs mu.
+func (f *membership) prompt(now time.Time) {
 	if now.After(f.promptAt) {
 		wait := max(0, f.promptAt.Add(promptEvery).Sub(now))
 		f.promptAt = now.Add(wait)
@@ -192,6 +204,7 @@ func (m *Mirror) report() fleet.Report {
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
 	report.Displaced = state.Displaced.Signed().Note
+	report.Stages = m.stager.report()
 	report.Erased = m.complied(state)
 	if report.Erased > 0 && report.Erased == state.Takedowns.Serial {
 		report.ErasedNote = object.Sum(state.Takedowns.Note)

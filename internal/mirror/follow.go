@@ -195,6 +195,12 @@ func (f *follower) switched(job *syncJob) {
 func (f *follower) afterFailure(ctx context.Context, cause error) {
 	job := f.job
 	full := errors.Is(cause, store.ErrFull)
+	if full && f.stager.holdsAny() {
+		f.health.report(cleanUp, f.makeRoom(ctx)) // first, since the target may be a stage that has landed
+		f.stager.evict(ctx)
+		f.retry.pause(ctx)
+		return
+	}
 	stalled := job.progress()
 	stalled.BytesPerSecond = 0
 	stalled.SecondsLeft = 0

@@ -15,9 +15,10 @@ const leasePrefix = "mirror/"
 // and changes of target. While it is open nothing that expires is freed either,
 // so an idle mirror holds none and a busy one renews it.
 type lease struct {
-	store *store.Store
-	names []string // more than one after an unfinished renewal
-	since time.Time
+	store  *store.Store
+	prefix string   // of its names
+	names  []string // more than one after an unfinished renewal
+	since  time.Time
 	// keepAll is a period in which the lease lets go of nothing. That only saves fetching
 	// things again, so the wall clock is good enough.
 	keepAll struct {
@@ -27,9 +28,13 @@ type lease struct {
 }
 
 func openLease(s *store.Store) (*lease, error) {
-	others := func(name string) bool { return !strings.HasPrefix(name, leasePrefix) }
-	l := &lease{store: s, names: slices.DeleteFunc(s.Leases(), others)}
+	l := findLease(s, leasePrefix)
 	return l, loadMeta(s, keepAllKey, &l.keepAll)
+}
+
+func findLease(s *store.Store, prefix string) *lease {
+	others := func(name string) bool { return !strings.HasPrefix(name, prefix) }
+	return &lease{store: s, prefix: prefix, names: slices.DeleteFunc(s.Leases(), others)}
 }
 
 // keepAllFor makes renew and release let go of nothing for the next d.
@@ -50,7 +55,7 @@ func (l *lease) take() error {
 }
 
 func (l *lease) add() error {
-	name := leasePrefix + rand.Text()
+	name := l.prefix + rand.Text()
 	if err := l.store.Lease(name); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type Mirror struct {
 	patches *patch.Follower
 	expirer *expirer
 	lease   *lease
+	stager  *stager
 	health  *health
 	floor   *floor
 	fleet   *membership // nil without a key
@@ -122,6 +123,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.lease, err = openLease(m.store); err != nil {
 		return err
 	}
+	m.stager = newStager(m)
 	if m.expirer, err = openExpirer(m.store); err != nil {
 		return err
 	}
@@ -172,6 +174,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.askWhatWasMissed,
 		m.learnNewest,
 		m.follow,
+		m.stager.run,
 		m.followMirrorList,
 		m.fetchCheckpoints,
 		m.watch,

@@ -22,13 +22,14 @@ const (
 // All of it is a head start: the publish does whatever is left.
 type activeUploads struct {
 	leases     *lease.Table
+	replicator *replication.Leader
 	forwarders *headStarts[*replication.Forwarder]
 	prehashers *headStarts[*filecheck.Prehasher]
 }
 
 func newActiveUploads(term context.Context, leases *lease.Table, replicator *replication.Leader, checker *filecheck.Checker) *activeUploads {
 	return &activeUploads{
-		leases: leases,
+		leases: leases, replicator: replicator,
 		forwarders: newHeadStarts(term, maxForwarded, func(ctx context.Context, name string) *replication.Forwarder {
 			return replicator.NewForwarder(term, ctx, name)
 		}),

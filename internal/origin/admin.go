@@ -19,6 +19,7 @@ import (
 
 // The adminService answers the calls that need the admin's credential.
 type adminService struct {
+	publishes  *publishService
 	config     Config
 	raft       *consensus.Node
 	gateway    *gateway

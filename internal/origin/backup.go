@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// backupRoutes serves slipway backup. Objects go by TLS, since the permanent record's aren't public.
+// backupRoutes serves slipway backup. Objects go by TLS, since those of stages and the permanent record aren't public.
 func (n *node) backupRoutes(port, calls *http.ServeMux) {
 	control.ReadInventory.Handle(calls, n.admin.readInventory)
 	control.ReadRoots.Handle(calls, n.admin.readRoots)
@@ -21,7 +21,7 @@ func (n *node) backupRoutes(port, calls *http.ServeMux) {
 			http.Error(w, "for the admin only", http.StatusForbidden)
 			return
 		}
-		http.StripPrefix(control.BackupPrefix, n.public).ServeHTTP(w, r)
+		http.StripPrefix(control.BackupPrefix, n.toBackups).ServeHTTP(w, r)
 	})
 }
 

@@ -30,6 +30,11 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if _, err := p.acquire(ctx, p.Restores); err != nil {
 		return fmt.Errorf("nothing can be restored: %w", err)
 	}
+	if p.FromStage.Name != "" {
+		if err := p.openLanding(ctx); err != nil {
+			return err
+		}
+	}
 	var base *object.ID
 	if p.Base != 0 {
 		root, err := p.acquire(ctx, p.Base)

@@ -290,7 +290,7 @@ func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 				records, _, err := next.Build()
 				check(t, errors.Join(err, client.Upload(t.Context(), next.ID, records)))
 				for _, n := range c.Nodes {
-					awaitObjects(t, n, records)
+					awaitObjects(t, c, n, records)
 				}
 			}
 			_, err := next.Send(t.Context(), client)
@@ -302,7 +302,7 @@ func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 			mu.Unlock()
 		}
 		for _, n := range c.Nodes {
-			awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("2")).String(), http.StatusNotFound)
+			awaitStored(t, c, n, object.Sum([]byte("2")), http.StatusNotFound)
 		}
 		for _, n := range c.Nodes {
 			n.Stop()

@@ -71,12 +71,17 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	if _, refused := errors.AsType[commit.Refusal](err); !refused {
 		return err
 	}
+	d.refusal = describeRefusal(err)
+	return nil
+}
+
+// describeRefusal returns a refusal as the log has it.
+func describeRefusal(err error) *control.Failure {
 	refusal, _ := control.Describe(err)
 	if len(refusal.Conflicts) > 0 {
 		refusal.Message = "" // it repeats the paths, and a log entry has no room for both
 	}
-	d.refusal = &refusal
-	return nil
+	return &refusal
 }
 
 // rebase is decide by way of [commit.Commit.Rebase].
@@ -110,7 +115,12 @@ func (d *draft) seal(ctx context.Context) error {
 	if !d.makesVersion() || d.DryRun {
 		return nil
 	}
-	err := d.replica.store.Seal(ctx, d.tree())
+	return d.sealTree(ctx, d.tree())
+}
+
+// sealTree tells what the publisher has failed to upload from what this node has lost.
+func (d *draft) sealTree(ctx context.Context, tree object.ID) error {
+	err := d.replica.store.Seal(ctx, tree)
 	missing, lacks := errors.AsType[*store.MissingError](err)
 	if !lacks {
 		return err
@@ -149,7 +159,7 @@ func (d *draft) store(ctx context.Context) error {
 
 // item returns the verdict for the log.
 func (d *draft) item() sequencer.Item {
-	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Undoes: d.Undoes, Refusal: d.refusal}}
+	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Undoes: d.Undoes, Landing: d.landing, Refusal: d.refusal}}
 	if !d.makesVersion() {
 		return sequencer.Item{Verdict: verdict}
 	}

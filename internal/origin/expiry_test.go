@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestVersionsThatExpireTogetherShareTheirSyncs(t *testing.T) {
@@ -67,7 +66,7 @@ func TestAFollowerFreesVersionsWhileTheRecordIsArchived(t *testing.T) {
 		}
 		expired := object.Sum([]byte(content(10)))
 		for _, n := range c.Nodes {
-			if status, _ := get(n.URL + wire.PathObject + expired.String()); status != http.StatusNotFound {
+			if status := askStore(t, c, n, expired); status != http.StatusNotFound {
 				t.Errorf("%s gives %d for a file that expired long ago", n.Address, status)
 			}
 		}

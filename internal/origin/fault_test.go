@@ -173,7 +173,7 @@ func TestALaggardCatchesUpAfterWhatItMissedIsCollected(t *testing.T) {
 				if kept := time.Since(superseded); kept < time.Second {
 					t.Errorf("version 2 was kept for %v", kept)
 				}
-				awaitStatus(t, n.URL+"/objects/"+object.Sum([]byte("two")).String(), http.StatusNotFound)
+				awaitStored(t, c, n, object.Sum([]byte("two")), http.StatusNotFound)
 			}
 		}
 		laggard.Start()

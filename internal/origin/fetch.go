@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,9 @@ const catchUp = "catch-up"
 func (r *replica) keepPrefetched(request replication.Request) error {
 	if request.Upload == archiving {
 		return r.recordPins.pinUntil(0, request.Tree)
+	}
+	if strings.HasPrefix(request.Upload, stagingJob) {
+		return r.stagePins.pinUntil(0, request.Tree)
 	}
 	r.patches.Prepare(r.head().Tree, request.Tree)
 	return r.pins.pinUntil(0, request.Tree)
@@ -55,6 +59,11 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 			return err
 		}
 		publishes.Group = append(publishes.Group, command.Verdicts()...)
+		if command.Staging != nil {
+			if err := r.fetchStaging(ctx, from, *command.Staging, e.Index); err != nil {
+				return err
+			}
+		}
 		if command.Archive == nil {
 			continue
 		}
@@ -157,6 +166,9 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 		return err
 	}
 	if err := r.fetchRecord(ctx, restored.Record.Tree, index); err != nil {
+		return err
+	}
+	if err := r.fetchStages(ctx, restored.Stages().Trees(), index); err != nil {
 		return err
 	}
 	return r.fetchVersions(ctx, restored.Roots(), index)

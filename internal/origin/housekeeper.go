@@ -24,11 +24,13 @@ func (h *housekeeper) run(ctx context.Context) {
 	warn := warnOnce(h.replica.log, "housekeeping failed")
 	every(ctx, interval, func() {
 		err := h.replica.leases.Rotate(time.Now())
+		h.replica.discloseSpreading() // again, in case one has been repaired
+		err = errors.Join(err, h.replica.store.MarkDisclosed())
 		if status := h.raft.Status(); status.Proven { // so the log has been replayed
 			if h.replica.behind() != nil {
 				err = errors.Join(err, h.replica.FetchRetained(ctx, nil))
 			}
-			for _, owner := range []*pins{h.replica.pins, h.replica.recordPins} {
+			for _, owner := range []*pins{h.replica.pins, h.replica.recordPins, h.replica.stagePins} {
 				err = errors.Join(err, owner.sweep(status.Applied, h.treesInTransit))
 			}
 		}
@@ -66,6 +68,9 @@ func (h *housekeeper) treesInTransit() (map[object.ID]bool, error) {
 		}
 	}
 	trees[view(h.replica, (*state.State).RecordSoFar).Tree] = true
+	for _, tree := range h.replica.neededStageTrees() {
+		trees[tree] = true
+	}
 	roots := view(h.replica, (*state.State).Roots)
 	lacking, _ := compareVersions(roots, h.replica.store.VersionNumbers())
 	for _, root := range lacking {

@@ -25,6 +25,7 @@ type leaderState struct {
 	uploads      *activeUploads
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
+	stages       stageQueues
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.

@@ -92,8 +92,9 @@ type node struct {
 	orders      *orderWatcher
 	endorser    *endorser
 
-	public  *serve.Server
-	toPeers *serve.Server // the other nodes' own reader, which the public can't crowd
+	public    *serve.Server
+	toPeers   *serve.Server // the other nodes' own reader, which the public can't crowd
+	toBackups *serve.Server // which gives private objects too
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
 }
@@ -211,7 +212,7 @@ func newNode(running context.Context, c Config, host Host, key *credential.Crede
 		replica: r, members: members, replicator: replicator, checker: checker, compressors: compressors,
 		calls: perPublisher{limit: publishesAtOnce}, turns: perPublisher{limit: publishesAtOnce},
 	}
-	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession}
+	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
 	n.leadership = &leadership{
@@ -228,10 +229,11 @@ func newNode(running context.Context, c Config, host Host, key *credential.Crede
 
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
-		Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
+		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()
+	n.toBackups = serve.New(serve.Config{Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Withholds: n.gate(standing.ServeObjects), Logger: r.log})
 	return n
 }
 

@@ -35,6 +35,9 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchRecord(ctx, view(r, (*state.State).RecordSoFar).Tree, 0); err != nil {
 		return err
 	}
+	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {
+		return err
+	}
 	// The trees are pinned, so a full disk loses nothing. It must not keep the node
 	// from counting, since only the log can expire versions and make room.
 	err = r.reconcile()
@@ -128,6 +131,9 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 		if err != nil {
 			return err
 		}
+	}
+	if command.Staging != nil {
+		return r.stagePins.pinUntil(0, trees...)
 	}
 	return r.pins.pinUntil(0, trees...)
 }

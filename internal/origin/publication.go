@@ -38,6 +38,10 @@ type publication struct {
 	changes func(context.Context) changeSeq // set by openChanges; each call starts from the first change
 	draft   *draft
 
+	// These are nil unless it lands a stage.
+	landing *state.Landing
+	staged  func(context.Context) changeSeq
+
 	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
 	histories folderHistories   // nil until NeverFilled needs them
 
@@ -66,12 +70,18 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 // runNew gets the request's content checked and on its way to the followers, and then has a [contender] commit it.
 func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
+		if result, decided := p.earlierResult(); decided { // another copy of it has just landed its stage
+			return result
+		}
 		return state.Result{Err: err}
+	}
+	if p.Stage != "" {
+		return p.addToStage(ctx)
 	}
 	if p.DryRun {
 		return p.dryRun(ctx)
 	}
-	if !p.prepareSmall(ctx) {
+	if p.landing != nil || !p.prepareSmall(ctx) {
 		err := p.prepare(ctx)
 		if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
 			err = p.prepare(ctx)
@@ -206,10 +216,16 @@ func (p *publication) dryRun(ctx context.Context) state.Result {
 	if d.refusal != nil {
 		return state.Result{Err: d.refusal.Err()}
 	}
-	outcome := d.item().Counts.Outcome(root)
+	return p.reportEffects(ctx, d.item().Counts.Outcome(root))
+}
+
+// reportEffects ends a dry run whose draft has passed.
+func (p *publication) reportEffects(ctx context.Context, outcome control.Outcome) state.Result {
+	var err error
+	d := p.draft
 	outcome.Notes = d.notes()
 	if p.Effects != nil {
-		err = p.Effects(outcome, manifest.Diff(ctx, p.replica.store.Nodes(), root.Tree, d.tree()))
+		err = p.Effects(outcome, manifest.Diff(ctx, p.replica.store.Nodes(), d.result.On.Tree, d.tree()))
 	}
 	return state.Result{Err: err, Settlement: control.Settlement{Outcome: outcome}}
 }

@@ -143,7 +143,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	default:
 		result.Err = s.succession.onUploadError(ctx, upload, result.Err)
 	}
-	if result.Outcome.Made && !result.Outcome.Repeated {
+	if result.Outcome.Made && !result.Outcome.Repeated && request.Stage == "" {
 		leader.register.Published(result.Outcome.Version, time.Now())
 		s.fence.noteUnanswered(request.Unanswered)
 	}
@@ -153,7 +153,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 // checkRequest refuses a request that the log could not record.
 func (s *publishService) checkRequest(r control.Request) error {
 	sample := trust.Root{Repository: s.config.Repo.Name, Version: 1, Message: r.Message}
-	err := errors.Join(state.CheckRequestID(r.ID), sample.Validate())
+	err := errors.Join(state.CheckRequestID(r.ID), sample.Validate(), checkStageRequest(r))
 	if r.Scope != "" {
 		err = errors.Join(err, manifest.CheckPath(string(r.Scope)))
 	}

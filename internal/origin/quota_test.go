@@ -64,7 +64,7 @@ func TestAPublisherThatNeverPublishesLeavesRoomForOthers(t *testing.T) {
 		wantError(t, err, nil)
 
 		time.Sleep(time.Minute)
-		if status, _ := get(fmt.Sprint(node.URL, "/objects/", first.ID)); status != http.StatusNotFound {
+		if status := askStore(t, c, node, first.ID); status != http.StatusNotFound {
 			t.Errorf("after a minute, a refused upload gives %d", status)
 		}
 		_, err = change{Files: files{"g": "g"}}.Send(t.Context(), hog)

@@ -116,7 +116,7 @@ func TestALaggardGetsPastAnEntryThatWasRefusedInTheLog(t *testing.T) {
 		head := c.Publish(files{"f": "two"})
 		time.Sleep(time.Minute)
 		for _, n := range otherNodes(c, laggard) {
-			awaitStatus(t, n.URL+"/objects/"+changes[0].New.Sum.String(), http.StatusNotFound)
+			awaitStored(t, c, n, changes[0].New.Sum, http.StatusNotFound)
 		}
 		laggard.Start()
 		wantFiles(t, laggard, head, files{"f": "two", "g": ""})

@@ -128,5 +128,5 @@ func (r *registrar) serveView(context.Context, control.Caller, control.None) (fl
 	if leader == nil {
 		return fleet.View{}, errors.New("the origin has no leader")
 	}
-	return leader.register.View(time.Now()), nil
+	return leader.register.View(time.Now()).WithStages(r.replica.stages().Spreading()), nil
 }

@@ -43,6 +43,9 @@ func (p *publication) checkRepeat(ctx context.Context, body io.Reader, outcome c
 			return err
 		}
 	}
+	if done, err := p.checkStageRepeat(ctx, outcome); done {
+		return err
+	}
 	earlier, known, err := p.findEarlier(ctx, outcome)
 	if errors.Is(err, fail.ErrCorrupt) {
 		return awaitRepair(err)
@@ -92,7 +95,9 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 		return earlier, false, nil
 	}
 	earlier.Paths = found.AllPaths
-	earlier.Undoes = found.Subject
+	if found.Action == control.Reverted {
+		earlier.Undoes = found.Subject
+	}
 	// A version that a recovery took from mirrors has no name in the record, which then can't say whether it was a revert.
 	return earlier, found.ID != "" || p.Undoes == "", nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -47,6 +48,7 @@ type replica struct {
 
 	pins       *pins // of publishes
 	recordPins *pins
+	stagePins  *pins
 
 	mu    sync.RWMutex
 	state *state.State
@@ -54,6 +56,8 @@ type replica struct {
 	madeAt map[uint64]uint64
 	// recordAt is the same for the record's tree.
 	recordAt uint64
+	// stageTrees is the same for the stages'.
+	stageTrees map[object.ID]stageTree
 	// expiredThrough is the last index of an entry whose tree is no longer kept.
 	expiredThrough atomic.Uint64
 	expiries       chan struct{} // signalled when expiredThrough rises
@@ -89,6 +93,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		inbox:   &replication.Inbox{Store: objects, Leases: leases},
 		leases:  leases, pins: newPins(objects, refs.Entry), recordPins: newPins(objects, refs.Record), patches: patches,
+		stagePins: newPins(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()
@@ -152,6 +157,9 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 		before := len(r.state.Roots())
 		segments := r.state.Record.Segments
 		result = r.state.ApplyAt(index, command)
+		if command.Staging != nil && command.Trees() != nil {
+			r.noteStaging(index, command.Staging.To.Tree)
+		}
 		// The tree of a publish that was refused, stale or repeated is soon freed.
 		adopted := len(r.state.Roots())-before == command.Drafts() && (command.Archive == nil || r.state.Record.Segments != segments)
 		if !adopted && command.Trees() != nil {
@@ -184,7 +192,9 @@ func (r *replica) change(index uint64, edit func()) {
 	orders := r.state.Takedowns().Serial
 	signed := r.state.Checkpoint()
 	recordTree := r.state.Record.Tree
+	stageTrees := r.state.Stages().Trees()
 	edit()
+	r.trackStages(index, stageTrees)
 	r.trackRecord(index, recordTree)
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
@@ -234,6 +244,8 @@ func (r *replica) reconcile() (err error) {
 	signed := r.state.Checkpoint()
 	r.mu.RUnlock()
 
+	r.store.Disclose(head.Tree) // before anyone hears of it
+	r.discloseSpreading()
 	for seq := r.board.Chain().Seq() + 1; seq <= chain.Seq(); seq++ {
 		if err := r.board.PostKeyList(chain.Note(seq)); err != nil {
 			return fmt.Errorf("key list %d: %w", seq, err)

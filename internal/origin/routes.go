@@ -27,6 +27,11 @@ func (n *node) routes() http.Handler {
 	control.HandleLeafHints(mux, n.uploads.hintLeaves)
 	control.HandlePublish(mux, n.publishes.publish)
 	control.Settle.Handle(mux, n.uploads.settle)
+	control.ListStages.Handle(mux, n.publishes.listStages)
+	control.HandleReadStage(mux, n.publishes.readStage)
+	control.HandleStagedObjects(mux, newStageReader(n.publishes).readObjects)
+	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
+	control.DropStage.Handle(mux, n.publishes.dropStage)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
 
 	handleCommand(n.admin, mux, control.AddGrant, func(g control.Grant) state.Command { return state.Command{Grant: &g} })

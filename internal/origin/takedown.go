@@ -34,7 +34,7 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	if err := s.requireAllObey(ctx); err != nil {
 		return trust.Order{}, err
 	}
-	path, file, err := s.findFile(ctx, string(request.Path), request.Version)
+	path, file, err := s.findNamed(ctx, request)
 	if err != nil {
 		return trust.Order{}, err
 	}
@@ -95,6 +95,15 @@ func (g *gateway) replaceEmptyOrders(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *adminService) findNamed(ctx context.Context, request control.Takedown) (path string, file manifest.Entry, err error) {
+	path = string(request.Path)
+	if request.Stage.Name == "" {
+		return s.findFile(ctx, path, request.Version)
+	}
+	file, err = s.publishes.findStagedFile(ctx, request.Stage, path)
+	return path, file, err
 }
 
 // findFile returns the file that a path leads to in a version, or in the newest, and its real path.

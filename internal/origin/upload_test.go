@@ -10,17 +10,40 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testcluster"
 )
 
+// askStore returns the status that a backup gets for an object. The public gets 404 for a private one, stored or not.
+func askStore(t *testing.T, c *cluster, n *testcluster.Node, id object.ID) int {
+	transport := &http.Transport{DialContext: http.DefaultTransport.(*http.Transport).DialContext, TLSClientConfig: clientTLS(t, c, c.AdminKey)}
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Head(fmt.Sprint("https://", config.ControlAddr(n.Address), control.BackupPrefix, "/objects/", id))
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func awaitStored(t *testing.T, c *cluster, n *testcluster.Node, id object.ID, want int) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		if status := askStore(t, c, n, id); status != want {
+			return fmt.Errorf("%s gives %d for object %s", n.Address, status, id)
+		}
+		return nil
+	})
+}
+
 // awaitObjects waits until a node's store has all of the records.
-func awaitObjects(t *testing.T, n *testcluster.Node, records []object.Record) {
+func awaitObjects(t *testing.T, c *cluster, n *testcluster.Node, records []object.Record) {
 	t.Helper()
 	for _, r := range records {
-		awaitStatus(t, fmt.Sprint(n.URL, "/objects/", r.ID), http.StatusOK)
+		awaitStored(t, c, n, r.ID, http.StatusOK)
 	}
 }
 
@@ -31,7 +54,7 @@ func TestAnUploadReachesTheFollowersAndOutlivesItsLeader(t *testing.T) {
 		records, changes, err := piped.Build()
 		check(t, errors.Join(err, client.Upload(t.Context(), piped.ID, records)))
 		for _, n := range c.Nodes {
-			awaitObjects(t, n, records)
+			awaitObjects(t, c, n, records)
 		}
 		c.Leader().Stop()
 		outcome, err := client.Publish(t.Context(), piped.Request, testcluster.Sequence(changes))

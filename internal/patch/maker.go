@@ -192,6 +192,7 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 		return err
 	}
 	<-j.made
+	m.store.Disclose(j.result.Tree)
 	outcome, err := post(j.result)
 	if err != nil || outcome.Tree.IsZero() {
 		return err

@@ -48,7 +48,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 				return err
 			}
 		}
-		if wc.Recorded() {
+		if wc.Recorded() && p.Request.Stage == "" {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
 		place = wc.Place

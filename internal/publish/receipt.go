@@ -129,11 +129,19 @@ func (box *receiptOutbox) digests(sent *draft) (d requestDigests, err error) {
 // digest leaves out the message, the base and the files' times, which a script
 // works out afresh when it retries.
 func (box *receiptOutbox) digest(name string, all changes) (object.ID, error) {
-	hash := sha256.New()
-	fmt.Fprintf(hash, "%s %q\n", cmp.Or(box.revertKey, "0"), name)
+	terms := fmt.Sprintf("%s %q\n", cmp.Or(box.revertKey, "0"), name)
 	if box.Request.Sync {
-		fmt.Fprintf(hash, "sync %q\n", box.Request.Scope)
+		terms += fmt.Sprintf("sync %q\n", box.Request.Scope)
 	}
+	if r := box.Request; r.Stage != "" || r.FromStage.Name != "" {
+		terms += fmt.Sprintf("stage %q from %q\n", r.Stage, r.FromStage)
+	}
+	return digestChanges(terms, all)
+}
+
+func digestChanges(terms string, all changes) (object.ID, error) {
+	hash := sha256.New()
+	hash.Write([]byte(terms))
 	var encoded []byte
 	for change, err := range all {
 		if err != nil {

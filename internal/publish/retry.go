@@ -31,11 +31,13 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, d *dr
 	stillHead := earlier.Version >= ticket.Version
 	stands := p.Request.Name != "" || (sameTerms && (olderBase || stillHead))
 	switch {
+	case p.Request.Stage != "", p.Request.Name == "" && p.Request.FromStage.Name != "": // a stage changes while the head stands still
+		stands, err = p.stageHas(ctx, d, stands)
 	case stands:
 	case p.reversal != nil:
 		stands, err = p.revertStands(ctx, earlier, ticket.Version)
 	default:
-		stands, err = p.headHas(ctx, d)
+		stands, err = p.headHas(ctx, d, control.StageRevision{})
 	}
 	if err != nil {
 		return err
@@ -51,9 +53,21 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, d *dr
 	return nil
 }
 
+// stageHas is headHas for a request that adds to a stage, or lands one. If that has ended, only its own changes are left to judge.
+func (p *Publisher) stageHas(ctx context.Context, d *draft, ownStand bool) (bool, error) {
+	has, err := p.headHas(ctx, d, d.request.FromStage)
+	switch {
+	case !errors.Is(err, fail.ErrNotFound):
+		return has, err
+	case ownStand:
+		return true, nil
+	}
+	return p.headHas(ctx, d, control.StageRevision{})
+}
+
 // headHas reports whether a request would change nothing, even if it won every conflict. Its
 // dry run takes an id of its own, since the origin then drops that id's uploads.
-func (p *Publisher) headHas(ctx context.Context, d *draft) (bool, error) {
+func (p *Publisher) headHas(ctx context.Context, d *draft, from control.StageRevision) (bool, error) {
 	ticket, err := p.Origin.BeginNamed(ctx, "")
 	if err != nil {
 		return false, err
@@ -63,7 +77,7 @@ func (p *Publisher) headHas(ctx context.Context, d *draft) (bool, error) {
 		intent = d.request.Intent
 	}
 	outcome, err := p.Origin.Publish(ctx, control.Request{
-		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent,
+		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent, Stage: d.request.Stage, FromStage: from,
 		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true,
 	}, p.changes(d.edits))
 	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err

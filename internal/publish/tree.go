@@ -45,6 +45,12 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 	from := source{s.read, s.compare}
+	if p.Request.Stage != "" { // which may never land, so the record stays as it is
+		if wc.Recorded() && p.Request.Overwrite {
+			from.compare = s.compareToOverwrite
+		}
+		return p.runOnce(ctx, from)
+	}
 	if wc.Recorded() {
 		err = p.overwriteSafely(ctx, from, source{s.read, s.compareToOverwrite}, box)
 	} else {
@@ -79,7 +85,7 @@ func (p *Publisher) Settle(ctx context.Context, request, publisher string) (cont
 	case landed && outcome.Root != nil:
 		_, err = p.Reader.RaiseFloor(ctx, outcome.Root)
 	}
-	if landed && outcome.Made {
+	if landed && outcome.Made && outcome.Staged == nil {
 		p.Logger.Warn("an interrupted publish had been saved", "version", outcome.Version)
 	}
 	return outcome, landed && !outcome.Repeated, err

@@ -35,6 +35,7 @@ type uploader struct {
 	sent       *atomic.Uint64
 	dispatched atomic.Bool
 	slots      chan struct{} // one for each batch in flight
+	onSlow     func(control.Ticket)
 
 	bases    *baseCache
 	opaque   *opaqueIndexes
@@ -52,7 +53,7 @@ type uploader struct {
 // newUploader returns an uploader whose work is done when work.Wait returns.
 func (p *Publisher) newUploader(ctx, hintCtx context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) *uploader {
 	return &uploader{
-		ctx: ctx, hintCtx: hintCtx, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, bases: p.bases, opaque: p.opaque,
+		ctx: ctx, hintCtx: hintCtx, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, onSlow: p.hintAtStages, bases: p.bases, opaque: p.opaque,
 		slots:       make(chan struct{}, batchesInFlight),
 		batches:     make(chan *batch, workcopy.Workers()+batchesInFlight),
 		compressors: make(chan *object.Compressor, batchesInFlight),
@@ -203,7 +204,10 @@ func (u *uploader) upload(request string, records []object.Record) error {
 	ended := u.bases.timeUpload()
 	err := u.origin.Upload(u.ctx, request, records)
 	ended(size)
-	u.sent.Add(uint64(size))
+	if sent := u.sent.Add(uint64(size)); sent >= slowPublishBytes && sent-uint64(size) < slowPublishBytes {
+		ticket, _ := u.begin() // the request came from it
+		u.onSlow(ticket)
+	}
 	u.opaque.count(records)
 	return err
 }

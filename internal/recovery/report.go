@@ -39,6 +39,9 @@ type Report struct {
 	Behind []string `json:"behind,omitempty"`
 	Lost   []string `json:"lost,omitempty"`
 
+	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
+	Stages     []string `json:"stages,omitempty"`
+	LostStages []string `json:"lost_stages,omitempty"`
 	// Takedowns are the orders that the log lacked.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// These count the keys in each state.
@@ -79,8 +82,12 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	if p.UnmirroredBehind {
 		report.Behind = slices.Sorted(maps.Values(state.UnmirroredKinds))
 	}
-	for _, ref := range p.LostRefs {
-		report.Lost = append(report.Lost, state.UnmirroredKinds[ref.Kind])
+	report.Lost = p.Lost
+	for _, stage := range p.Unmirrored.Stages.Open {
+		report.Stages = append(report.Stages, fmt.Sprint(stage.Name, "@", stage.Last))
+	}
+	for _, stage := range p.LostStages {
+		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
 	}
 	keys := map[checkpoint.GrantState]int{}
 	for _, g := range p.Grants {
@@ -131,6 +138,7 @@ func (r Report) Text() string {
 		text.addIf(order.Lifted, "Takedown %d, of SHA-256 %s, was not in the log, and was lifted: %q.", order.ID, order.File, order.Reason)
 	}
 	text.addIf(r.InForce+r.Suspended+r.Revoked > 0, "Keys: %d in force, %d suspended, %d revoked.", r.InForce, r.Suspended, r.Revoked)
+	text.addIf(len(r.Stages) > 0, "Stages kept: %s.", strings.Join(r.Stages, ", "))
 	r.addLosses(&text)
 	text.addIf(len(r.MirrorsKnow) > 0, "No mirror knows this node's address: add a member at one of %s, or give each mirror the new repo.toml.", strings.Join(r.MirrorsKnow, ", "))
 	if dryRun {
@@ -157,5 +165,6 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
+	text.addIf(len(r.LostStages) > 0, "No log or backup has these stages as they last were, so stage their changes again: %s. Any that was not spreading is unknown.", strings.Join(r.LostStages, ", "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
 }

@@ -137,6 +137,9 @@ func (p *proof) Load(ctx context.Context, id object.ID) (*manifest.Node, error) 
 	if p.err != nil {
 		return nil, p.err
 	}
+	if p.server.isPrivate(id) {
+		return nil, errNoSuchObject
+	}
 	node, err := p.server.Store.Nodes().Load(ctx, id)
 	if err != nil {
 		return nil, err

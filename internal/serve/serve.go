@@ -89,6 +89,8 @@ type Config struct {
 	Silenced func() error
 	// Withholds, if set, says why the node gives no objects or patches for now, or returns nil.
 	Withholds func() error
+	// IsPublic, if set, says which objects may be given to whoever asks by hash. The others are as if absent.
+	IsPublic func(object.ID) bool
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
 	Fence func() []byte
 	// Fleet is set on an origin node. It returns the leader's view of the

@@ -90,8 +90,13 @@ func (s *Server) checkObject(id object.ID) error {
 	return order.Err()
 }
 
+func (s *Server) isPrivate(id object.ID) bool { return s.IsPublic != nil && !s.IsPublic(id) }
+
 // beginObject is checkObject for a response that is about to send the object.
 func (s *Server) beginObject(w *reply, id object.ID) error {
+	if s.isPrivate(id) {
+		return errNoSuchObject
+	}
 	w.sendWhile(func() bool { return s.checkObject(id) == nil })
 	return s.checkObject(id)
 }

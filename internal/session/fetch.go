@@ -36,6 +36,9 @@ func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(objec
 	if len(remote) == 0 {
 		return nil
 	}
+	if s.staged != nil {
+		return s.staged.fetch(ctx, remote, each)
+	}
 	return s.fetchInTime(s.reader.timed(ctx), remote, each)
 }
 

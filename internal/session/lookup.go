@@ -127,7 +127,9 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 			s.backOff(early.server, err)
 		}
 	}
-	paths = s.lookup(ctx, paths, depth)
+	if s.staged == nil {
+		paths = s.lookup(ctx, paths, depth)
+	}
 	// Not fetching a node twice ends the loop even if memory can't hold them all.
 	fetched := map[object.ID]bool{}
 	for {

@@ -32,6 +32,7 @@ type Session struct {
 	patience   time.Duration              // with a lookup that isn't moving
 	conns      atomic.Int32               // connections open to the pool's first source
 	listingRun listingRun
+	staged     *staged // nil for a version
 
 	*memory
 	cached atomic.Int64 // bytes put in the disk cache

@@ -16,7 +16,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 
 	s.changeGate = &changeGate{index: s.index, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 	s.entryTable = &entryTable{
-		gate: s.changeGate, log: s.log, index: s.index, refs: s.refs,
+		gate: s.changeGate, log: s.log, index: s.index, refs: s.refs, keepsPrivate: s.options.TakesUploads,
 		damage: damage{changed: make(chan struct{}), supplied: s.urgent}, arrivals: map[object.ID]*arrival{},
 	}
 	s.objectReader = &objectReader{
@@ -36,9 +36,13 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,
 		minPack: s.minPack, log: s.log, packDir: s.packDir, index: s.index, tableLimit: tableLimit,
 	}
+	s.discloser = &discloser{
+		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, checkpoints: s.checkpointer, index: s.index, refs: s.refs,
+		unmarked: map[object.ID]bool{},
+	}
 	s.refCounter = &refCounter{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, checkpoints: s.checkpointer,
-		log: s.log, index: s.index, refs: s.refs, helpers: make(chan struct{}, parallelism()-1),
+		discloser: s.discloser, log: s.log, index: s.index, refs: s.refs, helpers: make(chan struct{}, parallelism()-1),
 	}
 	s.compactor = &compactor{
 		gate: s.changeGate, entries: s.entryTable, space: s.diskSpace, writer: s.packWriter, checkpoints: s.checkpointer,

@@ -17,6 +17,7 @@ type refCounter struct {
 	reader      *objectReader
 	space       *diskSpace
 	checkpoints *checkpointer
+	discloser   *discloser
 	log         *slog.Logger
 	index       *index.Index
 	refs        *refs.List

@@ -178,7 +178,7 @@ func entryRef(name string, tree object.ID) refs.Ref {
 }
 
 // otherKinds are those that have no signed root, and one that this release doesn't know.
-var otherKinds = []refs.Kind{refs.Entry, refs.Record, refs.Patch, "unknown"}
+var otherKinds = []refs.Kind{refs.Entry, refs.Stage, refs.Record, refs.Patch, "unknown"}
 
 func wantReadable(t fataler, s *Store, tr *tree) {
 	t.Helper()

@@ -25,6 +25,18 @@ type model struct {
 	pins     map[string]*tree
 	readers  []reader
 	leases   map[string][]*tree // what was put since each began
+
+	takesUploads bool
+}
+
+func newModel() *model {
+	return &model{fs: vfs.NewCrashableMem(), versions: map[uint64]*tree{}, pins: map[string]*tree{}, leases: map[string][]*tree{}}
+}
+
+func (m *model) setup() setup {
+	s := tiny(m.fs)
+	s.TakesUploads = m.takesUploads
+	return s
 }
 
 type reader struct {
@@ -204,7 +216,7 @@ func (m *model) Restart(t *rapid.T) {
 			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, 0))})
 		}
 	}
-	m.store = open(t, tiny(m.fs))
+	m.store = open(t, m.setup())
 }
 
 func (m *model) Check(t *rapid.T) {
@@ -231,8 +243,8 @@ func (m *model) Check(t *rapid.T) {
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewCrashableMem(), versions: map[uint64]*tree{}, pins: map[string]*tree{}, leases: map[string][]*tree{}}
-		m.store = open(t, tiny(m.fs))
+		m := newModel()
+		m.store = open(t, m.setup())
 		defer func() { kill(m.store) }()
 		t.Repeat(rapid.StateMachineActions(m))
 		for name := range m.leases {

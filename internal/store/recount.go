@@ -23,7 +23,11 @@ const leastWanted = 64
 // whole. What they lack is listed as damage, in the refs' order of priority.
 func (rc *refCounter) countHeld(ctx context.Context) error {
 	wanted := map[object.ID]int{}
-	for _, tree := range rc.entries.uncounted() {
+	uncounted := rc.entries.uncounted()
+	if len(uncounted) > 0 {
+		defer rc.discloser.disclosePublicRefs()
+	}
+	for _, tree := range uncounted {
 		w := &sealer{counter: rc, held: true, limit: max(maxListed-len(wanted), leastWanted)}
 		rc.reader.Expect(tree)
 		err := w.sealTree(ctx, tree)

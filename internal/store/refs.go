@@ -27,7 +27,15 @@ func (s *Store) AddRefs(added ...refs.Ref) error {
 	for i, ref := range added {
 		trees[i] = ref.Tree
 	}
-	return wrapStep("keep a tree", s.keep(trees, func() error { return s.refs.Add(added...) }))
+	if err := s.keep(trees, func() error { return s.refs.Add(added...) }); err != nil {
+		return wrapStep("keep a tree", err)
+	}
+	for _, ref := range added {
+		if ref.Kind.IsPublic() {
+			s.Disclose(ref.Tree)
+		}
+	}
+	return nil
 }
 
 // RemoveRef ends a ref, if the store has it, in the way that its [refs.Lifetime] says. The bytes

@@ -102,6 +102,7 @@ type Store struct {
 	*leaser
 	*packWriter
 	*checkpointer
+	*discloser
 	*refCounter
 	*compactor
 	*withholder

@@ -28,6 +28,9 @@ func (s *Store) CommitAll(roots []trust.SignedRoot) error {
 		trees = append(trees, root.Tree)
 	}
 	return s.keep(trees, func() error {
+		for _, tree := range trees { // their roots are signed, whether or not the catalog takes them
+			s.Disclose(tree)
+		}
 		added, err := s.refs.AddVersions(roots)
 		for _, root := range added {
 			s.ageNodeCache(root.Version)

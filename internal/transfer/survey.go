@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -14,11 +15,20 @@ import (
 // nodes but no blob. Everything of the tree that the store does hold comes under
 // the leases that are open, so an older lease can then be released.
 func Survey(ctx context.Context, s *store.Store, p *fetch.Pool, root trust.Root, missing func(manifest.Ref)) error {
-	tree := root.Tree
+	return fetcher{store: s, pool: p, version: root.Version}.survey(ctx, root.Tree, missing)
+}
+
+// SurveyStage is Survey for a tree that spreads before it is a version. It returns the bytes that the store lacks.
+func SurveyStage(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID) (lacking uint64, err error) {
+	err = fetcher{store: s, pool: p, priority: fetch.Staging}.survey(ctx, tree, func(blob manifest.Ref) { lacking += blob.Size })
+	return lacking, err
+}
+
+func (s fetcher) survey(ctx context.Context, tree object.ID, missing func(manifest.Ref)) error {
 	if tree.IsZero() {
 		return nil
 	}
-	return fetcher{store: s, pool: p, version: root.Version}.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
+	return s.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
 		return survey(ctx, nodes, manifest.Ref{ID: tree, Node: true}, 0, missing)
 	})
 }

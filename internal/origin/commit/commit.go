@@ -34,6 +34,8 @@ type Request struct {
 	BaseTree *object.ID
 	// Changes starts from the first change at each call.
 	Changes func(context.Context) Changes
+	// Staged is the same for the changes of FromStage, or nil.
+	Staged func(context.Context) Changes
 }
 
 // A Head is what a request is applied to. It need not be a version.
@@ -187,7 +189,11 @@ func (t *trial) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, w) }); err != nil {
+	staged, err := t.applyStaged(ctx)
+	if err != nil {
+		return err
+	}
+	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, staged.Root.Tree, w) }); err != nil {
 		return err
 	}
 	t.after = manifest.Tree{Nodes: t.nodes, Root: t.result.Root.Tree}
@@ -199,11 +205,14 @@ func (t *trial) run(ctx context.Context) error {
 			return err
 		}
 	}
+	t.result.Added += staged.Added
+	t.result.Changed += staged.Changed
+	t.result.Deleted += staged.Deleted
 	return nil
 }
 
-// build merges the changes into the head, and shows each step to the rules.
-func (t *trial) build(ctx context.Context, writer Writer) error {
+// build merges the request's own changes into a tree, and shows each step to the rules.
+func (t *trial) build(ctx context.Context, onto object.ID, writer Writer) error {
 	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.changed })
 	options := manifest.ApplyOptions{
 		Stamp: t.result.Stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,
@@ -232,7 +241,7 @@ func (t *trial) build(ctx context.Context, writer Writer) error {
 		}
 	}
 	asked := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.asked })
-	result, err := t.before.Apply(ctx, func(yield func(manifest.Change, error) bool) {
+	result, err := manifest.Tree{Nodes: t.nodes, Root: onto}.Apply(ctx, func(yield func(manifest.Change, error) bool) {
 		for c, err := range t.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++

@@ -19,6 +19,7 @@ func noMassDelete(t *trial) rule {
 	g := massDeleteGuard{head: t.before, count: t.Count, covers: covered(t.Grant, t.Scope)}
 	var renames control.HashRenames
 	return rule{
+		ownOnly: true,
 		changed: func(_ context.Context, c manifest.Change) error {
 			renames.Note(c)
 			return nil

@@ -32,6 +32,8 @@ type rule struct {
 	// changed and deleted are as [manifest.ApplyOptions.Admit] and [manifest.ApplyOptions.Deleted].
 	changed hook[manifest.Change]
 	deleted hook[manifest.Item]
+	// ownOnly keeps a stage's changes from the changed hook when they land.
+	ownOnly bool
 	// last may read the new tree.
 	last func(context.Context) error
 	// moved fails unless the rule would also pass on another head, where the paths that the request names are

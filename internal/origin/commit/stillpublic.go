@@ -28,9 +28,9 @@ func newlyExcludedPathsAreNamed(t *trial) rule {
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
 		t.exclusions.kept = s.note
-		return rule{changed: s.noteEdit, last: s.refuseSync, moved: s.moved}
+		return rule{ownOnly: true, changed: s.noteEdit, last: s.refuseSync, moved: s.moved}
 	}
-	return rule{changed: s.noteEdit, last: s.search, moved: s.moved}
+	return rule{ownOnly: true, changed: s.noteEdit, last: s.search, moved: s.moved}
 }
 
 // A survey looks for the published paths that a source has newly excluded.

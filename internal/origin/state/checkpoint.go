@@ -58,7 +58,7 @@ func (s *State) signFirst(r Restart) error {
 func (s *State) firstContents(r Restart) checkpoint.Contents {
 	all := checkpoint.Contents{
 		IDs: s.Requests.idsSince(0), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
-		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(),
+		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
 	}
 	for _, root := range s.roots {
 		all.Versions = append(all.Versions, checkpoint.Version{Number: root.Version, Root: root.ID()})
@@ -84,6 +84,7 @@ type unsigned struct {
 	requestsFrom uint64 // see [requests.count]
 	grants       bool
 	takedowns    bool
+	stages       bool
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
@@ -110,6 +111,9 @@ func (s *State) signChanges() error {
 	}
 	if changed.takedowns {
 		draft.SetTakedowns(s.TakedownsNote())
+	}
+	if changed.stages {
+		draft.SetStages(s.Staged.Spreading())
 	}
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)

@@ -38,9 +38,12 @@ type Command struct {
 	Raise ClusterVersion `json:"raise,omitempty"`
 
 	// These need [Version6].
-	Group     []Verdict           `json:"group,omitempty"`   // publishes, each with its own outcome
-	Cluster   *checkpoint.Cluster `json:"cluster,omitempty"` // the log's members, for the checkpoint
-	LateGrant *LateGrant          `json:"late_grant,omitempty"`
+	Group     []Verdict              `json:"group,omitempty"`   // publishes, each with its own outcome
+	Cluster   *checkpoint.Cluster    `json:"cluster,omitempty"` // the log's members, for the checkpoint
+	LateGrant *LateGrant             `json:"late_grant,omitempty"`
+	Staging   *Staging               `json:"staging,omitempty"`
+	Spread    *control.StageRevision `json:"spread,omitempty"`
+	Drop      *control.StageDrop     `json:"drop,omitempty"`
 	// DateList asks for the date of a mirror list that is made at this time.
 	DateList time.Time `json:"date_list,omitzero"`
 
@@ -89,6 +92,8 @@ type Publish struct {
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Undoes is as in [control.Request].
 	Undoes string `json:"undoes,omitempty"`
+	// Landing, if set, names the staged revisions that end with it. It needs [Version6].
+	Landing *Landing `json:"landing,omitempty"`
 	// Refusal, if set, is why the request does not land.
 	Refusal *control.Failure `json:"refusal,omitempty"`
 	// Next is the version to make, or nil if there is nothing to change.
@@ -140,6 +145,9 @@ func DecodeCommand(data []byte) (Command, error) {
 
 // Trees returns those that a node must hold before it counts for the command.
 func (c Command) Trees() (trees []object.ID) {
+	if c.Staging != nil && !c.Staging.To.Tree.IsZero() {
+		return []object.ID{c.Staging.To.Tree}
+	}
 	if c.Archive != nil {
 		return []object.ID{c.Archive.Tree}
 	}
@@ -163,6 +171,9 @@ func (c Command) Drafts() (count int) {
 
 // TakedownsSeen returns the serial of the latest orders that one of the command's publishes was checked against.
 func (c Command) TakedownsSeen() (serial uint64) {
+	if c.Staging != nil {
+		return c.Staging.Takedowns
+	}
 	for _, v := range c.Verdicts() {
 		serial = max(serial, v.Takedowns)
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -42,6 +43,8 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 	outcome.Version = r.Version
 	outcome.Made = r.Made
 	outcome.Repeated = repeated
+	outcome.Staged = r.Staged
+	outcome.FromStage = r.FromStage
 	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
 }
 
@@ -57,7 +60,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	if p.Head != head.Version || otherBasis || p.Takedowns != s.takedowns.Serial {
 		return Result{Err: ErrStale}
 	}
-	err := s.MayPublish(by)
+	err := cmp.Or(s.MayPublish(by), s.CheckLanding(p.Landing))
 	switch {
 	case err != nil:
 	case p.Refusal != nil:
@@ -69,7 +72,12 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 		s.Requests.refuse(by.Name, p.ID, err)
 		return Result{Err: control.Decided{Err: err}}
 	}
-	s.Requests.land(by.Name, p.ID, p.Name, record{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts})
+	landed := record{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts}
+	if p.Landing != nil {
+		s.land(*p.Landing)
+		landed.FromStage = &p.Landing.StageRevision
+	}
+	s.Requests.land(by.Name, p.ID, p.Name, landed)
 	result, _ := s.decision(by, p.ID, "")
 	return result
 }

@@ -49,7 +49,13 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	if c.LateGrant != nil {
 		beforeLate = s.allGrants()
 	}
+	stages := s.Staged
 	result := s.execute(c)
+	if result.Err == nil {
+		for _, act := range s.stageActs(c, stages) {
+			s.Record.Pending = append(s.Record.Pending, Entry{Index: index, Act: act})
+		}
+	}
 
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
 	switch {
@@ -99,6 +105,8 @@ func (s *State) describeVersion(entry *Entry, c Command) {
 		for i := range s.Record.Pending {
 			s.Record.Pending[i].Index = 0
 		}
+	case c.Publish.Landing != nil:
+		entry.Subject = "from stage " + c.Publish.Landing.String()
 	case c.Publish.Undoes != "":
 		entry.Action = control.Reverted
 		entry.Subject = c.Publish.Undoes

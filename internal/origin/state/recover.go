@@ -163,6 +163,10 @@ func (s *State) restoreRequests(r Recover) {
 		if request.Refusal != nil {
 			continue
 		}
+		if request.Staged != nil { // its fate is its stage's
+			request.Version = s.Head().Version
+			continue
+		}
 		switch r.Descent.Of(request.Version) {
 		case Included:
 			request.Version = numberOf(request.Version)

@@ -48,6 +48,9 @@ type record struct {
 	Made    bool             `json:"made,omitempty"`
 	Counts  Counts           `json:"n,omitzero"`
 	Refusal *control.Failure `json:"refusal,omitempty"`
+	// These are as in [control.Outcome].
+	Staged    *control.StageRevision `json:"staged,omitempty"`
+	FromStage *control.StageRevision `json:"from_stage,omitempty"`
 }
 
 // NewRequestID issues an id. It changes nothing.
@@ -130,8 +133,8 @@ func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Records)) 
 // idsSince returns the named requests that have landed since count returned that number.
 func (q *requests) idsSince(count uint64) (ids []checkpoint.ID) {
 	for _, r := range q.Records[max(count, q.Forgotten)-q.Forgotten:] {
-		name, _ := base64.RawStdEncoding.DecodeString(r.Name) // digest made it
-		if len(name) == checkpoint.NameSize {
+		name, _ := base64.RawStdEncoding.DecodeString(r.Name)    // digest made it
+		if len(name) == checkpoint.NameSize && r.Staged == nil { // mirrors could restore the id of a staged one, but not its changes
 			ids = append(ids, checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made, Doubtful: r.Refusal != nil})
 		}
 	}

@@ -48,6 +48,7 @@ type stored struct {
 	Version  ClusterVersion     `json:"cluster_version,omitempty"`
 	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
 	Late     late               `json:"late,omitzero"`
+	Staged   Stages             `json:"stages,omitzero"`
 	// HaltedAt is the checkpoint that stopped publishing, if one did.
 	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
 	// ListDate is the last that was given to a mirror list under the current key.
@@ -162,7 +163,7 @@ type Result struct {
 	control.Settlement
 	ListDate time.Time // for [Command.DateList]
 	Err      error
-	Group    []Result // for [Command.Group]
+	Group    []Result // for [Command.Group] and [Command.Staging]
 }
 
 // ErrStale is a command that was worked out against an earlier head or orders. Its
@@ -203,6 +204,12 @@ func (s *State) execute(c Command) Result {
 		s.takeLateGrant(*c.LateGrant)
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish)
+	case c.Staging != nil:
+		return s.stage(*c.Staging, c.Time)
+	case c.Spread != nil:
+		err = s.spreadStage(c.By, *c.Spread)
+	case c.Drop != nil:
+		err = s.dropStage(c.By, *c.Drop)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Tick != nil:

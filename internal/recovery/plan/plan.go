@@ -11,8 +11,8 @@ package plan
 import (
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -25,8 +25,10 @@ type Plan struct {
 	Rekey    Rekey
 	// Kept are the versions that keep their numbers, oldest first.
 	Kept []trust.SignedRoot
-	// LostRefs are the trees, other than versions, that nobody has whole.
-	LostRefs []refs.Ref
+	// Lost are the trees, other than versions, that nobody has whole.
+	Lost []string
+	// LostStages were spreading, and are at revisions that no log or backup has.
+	LostStages []checkpoint.Stage
 	// Exports are the histories whose changes are left out of the head.
 	Exports []Export
 

@@ -74,13 +74,13 @@ func (d *decision) chooseTrees() error {
 // chooseUnmirrored takes what mirrors never have from the log, or from a backup that is later.
 func (d *decision) chooseUnmirrored() (questions []Question) {
 	p := &d.plan
-	from, newest := d.log.Account, d.log.Position
+	from, newest := d.log.Account, d.log.Account
 	for _, w := range d.witnesses() {
 		if !w.believed || w.Seq == 0 {
 			continue
 		}
-		if w.After(newest) {
-			newest = w.Position
+		if w.After(newest.Position) {
+			newest = w.Account
 		}
 		if w.Unmirrored != nil && w.After(from.Position) && (d.adopts || p.Forked == 0) {
 			from = w.Account
@@ -94,9 +94,15 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
 	for _, ref := range p.Unmirrored.Refs() {
 		if !d.isWhole(ref.Tree) {
+			lost := p.Unmirrored.Describe(ref)
 			p.Unmirrored = p.Unmirrored.Without(ref)
-			p.LostRefs = append(p.LostRefs, ref)
-			questions = append(questions, missing(DamagedFiles, "no origin node or backup gave all of %s, which mirrors never have", state.UnmirroredKinds[ref.Kind]))
+			p.Lost = append(p.Lost, lost)
+			questions = append(questions, missing(DamagedFiles, "no origin node or backup gave all of %s, which mirrors never have", lost))
+		}
+	}
+	for _, stage := range newest.Stages {
+		if stage.Revision > from.Unmirrored.Stages.Find(stage.Name).Last {
+			p.LostStages = append(p.LostStages, stage)
 		}
 	}
 	return questions

@@ -48,6 +48,7 @@ type FleetSummary struct {
 	Worst, Rest []mirrorRow
 	Counts      []stateCount
 	Chart       *spreadChart
+	Stages      []fleet.StageView
 }
 
 type mirrorRow struct {
@@ -65,7 +66,7 @@ const worstShown = 12
 
 // Summarize arranges a view, or the failure to get one.
 func Summarize(view fleet.View, err error) *FleetSummary {
-	sum := &FleetSummary{Err: err, Settled: view.Settled, Chart: chartSpreads(view.Spreads)}
+	sum := &FleetSummary{Err: err, Settled: view.Settled, Chart: chartSpreads(view.Spreads), Stages: view.Stages}
 	var counts [len(MirrorStates)]int
 	for _, m := range view.Mirrors {
 		sum.All = append(sum.All, mirrorRow{m, StateOf(m)})

@@ -16,6 +16,7 @@ type Entry struct {
 	Seen    uint32 // the epoch in which a writer last relied on it
 	Sealed  bool   // a node whose whole subtree is present and counted
 	Damaged bool   // the frame failed its last read
+	Private bool   // no disclosed tree is known to reach it
 }
 
 // Exists reports whether the entry describes an object.
@@ -59,7 +60,7 @@ const (
 	itemSize = idSize + 6*4
 
 	// Sizes need 20 bits, which leaves room for the flags.
-	sealedBit, damagedBit = 1 << 31, 1 << 30
+	sealedBit, damagedBit, privateBit = 1 << 31, 1 << 30, 1 << 29
 )
 
 var le = binary.LittleEndian
@@ -71,6 +72,9 @@ func (it *Item) append(dst []byte) []byte {
 	}
 	if it.Damaged {
 		size |= damagedBit
+	}
+	if it.Private {
+		size |= privateBit
 	}
 	dst = append(dst, it.ID[:]...)
 	for _, field := range [...]uint32{it.Pack, it.Offset, it.Length, size, it.Refs, it.Seen} {
@@ -86,10 +90,11 @@ func parseItem(b []byte) Item {
 	return Item{id, Entry{
 		Place:   pack.Place{Pack: le.Uint32(b), Offset: le.Uint32(b[4:])},
 		Length:  le.Uint32(b[8:]),
-		Size:    size &^ (sealedBit | damagedBit),
+		Size:    size &^ (sealedBit | damagedBit | privateBit),
 		Refs:    le.Uint32(b[16:]),
 		Seen:    le.Uint32(b[20:]),
 		Sealed:  size&sealedBit != 0,
 		Damaged: size&damagedBit != 0,
+		Private: size&privateBit != 0,
 	}}
 }

@@ -26,6 +26,8 @@ const (
 	Record Kind = "record"
 	// Patch is a patch, named by the number of the version that it leads to.
 	Patch Kind = "patch"
+	// Stage is a stage's tree on an origin node, and its content on a mirror, named by its hash.
+	Stage Kind = "stage"
 )
 
 // A Lifetime says how a ref ends.
@@ -50,15 +52,20 @@ var kinds = map[Kind]struct {
 	lifetime Lifetime
 	priority Priority
 	internal bool // its trees hold the program's own data, and no published files
+	public   bool // anyone may have their objects
 }{
-	Version: {lifetime: UntilExpired, priority: 4},
-	Entry:   {lifetime: UntilRemoved, priority: 3},
+	Version: {lifetime: UntilExpired, priority: 5, public: true},
+	Entry:   {lifetime: UntilRemoved, priority: 4},
+	Stage:   {lifetime: UntilRemoved, priority: 3},
 	Record:  {lifetime: UntilRemoved, priority: 2, internal: true},
-	Patch:   {lifetime: Disposable, priority: 1, internal: true},
+	Patch:   {lifetime: Disposable, priority: 1, internal: true, public: true},
 }
 
 // HasFiles reports whether trees of the kind list published files, which a takedown must find.
 func (k Kind) HasFiles() bool { return !kinds[k].internal }
+
+// IsPublic reports whether anyone may have the objects of such trees.
+func (k Kind) IsPublic() bool { return kinds[k].public }
 
 // Lifetime says how refs of the kind end.
 func (k Kind) Lifetime() Lifetime { return kinds[k].lifetime }

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/units"
+)
+
+func init() { register(newStageCommand) }
+
+func newStageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stage [show|spread|drop NAME]",
+		Short: "List, show, spread or drop stages",
+		Long: `A stage is a saved set of changes that is no version yet. "publish --stage NAME"
+adds to one, and "publish --from-stage NAME" lands it. With no argument, this
+lists the stages.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return withStages(func(s stages) error { return s.list(cmd) })
+		},
+	}
+	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageDropCommand())
+	return cmd
+}
+
+func newStageShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show NAME[@REVISION]",
+		Short: "List a stage's changes",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			at, err := control.ParseStageRevision(args[0])
+			if err != nil {
+				return err
+			}
+			return withStages(func(s stages) error {
+				begun := false
+				return s.origin.ReadStage(cmd.Context(), at, func(_ control.Stage, changes iter.Seq2[manifest.Change, error]) error {
+					if begun {
+						return fail.As(fail.ErrUnavailable, "the list broke off; run this again")
+					}
+					begun = true
+					return list(cmd, false, func(l *lister) error { return printChanges(l, changes) })
+				})
+			})
+		},
+	}
+}
+
+func newStageSpreadCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "spread NAME",
+		Short: "Let mirrors fetch a stage, now and as it grows",
+		Long: `Let mirrors fetch a stage, now and as it grows. No path or listing shows it until
+it lands, but anyone can then fetch its files by hash: this ends an embargo.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withStages(func(s stages) error {
+				stage, err := s.origin.FindStage(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				if _, err := control.SpreadStage.Do(cmd.Context(), s.origin, stage.StageRevision); err != nil {
+					return err
+				}
+				stage.Spreading = true
+				return printResult(cmd, stage, fmt.Sprintf("%s is spreading, which ends any embargo: whoever runs a mirror can read its files", stage.Name))
+			})
+		},
+	}
+}
+
+func newStageDropCommand() *cobra.Command {
+	var onlyRevoked bool
+	cmd := &cobra.Command{
+		Use:   "drop NAME",
+		Short: "Give a stage up",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withStages(func(s stages) error {
+				stage, err := s.origin.FindStage(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				text := fmt.Sprintf("dropped %s, up to revision %d", stage.Name, stage.Revision)
+				if onlyRevoked && len(stage.Revoked) == 0 {
+					text = stage.Name + " has no changes by a revoked key"
+				} else if onlyRevoked {
+					text = fmt.Sprintf("dropped the changes of %q from %s", stage.Revoked, stage.Name)
+				}
+				drop := control.StageDrop{Name: stage.Name, Through: stage.Revision, OnlyRevoked: onlyRevoked}
+				if _, err := control.DropStage.Do(cmd.Context(), s.origin, drop); err != nil {
+					return err
+				}
+				return printResult(cmd, drop, text)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&onlyRevoked, "revoked", false, "drop only the changes of keys that have been revoked")
+	return cmd
+}
+
+// stages are a repository's, as the user's key may see them.
+type stages struct {
+	repo   config.Repo
+	origin *control.Client
+}
+
+func withStages(use func(stages) error) error {
+	repo, _, err := repoAndState()
+	if err != nil {
+		return err
+	}
+	key, err := keyPath()
+	if err != nil {
+		return err
+	}
+	origin, err := control.Open(repo, key, timeout())
+	if err != nil {
+		return err
+	}
+	defer origin.Close()
+	return use(stages{repo, origin})
+}
+
+type stageRow struct {
+	control.Stage
+	Spread *fleet.StageView `json:"spread,omitempty"`
+}
+
+func (s stages) list(cmd *cobra.Command) error {
+	all, err := control.ListStages.Do(cmd.Context(), s.origin, control.None{})
+	if err != nil {
+		return err
+	}
+	var status admin.Status
+	if slices.ContainsFunc(all, func(stage control.Stage) bool { return stage.Spreading }) {
+		status, _ = admin.ReadStatus(cmd.Context(), s.repo, timeout()) // without it, the list says only that they are spreading
+	}
+	return list(cmd, false, func(l *lister) error {
+		table := tabwriter.NewWriter(l.out, 0, 0, 2, ' ', 0)
+		if l.json == nil && len(all) > 0 {
+			fmt.Fprintln(table, "STAGE\tREVISION\tSIZE\tAGE\tSPREAD")
+		}
+		for _, stage := range all {
+			row := stageRow{Stage: stage}
+			if view, known := status.Stage(stage.Name); known {
+				row.Spread = &view
+			}
+			if l.json == nil {
+				fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", stage.Name, stage.Revision, units.Bytes(stage.Size), max(0, time.Since(stage.Since)).Round(time.Second), row.state())
+			} else if err := l.json.Encode(row); err != nil {
+				return err
+			}
+		}
+		return table.Flush()
+	})
+}
+
+func (r stageRow) state() string {
+	text := "no"
+	if r.Spread != nil {
+		text = r.Spread.String()
+	} else if r.Spreading {
+		text = "yes"
+	}
+	if len(r.Revoked) > 0 {
+		text += fmt.Sprintf("; can't land, as the keys of %q are revoked", r.Revoked)
+	}
+	return text
+}
+
+// open returns a session on a stage's files, and the revision that it reads.
+func (s stages) open(ctx context.Context, r *session.Reader, at control.StageRevision) (opened *session.Session, revision uint64, _ error) {
+	err := s.origin.ReadStage(ctx, at, func(stage control.Stage, changes iter.Seq2[manifest.Change, error]) (err error) {
+		revision = stage.Revision
+		opened, err = r.OpenStaged(ctx, changes, manifest.StampOf(stage.Updated.Unix()), func(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
+			return s.origin.StagedObjects(ctx, stage.StageRevision, ids, each)
+		})
+		return err
+	})
+	return opened, revision, err
+}
+
+// A spreader is the [publish.Stages] of --when-spread.
+type spreader struct {
+	stages
+	fraction float64
+	progress *publish.Progress
+}
+
+func (s spreader) Spread(ctx context.Context, at control.StageRevision) error {
+	if _, err := control.SpreadStage.Do(ctx, s.origin, at); err != nil {
+		return err
+	}
+	goal := admin.Goal{Stage: at, Fraction: s.fraction, Observe: func(status admin.Status) {
+		if view, known := status.Stage(at.Name); known {
+			s.progress.Spreading(view.String())
+		}
+	}}
+	_, err := admin.AwaitFleet(ctx, s.repo, goal, timeout())
+	return err
+}
+
+func (s spreader) Drop(ctx context.Context, at control.StageRevision) error {
+	_, err := control.DropStage.Do(ctx, s.origin, control.StageDrop{Name: at.Name, Through: at.Revision})
+	return err
+}

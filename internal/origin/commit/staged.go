@@ -1,0 +1,66 @@
+package commit
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// applyStaged merges a stage's changes into the head, ahead of the request's own. Each says itself what its path held, whatever the
+// request's base. The rules see those that take effect, but not what was asked or deleted: that they
+// judge by what a user meant, and they did so when each change was staged.
+func (t *trial) applyStaged(ctx context.Context) (result manifest.Result, err error) {
+	if t.Staged == nil {
+		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root}}, nil
+	}
+	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] {
+		if r.ownOnly {
+			return nil
+		}
+		return r.changed
+	})
+	changes := func(yield func(manifest.Change, error) bool) {
+		for c, err := range t.Staged(ctx) {
+			if err == nil {
+				t.result.Asked++
+				err = t.checkStaged(c)
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+	err = t.write(ctx, func(w Writer) (err error) {
+		result, err = t.before.Apply(ctx, changes, manifest.ApplyOptions{
+			Stamp: t.result.Stamp, Overwrite: t.Overwrite, Put: w.Put, Admit: changed, Read: t.reads.add,
+		})
+		return err
+	})
+	return result, err
+}
+
+// checkStaged judges a staged change whether or not it takes effect.
+func (t *trial) checkStaged(c manifest.Change) error {
+	if err := CheckControls(t.Grant, c); err != nil {
+		return err
+	}
+	if c.New.Kind != manifest.File || !t.store.Withdrawn(c.New) {
+		return nil
+	}
+	return refuse(fail.ErrTakenDown, "nothing was published: %q was taken down after it was staged; "+
+		"replace or --delete it, with publish --stage %s --overwrite", c.Path, t.FromStage.Name)
+}
+
+// CheckControls refuses a grant that is too narrow to spread, land or drop a stage which has a change.
+func CheckControls(g control.Grant, c manifest.Change) error {
+	if permits(g, c) {
+		return nil
+	}
+	// The path is left out, since this key may not read it.
+	return refuse(control.ErrDenied, "the stage has changes that publisher %q may not make: it is held to %q", g.Name, g.Prefixes)
+}
+
+// MayRead reports whether a grant lets its holder see a staged change.
+func MayRead(g control.Grant, c manifest.Change) bool { return permits(g, c) }

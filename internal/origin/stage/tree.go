@@ -1,0 +1,171 @@
+// Package stage keeps a stage's revisions in a tree, so that the store, replication, takedowns,
+// backups and recovery treat them as they do any other. The tree has two folders:
+//
+//	changes/REVISION    a file: that revision's changes in tree order, as [manifest.AppendChange] writes them
+//	content/REVISION/N  each file that those changes bring, numbered in that order
+//
+// Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
+// of them count is up to the state. So landing or dropping some needs no new tree, and no room.
+package stage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	changesDir = "changes"
+	contentDir = "content"
+)
+
+// nameOf returns a name that sorts by its number.
+func nameOf(n uint64) string { return fmt.Sprintf("%012x", n) }
+
+// Objects are where a stage's trees are kept.
+type Objects struct {
+	Store *store.Store
+	// Scratch is a folder for sorting more changes than fit in memory.
+	Scratch string
+}
+
+func (o Objects) nodes() manifest.Loader { return commit.Retained(o.Store.Nodes()) }
+
+// A Revision is stored, and not yet part of a stage.
+type Revision struct{ changes, content manifest.Entry }
+
+// IsEmpty reports whether it has no changes.
+func (r Revision) IsEmpty() bool { return r.changes.Size == 0 }
+
+// Size is that of its files.
+func (r Revision) Size() uint64 { return r.content.Size }
+
+// Content is the tree of its files.
+func (r Revision) Content() object.ID { return r.content.Tree }
+
+// Write makes the objects of a revision whose changes were judged on a head. It reads the changes twice.
+func (o Objects) Write(ctx context.Context, changes commit.Changes, head commit.Head, put func(object.Object) error) (r Revision, err error) {
+	changes = stamped(changes, head)
+	files := func(yield func(manifest.Change, error) bool) {
+		var count uint64
+		for c, err := range changes {
+			if err == nil && c.New.Size == 0 {
+				continue
+			}
+			count++
+			if !yield(manifest.Change{Path: nameOf(count), New: c.New}, err) {
+				return
+			}
+		}
+	}
+	content, err := manifest.Tree{Nodes: o.nodes()}.Place(ctx, files, 1, put)
+	if err != nil {
+		return r, err
+	}
+	r.content = content
+
+	encoded, out := io.Pipe()
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	defer encoded.Close()
+	encoding.Go(func() { out.CloseWithError(control.WriteChanges(out, changes)) })
+	r.changes, err = manifest.BuildFile(encoded, put)
+	r.changes.Stamp = 1
+	return r, err
+}
+
+// stamped gives each file the earliest stamp that no takedown so far covers, so that any later one does.
+// It leaves folders without their content, for which the changes beneath them speak.
+func stamped(changes commit.Changes, head commit.Head) commit.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		for c, err := range changes {
+			for _, e := range []*manifest.Entry{&c.Old, &c.New} {
+				if e.Kind == manifest.Dir {
+					*e = manifest.Entry{Kind: manifest.Dir}
+				}
+			}
+			if c.New.Kind == manifest.File {
+				order, ordered := head.Takedowns.Latest(c.New.Sum)
+				c.New.Stamp = order.Stamp + 1
+				if ordered {
+					err = cmp.Or(err, checkLifted(c.Path, order, head))
+				}
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+// checkLifted refuses a file that is taken down, or that another order would miss: one bears the head's stamp.
+func checkLifted(path string, order trust.Order, head commit.Head) error {
+	switch {
+	case !order.Lifted:
+		return commit.Refusal{Err: fmt.Errorf("%q can't be staged: its bytes were %w", path, order.Err())}
+	case order.Stamp >= head.Stamp:
+		return commit.Refusal{Err: fail.As(fail.ErrTakenDown, "%q was taken down, and can be staged again only after the next version; publish it, or any other change", path)}
+	}
+	return nil
+}
+
+// Extend returns the trees of a stage with more revisions, which are numbered from its last on.
+// They are without the revisions that have ended.
+func (o Objects) Extend(ctx context.Context, stage state.Stage, added []Revision, put func(object.Object) error) (state.StageTrees, error) {
+	changes, err := o.extendFolder(ctx, stage, changesDir, added, func(r Revision) manifest.Entry { return r.changes }, put)
+	if err != nil {
+		return state.StageTrees{}, err
+	}
+	content, err := o.extendFolder(ctx, stage, contentDir, added, func(r Revision) manifest.Entry { return r.content }, put)
+	if err != nil {
+		return state.StageTrees{}, err
+	}
+	top, err := manifest.Tree{Nodes: o.nodes()}.Place(ctx, listed([]manifest.Change{{Path: changesDir, New: changes}, {Path: contentDir, New: content}}), 1, put)
+	return state.StageTrees{Tree: top.Tree, Content: content.Tree}, err
+}
+
+func (o Objects) extendFolder(ctx context.Context, stage state.Stage, name string, added []Revision, part func(Revision) manifest.Entry, put func(object.Object) error) (manifest.Entry, error) {
+	tree := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}
+	folder, err := tree.Find(ctx, name)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	folder.Kind = manifest.Dir
+	var edits []manifest.Change
+	live := stage.Revisions
+	for e, err := range tree.List(ctx, folder, "") {
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		if len(live) > 0 && e.Name == nameOf(live[0].Number) {
+			live = live[1:]
+		} else {
+			edits = append(edits, manifest.Change{Path: e.Name})
+		}
+	}
+	for i, r := range added {
+		edits = append(edits, manifest.Change{Path: nameOf(stage.Last + 1 + uint64(i)), New: part(r)})
+	}
+	return manifest.Tree{Nodes: tree.Nodes, Root: folder.Tree}.Place(ctx, listed(edits), 1, put)
+}
+
+func listed(changes []manifest.Change) commit.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		for _, c := range changes {
+			if !yield(c, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,271 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/keylock"
+	"github.com/harborline/slipway/internal/origin/stage"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// A group of publishes to a stage is full at maxStageGroup, or once its verdicts take maxStageGroupBytes of an entry's 4 MiB.
+const (
+	maxStageGroup      = 256
+	maxStageGroupBytes = 512 << 10
+)
+
+// An addition is a publish that waits for its place in a stage.
+type addition struct {
+	*publication
+	ctx     context.Context
+	outcome chan state.Result
+}
+
+// stageQueues put each stage's publishes in one order, and commit those that have waited as a group.
+// A stage waits for no other, and no version waits for a stage. The zero value is ready.
+type stageQueues struct {
+	// changing is held for a stage from when it is read until the log has decided what follows from that.
+	changing keylock.Set[string]
+
+	mu       sync.Mutex
+	waiting  map[string][]*addition // a stage is here while a goroutine commits for it
+	previews map[string]stage.Preview
+}
+
+// add returns the outcome of a publish whose content has been checked.
+func (q *stageQueues) add(ctx context.Context, p *publication) state.Result {
+	a := &addition{p, ctx, make(chan state.Result, 1)}
+	q.mu.Lock()
+	if q.waiting == nil {
+		q.waiting = map[string][]*addition{}
+		q.previews = map[string]stage.Preview{}
+	}
+	others, running := q.waiting[p.Stage]
+	q.waiting[p.Stage] = append(others, a)
+	q.mu.Unlock()
+	if !running {
+		p.leader.uploads.replicator.Go(func() { q.commitWaiting(p.publishService, p.leader, p.Stage) })
+	}
+	return <-a.outcome
+}
+
+func (q *stageQueues) commitWaiting(s *publishService, leader *leaderState, name string) {
+	var undecided []*addition
+	for {
+		open := s.replica.stages()
+		q.mu.Lock()
+		maps.DeleteFunc(q.previews, func(name string, p stage.Preview) bool { return open.Find(name).Tree != p.Stage })
+		g := &stageGroup{publishService: s, leader: leader, name: name, preview: q.previews[name]}
+		undecided = append(undecided, q.waiting[name]...)
+		q.waiting[name] = nil
+		if len(undecided) == 0 {
+			delete(q.waiting, name)
+			q.mu.Unlock()
+			return
+		}
+		q.mu.Unlock()
+
+		undecided = g.commit(undecided)
+
+		q.mu.Lock()
+		q.previews[name] = g.preview
+		q.mu.Unlock()
+	}
+}
+
+// A stageGroup is one log entry's publishes to a stage.
+type stageGroup struct {
+	*publishService
+	leader *leaderState
+	name   string
+	job    string // in the lease table
+
+	stages  state.Stages
+	head    commit.Head
+	preview stage.Preview // with the revisions so far
+
+	members   []*addition // that have a verdict
+	verdicts  []state.Addition
+	revisions []stage.Revision
+	unsent    []object.ID // the first of the objects that the followers lack
+}
+
+// commit decides the first of some publishes, and returns those that must be tried again.
+func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
+	defer g.activity.begin()()
+	ctx, cancel := context.WithCancel(g.leader.ctx)
+	defer cancel()
+	g.job = stagingJob + rand.Text()
+	defer g.replica.leases.Drop(g.job)
+	defer g.replica.leases.Use(g.job)()
+
+	unlock, err := g.leader.stages.changing.Lock(ctx, g.name)
+	if err != nil {
+		return failAll(waiting, err)
+	}
+	defer unlock()
+	if err := g.open(ctx); err != nil {
+		return failAll(waiting, err)
+	}
+	for size := 0; len(waiting) > 0 && len(g.members) < maxStageGroup && size < maxStageGroupBytes; waiting = waiting[1:] {
+		size += g.admit(waiting[0])
+	}
+	if len(g.members) == 0 {
+		return waiting
+	}
+
+	result := g.propose(ctx)
+	switch {
+	case errors.Is(result.Err, state.ErrStale):
+		return append(g.members, waiting...)
+	case result.Err != nil:
+		failAll(g.members, result.Err)
+	}
+	for i, own := range result.Group {
+		g.members[i].outcome <- own
+	}
+	return waiting
+}
+
+func failAll(additions []*addition, err error) (none []*addition) {
+	for _, a := range additions {
+		a.outcome <- state.Result{Err: err}
+	}
+	return nil
+}
+
+// open reads the stage and the head, and makes the preview.
+func (g *stageGroup) open(ctx context.Context) error {
+	g.replica.mu.RLock()
+	g.stages = g.replica.state.Stages()
+	g.head = headAt(g.replica.state.Head(), g.replica.state.Takedowns()).Head
+	g.replica.mu.RUnlock()
+	g.head.Stamp = max(g.head.Stamp, 1)
+	current := g.stages.Find(g.name)
+	for _, tree := range []object.ID{g.head.Tree, current.Tree} {
+		_, _ = g.replica.store.Whole(tree) // so that the lease keeps it; reading it tells of any failure
+	}
+
+	last := g.preview
+	g.preview = stage.Preview{Head: g.head.Tree}
+	w := newNodeWriter(ctx, g.replica.store, g.compressors, func(object.Object) error { return nil })
+	root, err := g.stageObjects().Preview(ctx, current, g.head, last, w.Put)
+	g.preview.Root = root
+	return cmp.Or(w.Close(), err)
+}
+
+// admit gives a publish a verdict and returns the size of that, or else its outcome.
+func (g *stageGroup) admit(a *addition) (size int) {
+	if result, decided := a.earlierResult(); decided {
+		a.outcome <- result
+		return 0
+	}
+	verdict := state.Addition{By: a.by, ID: a.ID, Name: a.Name, Message: a.Message}
+	err := g.judge(a, &verdict)
+	if _, refused := errors.AsType[commit.Refusal](err); refused {
+		verdict.Refusal = describeRefusal(err)
+	} else if err != nil {
+		a.outcome <- state.Result{Err: err}
+		return 0
+	}
+	g.members = append(g.members, a)
+	g.verdicts = append(g.verdicts, verdict)
+	encoded, _ := json.Marshal(verdict) // the log meets the same error
+	return len(encoded)
+}
+
+// judge applies a publish to the preview under all the rules, and makes its revision.
+func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
+	err := view(g.replica, func(s *state.State) error { return s.MayPublish(a.by) })
+	if _, suspended := errors.AsType[*control.RetryError](err); suspended {
+		return err
+	}
+	if err := cmp.Or(err, g.stages.CheckRoom(g.name, len(g.revisions)+1)); err != nil {
+		return commit.Refusal{Err: err}
+	}
+	// A preview's entries get the head's own stamp, so that the next takedown covers them.
+	on := commit.Head{Tree: g.preview.Root.Tree, Count: g.preview.Root.Count, Stamp: g.head.Stamp - 1, Takedowns: g.head.Takedowns}
+	result, err := a.draft.judge.Apply(a.ctx, on, g.head.Stamp)
+	if err != nil {
+		return err
+	}
+	a.draft.result = result
+	if a.DryRun {
+		return nil
+	}
+
+	objects := g.stageObjects()
+	w := g.newWriter(a.ctx, a.draft.chargeNode)
+	g.note(a.draft.unsentContent...)
+	asked := func(yield func(manifest.Change, error) bool) { a.changes(a.ctx)(yield) }
+	revision, err := objects.Write(a.ctx, objects.Effect(a.ctx, asked, g.head.Tree, on.Tree, result.Root.Tree), g.head, w.Put)
+	if err := cmp.Or(w.Close(), err); err != nil {
+		return err
+	}
+	if revision.IsEmpty() {
+		return nil
+	}
+	if err := a.draft.sealTree(a.ctx, revision.Content()); err != nil {
+		return err
+	}
+	verdict.Made = true
+	verdict.Size = revision.Size()
+	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
+	g.revisions = append(g.revisions, revision)
+	g.preview.Root = result.Root
+	return nil
+}
+
+// newWriter returns a place for objects of the stage's tree.
+func (g *stageGroup) newWriter(ctx context.Context, charge func(object.Object) error) *nodeWriter {
+	return newNodeWriter(ctx, g.replica.store, g.compressors, func(o object.Object) error {
+		g.note(o.ID)
+		return charge(o)
+	})
+}
+
+func (g *stageGroup) note(unsent ...object.ID) {
+	g.unsent = append(g.unsent, unsent[:min(len(unsent), fetch.MaxBatch-len(g.unsent))]...)
+}
+
+// propose makes the stage's next tree durable here and on a quorum, and commits the verdicts.
+func (g *stageGroup) propose(ctx context.Context) state.Result {
+	current := g.stages.Find(g.name)
+	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts}
+	if len(g.revisions) > 0 {
+		w := g.newWriter(ctx, func(object.Object) error { return nil })
+		to, err := g.stageObjects().Extend(ctx, current, g.revisions, w.Put)
+		if err := cmp.Or(w.Close(), err); err != nil {
+			return state.Result{Err: err}
+		}
+		var sending errgroup.Group
+		sending.Go(func() error {
+			return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, to.Tree, g.unsent, staging.Takedowns)
+		})
+		release, err := g.replica.stagePins.pin(to.Tree)
+		defer release()
+		if err := cmp.Or(err, sending.Wait()); err != nil {
+			return state.Result{Err: err}
+		}
+		staging.To = to
+	}
+	result := g.gateway.propose(state.Command{Staging: &staging})
+	if result.Err == nil {
+		g.preview.Stage = cmp.Or(staging.To.Tree, current.Tree)
+		g.preview.Revisions = len(current.Revisions) + len(g.revisions)
+	}
+	return result
+}

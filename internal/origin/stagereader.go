@@ -1,0 +1,107 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/keylock"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// readableSets is how many keys' views of a stage are remembered. Each takes 8 bytes for an object: 32 MB for 250 GB.
+const readableSets = 4
+
+// A readableKey names the objects that a grant may read of a stage, under some takedown orders.
+type readableKey struct {
+	stage     state.Landing
+	prefixes  string
+	takedowns uint64
+}
+
+// The stageReader gives publishers the content of the staged files that their grants cover, and no other object.
+type stageReader struct {
+	*publishService
+	seed     maphash.Seed
+	listing  keylock.Set[readableKey]
+	readable *lru.Cache[readableKey, []uint64] // sorted hashes of the objects' IDs
+}
+
+func newStageReader(s *publishService) *stageReader {
+	readable, _ := lru.New[readableKey, []uint64](readableSets) // fails only for a size below 1
+	return &stageReader{publishService: s, seed: maphash.MakeSeed(), readable: readable}
+}
+
+// readObjects serves [control.Client.StagedObjects].
+func (s *stageReader) readObjects(ctx context.Context, from control.Caller, query control.StagedQuery, send func(object.Record) error) error {
+	_, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+	if err != nil {
+		return err
+	}
+	return s.withStage(ctx, from, query.StageRevision, func(found state.Stage) error {
+		readable, err := s.readableBy(ctx, grant, found)
+		if err != nil {
+			return err
+		}
+		for _, id := range query.IDs {
+			if _, may := slices.BinarySearch(readable, maphash.Comparable(s.seed, id)); !may {
+				return fail.As(fail.ErrTakenDown, "a file of %s has been taken down, or this key may not read it", query.StageRevision)
+			}
+		}
+		buffer := object.BorrowBuffer()
+		defer buffer.Return()
+		for _, id := range query.IDs {
+			record, err := s.replica.store.Record(id, buffer[:])
+			if err != nil {
+				return awaitRepair(err)
+			}
+			if err := send(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *stageReader) readableBy(ctx context.Context, grant control.Grant, found state.Stage) ([]uint64, error) {
+	orders := s.replica.takedowns()
+	key := readableKey{*found.Landing(), fmt.Sprintf("%q", grant.Prefixes), orders.Serial}
+	unlock, err := s.listing.Lock(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	readable, known := s.readable.Get(key)
+	if known {
+		return readable, nil
+	}
+	withdrawn := store.WithdrawnBy(orders.Orders)
+	for c, err := range s.stageObjects().Changes(ctx, found) {
+		if err != nil {
+			return nil, err
+		}
+		if ref, hasContent := c.New.Ref(); !hasContent || withdrawn(ref) || !commit.MayRead(grant, c) {
+			continue
+		}
+		ids, err := filecheck.Uploaded{Store: s.replica.store}.Objects(ctx, c.New)
+		if err != nil {
+			return nil, awaitRepair(err)
+		}
+		for _, id := range ids {
+			readable = append(readable, maphash.Comparable(s.seed, id))
+		}
+	}
+	slices.Sort(readable)
+	s.readable.Add(key, readable)
+	return readable, nil
+}

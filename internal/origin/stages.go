@@ -1,0 +1,313 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/stage"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// This file has a publication's steps for stages, and the other calls about them. stagequeue.go
+// commits the publishes to a stage, and stagetrees.go keeps their trees on every node.
+
+var errStagesTooEarly = fail.As(fail.ErrUnavailable, "the origin has no stages until every member runs release 0.6.0 or later")
+
+func (s *publishService) stageObjects() stage.Objects {
+	return stage.Objects{Store: s.replica.store, Scratch: s.spoolDir}
+}
+
+// checkStageRequest refuses what a stage could not honour.
+func checkStageRequest(r control.Request) error {
+	lands := r.FromStage != control.StageRevision{}
+	switch {
+	case r.Stage == "" && !lands:
+		return nil
+	case r.Stage != "" && lands:
+		return errors.New("a publish can't both land a stage and add to one")
+	case r.Revert != 0 || r.Undoes != "":
+		return errors.New("a revert can't be staged, or land a stage")
+	case lands:
+		return control.CheckStageName(r.FromStage.Name)
+	case r.KeepTimes:
+		return errors.New("a stage keeps no times: its files get theirs when it lands")
+	}
+	return control.CheckStageName(r.Stage)
+}
+
+// addToStage is the rest of runNew for a publish to a stage.
+func (p *publication) addToStage(ctx context.Context) state.Result {
+	if !p.replica.hasGroups() {
+		return state.Result{Err: errStagesTooEarly}
+	}
+	if p.Intent != nil && len(p.Intent.Depends) > 0 {
+		return state.Result{Err: fail.As(fail.ErrUsage, "a stage keeps no dependencies: give --depends when it lands")}
+	}
+	if p.DryRun {
+		return p.dryRunOnStage(ctx)
+	}
+	result := p.checkAndStage(ctx)
+	if errors.Is(result.Err, control.ErrIncomplete) && p.fetchMissing(ctx) {
+		result = p.checkAndStage(ctx)
+	}
+	if _, refused := errors.AsType[control.Decided](result.Err); refused || (result.Landed && !result.Outcome.Made) {
+		_ = p.leader.fruitless.of(p.by).Wait(ctx) // the outcome stands in any case
+	}
+	return result
+}
+
+func (p *publication) checkAndStage(ctx context.Context) state.Result {
+	if !p.prepareSmall(ctx) {
+		p.draft.slow = true
+		if err := p.checkStagedFiles(ctx); err != nil {
+			return state.Result{Err: err}
+		}
+	}
+	p.yieldSlot()
+	unlock, err := p.gateway.lockRequest(ctx, p.by, p.ID, p.Name)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	defer unlock()
+	return p.leader.stages.add(ctx, p)
+}
+
+// checkStagedFiles checks the files' hashes. One that is taken down may have been erased again, and must not be asked for.
+func (p *publication) checkStagedFiles(ctx context.Context) error {
+	defer p.activity.begin()()
+	p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
+	orders := p.replica.takedowns()
+	return p.checker.CheckFiles(ctx, func(yield func(manifest.Change, error) bool) {
+		for c, err := range p.changes(ctx) {
+			if takenDown := orders.Check(c.New.Sum); takenDown != nil {
+				err = fmt.Errorf("%q can't be staged: its bytes were %w", c.Path, takenDown)
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	})
+}
+
+func (p *publication) dryRunOnStage(ctx context.Context) state.Result {
+	if err := p.gateway.confirm(ctx); err != nil {
+		return state.Result{Err: err}
+	}
+	defer p.activity.begin()()
+	g := &stageGroup{publishService: p.publishService, name: p.Stage}
+	if err := g.open(ctx); err != nil {
+		return state.Result{Err: err}
+	}
+	if err := g.judge(&addition{publication: p, ctx: ctx}, nil); err != nil {
+		return state.Result{Err: err}
+	}
+	result := p.draft.result
+	outcome := state.Counts{result.Added, result.Changed, result.Deleted}.Outcome(p.replica.head())
+	outcome.Staged = &control.StageRevision{Name: p.Stage, Revision: g.stages.Find(p.Stage).Last}
+	return p.reportEffects(ctx, outcome)
+}
+
+// openLanding finds the revisions that the request is to land, and keeps them until it ends.
+func (p *publication) openLanding(ctx context.Context) error {
+	if err := p.gateway.confirm(ctx); err != nil {
+		return err
+	}
+	found, release, err := p.replica.acquireStage(p.FromStage)
+	if err != nil {
+		return err
+	}
+	p.onClose(release)
+	p.landing = found.Landing()
+	p.staged = func(ctx context.Context) changeSeq { return p.stageObjects().Changes(ctx, found) }
+	return view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) })
+}
+
+// checkStageRepeat is [publication.checkRepeat] for what the two requests had to do with stages. It reports whether that is all to check.
+func (p *publication) checkStageRepeat(ctx context.Context, outcome control.Outcome) (done bool, _ error) {
+	staged, landed := *cmp.Or(outcome.Staged, new(control.StageRevision)), *cmp.Or(outcome.FromStage, new(control.StageRevision))
+	otherRevision := p.FromStage.Revision != 0 && p.FromStage.Revision != landed.Revision
+	if p.Stage != staged.Name || p.FromStage.Name != landed.Name || otherRevision {
+		earlier := fmt.Sprint("version ", outcome.Version)
+		if outcome.Staged != nil {
+			earlier = "stage " + staged.String()
+		}
+		return true, control.Decided{Err: fail.As(fail.ErrUsage, "nothing was published: the id %q was used for another change, in %s; give this one a new id", p.Name, earlier)}
+	}
+	if outcome.Staged == nil {
+		return false, nil
+	}
+	return true, p.checkStagedAlready(ctx, staged)
+}
+
+// checkStagedAlready refuses a request with a path that neither its stage nor the head has.
+// A job that is run again may make other bytes, and the earlier revision may have landed.
+func (p *publication) checkStagedAlready(ctx context.Context, earlier control.StageRevision) error {
+	g := &stageGroup{publishService: p.publishService, name: p.Stage}
+	if err := g.open(ctx); err != nil {
+		return err
+	}
+	preview := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: g.preview.Root.Tree}
+	for c, err := range p.changes(ctx) {
+		if err != nil {
+			return err
+		}
+		held, err := preview.Find(ctx, c.Path)
+		if err != nil {
+			return err
+		}
+		refilled := held.Kind == manifest.Dir && c.New.Kind == manifest.Absent
+		if held.Kind != c.New.Kind && !refilled {
+			return control.Decided{Err: fail.As(fail.ErrUsage, "nothing was staged: the id %q was used for %s, and neither that stage nor the head has this change to %q; give it a new id", p.Name, earlier, c.Path)}
+		}
+	}
+	return nil
+}
+
+// listStages serves [control.ListStages].
+func (s *publishService) listStages(ctx context.Context, from control.Caller, _ control.None) ([]control.Stage, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher); err != nil {
+		return nil, err
+	}
+	return view(s.replica, func(current *state.State) []control.Stage {
+		all := []control.Stage{}
+		for _, open := range current.Stages().Open {
+			all = append(all, current.Describe(open))
+		}
+		return all
+	}), nil
+}
+
+// readStage serves [control.Client.ReadStage].
+func (s *publishService) readStage(ctx context.Context, from control.Caller, at control.StageRevision, reply control.StageReader) error {
+	grant, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher)
+	if err != nil {
+		return err
+	}
+	return s.withStage(ctx, from, at, func(found state.Stage) error {
+		described := view(s.replica, func(current *state.State) control.Stage { return current.Describe(found) })
+		return reply(described, func(yield func(manifest.Change, error) bool) {
+			for c, err := range s.stageObjects().Changes(ctx, found) {
+				if (err != nil || commit.MayRead(grant, c)) && !yield(c, err) {
+					return
+				}
+			}
+		})
+	})
+}
+
+// findStagedFile returns the file that a takedown names.
+func (s *publishService) findStagedFile(ctx context.Context, at control.StageRevision, path string) (manifest.Entry, error) {
+	if s.replica.head().Version == 0 {
+		return manifest.Entry{}, fail.As(fail.ErrUsage, "nothing can be taken down before the first version; drop the stage instead")
+	}
+	found, release, err := s.replica.acquireStage(at)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	defer release()
+	for c, err := range s.stageObjects().Changes(ctx, found) {
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		if c.Path == path && c.New.Size > 0 {
+			return c.New, nil
+		}
+	}
+	return manifest.Entry{}, fail.As(fail.ErrNotFound, "stage %s brings no bytes at %q", at, path)
+}
+
+// withStage calls use with a stage whose tree is kept meanwhile, as one of the caller's limited calls.
+func (s *publishService) withStage(ctx context.Context, from control.Caller, at control.StageRevision, use func(state.Stage) error) error {
+	defer s.activity.reportTo(from)()
+	endCall, err := s.calls.acquire(ctx, from.Identity)
+	if err != nil {
+		return err
+	}
+	defer endCall()
+	defer s.activity.begin()()
+	found, release, err := s.replica.acquireStage(at)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return use(found)
+}
+
+// spreadStage serves [control.SpreadStage].
+func (s *publishService) spreadStage(ctx context.Context, from control.Caller, seen control.StageRevision) (control.None, error) {
+	return control.None{}, s.controlStage(ctx, from, seen.Name, func(found state.Stage) (state.Command, error) {
+		if seen.Revision < found.Opened {
+			return state.Command{}, control.NoSuchStage(seen.String())
+		}
+		return state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}, nil
+	})
+}
+
+// dropStage serves [control.DropStage].
+func (s *publishService) dropStage(ctx context.Context, from control.Caller, drop control.StageDrop) (control.None, error) {
+	err := s.controlStage(ctx, from, drop.Name, func(state.Stage) (state.Command, error) { return state.Command{By: from.Identity, Drop: &drop}, nil })
+	if errors.Is(err, fail.ErrNotFound) { // the call is being repeated
+		err = nil
+	}
+	return control.None{}, err
+}
+
+// controlStage commits a command about a stage, if the caller's grant covers all of its changes.
+func (s *publishService) controlStage(ctx context.Context, from control.Caller, name string, draw func(state.Stage) (state.Command, error)) error {
+	leader, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+	if err != nil {
+		return err
+	}
+	if err := s.gateway.confirm(ctx); err != nil {
+		return err
+	}
+	defer s.activity.reportTo(from)()
+	unlock, err := leader.stages.changing.Lock(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	found, release, err := s.replica.acquireStage(control.StageRevision{Name: name})
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := s.checkControls(ctx, grant, found); err != nil {
+		return err
+	}
+	command, err := draw(found)
+	if err != nil {
+		return err
+	}
+	err = s.gateway.propose(command).Err
+	if errors.Is(err, state.ErrStale) {
+		return &control.RetryError{Reason: "the stage has changed"}
+	}
+	return err
+}
+
+// checkControls looks at each revision by itself, since mirrors also get the files that later ones have replaced.
+// A grant for the whole tree needs no reading, so it can drop a stage that is damaged.
+func (s *publishService) checkControls(ctx context.Context, grant control.Grant, found state.Stage) error {
+	if len(grant.Prefixes) == 0 {
+		return commit.CheckControls(grant, manifest.Change{})
+	}
+	defer s.activity.begin()()
+	for one := range slices.Chunk(found.Revisions, 1) {
+		found.Revisions = one
+		for c, err := range s.stageObjects().Changes(ctx, found) {
+			if err := cmp.Or(err, commit.CheckControls(grant, c)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,271 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+)
+
+const (
+	// MaxRevisions is how many all stages together may hold, at about 200 bytes each in a snapshot.
+	MaxRevisions = 50_000
+	// maxEndedStages is how many names keep their last revision after their stages have ended.
+	maxEndedStages = 1000
+)
+
+// Stages are all that the state knows of them. No command changes a value in place, so a copy stays as it was.
+//
+// A revision's number is never used twice under one name, so NAME@REVISION can't come to mean other changes.
+type Stages struct {
+	Open []Stage `json:"open,omitempty"` // by name
+	// Ended has the last revisions of recent stages, oldest first. Floor is at least that of any older one.
+	Ended []control.StageRevision `json:"ended,omitempty"`
+	Floor uint64                  `json:"floor,omitempty"`
+}
+
+// A Stage is a saved set of changes. It ends with its last revision.
+type Stage struct {
+	Name string `json:"name"`
+	// Opened is the first number that it gave out, and Last the highest.
+	Opened uint64 `json:"opened"`
+	Last   uint64 `json:"last"`
+	// Revisions have neither landed nor been dropped. The oldest is first.
+	Revisions []Revision `json:"revisions"`
+	// ValidFrom is the number at which changes were last dropped. A lower one no longer names what it did.
+	ValidFrom uint64 `json:"valid_from,omitempty"`
+	StageTrees
+	Spreading bool `json:"spreading,omitempty"`
+}
+
+// StageTrees hold a stage's revisions, and perhaps some that have ended. Package origin/stage has their layout.
+type StageTrees struct {
+	Tree object.ID `json:"tree,omitzero"`
+	// Content is the part of Tree that mirrors fetch.
+	Content object.ID `json:"content,omitzero"`
+}
+
+// A Revision is one publish to a stage.
+type Revision struct {
+	Number uint64              `json:"n"`
+	By     credential.Identity `json:"by"`
+	Time   time.Time           `json:"time"`
+	Size   uint64              `json:"size,omitempty"`
+}
+
+// Stages returns them as they are now.
+func (s *State) Stages() Stages { return s.Staged }
+
+// Find returns the stage with a name. If there is none, it is an empty one whose numbers follow the last's.
+func (all Stages) Find(name string) Stage {
+	if i, open := all.search(name); open {
+		return all.Open[i]
+	}
+	for _, ended := range all.Ended {
+		if ended.Name == name {
+			return Stage{Name: name, Last: ended.Revision}
+		}
+	}
+	return Stage{Name: name, Last: all.Floor}
+}
+
+func (all Stages) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(all.Open, name, func(s Stage, name string) int { return cmp.Compare(s.Name, name) })
+}
+
+// with returns the stages with one replaced, added or ended.
+func (all Stages) with(stage Stage) Stages {
+	all.Open = slices.DeleteFunc(slices.Clone(all.Open), func(s Stage) bool { return s.Name == stage.Name })
+	all.Ended = slices.DeleteFunc(slices.Clone(all.Ended), func(e control.StageRevision) bool { return e.Name == stage.Name })
+	if len(stage.Revisions) > 0 {
+		at, _ := all.search(stage.Name)
+		all.Open = slices.Insert(all.Open, at, stage)
+		return all
+	}
+	all.Ended = append(all.Ended, control.StageRevision{Name: stage.Name, Revision: stage.Last})
+	if len(all.Ended) > maxEndedStages {
+		all.Floor = max(all.Floor, all.Ended[0].Revision)
+		all.Ended = all.Ended[1:]
+	}
+	return all
+}
+
+// CheckRoom says why a stage can't take so many more revisions.
+func (all Stages) CheckRoom(name string, more int) error {
+	if _, open := all.search(name); !open && len(all.Open) >= checkpoint.MaxStages {
+		return fail.As(fail.ErrUsage, "nothing was staged: the origin has %d stages, which is the limit; land or drop one", len(all.Open))
+	}
+	for _, stage := range all.Open {
+		more += len(stage.Revisions)
+	}
+	if more > MaxRevisions {
+		return fail.As(fail.ErrUsage, "nothing was staged: the stages hold %d revisions, which is the limit; land or drop some", MaxRevisions)
+	}
+	return nil
+}
+
+// Trees returns those that the stages need.
+func (all Stages) Trees() (trees []object.ID) {
+	for _, stage := range all.Open {
+		trees = append(trees, stage.Tree)
+	}
+	return trees
+}
+
+// Spreading returns the stages that the checkpoint names.
+func (all Stages) Spreading() (spreading []checkpoint.Stage) {
+	for _, stage := range all.Open {
+		if stage.Spreading {
+			spreading = append(spreading, checkpoint.Stage{Name: stage.Name, Revision: stage.Last, Content: stage.Content, Size: stage.Size()})
+		}
+	}
+	return spreading
+}
+
+// At returns a stage without the revisions after the one named.
+func (all Stages) At(at control.StageRevision) (Stage, error) {
+	stage := all.Find(at.Name)
+	through := cmp.Or(at.Revision, stage.Last)
+	switch {
+	case len(stage.Revisions) == 0:
+		return Stage{}, control.NoSuchStage(at.Name)
+	case through > stage.Last:
+		return Stage{}, fail.As(fail.ErrNotFound, "stage %q has no revision %d: its newest is %d", at.Name, through, stage.Last)
+	case through < stage.Revisions[0].Number:
+		return Stage{}, fail.As(fail.ErrNotFound, "revision %d of stage %q has landed or was dropped; the stage is now at %d", through, at.Name, stage.Last)
+	case through < stage.ValidFrom:
+		return Stage{}, fail.As(fail.ErrConflict, "conflict: changes were dropped from stage %q after revision %d; read it again at %d", at.Name, through, stage.Last)
+	}
+	count := sort.Search(len(stage.Revisions), func(i int) bool { return stage.Revisions[i].Number > through })
+	stage.Revisions = stage.Revisions[:count:count]
+	stage.Last = through
+	return stage, nil
+}
+
+// Size is that of the files that its revisions have brought.
+func (s Stage) Size() (size uint64) {
+	for _, r := range s.Revisions {
+		size += r.Size
+	}
+	return size
+}
+
+// Describe returns what a publisher is told of a stage.
+func (s *State) Describe(stage Stage) control.Stage {
+	described := control.Stage{
+		StageRevision: control.StageRevision{Name: stage.Name, Revision: stage.Last},
+		Size:          stage.Size(), Since: stage.Revisions[0].Time, Updated: stage.Revisions[len(stage.Revisions)-1].Time, Spreading: stage.Spreading,
+	}
+	for _, r := range stage.Revisions {
+		if s.Revoked(r.By) {
+			described.Revoked = append(described.Revoked, r.By.Name)
+		}
+	}
+	slices.Sort(described.Revoked)
+	described.Revoked = slices.Compact(described.Revoked)
+	return described
+}
+
+// A Landing says which revisions a publish has taken into its version.
+type Landing struct {
+	control.StageRevision
+	Count int `json:"count"` // of the revisions
+}
+
+// Landing returns that of all the stage's revisions.
+func (s Stage) Landing() *Landing {
+	return &Landing{control.StageRevision{Name: s.Name, Revision: s.Last}, len(s.Revisions)}
+}
+
+// CheckLanding says why those revisions can't land now. There may be none.
+func (s *State) CheckLanding(l *Landing) error {
+	if l == nil {
+		return nil
+	}
+	stage, err := s.Staged.At(l.StageRevision)
+	if err != nil || len(stage.Revisions) != l.Count {
+		return fail.As(fail.ErrConflict, "conflict: nothing was published, because someone else has landed or dropped changes of %s meanwhile", l)
+	}
+	if revoked := s.Describe(stage).Revoked; len(revoked) > 0 {
+		return fail.As(control.ErrDenied, `nothing was published: the stage has changes by a revoked key, of %q; run "slipway stage drop %s --revoked"`, revoked[0], l.Name)
+	}
+	return nil
+}
+
+func (s *State) land(l Landing) {
+	stage := s.Staged.Find(l.Name)
+	stage.Revisions = stage.Revisions[l.Count:]
+	s.setStage(stage)
+}
+
+func (s *State) setStage(stage Stage) {
+	s.Staged = s.Staged.with(stage)
+	s.unsigned.stages = true
+}
+
+// spreadStage needs the stage's last revision, up to which the leader has checked the caller's grant.
+func (s *State) spreadStage(by credential.Identity, at control.StageRevision) error {
+	if err := s.MayPublish(by); err != nil {
+		return err
+	}
+	stage, err := s.Staged.At(control.StageRevision{Name: at.Name})
+	if err != nil {
+		return err
+	}
+	if stage.Last != at.Revision {
+		return ErrStale
+	}
+	stage.Spreading = true
+	s.setStage(stage)
+	return nil
+}
+
+func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
+	if _, err := s.Authorize(by, credential.Publisher); err != nil {
+		return err
+	}
+	stage := s.Staged.Find(d.Name)
+	dropped := map[uint64]bool{}
+	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool {
+		if r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By)) {
+			dropped[r.Number] = true
+		}
+		return dropped[r.Number]
+	})
+	if len(dropped) == 0 {
+		return nil
+	}
+	if len(stage.Revisions) > 0 {
+		stage.Last++
+		stage.ValidFrom = stage.Last
+	}
+	s.setStage(stage)
+	s.Requests.undoStaged("its changes were dropped from their stage", func(at control.StageRevision) bool { return at.Name == d.Name && dropped[at.Revision] })
+	return nil
+}
+
+// undoStaged lets the requests that made some revisions be made again, under the same names.
+func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool) {
+	for _, r := range q.Records {
+		if r.Staged != nil && gone(*r.Staged) {
+			delete(q.byDigest, r.Name)
+			*r = record{ID: r.ID, Refusal: &control.Failure{Message: why}}
+		}
+	}
+}
+
+// restoreStages takes the stages that a recovery has kept. Whether a revision that they lack had landed
+// can't be told, so its request may be made again: on a head that has its changes, that stages nothing.
+func (s *State) restoreStages(kept Stages) {
+	s.Staged = kept
+	s.Requests.undoStaged("its stage was lost when the origin was recovered", func(at control.StageRevision) bool {
+		_, found := slices.BinarySearchFunc(kept.Find(at.Name).Revisions, at.Revision, func(r Revision, n uint64) int { return cmp.Compare(r.Number, n) })
+		return !found
+	})
+}

@@ -1,0 +1,99 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A Staging is the leader's verdicts on a group of publishes to one stage.
+type Staging struct {
+	Stage string `json:"stage"`
+	// Last and From are the stage's last number and its tree, and Takedowns the serial of the orders, as the leader saw them.
+	Last      uint64    `json:"last"`
+	From      object.ID `json:"from,omitzero"`
+	Takedowns uint64    `json:"takedowns,omitempty"`
+
+	// To has the new revisions too. It is zero if there are none.
+	To        StageTrees `json:"to,omitzero"`
+	Additions []Addition `json:"additions"`
+}
+
+// An Addition is the verdict on one of those publishes.
+type Addition struct {
+	By      credential.Identity `json:"by"`
+	ID      string              `json:"id"`
+	Name    string              `json:"name,omitempty"`
+	Message string              `json:"message,omitempty"`
+	Refusal *control.Failure    `json:"refusal,omitempty"`
+	// Made says that it is the next revision. Otherwise it had nothing to change.
+	Made   bool   `json:"made,omitempty"`
+	Size   uint64 `json:"size,omitempty"`
+	Counts Counts `json:"counts,omitzero"`
+}
+
+// stage applies all of a group's verdicts, or none. Each was reached on the result of those before it.
+func (s *State) stage(g Staging, now time.Time) (all Result) {
+	stage := s.Staged.Find(g.Stage)
+	if stage.Last != g.Last || stage.Tree != g.From || g.Takedowns != s.takedowns.Serial {
+		return Result{Err: ErrStale}
+	}
+	for _, a := range g.Additions {
+		_, decided := s.decision(a.By, a.ID, a.Name)
+		if decided || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
+			return Result{Err: ErrStale}
+		}
+	}
+
+	stage.Revisions = slices.Clip(stage.Revisions)
+	for _, a := range g.Additions {
+		if a.Refusal != nil {
+			s.Requests.refuse(a.By.Name, a.ID, a.Refusal.Err())
+			all.Group = append(all.Group, Result{Err: control.Decided{Err: a.Refusal.Err()}})
+			continue
+		}
+		if a.Made {
+			stage.Last++
+			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Time: now, Size: a.Size})
+		}
+		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
+		s.Requests.land(a.By.Name, a.ID, a.Name, record{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at})
+		result, _ := s.decision(a.By, a.ID, "")
+		all.Group = append(all.Group, result)
+	}
+	if stage.Last > g.Last {
+		stage.Opened = cmp.Or(stage.Opened, g.Last+1)
+		stage.StageTrees = g.To
+		s.setStage(stage)
+	}
+	return all
+}
+
+// stageActs returns the permanent record's acts for a command that has turned the stages from before into the present ones.
+func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
+	act := control.Act{Time: c.Time, By: c.By.Name}
+	switch {
+	case c.Spread != nil && !before.Find(c.Spread.Name).Spreading:
+		act.Action, act.Subject = control.SpreadAStage, c.Spread.String()
+		acts = append(acts, act)
+	case c.Drop != nil && len(before.Find(c.Drop.Name).Revisions) > len(s.Staged.Find(c.Drop.Name).Revisions):
+		act.Action, act.Subject = control.DroppedAStage, control.StageRevision{Name: c.Drop.Name, Revision: c.Drop.Through}.String()
+		if c.Drop.OnlyRevoked {
+			act.Subject += ", for revoked keys"
+		}
+		acts = append(acts, act)
+	case c.Staging != nil:
+		at := control.StageRevision{Name: c.Staging.Stage, Revision: c.Staging.Last}
+		for _, a := range c.Staging.Additions {
+			if a.Made {
+				at.Revision++
+				acts = append(acts, control.Act{Time: c.Time, By: a.By.Name, Action: control.Staged, Subject: at.String(), Message: control.Path(a.Message)})
+			}
+		}
+	}
+	return acts
+}

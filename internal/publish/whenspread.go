@@ -1,0 +1,84 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// slowPublishBytes take 80 s on a link of 100 Mbit/s, and several minutes on many mirrors' links.
+const slowPublishBytes = 1_000_000_000
+
+// hintAtStages says, while there is still time to stop, that a large upload will hold the fleet up.
+func (p *Publisher) hintAtStages(ticket control.Ticket) {
+	if _, spreadsFirst := p.Origin.(*WhenSpread); spreadsFirst || p.Request.Stage != "" || ticket.Version == 0 {
+		return
+	}
+	p.Logger.Warn("mirrors will need minutes to fetch this, and every later version will wait behind it; " +
+		"to let it spread first, stop it and add --when-spread 0.9")
+}
+
+// Stages is what a [WhenSpread] does with its stage.
+type Stages interface {
+	// Spread returns once enough mirrors hold the stage.
+	Spread(context.Context, control.StageRevision) error
+	Drop(context.Context, control.StageRevision) error
+}
+
+// WhenSpread is an [Origin] that lets a publish's content reach the mirrors before its version does.
+//
+// It stages the changes, spreads them, and then sends the request as it was. So that is judged, named
+// and recorded like any other, against the head of that moment.
+type WhenSpread struct {
+	Origin
+	Stages Stages
+	Logger *slog.Logger
+}
+
+// Publish leaves the stage in place if it fails, so that the next run finds the mirrors' progress.
+func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
+	if request.DryRun {
+		return w.Origin.Publish(ctx, request, all)
+	}
+	stage, err := w.stage(ctx, request, all)
+	if err != nil {
+		return control.Outcome{}, err
+	}
+	if stage == nil {
+		return w.Origin.Publish(ctx, request, all)
+	}
+	// A publish that changes nothing has made no stage.
+	if err := w.Stages.Spread(ctx, *stage); err != nil && !errors.Is(err, fail.ErrNotFound) {
+		return control.Outcome{}, fmt.Errorf("nothing was published yet, and stage %s remains; run this again to go on: %w", stage.Name, err)
+	}
+	outcome, err := w.Origin.Publish(ctx, request, all)
+	if err != nil || w.Stages.Drop(ctx, *stage) != nil {
+		w.Logger.Warn("a stage remains; if it is of no more use, run slipway stage drop", "stage", stage.Name)
+	}
+	return outcome, err
+}
+
+// stage returns nil for a request whose name has landed. The same changes by the same publisher always go to the same stage.
+func (w *WhenSpread) stage(ctx context.Context, request control.Request, all changes) (*control.StageRevision, error) {
+	ticket, err := w.BeginNamed(ctx, request.Name)
+	if err != nil || ticket.NameUsed {
+		return nil, err
+	}
+	digest, err := digestChanges(fmt.Sprintf("%q %v", ticket.Publisher, request.Folding), all)
+	if err != nil {
+		return nil, err
+	}
+	request.ID, request.Name, request.Stage = ticket.ID, "", "when-spread-"+digest.String()[:16]
+	// These count when the request itself is sent.
+	request.FromStage, request.KeepTimes = control.StageRevision{}, false
+	request.Expect, request.Intact = nil, false
+	intent := *request.Intent
+	intent.Depends = nil
+	request.Intent = &intent
+	outcome, err := w.Origin.Publish(ctx, request, all)
+	return outcome.Staged, err
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
+)
+
+// privacyModel is the model of a store that takes uploads, and has stages.
+type privacyModel struct {
+	*model
+	stages    map[object.ID]*tree
+	spreading map[object.ID]*tree
+	disclosed map[object.ID]bool // the objects that have been public
+}
+
+func (m *privacyModel) drawStage(t *rapid.T) *tree {
+	if len(m.stages) == 0 {
+		t.Skip("no stages")
+	}
+	ids := slices.SortedFunc(maps.Keys(m.stages), func(a, b object.ID) int { return bytes.Compare(a[:], b[:]) })
+	return m.stages[rapid.SampledFrom(ids).Draw(t, "stage")]
+}
+
+func (m *privacyModel) Stage(t *rapid.T) {
+	tr := drawTree(t)
+	check(t, errors.Join(putAll(m.store, tr), m.store.AddRefs(refs.Hashed(refs.Stage, tr.id))))
+	m.stages[tr.id], m.pins[tr.id.String()] = tr, tr
+	m.shield(tr)
+}
+
+func (m *privacyModel) Spread(t *rapid.T) {
+	tr := m.drawStage(t)
+	m.spreading[tr.id] = tr
+}
+
+func (m *privacyModel) DropStage(t *rapid.T) {
+	id := m.drawStage(t).id
+	check(t, m.store.RemoveRef(refs.Hashed(refs.Stage, id)))
+	delete(m.stages, id)
+	delete(m.spreading, id)
+	delete(m.pins, id.String())
+}
+
+// LoseAndRepair loses a pack with the index, and then puts every object again.
+func (m *privacyModel) LoseAndRepair(t *rapid.T) {
+	check(t, m.store.Close())
+	packs, err := m.fs.List("/data/store/packs")
+	check(t, err)
+	if slices.Sort(packs); len(packs) > 0 {
+		check(t, m.fs.Remove("/data/store/packs/"+packs[rapid.IntRange(0, 99).Draw(t, "pack")%len(packs)]))
+	}
+	check(t, m.fs.RemoveAll("/data/store/index"))
+	m.readers = nil
+	m.store = open(t, m.setup())
+	_ = m.store.MarkDisclosed() // as a request would, before the repair
+	for _, tr := range slices.Concat(append(slices.Collect(maps.Values(m.leases)), m.held())...) {
+		check(t, putAll(m.store, tr))
+		m.shield(tr)
+	}
+	check(t, m.store.Recheck(ctx))
+	for name, trees := range m.leases { // or they would double at each repair
+		slices.SortFunc(trees, func(a, b *tree) int { return bytes.Compare(a.id[:], b.id[:]) })
+		m.leases[name] = slices.CompactFunc(trees, func(a, b *tree) bool { return a.id == b.id })
+	}
+}
+
+func (m *privacyModel) Check(t *rapid.T) {
+	m.model.Check(t)
+	for id := range m.spreading {
+		m.store.Disclose(id)
+	}
+	for _, tr := range slices.AppendSeq(slices.Collect(maps.Values(m.versions)), maps.Values(m.spreading)) {
+		for id := range tr.byID {
+			m.disclosed[id] = true
+			if !m.store.IsPublic(id) {
+				t.Fatalf("object %s of a public tree is private", id)
+			}
+		}
+	}
+	for _, tr := range slices.Concat(append(slices.Collect(maps.Values(m.leases)), m.held())...) {
+		for id := range tr.byID {
+			if !m.disclosed[id] && m.store.IsPublic(id) {
+				t.Fatalf("object %s is public, though no public tree has had it", id)
+			}
+		}
+	}
+}
+
+func TestPrivacyAgainstModel(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := &privacyModel{newModel(), map[object.ID]*tree{}, map[object.ID]*tree{}, map[object.ID]bool{}}
+		m.takesUploads = true
+		m.store = open(t, m.setup())
+		defer func() { kill(m.store) }()
+		t.Repeat(rapid.StateMachineActions(m))
+	})
+}
