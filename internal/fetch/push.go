@@ -35,7 +35,10 @@ func (p *Pool) ExpectPushes(expected bool) {
 // it is wanted now or soon, and is checked as any other is.
 func (p *Pool) Pushed(from Source, part object.Part, of int) {
 	p.received.Add(uint64(object.MaxHeaderSize + len(part.Data)))
-	p.note(func(now time.Time) { p.scheduler.Pushed(len(part.Data), now) })
+	p.noteOf(from, func(source *schedule.Source, now time.Time) {
+		source.Reset(now)
+		p.scheduler.Pushed(len(part.Data), now)
+	})
 	p.offer(pushedPart{part, of, from.String(), time.Now()})
 }
 

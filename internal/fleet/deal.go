@@ -7,10 +7,6 @@ import (
 	"github.com/harborline/slipway/internal/schedule"
 )
 
-// pushRate, in bytes a second, is how fast a version is pushed to one cell. Three cells then fit in
-// the origin's link, where all of their streams at once would overrun its queue.
-const pushRate = 40e6
-
 // Dealt is one part of an object that is to be pushed.
 type Dealt struct {
 	ID   object.ID
@@ -43,7 +39,7 @@ func (p Plan) Deal(objects []schedule.Item, streams int) [][]Dealt {
 				inTurn = 0
 			}
 			inTurn += size
-			seconds := float64(before) / float64(ownBytes) * float64(allBytes) / pushRate
+			seconds := float64(before) / float64(ownBytes) * float64(allBytes) / schedule.PushRate
 			dealt := Dealt{item.ID, object.Span{From: i, To: i + 1, Of: parts}, time.Duration(seconds * float64(time.Second))}
 			hands[turn%streams] = append(hands[turn%streams], dealt)
 		}

@@ -21,8 +21,19 @@ func (s *sources) byNews() []fetch.SourceStats {
 	if s.plan.FromOrigin() {
 		order = slices.Concat(s.originNodes, s.peers)
 	}
+	if slices.Contains(order, s.quicker) && slices.Contains(s.originNodes, s.quicker) == s.plan.FromOrigin() {
+		order = slices.Insert(order, 0, s.quicker)
+	}
 	place := func(stat fetch.SourceStats) int { return slices.IndexFunc(order, named(stat.Source.String())) }
 	return slices.SortedFunc(slices.Values(s.pool.Stats()), func(a, b fetch.SourceStats) int { return place(a) - place(b) })
+}
+
+// preferForNews makes a source the announcer, if the mirror's plan allows one of its kind.
+func (s *sources) preferForNews(source *wire.Client) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quicker = source
+	s.moveWatch()
 }
 
 // followed returns the sources whose offers the mirror listens to: the first few that work, and
@@ -61,6 +72,7 @@ func (s *sources) pickAnnouncer(ctx context.Context) (*wire.Client, context.Cont
 	defer s.mu.Unlock()
 	ctx, cancel := context.WithCancel(ctx)
 	source := s.announcer()
+	s.watches.Add(1)
 	s.watched = source.String()
 	s.cancelWatch = cancel
 	return source, ctx, cancel

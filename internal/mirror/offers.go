@@ -145,7 +145,11 @@ func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *
 		cancel()
 		m.awaitingNews.Add(-1)
 		if late != nil {
-			_ = m.hear(ctx, source, time.Millisecond) // another source will speak of it too
+			before := m.sources.watches.Load()
+			err := m.hear(ctx, source, time.Millisecond) // if that fails, another source will speak of it too
+			if err == nil && heard(m.board.State()) && m.sources.watches.Load() == before {
+				m.sources.preferForNews(source)
+			}
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fetch"
@@ -48,6 +49,8 @@ type sources struct {
 	// The source that is being watched for announcements, and how to stop that.
 	watched     string
 	cancelWatch context.CancelFunc
+	watches     atomic.Uint64 // how many have begun
+	quicker     *wire.Client  // the last source to bring a version while the announcer said nothing
 }
 
 func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
@@ -74,6 +77,7 @@ func (s *sources) advise(spares []string, plan *fleet.Plan) {
 	defer s.mu.Unlock()
 	s.advised = spares
 	s.given = plan
+	s.quicker = nil
 	s.arrange()
 }
 

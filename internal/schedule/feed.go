@@ -16,6 +16,11 @@ const (
 	MostFeed = 192
 	// MaxPush is how much of a version is pushed. The rest is asked for meanwhile.
 	MaxPush = 16 << 20
+	// PushRate, in bytes a second, is how fast a version is pushed to one cell. Three cells then fit in
+	// the origin's link, where all of their streams at once would overrun its queue.
+	PushRate = 40e6
+	// frozenTime is how long a node that has frozen is left alone, unless it shows life.
+	frozenTime = 20 * time.Second
 	// pushHeadStart is how long a holder that has heard of a version waits for the first pushed part.
 	pushHeadStart = 60 * time.Millisecond
 )
@@ -71,11 +76,21 @@ func (s *Scheduler) shareRequestSize(origin *Source, usual int, choice *choice) 
 	return min(usual, max(PartsOf(s.originOwes/connections), 1)*partSize), false
 }
 
+// nodeFrozen reports whether an origin node has said nothing since a request was made, for longer
+// than a busy one would. A whole region may be waiting, so that takes no account of what else is owed.
+func (s *Scheduler) nodeFrozen(r *Request, now time.Time) bool {
+	node := r.Source
+	silent := node.lastByte.Before(r.created) && node.lastReply.Before(r.created)
+	others := func(other *Source) bool { return other.Role == LastResort && other.lastReply.After(r.created) }
+	return r.Job.spreading() && silent && now.Sub(r.created) > 2*node.assumedRoundTrip()+2*slack && slices.ContainsFunc(s.sources, others)
+}
+
 // push is what a holder knows of the parts that the origin sends unasked.
 type push struct {
 	expected bool
 	version  uint64    // the last that had its head start
 	wanted   int       // bytes of it so far
+	began    time.Time // when that was first wanted
 	until    time.Time // the origin isn't asked for what may be on its way
 }
 
@@ -85,7 +100,7 @@ func (s *Scheduler) ExpectPushes(expected bool) { s.push.expected = expected }
 // awaitPush gives the push of a new job's version a head start.
 func (s *Scheduler) awaitPush(job *Job, now time.Time) {
 	if s.push.expected && job.Version > s.push.version {
-		s.push.version, s.push.wanted = job.Version, 0
+		s.push.version, s.push.wanted, s.push.began = job.Version, 0, now
 		s.push.until = later(s.push.until, now.Add(pushHeadStart))
 	}
 	job.pushed = job.Version > 0 && !job.leads && s.push.wanted < MaxPush
@@ -98,7 +113,13 @@ func (s *Scheduler) awaitPush(job *Job, now time.Time) {
 
 // mayBePushed reports whether an object should be left to the push for now.
 func (s *Scheduler) mayBePushed(w *Want, now time.Time) bool {
-	return w.held && w.job.pushed && now.Before(s.push.until)
+	if !w.held || !w.job.pushed || !now.Before(s.push.until) {
+		return false
+	}
+	// An object of which no part has come by the end of the push was dealt to a node that is down.
+	turns := s.routes.Share * float64(s.push.wanted) / float64(partSize*max(s.FeedConnections(), 1))
+	length := pushHeadStart + timeFor(s.push.wanted, PushRate) + scale(s.originDistance(), turns/2)
+	return w.got != 0 || now.Sub(s.push.began) < length
 }
 
 // Pushed counts the bytes of a part that came unasked. Those that lost a packet follow within a

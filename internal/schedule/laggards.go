@@ -248,12 +248,16 @@ func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
 		relay.lapses++
 		relay.PassedOver++
 	}
+	// The first time, a request that is about to end may do so.
+	var soon float64
+	if !relay.effort.passedOver && relay.effort.silent < leastGrace {
+		soon = relay.effort.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
+	}
 	relay.effort.passedOver = true
 	relay.effort.worked = 0
 	relay.effort.silent = 0
 
 	c := s.choose(now)
-	soon := relay.effort.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
 	for _, r := range s.requests {
 		if r.Source != relay || r.state != inLane || r.cancelled || float64(r.owed()) < soon {
 			continue

@@ -57,13 +57,18 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 			}
 			continue
 		}
+		if r.state != released && s.nodeFrozen(r, now) {
+			s.leaveWindow(r)
+			s.release(r, now)
+			r.Source.stalledUntil = now.Add(frozenTime)
+		}
 		r.due = s.deadline(r, now)
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {
 			s.markLate(r)
 		}
 		// If the source has answered others meanwhile, only this connection lost a packet.
 		if r.state != onTime && r.Source.lastAnswered.Before(r.created) {
-			r.Source.stalledUntil = now.Add(stallTime)
+			r.Source.stalledUntil = later(r.Source.stalledUntil, now.Add(stallTime))
 		}
 		if r.state == released {
 			s.noteSending(r, now)

@@ -189,6 +189,7 @@ func (s *Scheduler) Replied(r *Request, after time.Duration, now time.Time) {
 		r.Source.roundTrip.lower(after)
 	}
 	r.replied = true
+	r.Source.lastReply = now
 	r.Source.sawDistance(after)
 	if r.state != inLane {
 		s.window.sawReply(r, after-r.Source.RoundTrip())

@@ -99,7 +99,8 @@ type Source struct {
 	slownessAt   time.Time
 	lastAnswered time.Time
 	lastByte     time.Time
-	grownRequest int // the request size that its connections have shown they can carry
+	lastReply    time.Time // when one last began
+	grownRequest int       // the request size that its connections have shown they can carry
 
 	running int
 	limit   int

@@ -258,6 +258,34 @@ func TestTheStandbyHelpsALoneHolderOnlyIfThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestARequestThatIsNearlyDoneLeavesARelayThatFreezes(t *testing.T) {
+	c := newCell(t, 4e6, 4e6)
+	job := c.await(64, chunk)
+	c.play(job, 500*ms)
+	delete(c.rates, c.relays[0])
+	stuck := to(c.relays[0], c.requests)[0]
+	c.bring(stuck, stuck.owed()-1)
+	took := c.play(job, time.Minute)
+	c.expect(took < 2*time.Second, "the rest took %v", took)
+}
+
+func TestAHolderLeavesAFrozenOriginNodeAtOnceAndForAWhile(t *testing.T) {
+	c := newCell(t)
+	c.SetRoutes(Routes{Direct: true, Share: 1})
+	node := c.source("frozen", LastResort, near)
+	job := c.await(640, chunk)
+	c.play(job, 300*ms)
+	c.expect(len(to(node, c.asked)) > 0, "it was never asked")
+	for _, r := range to(node, c.asked) {
+		c.expect(r.state == released, "its objects weren't asked for again")
+	}
+	c.play(job, time.Minute)
+	c.asked = nil
+	c.now = c.now.Add(5 * time.Second)
+	c.play(c.await(64, chunk), time.Minute)
+	c.expect(len(to(node, c.asked)) == 0, "it was asked for the next version")
+}
+
 func TestARescueBeginsWithLittle(t *testing.T) {
 	c := newCell(t, 0, 0)
 	c.rates[c.originNode] = 0
