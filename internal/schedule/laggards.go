@@ -16,6 +16,8 @@ const (
 	leastGrace = 250 * time.Millisecond
 	hopGrace   = 80 * time.Millisecond
 	mostGrace  = 3 * time.Second
+	// barrenGraces is how many times as long a relay may wait for objects itself.
+	barrenGraces = 2
 	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
 	slowFactor = 2
 	// A relay is passed over for stallTime, and twice as long at each repeat, up to so many times.
@@ -30,6 +32,7 @@ type effort struct {
 	bytes, seconds float64
 	worked         time.Duration // since it was last passed over
 	silent         time.Duration // with requests, and no sign of life on any of them
+	barren         time.Duration // with requests, and no bytes on any of them
 	passedOver     bool
 }
 
@@ -111,6 +114,7 @@ func (s *Scheduler) clock(now time.Time) {
 			relay.Waited += elapsed
 			relay.effort.worked += elapsed
 			relay.effort.silent += elapsed
+			relay.effort.barren += elapsed
 			relay.effort.seconds += elapsed.Seconds()
 		}
 	}
@@ -143,7 +147,9 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		if e.worked >= grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
 			s.transfer.enlisted = true
 		}
-		if (lags || e.silent >= grace) && s.waiting() {
+		// A relay may freeze after its replies have begun. Only a holder needs another to compare it with, since it turns to the origin.
+		stuck := !s.routes.Direct && e.barren >= barrenGraces*grace
+		if (lags || stuck || e.silent >= grace) && s.waiting() {
 			cancel = append(cancel, s.passOver(relay, now)...)
 			s.transfer.moves = moves + 1
 		}
@@ -244,6 +250,9 @@ func (s *Scheduler) fairRate() float64 {
 // passOver sends a relay's objects further along their routes, and returns its requests that are to be cancelled.
 func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
 	if !now.Before(relay.stalledUntil) {
+		if relay.effort.silent >= leastGrace { // a freeze lasts longer than a busy spell
+			relay.lapses += 2
+		}
 		relay.stalledUntil = now.Add(stallTime << min(relay.lapses, maxDoublings))
 		relay.lapses++
 		relay.PassedOver++
@@ -255,6 +264,7 @@ func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
 	}
 	relay.effort.passedOver = true
 	relay.effort.worked = 0
+	relay.effort.barren = 0
 	relay.effort.silent = 0
 
 	c := s.choose(now)

@@ -177,7 +177,7 @@ func (s *Scheduler) credit(r *Request) {
 		return
 	}
 	r.Source.effort.bytes += float64(gain)
-	r.Source.effort.silent = 0
+	r.Source.effort.silent, r.Source.effort.barren = 0, 0
 	s.supply.fed(gain, s.standsFor(r.Source), &s.window)
 }
 

@@ -142,6 +142,13 @@ func TestALoneHolderThatFreezesIsLeftForASpare(t *testing.T) {
 	c.expect(took < time.Second && len(to(c.originNode, c.asked)) == 0, "it took %v", took)
 }
 
+func TestALoneHolderThatOnlyBeginsItsRepliesIsLeftForASpare(t *testing.T) {
+	c := newCell(t, 0)
+	c.rates[c.peer("spare", far)] = fastLink
+	took := c.play(c.await(8, chunk), time.Minute)
+	c.expect(took < time.Second && len(to(c.originNode, c.asked)) == 0, "it took %v", took)
+}
+
 func TestTheOnlyOtherHolderIsMeasuredAgainstTheOrigin(t *testing.T) {
 	c := newCell(t, 600e3)
 	c.SetRoutes(Routes{Direct: true, Share: 0.5, Relays: func(id object.ID) []string { return []string{"0"}[:id[1]%2] }})
