@@ -156,6 +156,12 @@ func (w *window) sample(now time.Time, lanes bool) {
 		return
 	}
 	rate := float64(w.sampleBytes) / span.Seconds()
+	if lanes && span < lumpySample { // the first sample runs on, since a routine change is over before a second could end
+		if rate > w.rate() {
+			w.addRate(rate)
+		}
+		return
+	}
 	if (w.sampleSaturated && rate > 0) || rate > w.rate() {
 		w.addRate(rate)
 	}
