@@ -84,7 +84,7 @@ func (f *checkpointFetcher) heard(ctx context.Context, source *wire.Client, a wi
 // run fetches what is offered, and reports each outcome, until ctx ends.
 func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
 	retry := backoff{longest: 10 * time.Second}
-	var due checkpoint.Position // as of the last tick, which has left the mesh time to bring it
+	var due checkpoint.Position // as of the last tick, which has left the relays time to bring it
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {

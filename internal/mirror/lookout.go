@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
@@ -18,62 +19,71 @@ const (
 	// to tell it so, and otherwise asks every probeEvery.
 	probeEvery       = 10 * time.Second
 	probeEveryCutOff = time.Second
-	// announcingTime is ample for word of a version to cross the mesh.
+	// announcingTime is ample for word of a version to cross the fleet.
 	announcingTime = 750 * time.Millisecond
 )
 
-// probeRelays finds versions that none of the mirror's sources has, until ctx
-// ends. Without the origin, nothing else may join the parts of the mesh.
-func (m *Mirror) probeRelays(ctx context.Context) {
+// lookOut finds the news that the mirror's sources don't bring, until ctx ends.
+func (m *Mirror) lookOut(ctx context.Context) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { m.pollOrigin(ctx) })
+
+	// Without the origin, nothing else may join the parts of the fleet.
 	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(probeEveryCutOff)) {
-		if m.cutOff() || (m.fleet == nil && time.Since(last) > probeEvery) {
+		cutOff := m.cutOff()
+		if cutOff || (m.fleet == nil && time.Since(last) > probeEvery) {
 			last = time.Now()
-			m.probeOneOf(ctx, m.otherRelays())
+			beside.Go(func() { m.probeOneOf(ctx, m.otherRelays()) })
+		}
+		if cutOff { // those in repo.toml may be all that it can reach, whatever the signed list says
+			beside.Go(func() { m.probeOneOf(ctx, m.configuredMirrors()) })
 		}
 	}
 }
 
-// probeConfigured is probeRelays for the mirrors in repo.toml, while this one is cut off.
-// They may be all that it can reach, whatever the signed list says.
-func (m *Mirror) probeConfigured(ctx context.Context) {
-	for delay.For(ctx, jitter(probeEveryCutOff)) {
-		if m.cutOff() {
-			m.probeOneOf(ctx, m.configuredMirrors())
-		}
-	}
-}
-
-// askOriginIfUnannounced asks the origin for a version that a check-in has told of and no
-// source has announced, until ctx ends. Sources that work can still be silent, as
-// when two leaders' advice has left some mirrors listening only to each other.
-func (m *Mirror) askOriginIfUnannounced(ctx context.Context) {
-	for told := uint64(0); delay.For(ctx, announcingTime); told = m.fleet.newest.Load() {
-		for _, origin := range m.sources.origins() {
-			if m.board.State().Newest.Version >= told {
-				break
-			}
-			asking, cancel := context.WithTimeout(ctx, announcingTime+3*m.sources.pool.RoundTrip())
-			_, _ = m.askHead(asking, origin, false) // the next node may answer
-			cancel()
-		}
-	}
-}
-
-// pollOrigin stands in for check-ins while there are none, until ctx ends. Relays that are cut
-// off from the origin look just like relays with no news, and would keep a takedown from the mirror.
+// pollOrigin asks the origin for its head whenever there is reason to doubt the relays' silence, until
+// ctx ends. Relays that are frozen, cut off, or listening only to each other look just like relays with no news.
 func (m *Mirror) pollOrigin(ctx context.Context) {
-	for delay.For(ctx, jitter(probeEvery)) {
-		if m.fleet != nil && !m.health.failing(checkingIn) {
-			continue
+	var told uint64 // the version that a check-in had spoken of by the last turn
+	pollAt, pingAt := time.Now().Add(jitter(probeEvery)), time.Now().Add(pingEvery)
+	for delay.For(ctx, announcingTime) {
+		doubt := m.board.State().Newest.Version < told
+		if now := time.Now(); now.After(pollAt) { // which stands in for check-ins while there are none
+			pollAt = now.Add(jitter(probeEvery))
+			doubt = doubt || m.fleet == nil || m.health.failing(checkingIn)
 		}
-		origins := m.sources.origins()
-		for _, i := range rand.Perm(len(origins)) { // any one may be cut off too
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			_, err := m.askHead(asking, origins[i], false)
-			cancel()
-			if err == nil {
-				break
+		if now := time.Now(); now.After(pingAt) {
+			pingAt = now.Add(pingEvery)
+			doubt = doubt || m.announcerSilent(ctx)
+		}
+		if doubt {
+			m.askOrigin(ctx, told)
+		}
+		if m.fleet != nil {
+			told = m.fleet.newest.Load()
+		}
+	}
+}
+
+// askOrigin asks the origin's nodes in turn, until one answers and the mirror knows of a
+// version. Any may be frozen or cut off too, so each has only a moment before the next is asked.
+func (m *Mirror) askOrigin(ctx context.Context, version uint64) {
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	origins := m.sources.origins()
+	for _, i := range rand.Perm(len(origins)) {
+		asking, ended := context.WithTimeout(ctx, askTimeout)
+		requests.Go(func() {
+			defer ended()
+			if _, err := m.askHead(asking, origins[i], false); err == nil && m.board.State().Newest.Version >= version {
+				answered()
 			}
+		})
+		if delay.For(asking, announcingTime); ctx.Err() != nil {
+			return
 		}
 	}
 }

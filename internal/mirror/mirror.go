@@ -180,19 +180,13 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.watch,
 		m.followOffers,
 		m.takePushes,
-		m.probeRelays,
-		m.probeConfigured,
-		m.pollOrigin,
-		m.askOriginIfSilent,
+		m.lookOut,
 		m.patches.Run,
 		m.enforceTakedowns,
 		m.applyReloads,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
-	}
-	if m.fleet != nil {
-		tasks = append(tasks, m.askOriginIfUnannounced)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })
