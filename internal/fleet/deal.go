@@ -7,6 +7,9 @@ import (
 	"github.com/harborline/slipway/internal/schedule"
 )
 
+// maxHand bounds the parts for one stream, and so the memory that a slow one holds. The holder asks for the rest.
+const maxHand = 128
+
 // Dealt is one part of an object that is to be pushed.
 type Dealt struct {
 	ID   object.ID
@@ -41,7 +44,9 @@ func (p Plan) Deal(objects []schedule.Item, streams int) [][]Dealt {
 			inTurn += size
 			seconds := float64(before) / float64(ownBytes) * float64(allBytes) / schedule.PushRate
 			dealt := Dealt{item.ID, object.Span{From: i, To: i + 1, Of: parts}, time.Duration(seconds * float64(time.Second))}
-			hands[turn%streams] = append(hands[turn%streams], dealt)
+			if hand := &hands[turn%streams]; len(*hand) < maxHand {
+				*hand = append(*hand, dealt)
+			}
 		}
 	}
 	return hands

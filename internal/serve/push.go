@@ -58,7 +58,7 @@ func (s *Server) push(w *reply, r *http.Request, _ string) error {
 		}
 		if quiet == nil {
 			key.from, key.to = key.to, state.Whole
-			hand = s.deals.get(key, func() [][]fleet.Dealt { return plan.Deal(s.pushable(key.from, key.to), key.streams) })[asked.Stream]
+			hand = s.deal(plan, key)[asked.Stream]
 		}
 		if err := s.pushHand(ctx, w, hand); err != nil {
 			return err
@@ -142,20 +142,27 @@ type dealKey struct {
 
 // deals has each worked out once, for all of a holder's streams. The zero value is ready to use.
 type deals struct {
-	mu     sync.Mutex
-	recent *simplelru.LRU[dealKey, func() [][]fleet.Dealt]
+	// mu is held while one is worked out, so that strangers' streams can take one core at most.
+	mu       sync.Mutex
+	recent   *simplelru.LRU[dealKey, [][]fleet.Dealt]
+	from, to uint64
+	items    []schedule.Item // new between those versions
 }
 
-func (d *deals) get(key dealKey, deal func() [][]fleet.Dealt) [][]fleet.Dealt {
+func (s *Server) deal(plan fleet.Plan, key dealKey) [][]fleet.Dealt {
+	d := &s.deals
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.recent == nil {
-		d.recent, _ = simplelru.NewLRU[dealKey, func() [][]fleet.Dealt](maxDeals, nil) // fails only for a size below 1
+		d.recent, _ = simplelru.NewLRU[dealKey, [][]fleet.Dealt](maxDeals, nil) // fails only for a size below 1
 	}
-	once, found := d.recent.Get(key)
-	if !found {
-		once = sync.OnceValue(deal)
-		d.recent.Add(key, once)
+	if hands, found := d.recent.Get(key); found {
+		return hands
 	}
-	d.mu.Unlock()
-	return once()
+	if d.from != key.from || d.to != key.to {
+		d.from, d.to, d.items = key.from, key.to, s.pushable(key.from, key.to)
+	}
+	hands := plan.Deal(d.items, key.streams)
+	d.recent.Add(key, hands)
+	return hands
 }
