@@ -25,8 +25,8 @@ func newDiffCommand() *cobra.Command {
 	cmd.Flags().Lookup("version").Hidden = true // both versions are arguments
 	cmd.Flags().BoolVarP(&nul, "null", "0", false, "end each entry with NUL, and quote nothing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		n, errN := parseVersion("N", args[0])
-		m, errM := parseVersion("M", args[1])
+		n, errN := flags.resolve(cmd.Context(), "N", args[0])
+		m, errM := flags.resolve(cmd.Context(), "M", args[1])
 		if err := errors.Join(errN, errM); err != nil {
 			return err
 		}

@@ -90,6 +90,7 @@ func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.Var(&c.Drain, "drain", "how long downloads may go on after SIGTERM; 5s by default")
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
 	flags.BoolVar(&c.TrustOwnDisk, "trust-own-disk", c.TrustOwnDisk, "after a reboot, give /latest and unpinned URLs without asking anyone; on a restored disk they then go back")
+	flags.BoolVar(&c.KeepTags, "keep-tags", c.KeepTags, "hold the tagged versions too, which takes more disk")
 	flags.BoolVar(&c.Once, "once", c.Once, "sync, print the version and exit, without serving")
 }
 

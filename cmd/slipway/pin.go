@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +24,7 @@ type pinOptions struct {
 	*readFlags
 	origin, renew    bool
 	tool, dir, write string
+	at               string
 }
 
 func newPinCommand() *cobra.Command {
@@ -34,15 +38,16 @@ With --for, print a tool's list of URLs for that version instead.`,
 		Args: cobra.NoArgs,
 	}
 	o := pinOptions{readFlags: addReadFlags(cmd)}
-	cmd.Flags().Lookup("version").Usage = "pin version `N` instead; $SLIPWAY_VERSION is ignored"
+	cmd.Flags().Lookup("version").Usage = "pin this `version` or tag instead; $SLIPWAY_VERSION is ignored"
 	cmd.Flags().BoolVar(&o.origin, "origin", false, "ask the origin for its head")
 	cmd.Flags().StringVar(&o.tool, "for", "", "list pinned URLs for a `tool`: apt, dnf, pacman or urls")
 	cmd.Flags().StringVar(&o.dir, "path", "", "the `folder` in the tree that the URLs name")
 	cmd.Flags().StringVar(&o.write, "write", "", "replace this `file` with the list, atomically, and print the version")
 	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
 	cmd.Flags().BoolVar(&o.renew, "renew", false, "leave the --write file alone unless its servers no longer have its version")
-	cmd.MarkFlagsMutuallyExclusive("origin", "version")
-	cmd.MarkFlagsMutuallyExclusive("renew", "version")
+	cmd.Flags().StringVar(&o.at, "at", "", "pin the version that was the head at this `time`, such as 2027-01-08T09:30:00Z or @1799400600")
+	cmd.MarkFlagsMutuallyExclusive("origin", "version", "at")
+	cmd.MarkFlagsMutuallyExclusive("renew", "version", "at")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd) }
 	return cmd
 }
@@ -102,11 +107,41 @@ func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 	switch {
 	case o.origin:
 		return pin.OriginsHead, nil
+	case cmd.Flags().Changed("at"):
+		at, err := parseTime(o.at)
+		return func(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
+			version, err := r.HeadAt(ctx, at)
+			if err != nil {
+				return nil, err
+			}
+			return r.At(ctx, version, expected)
+		}, err
 	case !cmd.Flags().Changed("version"):
 		return pin.Newest, nil
 	}
 	version, _, err := o.chosen(cmd)
 	return pin.At(version), err
+}
+
+// parseTime takes no time without a zone, since it must mean one version on every machine.
+func parseTime(text string) (at time.Time, _ error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "20060102T150405Z", time.DateOnly} {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			at = parsed
+		}
+	}
+	if seconds, found := strings.CutPrefix(text, "@"); found {
+		if unix, err := strconv.ParseUint(seconds, 10, 40); err == nil {
+			at = time.Unix(int64(unix), 0)
+		}
+	}
+	switch {
+	case at.IsZero():
+		return at, fail.As(fail.ErrUsage, "--at: %q is not a time such as 2027-01-08T09:30:00Z, @1799400600, or 2027-01-08 for the start of that day in UTC", text)
+	case time.Until(at) > time.Minute:
+		return at, fail.As(fail.ErrUsage, "--at: %s is still to come", text)
+	}
+	return at, nil
 }
 
 func pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {
@@ -137,7 +172,7 @@ func (o *pinOptions) list(cmd *cobra.Command, tool pinlist.Tool, choice pin.Choi
 		return folder.List(cmd.Context(), choice)
 	case o.renew:
 		return folder.Renew(cmd.Context(), o.write, choice, cmd.ErrOrStderr())
-	case !cmd.Flags().Changed("version"):
+	case !cmd.Flags().Changed("version") && o.at == "":
 		return folder.Raise(cmd.Context(), o.write, choice)
 	}
 	list, err := folder.List(cmd.Context(), choice)

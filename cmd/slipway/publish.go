@@ -21,6 +21,7 @@ func init() { register(newPublishCommand) }
 
 type publishOptions struct {
 	requestOptions
+	listOptions
 	prefix, pathsFrom, tar string
 	nul                    bool
 	base                   uint64
@@ -62,7 +63,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.prefix, "prefix", "", "the repository's `folder` that paths are relative to (default: a working copy's own, or the root)")
 	flags.StringVar(&o.pathsFrom, "paths-from", "", "look only at the paths in this `file`, deleted ones too (- is standard input)")
-	flags.BoolVarP(&o.nul, "null", "0", false, "the paths are NUL-separated")
+	flags.BoolVarP(&o.nul, "null", "0", false, "the lists are NUL-separated")
 	flags.StringVar(&o.tar, "tar", "", "publish this tar `file` (- is standard input)")
 	flags.Uint64Var(&o.base, "base", 0, "the `version` that the change was made against")
 	flags.StringArrayVar(&o.delete, "delete", nil, "delete this `path`, in a change with no working copy (repeatable)")
@@ -81,25 +82,24 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	cmd.MarkFlagsMutuallyExclusive("tar", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "paths-from")
 	cmd.MarkFlagsMutuallyExclusive("sync", "delete")
+	o.addListFlags(cmd)
 	return cmd
 }
 
 func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error {
-	for _, flag := range []struct{ name, value string }{{"tar", o.tar}, {"paths-from", o.pathsFrom}, {"stage", o.request.Stage}} {
+	for _, flag := range []struct{ name, value string }{{"tar", o.tar}, {"paths-from", o.pathsFrom}, {"copy-from", o.copyFrom}, {"delete-from", o.deleteFrom}, {"stage", o.request.Stage}} {
 		if given(flag.name) && flag.value == "" {
 			return fail.As(fail.ErrUsage, "--%s is empty", flag.name)
 		}
 	}
-	deletes := len(o.delete) > 0
+	deletes := len(o.delete) > 0 || given("delete-from")
 	switch {
-	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes && !given("from-stage"):
+	case hasTree && given("tar"), !hasTree && !given("tar") && !deletes && !o.copies() && !given("from-stage"):
 		return fail.As(fail.ErrUsage, "give either TREE or --tar FILE")
 	case given("when-spread") && !validFraction(o.whenSpread):
 		return fail.As(fail.ErrUsage, "--when-spread must be above 0 and at most 1, such as 0.9")
 	case given("paths-from") && !hasTree:
 		return fail.As(fail.ErrUsage, "--paths-from needs TREE")
-	case o.nul && !given("paths-from"):
-		return fail.As(fail.ErrUsage, "-0 needs --paths-from")
 	case o.request.Sync && !given("base"):
 		return fail.As(fail.ErrUsage, "--sync needs --base N, the version that the source is to replace")
 	case given("depends") && !given("base"):
@@ -109,7 +109,7 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 	case deletes && !given("base") && !o.request.Overwrite:
 		return fail.As(fail.ErrUsage, "--delete needs --base N, the version in which you saw the path")
 	}
-	return nil
+	return o.checkLists(given, hasTree)
 }
 
 func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
@@ -123,7 +123,11 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	deletions, err := cleanArgs("--delete", o.delete)
+	copies, err := o.readCopies(cmd, prefix)
+	if err != nil {
+		return err
+	}
+	deletions, err := o.readDeletions(cmd)
 	if err != nil {
 		return err
 	}
@@ -169,6 +173,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	return o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
 		p.Delete = deletions
+		p.Copies = copies
 		p.Depends = depends
 		p.Exclude = exclude
 		p.Check = check

@@ -31,14 +31,15 @@ const (
 	ballast = 48 << 20
 )
 
-// requestOptions are what publish and revert share.
+// requestOptions are what the commands that make a version share.
 type requestOptions struct {
 	request      control.Request
 	allowKeys    []string
 	allowPrivate []string
 }
 
-func (o *requestOptions) addFlags(cmd *cobra.Command) {
+// addRequestFlags adds those that need no source.
+func (o *requestOptions) addRequestFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	r := &o.request
 	flags.StringVarP(&r.Message, "message", "m", "", "the `text` that the log shows for this version")
@@ -47,6 +48,11 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
 	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
+}
+
+func (o *requestOptions) addFlags(cmd *cobra.Command) {
+	o.addRequestFlags(cmd)
+	flags := cmd.Flags()
 	flags.StringArrayVar(&o.allowKeys, "allow-key", nil, "publish the file at this `path` of the source even if it holds a Slipway key (repeatable)")
 	flags.StringArrayVar(&o.allowPrivate, "allow-private", nil, "publish the folders at and beneath this `path` of the source even if they are closed to others (repeatable)")
 }

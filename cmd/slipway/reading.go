@@ -40,7 +40,7 @@ type readFlags struct {
 
 func addReadFlags(cmd *cobra.Command) *readFlags {
 	f := new(readFlags)
-	cmd.Flags().StringVar(&f.version, "version", "", "read version `N` (or $SLIPWAY_VERSION; default: the newest on offer)")
+	cmd.Flags().StringVar(&f.version, "version", "", "read this `version` or tag (or $SLIPWAY_VERSION; default: the newest on offer)")
 	cmd.Flags().StringArrayVar(&f.mirrors, "mirror", nil, "use only the server at this `URL`; repeat it for more, in order")
 	return f
 }
@@ -85,7 +85,7 @@ func (f *readFlags) chosen(cmd *cobra.Command) (version uint64, named bool, err 
 	case text == "":
 		return 0, true, fail.As(fail.ErrUsage, `%s is set but empty: did "slipway pin" fail?`, source)
 	}
-	version, err = parseVersion(source, text)
+	version, err = f.resolve(cmd.Context(), source, text)
 	return version, true, err
 }
 

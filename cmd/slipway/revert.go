@@ -75,7 +75,7 @@ func (o *revertOptions) reversal(cmd *cobra.Command, args []string) (r publish.R
 	case given("run-in") && !given("run"):
 		return r, fail.As(fail.ErrUsage, "--run-in needs --run")
 	case r.Since:
-		r.Version, err = parseVersion("--to", o.to)
+		r.Version, err = new(readFlags).resolve(cmd.Context(), "--to", o.to)
 	default:
 		r.Version, err = parseVersion("N", args[0])
 	}

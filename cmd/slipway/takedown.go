@@ -81,7 +81,7 @@ func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
 		}
 		return 0, nil
 	}
-	version, err := parseVersion("--version", text)
+	version, err := new(readFlags).resolve(cmd.Context(), "--version", text)
 	if err == nil && version == 0 {
 		err = fail.As(fail.ErrNotFound, "there is no version 0")
 	}

@@ -35,10 +35,16 @@ type Checkpoint struct {
 	signed  trust.SignedCheckpoint
 	pos     Position
 	records *node
+	tags    []Tag // decoded from the records
 }
 
-func newCheckpoint(signed trust.SignedCheckpoint, records *node) *Checkpoint {
-	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records}
+// followedBy returns the checkpoint that some changes have made of c.
+func (c *Checkpoint) followedBy(signed trust.SignedCheckpoint, records *node, changes []record) (*Checkpoint, error) {
+	tags, err := c.tagsAfter(changes)
+	if err != nil {
+		return nil, err
+	}
+	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records, tags}, nil
 }
 
 // Signed returns the note, and what it says.
@@ -133,7 +139,7 @@ func Open(chain *trust.Chain, base *Checkpoint, data []byte) (*Checkpoint, error
 	if records.digest() != signed.Records || records.bytes() != signed.Size {
 		return nil, ErrMismatch
 	}
-	return newCheckpoint(signed, records), nil
+	return base.followedBy(signed, records, changes)
 }
 
 // readRecords reads to the end. The records must be in the table's order, and from checkpoints 1 to last.

@@ -22,12 +22,14 @@ type section byte
 
 const (
 	ancestors  section = 'a'
+	dates      section = 'd'
 	grants     section = 'g'
 	ids        section = 'i'
 	idsFrom    section = 'f'
 	members    section = 'm'
 	recoveries section = 'r'
 	stages     section = 's'
+	tags       section = 'n'
 	takedowns  section = 't'
 	versions   section = 'v'
 )
@@ -49,6 +51,7 @@ type Contents struct {
 	Cluster    Cluster
 	Takedowns  trust.SignedTakedowns
 	Recoveries []Recovery // oldest first
+	Tags       []Tag      // the deleted too
 	Stages     []Stage    // that are spreading
 }
 
@@ -228,7 +231,7 @@ func asNumber(value string) uint64 {
 
 // Contents decodes the checkpoint. It fails only for one that no origin would sign.
 func (c *Checkpoint) Contents() (Contents, error) {
-	var all Contents
+	all := Contents{Tags: c.Tags()}
 	var err error
 	table := c.table()
 	if all.Versions, err = readRing(table, versions, readVersion); err != nil {

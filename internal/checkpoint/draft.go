@@ -59,6 +59,9 @@ func (d *Draft) Add(all Contents) {
 	for _, g := range all.Grants {
 		d.SetGrant(g)
 	}
+	for _, t := range all.Tags {
+		d.SetTag(t)
+	}
 	d.SetCluster(all.Cluster)
 	d.SetStages(all.Stages)
 	d.SetTakedowns(all.Takedowns)
@@ -119,5 +122,5 @@ func (d *Draft) Sign(chain *trust.Chain, signer trust.Signer) (*Checkpoint, erro
 	if err != nil {
 		return nil, err
 	}
-	return newCheckpoint(signed, records), nil
+	return d.base.followedBy(signed, records, changes)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"iter"
@@ -62,27 +63,7 @@ func withoutMetadata(e manifest.Entry) manifest.Entry {
 
 // Unfold merges the changes that the folds stand for into the listed ones.
 func (f *Folding) Unfold(ctx context.Context, head manifest.Tree, listed changeSeq) iter.Seq2[manifest.Change, error] {
-	return func(yield func(manifest.Change, error) bool) {
-		next, stop := iter.Pull2(listed)
-		defer stop()
-		ahead, aheadErr, more := next()
-		for implied, err := range f.implied(ctx, head) {
-			overridden := false
-			for more && (aheadErr != nil || manifest.ComparePaths(ahead.Path, implied.Path) <= 0) {
-				if !yield(ahead, aheadErr) || aheadErr != nil {
-					return
-				}
-				overridden = ahead.Path == implied.Path
-				ahead, aheadErr, more = next()
-			}
-			if !overridden && (!yield(implied, err) || err != nil) {
-				return
-			}
-		}
-		for more && yield(ahead, aheadErr) && aheadErr == nil {
-			ahead, aheadErr, more = next()
-		}
-	}
+	return manifest.MergeChanges(f.implied(ctx, head), listed, func(implied, own manifest.Change) manifest.Change { return cmp.Or(own, implied) })
 }
 
 func (f *Folding) implied(ctx context.Context, head manifest.Tree) changeSeq {

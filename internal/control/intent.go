@@ -20,6 +20,8 @@ type Intent struct {
 	Exclusions *Exclusions `json:"exclusions,omitempty"`
 	// Delete are the paths that the user named for deletion. No exclusion protects what lies there.
 	Delete []Path `json:"delete,omitempty"`
+	// Copies stand for more changes than the request lists.
+	Copies *Copies `json:"copies,omitempty"`
 	// Unlink are the symlinks that the user has knowingly replaced by folders.
 	Unlink []Path `json:"unlink,omitempty"`
 	// Depends are paths at and beneath which the head must still have all that Base has.
@@ -99,6 +101,8 @@ type Notes struct {
 	Absent PathList `json:"absent,omitzero"`
 	// StillPublic are published paths that the source excludes, and that no published ignore file did.
 	StillPublic PathList `json:"still_public,omitzero"`
+	// Dangling are copied or moved symlinks that led somewhere, and from their new place don't.
+	Dangling PathList `json:"dangling,omitzero"`
 	// Unsearched says that there may be more of those, since the patterns were too costly to match.
 	Unsearched bool `json:"unsearched,omitempty"`
 }

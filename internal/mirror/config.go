@@ -33,6 +33,9 @@ type Config struct {
 	Seed          string         `toml:"seed"`
 	Once          bool           `toml:"once"`
 	TrustOwnDisk  bool           `toml:"trust_own_disk"`
+	// KeepTags lets readers of tagged versions use this mirror, and a recovery find them there. It is off since
+	// tags can double the disk needed for each full rebuild. Turn it on with room to spare. See journal/tags.md.
+	KeepTags bool `toml:"keep_tags"`
 	serve.Settings
 }
 

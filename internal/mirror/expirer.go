@@ -19,6 +19,8 @@ type expirer struct {
 	store *store.Store
 	wake  chan struct{}
 	clock func() uptime
+	// tagged reports whether a tag keeps a version here.
+	tagged func(version uint64) bool
 	// expiries counts the versions expired since the process began.
 	expiries atomic.Uint64
 
@@ -45,6 +47,7 @@ func openExpirer(s *store.Store) (*expirer, error) {
 		return nil, err
 	}
 	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime, pages: pages, retentionState: state}
+	k.tagged = func(uint64) bool { return false }
 	held := s.VersionNumbers()
 	k.Ledger.Terms = slices.DeleteFunc(k.Ledger.Terms, func(t retention.Term) bool {
 		_, found := slices.BinarySearch(held, t.Version)
@@ -92,6 +95,20 @@ func (k *expirer) switched(root trust.SignedRoot) {
 	}
 }
 
+// addTagged takes an old version that has been fetched for a tag.
+func (k *expirer) addTagged(root trust.SignedRoot) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.Ledger.AddSpared(root.Version, root.Retention)
+	k.wakeUp()
+}
+
+func (k *expirer) isSpared(version uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.Ledger.IsSpared(version)
+}
+
 func (k *expirer) hold(version uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -132,6 +149,7 @@ func (k *expirer) tickInterval() (every time.Duration, counting bool) {
 func (k *expirer) advance(elapsed time.Duration) error {
 	k.mu.Lock()
 	k.Ledger.Advance(elapsed)
+	k.Ledger.Spare(k.tagged)
 	due := k.Ledger.Due()
 	k.mu.Unlock()
 	if err := k.store.Expire(due...); err != nil {
@@ -185,7 +203,7 @@ func (k *expirer) advanceUnserved(elapsed time.Duration) error {
 func (k *expirer) dropUnserved() error {
 	newest, _ := k.store.Newest()
 	for _, version := range k.Ledger.Versions() {
-		if k.UnservedFrom <= version && version < newest.Version {
+		if k.UnservedFrom <= version && version < newest.Version && !k.tagged(version) {
 			if err := k.store.Drop(version); err != nil {
 				return err
 			}

@@ -127,6 +127,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.expirer, err = openExpirer(m.store); err != nil {
 		return err
 	}
+	m.expirer.tagged = m.keepsTagged
 	if m.fleet != nil {
 		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
 			return err
@@ -184,6 +185,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.patches.Run,
 		m.enforceTakedowns,
 		m.applyReloads,
+		m.newTagKeeper().run,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },

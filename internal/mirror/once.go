@@ -49,12 +49,13 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		return Synced{}, errors.Join(m.explainFull(err), m.expirer.advanceUnserved(time.Since(started)), m.board.Save())
 	}
 	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
+	tagErr := m.newTagKeeper().fetchAll(ctx)
 	cleanUpBegan := time.Now()
 	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
 	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone
 		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
 	}
-	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, m.board.Save())
+	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, tagErr, m.board.Save())
 }
 
 // checkNotCutOff fails if the mirror only seems up to date, because a retired key signed its version.

@@ -46,6 +46,9 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if err := p.receiveChanges(ctx, body); err != nil {
 		return err
 	}
+	if err := p.expandCopies(ctx); err != nil {
+		return err
+	}
 	p.draft.judge = p.newJudge(base)
 	return nil
 }
@@ -55,19 +58,29 @@ func (p *publication) receiveChanges(ctx context.Context, body io.Reader) error 
 	if err := p.ReadIntent(body); err != nil {
 		return err
 	}
-	spool, err := openSpool(p.spoolDir, body, func(bytes int) error {
-		p.replica.leases.Charge(p.upload, bytes)
-		return p.replica.leases.CheckQuota(p.upload)
-	})
+	if err := p.spoolChanges(body); err != nil {
+		return err
+	}
+	if p.Folding != nil {
+		return p.unfold(ctx)
+	}
+	return nil
+}
+
+func (p *publication) chargeSpool(bytes int) error {
+	p.replica.leases.Charge(p.upload, bytes)
+	return p.replica.leases.CheckQuota(p.upload)
+}
+
+// spoolChanges makes a stream the request's changes.
+func (p *publication) spoolChanges(stream io.Reader) error {
+	spool, err := openSpool(p.spoolDir, stream, p.chargeSpool)
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
 	}
 	p.onClose(spool.close)
 	p.changes = func(ctx context.Context) changeSeq {
 		return control.Stream(bufio.NewReaderSize(&spoolReader{spool: spool, ctx: ctx}, 64<<10), manifest.ReadChange)
-	}
-	if p.Folding != nil {
-		return p.unfold(ctx)
 	}
 	return nil
 }

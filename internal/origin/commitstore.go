@@ -12,7 +12,7 @@ import (
 // newJudge prepares the request for package commit.
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
 	return commit.New(commitStore{p}, commit.Request{
-		Request: p.Request, Grant: p.grant, BaseTree: base, Staged: p.staged,
+		Request: p.Request, Grant: p.grant, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
 		Changes: func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})
 }

@@ -174,7 +174,7 @@ func (d *draft) item() sequencer.Item {
 // notes returns the result's, or nil.
 func (d *draft) notes() *control.Notes {
 	notes := d.result.Notes
-	if notes.Absent.Total+notes.StillPublic.Total == 0 && !notes.Unsearched {
+	if notes.Absent.Total+notes.StillPublic.Total+notes.Dangling.Total == 0 && !notes.Unsearched {
 		return nil
 	}
 	return &notes

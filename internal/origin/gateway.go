@@ -113,7 +113,7 @@ func (g *gateway) checkConfirmed(ctx context.Context, action standing.Action) er
 
 func actionOf(command state.Command) standing.Action {
 	switch {
-	case command.Verdicts() != nil, command.Staging != nil, command.Spread != nil:
+	case command.Tag != nil, command.Verdicts() != nil, command.Staging != nil, command.Spread != nil:
 		return standing.Publish
 	case command.Rotate != nil:
 		return standing.Rotate

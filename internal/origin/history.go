@@ -44,7 +44,7 @@ func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err e
 		s.histories = nil // a version has come and gone since the record was read
 	}
 	s.unfilled[dir] = roots[len(roots)-1].Version
-	if roots[0].Parent.IsZero() { // none has expired
+	if roots[len(roots)-1].Version == uint64(len(roots)) { // none has expired
 		return true, nil
 	}
 	if s.histories == nil {

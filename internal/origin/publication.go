@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -37,6 +38,10 @@ type publication struct {
 
 	changes func(context.Context) changeSeq // set by openChanges; each call starts from the first change
 	draft   *draft
+
+	// uploaded are those of the changes that bring content. The others are the expansion's, which may be nil.
+	uploaded  func(context.Context) changeSeq
+	expansion *commit.Expansion
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing
@@ -116,7 +121,7 @@ func (p *publication) earlierResult() (state.Result, bool) {
 // It leaves anything doubtful to prepare, and so does an origin that is short of room: an entry that the
 // followers can't store would block the log, and with it the expiry that could make some.
 func (p *publication) prepareSmall(ctx context.Context) bool {
-	if !p.replica.hasGroups() || !p.succession.quorumHasRoom() {
+	if p.expansion != nil || !p.replica.hasGroups() || !p.succession.quorumHasRoom() {
 		return false
 	}
 	defer p.activity.begin()()
@@ -167,7 +172,7 @@ func (p *publication) prepare(ctx context.Context) error {
 		local.Go(func() error {
 			defer p.activity.begin()()
 			p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
-			return p.checker.CheckFiles(localCtx, p.changes(localCtx))
+			return p.checker.CheckFiles(localCtx, p.uploaded(localCtx))
 		})
 	}
 	local.Go(func() error {

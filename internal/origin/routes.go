@@ -32,6 +32,7 @@ func (n *node) routes() http.Handler {
 	control.HandleStagedObjects(mux, newStageReader(n.publishes).readObjects)
 	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
 	control.DropStage.Handle(mux, n.publishes.dropStage)
+	control.Tag.Handle(mux, n.gateway.tag)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
 
 	handleCommand(n.admin, mux, control.AddGrant, func(g control.Grant) state.Command { return state.Command{Grant: &g} })

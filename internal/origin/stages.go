@@ -86,7 +86,7 @@ func (p *publication) checkStagedFiles(ctx context.Context) error {
 	p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
 	orders := p.replica.takedowns()
 	return p.checker.CheckFiles(ctx, func(yield func(manifest.Change, error) bool) {
-		for c, err := range p.changes(ctx) {
+		for c, err := range p.uploaded(ctx) {
 			if takenDown := orders.Check(c.New.Sum); takenDown != nil {
 				err = fmt.Errorf("%q can't be staged: its bytes were %w", c.Path, takenDown)
 			}

@@ -61,13 +61,18 @@ func Open(ctx context.Context, name string) (*os.File, error) {
 // Read yields the paths listed in the named file, or in stdin for "-". It ends
 // with ctx, even while the list is a pipe that has nothing to give.
 func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+	return ReadAs(ctx, name, stdin, nul, Clean)
+}
+
+// ReadAs is Read for a list whose entries are more than one path.
+func ReadAs[T any](ctx context.Context, name string, stdin io.Reader, nul bool, entry func(string) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		source := stdin
 		label := "standard input"
 		if name != "-" {
 			file, err := Open(ctx, name)
 			if err != nil {
-				yield("", err)
+				yield(*new(T), err)
 				return
 			}
 			defer file.Close()
@@ -81,7 +86,7 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 			_, err := io.Copy(w, source)
 			w.CloseWithError(err)
 		}()
-		for p, err := range parse(r, label, nul) {
+		for p, err := range parse(r, label, nul, entry) {
 			err = cmp.Or(context.Cause(ctx), err)
 			if !yield(p, err) || err != nil {
 				return
@@ -92,8 +97,8 @@ func Read(ctx context.Context, name string, stdin io.Reader, nul bool) iter.Seq2
 
 // parse takes a NUL-separated list byte for byte. A list of lines may have a
 // byte order mark, any kind of line end and blank lines.
-func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
+func parse[T any](r io.Reader, name string, nul bool, entry func(string) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		unit := "entry"
 		split := SplitNUL
 		if !nul {
@@ -104,11 +109,11 @@ func parse(r io.Reader, name string, nul bool) iter.Seq2[string, error] {
 		scanner := bufio.NewScanner(r)
 		scanner.Split(split)
 		n := 1
-		refuse := func(err error) { yield("", fail.As(fail.ErrUsage, "%s, %s %d: %w", name, unit, n, err)) }
+		refuse := func(err error) { yield(*new(T), fail.As(fail.ErrUsage, "%s, %s %d: %w", name, unit, n, err)) }
 		for ; scanner.Scan(); n++ {
 			if text := scanner.Text(); text == "" || (!nul && strings.Trim(text, " \t") == "") {
 				continue
-			} else if p, err := Clean(text); err != nil {
+			} else if p, err := entry(text); err != nil {
 				refuse(err)
 				return
 			} else if !yield(p, nil) {

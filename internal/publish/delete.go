@@ -2,6 +2,7 @@ package publish
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -10,7 +11,11 @@ import (
 
 // deletes reports whether a path is at or beneath one that the user has named for deletion.
 func (p *Publisher) deletes(path string) bool {
-	return slices.ContainsFunc(p.Delete, func(deleted string) bool { return manifest.Within(path, deleted) })
+	for ; ; path = path[:max(0, strings.LastIndexByte(path, '/'))] {
+		if _, found := slices.BinarySearch(p.Delete, path); found || path == "" {
+			return found
+		}
+	}
 }
 
 // changes yields what a request sends: the edits, and the deletions asked for.

@@ -16,7 +16,8 @@ import (
 // newDraft starts one attempt's request.
 func (p *Publisher) newDraft() *draft {
 	d := &draft{request: p.Request, edits: workcopy.NewEdits(p.StateDir)}
-	d.request.Intent = new(control.Intent)
+	d.request.Intent = &control.Intent{Copies: p.Copies}
+	slices.Sort(p.Delete) // for [Publisher.deletes]
 	for _, deleted := range p.Delete {
 		d.request.Intent.Delete = append(d.request.Intent.Delete, d.inScope(deleted))
 	}
@@ -124,6 +125,7 @@ func (p *Publisher) showNotes(notes *control.Notes) {
 	}
 	warn("the repository has no such path to delete", notes.Absent)
 	warn("an excluded path is still public; to remove it, run slipway publish --delete PATH --base N, with no tree", notes.StillPublic)
+	warn("a symlink leads nowhere from its new place", notes.Dangling)
 	if notes.Unsearched {
 		p.Logger.Warn("excluded paths may still be public: there are too many patterns to search for them; look with slipway ls -R")
 	}

@@ -77,6 +77,8 @@ type Publisher struct {
 	Prefix *string
 	// Delete names paths to delete, in a publish with no working copy.
 	Delete []string
+	// Copies, unless nil, are made at the origin, likewise.
+	Copies *control.Copies
 	// Depends names paths that must still have all that the request's base has.
 	Depends []Dependency
 	// Exclude, unless nil, leaves paths out, and so do the source's ignore files.

@@ -136,7 +136,7 @@ func (box *receiptOutbox) digest(name string, all changes) (object.ID, error) {
 	if r := box.Request; r.Stage != "" || r.FromStage.Name != "" {
 		terms += fmt.Sprintf("stage %q from %q\n", r.Stage, r.FromStage)
 	}
-	return digestChanges(terms, all)
+	return digestChanges(terms+box.Copies.Digest(), all)
 }
 
 func digestChanges(terms string, all changes) (object.ID, error) {

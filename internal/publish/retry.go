@@ -73,13 +73,16 @@ func (p *Publisher) headHas(ctx context.Context, d *draft, from control.StageRev
 		return false, err
 	}
 	var intent *control.Intent
-	if d.dependsOnExclusions() {
+	if d.dependsOnExclusions() || p.Copies != nil {
 		intent = d.request.Intent
 	}
 	outcome, err := p.Origin.Publish(ctx, control.Request{
 		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent, Stage: d.request.Stage, FromStage: from,
 		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true,
 	}, p.changes(d.edits))
+	if p.Copies != nil && errors.Is(err, fail.ErrNotFound) { // as after a move, so this can only be a retry
+		return true, nil
+	}
 	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err
 }
 

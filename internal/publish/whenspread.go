@@ -68,7 +68,7 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	if err != nil || ticket.NameUsed {
 		return nil, err
 	}
-	digest, err := digestChanges(fmt.Sprintf("%q %v", ticket.Publisher, request.Folding), all)
+	digest, err := digestChanges(fmt.Sprintf("%q %v", ticket.Publisher, request.Folding)+request.Intent.Copies.Digest(), all)
 	if err != nil {
 		return nil, err
 	}

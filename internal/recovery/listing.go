@@ -73,7 +73,8 @@ func (s *survey) list(ctx context.Context, server *server, log logged, newest ui
 	ask := s.rootsOf(server, status)
 	var versions []uint64
 	keys := s.chain.Latest()
-	for version := keys.Before(newest + 1); version > log.head() && version >= status.Oldest; version = keys.Before(version) {
+	gaps := server.Gaps(ctx)
+	for version := keys.Before(newest + 1); version > log.head() && version >= status.Oldest; version = gaps.Skip(keys.Before(version)) {
 		if len(versions) == maxListed {
 			return fmt.Errorf("it has numbers from %d to %d, which are too many to ask for; if a stolen key signed the last, give --up-to", status.Oldest, newest)
 		}

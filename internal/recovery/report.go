@@ -41,7 +41,9 @@ type Report struct {
 
 	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
 	Stages     []string `json:"stages,omitempty"`
-	LostStages []string `json:"lost_stages,omitempty"`
+	LostStages []string `json:"lost_stages,omitempty"` // LostTags have been deleted, since their versions could not be kept. The names stay taken.
+	LostTags   []string `json:"lost_tags,omitempty"`
+
 	// Takedowns are the orders that the log lacked.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
 	// These count the keys in each state.
@@ -88,6 +90,9 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	}
 	for _, stage := range p.LostStages {
 		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
+	}
+	for _, tag := range p.LostTags {
+		report.LostTags = append(report.LostTags, tag.Name)
 	}
 	keys := map[checkpoint.GrantState]int{}
 	for _, g := range p.Grants {
@@ -154,6 +159,7 @@ func (r Report) Text() string {
 func (r Report) addLosses(text *lines) {
 	text.addIf(r.Damaged, `Some of its files are damaged. Publish those that "slipway verify" finds again: until then no new member can catch up.`)
 	text.addIf(len(r.Unreadable) > 0, "These earlier versions could not be kept, so they have expired: %v.", r.Unreadable)
+	text.addIf(len(r.LostTags) > 0, "These tags could not be kept, and their names can't be used again: %s.", strings.Join(r.LostTags, ", "))
 	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
 	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)
 	text.addIf(r.Parted > 0, "The two may have parted as early as version %d, so the numbers are withdrawn from there on.", r.Parted)

@@ -9,7 +9,7 @@
 //   - Superseded. Its deadline is one period after it was superseded. A read near the deadline
 //     is a "hold", which moves the deadline back by one [Extension], to at most two periods in
 //     all.
-//   - Due. Its deadline has passed. The caller expires it and then removes it.
+//   - Due. Its deadline has passed. The caller expires it and then removes it, unless a tag spares it.
 //
 // Invariant: a deadline never moves earlier, and one too far off to be written is [Forever].
 package retention
@@ -67,6 +67,8 @@ type Term struct {
 	// Holds raise it, but never past Limit.
 	Deadline time.Duration `json:"deadline,omitempty"`
 	Limit    time.Duration `json:"limit,omitempty"`
+	// Spared says that its own time is over, and only a tag has kept it.
+	Spared bool `json:"spared,omitempty"`
 }
 
 // Add records a version, superseding those below it. Adding one again does nothing.
@@ -93,6 +95,37 @@ func (l *Ledger) Advance(elapsed time.Duration) {
 			t.Deadline = sum(l.Now, t.Period)
 			t.Limit = sum(t.Deadline, t.Period)
 		}
+	}
+}
+
+// Spare keeps tagged versions from being due. It follows each Advance. One that
+// it has kept gets a whole period more once it is no longer tagged.
+func (l *Ledger) Spare(tagged func(version uint64) bool) {
+	for i := range len(l.Terms) - 1 {
+		t := &l.Terms[i]
+		if due := t.Deadline != 0 && t.Deadline <= l.Now; (t.Spared || due) && tagged(t.Version) {
+			*t = Term{Version: t.Version, Period: t.Period, Spared: true}
+		}
+	}
+}
+
+// AddSpared is Add for an old version that is wanted only for a tag.
+func (l *Ledger) AddSpared(version uint64, period time.Duration) {
+	if i, found := l.search(version); !found {
+		l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period, Spared: true})
+	}
+}
+
+// IsSpared returns a version's [Term.Spared].
+func (l *Ledger) IsSpared(version uint64) bool {
+	i, found := l.search(version)
+	return found && l.Terms[i].Spared
+}
+
+// Restart gives a version a whole period from the next Advance, unless it has longer.
+func (l *Ledger) Restart(version uint64) {
+	if t := l.startedTerm(version); t != nil && t.Deadline <= sum(l.Now, t.Period) {
+		t.Deadline, t.Limit = 0, 0
 	}
 }
 

@@ -202,6 +202,8 @@ var routes = []route{
 	{wire.PathTakedowns, "takedowns", http.MethodGet, uplink.Announcing, (*Server).takedowns},
 	{wire.PathCheckpointNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).checkpointNote},
 	{wire.PathCheckpoint, "checkpoint", http.MethodGet, uplink.Reading, (*Server).checkpointAfter},
+	{wire.PathTag, "checkpoint", http.MethodGet, uplink.Reading, (*Server).tagProof},
+	{wire.PathGaps, "gaps", http.MethodGet, uplink.Reading, (*Server).gaps},
 	{wire.PathDisplacedNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).displacedNote},
 	{wire.PathDisplaced, "checkpoint", http.MethodGet, uplink.Reading, (*Server).displaced},
 	{"/latest", "latest", http.MethodGet, uplink.Reading, (*Server).latest},

@@ -206,7 +206,7 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 	defer release()
 	for _, version := range slices.Backward(s.Store.VersionNumbers()) {
 		// A version that a key list has voided supplies no file, but a download may have begun in it.
-		if version > newest || (sum.IsZero() && !s.offersFiles(version)) {
+		if version > newest || s.onlyTagged(version) || (sum.IsZero() && !s.offersFiles(version)) {
 			continue
 		}
 		if version <= searched {

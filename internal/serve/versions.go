@@ -54,6 +54,9 @@ func (s *Server) acquireHeld(version uint64) (root trust.SignedRoot, release fun
 		return root, nil, unavailable{err}
 	}
 	root, release, err = s.Store.AcquireWhole(version)
+	if errors.Is(err, fail.ErrExpired) && s.Board.State().Checkpoint.Keeps(version) {
+		err = store.ErrNotHeld
+	}
 	switch {
 	case errors.Is(err, fail.ErrExpired):
 		err = refusal{http.StatusGone, fmt.Sprintf(expiredText, version)}
@@ -130,13 +133,13 @@ func checkPathLength(path string) error {
 	return nil
 }
 
-// read answers /v/N/PATH.
+// read answers /v/N/PATH and /v/TAG/PATH.
 func (s *Server) read(w *reply, r *http.Request, rest string) error {
 	number, path, _ := strings.Cut(rest, "/")
 	if err := checkPathLength(path); err != nil {
 		return err
 	}
-	root, release, err := s.acquireNamed(number)
+	root, release, err := s.acquireInPath(r.Context(), number)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 
@@ -24,12 +23,10 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 			return
 		}
 		keys := s.reader.state.chain().Latest()
-		oldest := sync.OnceValues(func() (uint64, error) {
-			return retry(ctx, s.reader, true, func(ctx context.Context) (uint64, error) { return s.oldestRetained(ctx) })
-		})
+		var held holdings // nil until a whole batch has been asked for in vain
 		for next := keys.Before(s.root.Version); next > 0; {
 			var versions []uint64
-			for ; len(versions) < rootsAtOnce && next > 0; next = keys.Before(next) {
+			for ; len(versions) < rootsAtOnce && next > 0; next = held.highestFrom(keys.Before(next)) {
 				versions = append(versions, next)
 			}
 			found := false
@@ -39,16 +36,16 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 					return
 				}
 			}
-			if found || next == 0 {
+			if found || next == 0 || held != nil {
 				continue
 			}
-			last, err := oldest()
+			var err error
+			held, err = retry(ctx, s.reader, true, s.holdings)
 			if err != nil {
 				yield(trust.SignedRoot{}, fmt.Errorf("no server says which version is its oldest: %w", err))
-			}
-			if err != nil || next < last {
 				return
 			}
+			next = held.highestFrom(next)
 		}
 	}
 }
@@ -112,24 +109,50 @@ func (s *Session) isGone(ctx context.Context, said reply[struct{}], version uint
 	return err == nil && gone
 }
 
-// oldestRetained returns the lowest version on the named servers, or else on the origin.
-func (s *Session) oldestRetained(ctx context.Context) (uint64, error) {
+// A holding says which numbers one server may have.
+type holding struct {
+	oldest uint64
+	gaps   wire.Gaps
+}
+
+type holdings []holding
+
+// highestFrom returns the highest number up to a given one that may be held, or 0.
+func (all holdings) highestFrom(version uint64) (highest uint64) {
+	if all == nil {
+		return version
+	}
+	for _, h := range all {
+		if candidate := h.gaps.Skip(version); candidate >= h.oldest {
+			highest = max(highest, candidate)
+		}
+	}
+	return highest
+}
+
+// holdings returns those of the named servers, or else of the origin.
+func (s *Session) holdings(ctx context.Context) (all holdings, _ error) {
 	servers := s.servers.origins
 	if s.servers.named() {
 		servers = s.servers.mirrors
 	}
-	ask := func(ctx context.Context, c server) (wire.Status, error) { return c.Status(ctx) }
+	ask := func(ctx context.Context, c server) (h holding, _ error) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return h, err
+		}
+		return holding{status.Oldest, c.Gaps(ctx)}, nil
+	}
 	replies := hedge(ctx, [][]server{servers}, ask, anyAnswer, hedgeDelay)
-	oldest := uint64(math.MaxUint64)
 	for _, r := range replies {
-		if r.err == nil && r.value.Oldest > 0 {
-			oldest = min(oldest, r.value.Oldest)
+		if r.err == nil && r.value.oldest > 0 {
+			all = append(all, r.value)
 		}
 	}
-	if oldest == math.MaxUint64 || (s.servers.named() && anyBusy(replies)) {
-		return 0, refused(ctx, slices.DeleteFunc(replies, func(r reply[wire.Status]) bool { return r.err == nil }))
+	if all == nil || (s.servers.named() && anyBusy(replies)) {
+		return nil, refused(ctx, slices.DeleteFunc(replies, func(r reply[holding]) bool { return r.err == nil }))
 	}
-	return oldest, nil
+	return all, nil
 }
 
 // anyBusy reports whether a server is up, and asks to be tried again.

@@ -34,6 +34,8 @@ type Request struct {
 	BaseTree *object.ID
 	// Changes starts from the first change at each call.
 	Changes func(context.Context) Changes
+	// Expansion, unless nil, has supplied some of them.
+	Expansion *Expansion
 	// Staged is the same for the changes of FromStage, or nil.
 	Staged func(context.Context) Changes
 }

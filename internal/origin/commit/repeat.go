@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -41,7 +42,7 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	if err != nil {
 		return err
 	}
-	if earlier.Made && !touched {
+	if earlier.Made && !touched && c.intent.Copies == nil {
 		return differs("changed nothing in %q", c.Scope)
 	}
 	if c.Undoes != "" {
@@ -60,6 +61,11 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	}
 	if earlier.Undoes != "" && (m.shared != examples{} || m.extra != examples{}) {
 		return differs("is a revert %s", earlier.Undoes)
+	}
+	if c.intent.Copies != nil && c.Expansion == nil {
+		if err := m.noteCopies(ctx); err != nil {
+			return err
+		}
 	}
 	if path := m.difference(); path != "" {
 		return differs("didn't change %q", path)
@@ -194,5 +200,40 @@ func (m *pathMatch) noteUnasked(ctx context.Context, path string) error {
 		}
 	}
 	m.lacking.add(path)
+	return nil
+}
+
+// noteCopies looks for a copy or move that the earlier request didn't make. It can't be expanded, since its source may be gone.
+func (m *pathMatch) noteCopies(ctx context.Context) error {
+	var changed readSet // and the folders above
+	for path, err := range m.earlier.Paths {
+		if err != nil {
+			return err
+		}
+		for dir := string(path); dir != ""; dir = parentOf(dir) {
+			changed.add(dir, false)
+		}
+	}
+	slices.Sort(changed.hashes)
+	for c, err := range m.intent.Copies.All() {
+		if err != nil {
+			return err
+		}
+		source, err := m.tree.Find(ctx, c.Source)
+		if err != nil {
+			return err
+		}
+		path := destinationOf(c, source)
+		held, err := m.tree.Find(ctx, path)
+		if err != nil {
+			return err
+		}
+		// It may have found nothing to change there.
+		sourceKnown := source.Kind != manifest.Absent && m.intent.Copies.Version == 0
+		alike := held.Kind != manifest.Absent && (!sourceKnown || (held.Same(source) && held.Count >= source.Count))
+		if (path != "" && !changed.has(path) && !alike) || (c.Move && !changed.has(c.Source)) {
+			m.extra.add(cmp.Or(path, c.Source))
+		}
+	}
 	return nil
 }

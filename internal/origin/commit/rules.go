@@ -11,6 +11,7 @@ import (
 var rules = []func(*trial) rule{
 	withinGrant,
 	nothingTakenDown,
+	copiesAsMeant,
 	scopeAsExpected,
 	dependenciesIntact,
 	deletionsTakeEffect,

@@ -23,10 +23,10 @@ func (t *trial) refuseTakenDown(_ context.Context, c manifest.Change) error {
 	return nil
 }
 
-// refuseErased refuses a revert that restores a file which a takedown has erased. Lifting
-// the order brings no bytes back, and a revert uploads none.
+// refuseErased refuses a revert or copy that restores a file which a takedown has erased. Lifting
+// the order brings no bytes back, and neither uploads any.
 func (t *trial) refuseErased(_ context.Context, c manifest.Change) error {
-	restored := t.Undoes != "" && c.New.Kind == manifest.File && c.New.Stamp > 0
+	restored := (t.Undoes != "" || t.isCopy(c)) && c.New.Kind == manifest.File && c.New.Stamp > 0
 	if !restored {
 		return nil
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/trust"
@@ -29,6 +30,8 @@ type Restart struct {
 	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
 	// Cluster is the new one. The first leader corrects it.
 	Cluster checkpoint.Cluster `json:"cluster,omitzero"`
+	// Tags are all the names that are taken. The version of each that isn't deleted is retained.
+	Tags []checkpoint.Tag `json:"tags,omitempty"`
 	// HeedsFrom is this recovery's [checkpoint.Recovery.HeedsFrom]. See late.go.
 	HeedsFrom uint64 `json:"heeds_from,omitempty"`
 }
@@ -60,6 +63,7 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 		IDs: s.Requests.idsSince(0), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
 		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
 	}
+	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
 		all.Versions = append(all.Versions, checkpoint.Version{Number: root.Version, Root: root.ID()})
 		if epoch := trust.Epoch(root.Version); epoch > trust.Epoch(root.Version-1) {
@@ -84,11 +88,12 @@ type unsigned struct {
 	requestsFrom uint64 // see [requests.count]
 	grants       bool
 	takedowns    bool
+	tag          *checkpoint.Tag
 	stages       bool
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
-func (s *State) signChanges() error {
+func (s *State) signChanges(now time.Time) error {
 	changed := s.unsigned
 	if s.ClusterVersion() < Version6 || !s.Founded() {
 		return nil
@@ -100,6 +105,10 @@ func (s *State) signChanges() error {
 	first, _ := s.findRoot(s.checkpoint.Signed().Version + 1)
 	for _, root := range s.roots[first:] {
 		draft.AddVersion(checkpoint.Version{Number: root.Version, Root: root.ID()})
+		s.noteDate(draft, root.Root, now)
+	}
+	if changed.tag != nil {
+		draft.SetTag(*changed.tag)
 	}
 	for _, id := range s.Requests.idsSince(changed.requestsFrom) {
 		draft.AddID(id)

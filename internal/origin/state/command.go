@@ -44,6 +44,8 @@ type Command struct {
 	Staging   *Staging               `json:"staging,omitempty"`
 	Spread    *control.StageRevision `json:"spread,omitempty"`
 	Drop      *control.StageDrop     `json:"drop,omitempty"`
+	Tag       *control.Tagging       `json:"tag,omitempty"`
+	LateTag   *checkpoint.Tag        `json:"late_tag,omitempty"`
 	// DateList asks for the date of a mirror list that is made at this time.
 	DateList time.Time `json:"date_list,omitzero"`
 

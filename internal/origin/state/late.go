@@ -17,6 +17,7 @@ import (
 //   - Its revocations and takedowns take effect. Its lifts don't.
 //   - Of keys that the origin doesn't know, a mirror's comes into force and a publisher's is
 //     suspended. Either is of use only with a certificate that the admin issued.
+//   - The names of its tags are taken.
 //
 // Whoever has the retired key could thus revoke any key and erase any file. So this holds only
 // for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
@@ -73,6 +74,9 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 	by := credential.Identity{Role: credential.Admin, Name: recoverer}
 	for _, g := range s.lateGrants(found.Grants) {
 		commands = append(commands, Command{By: by, LateGrant: &g})
+	}
+	for _, t := range s.lateTags(found.Tags) {
+		commands = append(commands, Command{By: by, LateTag: &t})
 	}
 	known := slices.Concat(identify(s.takedowns.Orders), s.Late.Orders)
 	for i, id := range identify(found.Takedowns.Orders) {
@@ -144,5 +148,5 @@ func (s *State) describeLateGrant(act *control.Act, g control.Grant) {
 }
 
 func (c Command) isLate() bool {
-	return c.LateGrant != nil || (c.Takedown != nil && c.Takedown.Late != nil)
+	return c.LateGrant != nil || c.LateTag != nil || (c.Takedown != nil && c.Takedown.Late != nil)
 }

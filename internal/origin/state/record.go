@@ -68,6 +68,8 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
 	case s.takedowns.Serial != orders.Serial:
 		s.describeOrder(&entry.Act, c)
+	case s.unsigned.tag != nil:
+		describeTag(&entry.Act, *s.unsigned.tag)
 	case c.LateGrant != nil && !reflect.DeepEqual(beforeLate, s.allGrants()):
 		s.describeLateGrant(&entry.Act, c.LateGrant.Grant)
 	case s.countGrants(c) > grants:

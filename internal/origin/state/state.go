@@ -189,7 +189,7 @@ func (s *State) apply(c Command, execute func(Command) Result) (result Result) {
 	if c.Recover != nil && result.Err == nil {
 		return Result{Err: s.restartCheckpoints(c.Recover.Checkpoint)}
 	}
-	if err := s.signChanges(); err != nil {
+	if err := s.signChanges(c.Time); err != nil {
 		return Result{Err: err}
 	}
 	return result
@@ -210,6 +210,10 @@ func (s *State) execute(c Command) Result {
 		err = s.spreadStage(c.By, *c.Spread)
 	case c.Drop != nil:
 		err = s.dropStage(c.By, *c.Drop)
+	case c.Tag != nil:
+		return s.tag(c.By, *c.Tag)
+	case c.LateTag != nil:
+		s.takeLateTag(*c.LateTag)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Tick != nil:
@@ -288,6 +292,7 @@ func (s *State) tick(t Tick) {
 	for _, version := range t.Holds {
 		s.Ledger.Hold(version)
 	}
+	s.Ledger.Spare(s.checkpoint.Keeps)
 	s.drop(s.Ledger.Due())
 }
 

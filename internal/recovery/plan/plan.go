@@ -29,6 +29,8 @@ type Plan struct {
 	Lost []string
 	// LostStages were spreading, and are at revisions that no log or backup has.
 	LostStages []checkpoint.Stage
+	// LostTags are those that it deletes, since their versions can't be kept.
+	LostTags []checkpoint.Tag
 	// Exports are the histories whose changes are left out of the head.
 	Exports []Export
 
@@ -85,7 +87,7 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 		return Plan{}, err
 	}
 	d := &decision{Evidence: e, Choices: c}
-	for _, step := range []func() error{d.settleKeys, d.openAccounts, d.chooseContent, d.checkNothingLater, d.checkAdoption, d.mergeOrders, d.chooseTrees} {
+	for _, step := range []func() error{d.settleKeys, d.openAccounts, d.chooseContent, d.checkNothingLater, d.checkAdoption, d.mergeOrders, d.chooseTrees, d.mergeTags} {
 		if err := step(); err != nil {
 			return Plan{}, err
 		}

@@ -37,6 +37,8 @@ const (
 	AcknowledgedVersions = "acknowledged-versions"
 	// DamagedFiles are the objects of which nobody gave a sound copy.
 	DamagedFiles = "damaged-files"
+	// TaggedVersions are those that have a tag, and that nobody has whole.
+	TaggedVersions = "tagged-versions"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.

@@ -1,0 +1,31 @@
+package control
+
+import (
+	"bufio"
+	"bytes"
+	"testing"
+)
+
+func FuzzCopyList(f *testing.F) {
+	f.Add([]byte("\x03a/b\x00c\x00"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		want, err := readCopy(bufio.NewReader(bytes.NewReader(data)))
+		if err != nil {
+			return
+		}
+		w := NewCopyWriter()
+		if err := w.Add(want); err != nil {
+			t.Fatal(err)
+		}
+		list, _ := w.Finish()
+		for cut := range len(list) + 1 {
+			var got Copy
+			for got, err = range (&Copies{List: list[:cut]}).All() {
+				continue
+			}
+			if whole := cut == len(list); whole != (err == nil) || (whole && got != want) {
+				t.Fatalf("%d of %d bytes ended with %+v, %v; want %+v", cut, len(list), got, err, want)
+			}
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// A Tagging gives a version a name or, with Delete, ends that.
+type Tagging struct {
+	Name    string `json:"name"`
+	Version uint64 `json:"version,omitempty"`
+	Delete  bool   `json:"delete,omitempty"`
+}
+
+// Tag returns the version that the name means.
+const Tag Call[Tagging, uint64] = "/v1/tag"
+
+// What the permanent record calls those.
+const (
+	Tagged   Action = "tag"
+	Untagged Action = "untag"
+)
+
+// Tag makes that call to the leader that was confirmed for a ticket. After [fail.ErrUnknownOutcome] it is safe to repeat.
+func (c *Client) Tag(ctx context.Context, ticket Ticket, t Tagging) (version uint64, _ error) {
+	body, err := json.Marshal(t)
+	if err != nil {
+		return 0, err
+	}
+	check := c.leaderCheck(ticket.ID)
+	sent := false
+	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		if err := check.require(try); err != nil {
+			return err
+		}
+		sent = true
+		return try.post(string(Tag), bytes.NewReader(body), &version)
+	})
+	if sent && errors.Is(err, fail.ErrUnavailable) {
+		return 0, fail.As(fail.ErrUnknownOutcome, "the change to the tag may or may not have been saved: %v", err)
+	}
+	return version, err
+}

@@ -1,0 +1,179 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	tagLeasePrefix = "tag/"
+	// tagShortageWait is how long a mirror fetches no tagged version after one has filled its disk.
+	tagShortageWait = 6 * time.Hour
+)
+
+// A tagKeeper fetches the tagged versions that a mirror has skipped or let expire, newest first.
+// It takes only those below the one on offer, so it never causes a switch.
+//
+// Few peers have such a version, and none is about to get it. So the keeper has a pool of its
+// own, with no routes, which stands still while the mirror is behind.
+type tagKeeper struct {
+	*Mirror
+	lease *lease
+	pool  *fetch.Pool
+}
+
+func (m *Mirror) newTagKeeper() *tagKeeper {
+	return &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit})}
+}
+
+// keepsTagged reports whether a tag keeps a version from expiring here.
+func (m *Mirror) keepsTagged(version uint64) bool {
+	return m.config.KeepTags && m.board.State().Checkpoint.Keeps(version)
+}
+
+func (k *tagKeeper) run(ctx context.Context) {
+	for retry := (backoff{longest: time.Minute}); ctx.Err() == nil; {
+		err := k.fetchAll(ctx)
+		if ctx.Err() != nil || !k.config.KeepTags {
+			return
+		}
+		k.health.report(keepingTags, err)
+		switch {
+		case errors.Is(err, store.ErrFull):
+			delay.For(ctx, tagShortageWait)
+		case err != nil:
+			retry.pause(ctx)
+		default:
+			retry.reset()
+			delay.For(ctx, time.Second)
+		}
+	}
+}
+
+// fetchAll keeps what it has of an unfinished version, unless the disk is full.
+func (k *tagKeeper) fetchAll(ctx context.Context) (failures error) {
+	for _, tag := range slices.Backward(k.lacking(k.board.State())) {
+		err := k.fetch(ctx, tag)
+		if err != nil {
+			failures = fmt.Errorf("tag %s: %w", tag.Name, err)
+		}
+		if errors.Is(err, store.ErrFull) {
+			return errors.Join(failures, k.lease.release(), k.store.Collect(ctx))
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if failures != nil {
+		return failures
+	}
+	return k.lease.release()
+}
+
+func (k *tagKeeper) lacking(state *bulletin.State) (tags []checkpoint.Tag) {
+	if !k.config.KeepTags {
+		return nil
+	}
+	held := k.store.VersionNumbers()
+	for _, tag := range state.Checkpoint.Tags() {
+		if _, found := slices.BinarySearch(held, tag.Number); !found && !tag.Deleted && tag.Number < state.Whole {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+func (k *tagKeeper) fetch(ctx context.Context, tag checkpoint.Tag) error {
+	root, err := k.rootOf(ctx, tag)
+	if err != nil {
+		return err
+	}
+	for err = errNewPlan; errors.Is(err, errNewPlan); {
+		err = k.sync(ctx, root)
+	}
+	if err != nil {
+		return err
+	}
+	if err := k.store.Commit(root); err != nil {
+		return err
+	}
+	k.expirer.addTagged(root)
+	return nil
+}
+
+func (k *tagKeeper) rootOf(ctx context.Context, tag checkpoint.Tag) (trust.SignedRoot, error) {
+	note, err := rootAt(ctx, k.sources.origins(), tag.Number)
+	if err != nil {
+		return trust.SignedRoot{}, err
+	}
+	root, err := k.board.Chain().OpenRoot(note)
+	if err != nil {
+		return root, err
+	}
+	if root.ID() != tag.Root {
+		return root, fail.As(fail.ErrCorrupt, "the origin's version %d is not the one that was tagged", tag.Number)
+	}
+	return root, nil
+}
+
+// sync returns errNewPlan when it is time for a new lease, since an old one also keeps what has expired meanwhile.
+func (k *tagKeeper) sync(ctx context.Context, root trust.SignedRoot) error {
+	ctx, end := k.board.BeginTransfer(ctx)
+	defer end()
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	beside.Go(func() { stop(k.giveWay(ctx, root)) })
+
+	k.pool.Use(fetch.Sources{Peers: asSources(k.sources.relays()), LastResorts: asSources(k.sources.origins())})
+	err := k.lease.renew(func() error {
+		return transfer.Survey(ctx, k.store, k.pool, trust.Root{Tree: root.Tree}, func(manifest.Ref) {})
+	})
+	if err == nil {
+		err = transfer.Sync(ctx, k.store, k.pool, root.Tree, transfer.SyncOptions{})
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// giveWay leaves the link and the disk to newer versions, and returns why the sync should stop.
+func (k *tagKeeper) giveWay(ctx context.Context, root trust.SignedRoot) error {
+	for renewal := time.Now().Add(max(time.Minute, root.Retention/16)); time.Now().Before(renewal); {
+		state := k.board.State()
+		resume := func() {}
+		switch {
+		case !state.Checkpoint.Keeps(root.Version):
+			return errors.New("it has been deleted")
+		case k.config.Once || state.Newest.Version <= state.Whole:
+		case k.health.status().DiskFull:
+			return store.ErrFull
+		default:
+			resume = k.pool.Pause()
+		}
+		running := delay.For(ctx, reviewEvery/5)
+		resume()
+		if !running {
+			return ctx.Err()
+		}
+	}
+	return errNewPlan
+}
+
+func (n node) OnlyTagged(version uint64) bool { return n.expirer.isSpared(version) }

@@ -1,0 +1,68 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/spill"
+)
+
+// expandCopies adds the changes that the request's copies and moves stand for. The
+// version that they come from is kept until the publish ends, even if it expires.
+func (p *publication) expandCopies(ctx context.Context) error {
+	p.uploaded = p.changes
+	if p.Intent == nil || p.Intent.Copies == nil {
+		return nil
+	}
+	if p.KeepTimes || p.Sync {
+		return fail.As(fail.ErrUsage, "a request with copies can neither sync nor keep times")
+	}
+	defer p.activity.begin()()
+	if err := p.gateway.confirm(ctx); err != nil {
+		return err
+	}
+	root, err := p.acquire(ctx, cmp.Or(p.Intent.Copies.Version, p.Base, p.replica.head().Version))
+	if err != nil {
+		return fmt.Errorf("nothing can be copied: %w", err)
+	}
+	sorter := &chargedSorter{Sorter: spill.New(p.spoolDir), charge: p.chargeSpool}
+	from := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}
+	if p.expansion, err = commit.Expand(ctx, from, p.Intent, sorter); err != nil {
+		sorter.Close()
+		return err
+	}
+	r, w := io.Pipe()
+	p.onClose(func() { r.Close() })
+	go func() {
+		defer sorter.Close()
+		w.CloseWithError(control.WriteChanges(w, p.expansion.Merge(p.uploaded(ctx))))
+	}()
+	return p.spoolChanges(r)
+}
+
+// A chargedSorter counts against the publisher's share of the disk, since a short request can copy any amount.
+type chargedSorter struct {
+	*spill.Sorter
+	charge        func(bytes int) error
+	size, charged int64
+}
+
+func (s *chargedSorter) Add(key, value []byte) error {
+	s.size += int64(len(key) + len(value))
+	if s.size > maxChangeBytes {
+		return fail.As(fail.ErrUsage, "nothing was published: the copies come to more changes than one publish may have")
+	}
+	if due := s.size - s.charged; due > spoolAbove {
+		s.charged = s.size
+		if err := s.charge(int(due)); err != nil {
+			return err
+		}
+	}
+	return s.Sorter.Add(key, value)
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// The state has its tags only in its checkpoint. Invariants:
+//   - A name's version never changes, and a deleted tag never comes back.
+//   - The version of every other tag is retained. It is then like any version to the
+//     store, and so to repairs, takedowns, backups and nodes that catch up.
+
+func (s *State) tag(by credential.Identity, t control.Tagging) Result {
+	grant, err := s.Authorize(by, credential.Publisher)
+	switch {
+	case err != nil:
+	case len(grant.Prefixes) > 0:
+		err = fail.As(control.ErrDenied, "a tag keeps the whole tree, and publisher %q is held to %q", grant.Name, grant.Prefixes)
+	case t.Delete:
+		t.Version, err = s.deleteTag(t.Name)
+	default:
+		err = s.addTag(t.Name, t.Version)
+	}
+	return Result{Settlement: control.Settlement{Outcome: control.Outcome{Version: t.Version}}, Err: err}
+}
+
+func (s *State) addTag(name string, version uint64) error {
+	if err := checkpoint.CheckTagName(name); err != nil {
+		return err
+	}
+	earlier, taken := s.checkpoint.Tag(name)
+	root, retained := s.Root(version)
+	switch {
+	case s.Halt != "": // what was lost may have had the name
+		return fail.As(fail.ErrUnavailable, "%s", s.Halt)
+	case earlier.Deleted:
+		return fail.As(fail.ErrConflict, "the deleted tag %s meant version %d, and a name is never used again", name, earlier.Number)
+	case taken && earlier.Number != version:
+		return fail.As(fail.ErrConflict, "the tag %s already means version %d", name, earlier.Number)
+	case taken:
+		return nil
+	case version == 0 || version > s.Head().Version:
+		return fail.As(fail.ErrNotFound, "there is no version %d", version)
+	case !retained:
+		return fail.As(fail.ErrExpired, "version %d has expired", version)
+	case len(s.checkpoint.Tags()) >= checkpoint.MaxTags:
+		return fail.As(fail.ErrUsage, "the repository has used all of its %d names for tags", checkpoint.MaxTags)
+	}
+	s.unsigned.tag = &checkpoint.Tag{
+		Name: name, Version: checkpoint.Version{Number: version, Root: root.ID()},
+		Since: s.checkpoint.PublishedAt(root.Root),
+	}
+	if i, _ := s.findRoot(version + 1); i < len(s.roots) && s.roots[i].Parent == root.ID() {
+		s.unsigned.tag.Until = s.checkpoint.PublishedAt(s.roots[i].Root)
+	}
+	return nil
+}
+
+// deleteTag leaves the version a whole retention, for its readers and for second thoughts.
+func (s *State) deleteTag(name string) (version uint64, _ error) {
+	tag, taken := s.checkpoint.Tag(name)
+	if !taken {
+		return 0, fail.As(fail.ErrNotFound, "there is no tag %.80q", name)
+	}
+	if !tag.Deleted {
+		tag.Deleted = true
+		s.unsigned.tag = &tag
+		s.Ledger.Restart(tag.Number)
+	}
+	return tag.Number, nil
+}
+
+// lateTags returns those of a late checkpoint's tags for which [State.takeLateTag] has work.
+func (s *State) lateTags(found []checkpoint.Tag) []checkpoint.Tag {
+	return slices.DeleteFunc(slices.Clone(found), func(t checkpoint.Tag) bool {
+		own, _ := s.checkpoint.Tag(t.Name)
+		return own.Deleted || own.Version == t.Version
+	})
+}
+
+// takeLateTag takes a name that a recovery missed. If that has since gone to another version, it ceases to mean either.
+func (s *State) takeLateTag(t checkpoint.Tag) {
+	own, taken := s.checkpoint.Tag(t.Name)
+	switch {
+	case taken && own.Version != t.Version:
+		_, _ = s.deleteTag(t.Name) // which is there
+	case !taken && len(s.checkpoint.Tags()) < checkpoint.MaxTags && checkpoint.CheckTagName(t.Name) == nil:
+		root, retained := s.Root(t.Number)
+		t.Deleted = t.Deleted || !retained || root.ID() != t.Root
+		s.unsigned.tag = &t
+	}
+}
+
+// noteDate puts the time of a new version into the checkpoint, and into the tags of the one before.
+func (s *State) noteDate(draft *checkpoint.Draft, root trust.Root, now time.Time) {
+	unix := root.Stamp
+	if now.Unix() > 0 {
+		unix = now.Unix()
+	}
+	draft.SetPublishedAt(root, unix)
+	for _, t := range s.checkpoint.TagsOf(root.Version - 1) {
+		t.Until = unix
+		draft.SetTag(t)
+	}
+}
+
+// tagsAfterRecovery ends the time of the version that the new head follows.
+func (s *State) tagsAfterRecovery(tags []checkpoint.Tag) []checkpoint.Tag {
+	tags = slices.Clone(tags)
+	for i, t := range tags {
+		if t.Until == 0 && t.Root == s.Head().Parent {
+			tags[i].Until = s.Head().Stamp
+		}
+	}
+	return tags
+}
+
+func describeTag(act *control.Act, t checkpoint.Tag) {
+	act.Action = control.Tagged
+	if t.Deleted {
+		act.Action = control.Untagged
+	}
+	act.Subject = fmt.Sprintf("%s of version %d", t.Name, t.Number)
+}

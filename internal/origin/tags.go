@@ -1,0 +1,30 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// tag serves [control.Tag].
+func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Tagging) (version uint64, _ error) {
+	if _, _, err := g.admit(ctx, from, credential.Publisher); err != nil {
+		return 0, err
+	}
+	if err := checkpoint.CheckTagName(t.Name); err != nil {
+		return 0, err
+	}
+	if g.replica.clusterVersion() < state.Version6 {
+		return 0, &control.RetryError{Reason: "tags need every origin node to run release 0.6.0 or later"}
+	}
+	result := g.propose(state.Command{By: from.Identity, Tag: &t})
+	return result.Outcome.Version, result.Err
+}
+
+// OnlyTagged is for [serve.TagKeeper].
+func (n *node) OnlyTagged(version uint64) bool {
+	return view(n.replica, func(s *state.State) bool { return s.Ledger.IsSpared(version) })
+}

@@ -1,0 +1,104 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// Tagged returns the version that a tag keeps. A name never means another, so any server's proof will do.
+func (r *Reader) Tagged(ctx context.Context, name string) (version uint64, _ error) {
+	if err := checkpoint.CheckTagName(name); err != nil {
+		return 0, err
+	}
+	open := func(chain *trust.Chain, proof []byte) (checkpoint.Tag, error) {
+		return checkpoint.OpenTag(chain, name, proof)
+	}
+	ask := func(ctx context.Context, c server) (checkpoint.Tag, error) {
+		proof, err := c.TagProof(ctx, name)
+		if err != nil {
+			return checkpoint.Tag{}, err
+		}
+		return verify(ctx, r, c, proof, open)
+	}
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (uint64, error) {
+		set := r.chooseServers(ctx)
+		replies := sweep(ctx, r, set, hedge(ctx, set.waves(), ask, anyAnswer, 0), ask)
+		for _, reply := range replies {
+			if reply.value.Deleted {
+				return 0, fail.As(fail.ErrExpired, "the tag %s, of version %d, has been deleted", name, reply.value.Number)
+			}
+			if reply.err == nil {
+				return reply.value.Number, nil
+			}
+		}
+		denies := func(said reply[checkpoint.Tag]) bool {
+			return set.isOrigin(said.from) && errors.Is(said.err, fail.ErrNotFound)
+		}
+		if slices.ContainsFunc(replies, denies) {
+			return 0, fail.As(fail.ErrNotFound, "there is no tag %s", name)
+		}
+		return 0, fmt.Errorf("no server knows the tag %s: %w", name, refused(ctx, replies))
+	})
+}
+
+// Checkpoint returns the origin's newest or, if mirrors were named, the first of theirs.
+func (r *Reader) Checkpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (*checkpoint.Checkpoint, error) {
+		set := r.known()
+		servers := set.origins
+		if set.named() {
+			servers = set.mirrors
+		}
+		// Asking for the head brings the key lists, and brings an origin node up to date.
+		_, from, err := first(ctx, growing(servers, 1), func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, !set.named()) })
+		if err != nil {
+			return nil, fmt.Errorf("no server gives a checkpoint: %w", err)
+		}
+		chain := r.state.chain()
+		signed, err := from.Checkpoint(ctx, chain, nil)
+		if errors.Is(err, fail.ErrNotFound) || (err == nil && signed.Position().KeySeq < chain.Seq()) {
+			return nil, fail.As(fail.ErrUnavailable, "%s has no checkpoint under the current key", from)
+		}
+		return signed, err
+	})
+}
+
+// HeadAt returns the version that was the head at the end of a second, by the origin's clock.
+func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ error) {
+	head, err := r.PinOrigin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer head.Close()
+	signed, err := r.Checkpoint(ctx)
+	if err != nil {
+		return 0, err
+	}
+	when := at.UTC().Format(time.RFC3339)
+	var next trust.SignedRoot
+	for root, err := range head.History(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		if signed.PublishedAt(root.Root) > at.Unix() {
+			next = root
+			continue
+		}
+		lasted := func(t checkpoint.Tag) bool { return t.Until > at.Unix() }
+		if next.Version == 0 || next.Parent == root.ID() || slices.ContainsFunc(signed.TagsOf(root.Version), lasted) {
+			return root.Version, nil
+		}
+		return 0, fail.As(fail.ErrExpired, "the version of %s has expired; the nearest that are kept are %d before it and %d after it", when, root.Version, next.Version)
+	}
+	if next.Parent.IsZero() && trust.Epoch(next.Version) == 0 {
+		return 0, fail.As(fail.ErrNotFound, "nothing had been published by %s", when)
+	}
+	return 0, fail.As(fail.ErrExpired, "the version of %s has expired; the oldest that is kept is %d", when, next.Version)
+}
