@@ -294,6 +294,7 @@ func (s *bench) addFiles(b *testing.B, first, count int) {
 			s.mu.Lock()
 			if p := s.lanes.content[0].pack; p != nil {
 				p.open = false
+				s.lanes.content[0].pack = nil
 			}
 			s.mu.Unlock()
 		}

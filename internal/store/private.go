@@ -47,8 +47,11 @@ func (d *discloser) Disclose(tree object.ID) {
 	}
 }
 
-// disclosePublicRefs is for after trees have been sealed again.
+// disclosePublicRefs is for a start, and for after trees have been sealed again.
 func (d *discloser) disclosePublicRefs() {
+	if !d.entries.keepsPrivate {
+		return
+	}
 	for _, ref := range d.refs.All() {
 		if ref.Kind.IsPublic() {
 			d.Disclose(ref.Tree)

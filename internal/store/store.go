@@ -171,6 +171,7 @@ func (s *Store) open() (err error) {
 		s.shut()
 		return err
 	}
+	s.disclosePublicRefs() // a checkpoint may have come between a tree's seals and its marks
 	return nil
 }
 

@@ -181,3 +181,18 @@ func TestMaintain(t *testing.T) {
 		}
 	})
 }
+
+func TestVersionIsPublicAfterARestartThoughNobodyAskedBefore(t *testing.T) {
+	t.Parallel()
+	options, tr := roomy(plainFS()), release(t, 1)
+	options.TakesUploads = true
+	s := open(t, options)
+	publish(t, s, 1, tr)
+	check(t, s.checkpoint())
+	kill(s)
+	s = open(t, options)
+	defer kill(s)
+	if !s.IsPublic(tr.objects[0].ID) {
+		t.Fatal("a version's file is private")
+	}
+}
