@@ -78,43 +78,67 @@ func reporting(cmd *cobra.Command, out string, measure func(out string, report *
 	return errors.Join(err, report.Save(out), report.Err())
 }
 
+// siteFlags are what every fleet on this machine takes.
+type siteFlags struct {
+	tree       func() standin.State
+	out        *string
+	mirrors    int
+	conditions fleet.Internet
+	memory     units.Bytes
+}
+
+func addSiteFlags(cmd *cobra.Command, mirrors int) *siteFlags {
+	f := &siteFlags{tree: addScaleFlags(cmd, 500, 1e6), out: addOutFlag(cmd), memory: 60e9}
+	cmd.Flags().IntVar(&f.mirrors, "mirrors", mirrors, "mirrors in the fleet")
+	cmd.Flags().Float64Var(&f.conditions.Loss, "loss", 1, "on the Internet fleet, multiply every loss rate by this")
+	cmd.Flags().StringVar(&f.conditions.Congestion, "congestion", "cubic", "on the Internet fleet, every host's congestion control; reno stands in for cubic where that isn't allowed")
+	cmd.Flags().Var(&f.memory, "memory", "the size of the tmpfs that holds all data")
+	return f
+}
+
+// A siteSystem runs on a fleet, and fills in the report.
+type siteSystem func(context.Context, *fleet.Site, *fleet.Report) error
+
+// run completes the options, builds that fleet and runs a system on it.
+func (f *siteFlags) run(cmd *cobra.Command, o fleet.Options, system siteSystem) error {
+	if f.mirrors < 1 || f.conditions.Loss < 0 {
+		return errors.New("--mirrors must be at least 1, and --loss can't be negative")
+	}
+	ctx := cmd.Context()
+	return network.Isolate(ctx, f.memory, func(hub *network.Hub, scratch string) error {
+		return reporting(cmd, *f.out, func(out string, report *fleet.Report) error {
+			o.Mirrors = f.mirrors
+			o.Tree = f.tree()
+			o.Scratch = scratch
+			o.Out = out
+			o.Progress = cmd.ErrOrStderr()
+			report.Seed = o.Tree.Seed
+			site, err := fleet.NewSite(ctx, hub, o)
+			if err != nil {
+				return err
+			}
+			report.Congestion = site.Congestion
+			return system(ctx, site, report)
+		})
+	})
+}
+
 // runOnSite makes cmd build the standard fleet and run a system on it.
-func runOnSite(cmd *cobra.Command, system func(context.Context, *fleet.Site, *fleet.Report) error) {
+func runOnSite(cmd *cobra.Command, system siteSystem) {
+	var o fleet.Options
 	schedule := addScheduleFlags(cmd)
-	tree := addScaleFlags(cmd, 500, 1e6)
-	out := addOutFlag(cmd)
-	mirrors := cmd.Flags().Int("mirrors", 600, "mirrors in the fleet")
-	distant := cmd.Flags().Bool("distant", false, "put round trips of 10 to 150 ms between fast mirrors, and up to 300 ms to slow ones")
-	uneven := cmd.Flags().Int("uneven", 0, "give each mirror one rate for both directions together, from `MBIT` to 2.4 times that")
+	site := addSiteFlags(cmd, 600)
+	cmd.Flags().BoolVar(&o.Distant, "distant", false, "put round trips of 10 to 150 ms between fast mirrors, and up to 300 ms to slow ones")
+	cmd.Flags().IntVar(&o.Uneven, "uneven", 0, "give each mirror one rate for both directions together, from `MBIT` to 2.4 times that")
 	internet := cmd.Flags().Bool("internet", false, "build the Internet fleet: regions, with delay and loss between them")
-	var conditions fleet.Internet
-	cmd.Flags().Float64Var(&conditions.Loss, "loss", 1, "with --internet, multiply every loss rate by this")
-	cmd.Flags().StringVar(&conditions.Congestion, "congestion", "cubic", "with --internet, every host's congestion control; reno stands in for cubic where that isn't allowed")
-	busy := cmd.Flags().Bool("busy", false, "drop each mirror's uplink to a tenth in one 10 s spell out of ten")
+	cmd.Flags().BoolVar(&o.Busy, "busy", false, "drop each mirror's uplink to a tenth in one 10 s spell out of ten")
 	cmd.MarkFlagsMutuallyExclusive("internet", "distant", "uneven")
 	cmd.MarkFlagsMutuallyExclusive("busy", "uneven")
-	memory := units.Bytes(60e9)
-	cmd.Flags().Var(&memory, "memory", "the size of the tmpfs that holds all data")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *mirrors < 1 || conditions.Loss < 0 {
-			return errors.New("--mirrors must be at least 1, and --loss can't be negative")
+		o.Schedule = *schedule
+		if *internet {
+			o.Internet = &site.conditions
 		}
-		ctx := cmd.Context()
-		return network.Isolate(ctx, memory, func(hub *network.Hub, scratch string) error {
-			return reporting(cmd, *out, func(out string, report *fleet.Report) error {
-				o := fleet.Options{Mirrors: *mirrors, Distant: *distant, Uneven: *uneven, Tree: tree(), Schedule: *schedule, Scratch: scratch, Out: out, Progress: cmd.ErrOrStderr()}
-				o.Busy = *busy
-				if *internet {
-					o.Internet = &conditions
-				}
-				report.Seed = o.Tree.Seed
-				site, err := fleet.NewSite(ctx, hub, o)
-				if err != nil {
-					return err
-				}
-				report.Congestion = site.Congestion
-				return system(ctx, site, report)
-			})
-		})
+		return site.run(cmd, o, system)
 	}
 }

@@ -28,6 +28,7 @@ func newLoadCommand() *cobra.Command {
 	addMirrorsFlag(cmd, &mirrorsFile)
 	cmd.Flags().Var(&o.Region, "region", "run only this region's share of the sessions: eu, us or asia")
 	addLoadFlags(cmd, &o)
+	cmd.Flags().IPSliceVar(&o.From, "from", nil, "`addresses` of this host, of which each session uses one (repeatable)")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "what the sessions follow from (default: random)")
 	cmd.Flags().DurationVar(&o.For, "for", 10*time.Minute, "how long to start sessions; 0 is until interrupted")
 	out := addOutFlag(cmd)
@@ -43,7 +44,7 @@ func newLoadCommand() *cobra.Command {
 		return reporting(cmd, *out, func(out string, report *fleet.Report) error {
 			o.Out = out
 			fmt.Fprintln(cmd.ErrOrStderr(), "recording sessions in", out)
-			sessions, err := load.Run(cmd.Context(), cmd.Context(), o)
+			sessions, err := load.Run(cmd.Context(), o)
 			report.Seed = o.Seed
 			report.Loads = []load.Report{sessions}
 			return err

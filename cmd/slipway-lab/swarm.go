@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/swarm"
@@ -37,15 +38,16 @@ func addPythonFlag(cmd *cobra.Command, python *string) {
 // swarmHost is what either kind of node is told.
 type swarmHost struct {
 	swarm.Node
-	self    string
-	run     *watchedRun
-	tree    standin.State
-	mirrors []roster.Mirror
+	self     string
+	run      *watchedRun
+	schedule *lag.Schedule
+	tree     standin.State
+	mirrors  []roster.Mirror
 }
 
 func swarmCommand(name, summary string, do func(*cobra.Command, swarmHost) error) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	h := swarmHost{run: addWatchedFlags(cmd)}
+	h := swarmHost{run: addWatchedFlags(cmd), schedule: addScheduleFlags(cmd)}
 	addPythonFlag(cmd, &h.Python)
 	cmd.Flags().StringVar(&h.self, "self", "", "this host's `URL`, which its watcher watches; BitTorrent uses the next port")
 	seed := cmd.Flags().Uint64("seed", 1, "what the data and the neighbours follow from")
@@ -79,7 +81,7 @@ func joinSwarm(cmd *cobra.Command, h swarmHost) error {
 		return nil
 	}
 	mirror := &swarm.Mirror{Node: h.Node, Neighbours: swarm.Neighbours(swarm.Members(h.mirrors), h.mirrors[i], h.tree.Seed),
-		First: h.tree, Publishes: h.run.schedule.Plan(h.tree), Torrent: swarm.Torrent}
+		First: h.tree, Publishes: h.schedule.Plan(h.tree), Torrent: swarm.Torrent}
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error {
 		return mirror.Run(ctx, func() { fmt.Fprintln(cmd.ErrOrStderr(), "waiting for the seed") })
@@ -96,6 +98,6 @@ func seedSwarm(cmd *cobra.Command, h swarmHost) error {
 	if err != nil {
 		return err
 	}
-	h.run.schedule.Settle += swarm.ConnectTime
-	return h.run.measure(cmd, seed, h.tree, members, []string{h.self})
+	h.schedule.Settle += swarm.ConnectTime
+	return h.run.measure(cmd, seed, lag.NewRecord(*h.schedule, h.tree, members), []string{h.self})
 }

@@ -37,7 +37,18 @@ func (c CLI) Run(ctx context.Context, args ...string) (string, error) {
 
 // Version runs a command that prints a version's number, such as pin or publish.
 func (c CLI) Version(ctx context.Context, args ...string) (uint64, error) {
-	return parseVersion(c.Run(ctx, args...))
+	return ParseNumber(c.Run(ctx, args...))
+}
+
+// Insist runs a command, and a few times more while its exit code says to.
+func (c CLI) Insist(ctx context.Context, args ...string) (output string, reruns int, err error) {
+	const mostReruns, unavailable, unknownOutcome = 3, 6, 8
+	for ; ; reruns++ {
+		output, err = c.Run(ctx, args...)
+		if code := ExitCode(err); reruns == mostReruns || (code != unavailable && code != unknownOutcome) {
+			return output, reruns, err
+		}
+	}
 }
 
 // Import publishes files as a tar stream, which only adds.
@@ -47,7 +58,7 @@ func (c CLI) Import(ctx context.Context, files iter.Seq[standin.File]) (uint64, 
 	go func() { w.CloseWithError(standin.WriteTar(ctx, w, files)) }()
 	cmd := c.Command("publish", "--tar", "-")
 	cmd.Stdin = r
-	return parseVersion(cmd.Output(ctx))
+	return ParseNumber(cmd.Output(ctx))
 }
 
 // Head returns the origin's newest version, and the stand-in tree that it holds.
@@ -76,7 +87,8 @@ func ExitCode(err error) int {
 	return 0
 }
 
-func parseVersion(output string, err error) (uint64, error) {
+// ParseNumber reads the version or revision that a command printed, unless it failed.
+func ParseNumber(output string, err error) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}

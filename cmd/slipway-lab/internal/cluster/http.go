@@ -35,5 +35,5 @@ func Get(ctx context.Context, client *http.Client, url string, headers ...string
 // Latest returns the newest version that the server at url holds whole.
 func Latest(ctx context.Context, client *http.Client, url string) (uint64, error) {
 	body, err := Get(ctx, client, url+"/latest")
-	return parseVersion(string(body), err)
+	return ParseNumber(string(body), err)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -21,27 +22,40 @@ import (
 type Internet struct {
 	Loss       float64 // what every loss rate is multiplied by
 	Congestion string  // every host's congestion control
+	FarOrigin  bool    // the origin has a host in each region, apart from the publisher's
 }
 
-// joinInternet adds a host for each region's clients, and puts delay and loss between all hosts.
-func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) error {
+// joinInternet adds a host for each region's clients and origin node, and puts delay and loss between all hosts.
+func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) (err error) {
 	places := map[netip.Addr]roster.Mirror{s.Origin.Addr: {Region: roster.Origin}}
 	for i, m := range s.Roster {
 		places[s.Hosts[i].Addr] = m
 	}
 	hosts := append(slices.Clone(s.Hosts), s.Origin)
-	s.Clients = map[roster.Region]*network.Host{}
-	for _, region := range roster.Regions {
+	addHost := func(region roster.Region) (*network.Host, error) {
 		host, err := hub.AddHost(ctx, len(hosts))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		s.Clients[region] = host
 		places[host.Addr] = roster.Mirror{Region: region}
 		hosts = append(hosts, host)
+		return host, nil
+	}
+	s.Clients = map[roster.Region]*network.Host{}
+	for _, region := range roster.Regions {
+		if s.Clients[region], err = addHost(region); err != nil {
+			return err
+		}
+		if s.Internet.FarOrigin {
+			host, err := addHost(region)
+			if err != nil {
+				return err
+			}
+			s.farOrigins = append(s.farOrigins, host)
+		}
 	}
 
-	internet, err := network.NewInternet(ctx, func(from, to netip.Addr) (time.Duration, float64) {
+	s.paths, err = network.NewInternet(ctx, func(from, to netip.Addr) (time.Duration, float64) {
 		a := places[from]
 		b := places[to]
 		path := roster.Between(a.Region, b.Region)
@@ -60,11 +74,38 @@ func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) error {
 		if err := host.SetCongestionControl(s.Congestion); err != nil {
 			return fmt.Errorf("choose %s: %w", s.Congestion, err)
 		}
-		if err := internet.Join(ctx, host); err != nil {
+		if err := s.paths.Join(ctx, host); err != nil {
+			return err
+		}
+	}
+	s.clientAddresses = map[roster.Region][]netip.Addr{}
+	for region, host := range s.Clients {
+		if s.clientAddresses[region], err = s.paths.AddAliases(ctx, host); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// originHost returns the host of an origin node.
+func (s *Site) originHost(node int) *network.Host {
+	if len(s.farOrigins) == 0 {
+		return s.Origin
+	}
+	return s.farOrigins[node%len(s.farOrigins)]
+}
+
+// originSent returns the bytes that the origin has sent to mirrors and clients.
+func (s *Site) originSent() (sent uint64, _ error) {
+	if len(s.farOrigins) == 0 {
+		return s.Origin.Sent()
+	}
+	for _, reader := range slices.AppendSeq(slices.Clone(s.Hosts), maps.Values(s.Clients)) {
+		for _, node := range s.farOrigins {
+			sent += s.paths.Carried(node, reader)
+		}
+	}
+	return sent, nil
 }
 
 // Beside returns a system whose reader of each mirror sits on that mirror's host.

@@ -45,6 +45,8 @@ type Cost struct {
 	MeanCores float64 `json:"machine_mean_cores"`
 	PeakCores float64 `json:"machine_peak_cores"`
 	PeakData  uint64  `json:"peak_data_bytes"` // in the tmpfs
+	// Late is the share of the Internet fleet's packets that the lab held too long, for want of CPU.
+	Late float64 `json:"late_packets"`
 }
 
 // RoleCost is the usage of one role's processes.
@@ -61,18 +63,21 @@ type RoleCost struct {
 // meter is a sideshow that fills in the cost.
 func (s *Site) meter(cost *Cost, roles []Role) lag.Sideshow {
 	return func(ctx context.Context, r *lag.Record) error {
-		if !delay.For(ctx, time.Until(r.Publishes[s.Schedule.Warmup].Due)) {
+		if !delay.For(ctx, time.Until(r.Began())) {
 			return nil
 		}
 		start := time.Now()
 		before, usedBeforeErr := usage(roles)
-		sentBefore, firstErr := s.Origin.Sent()
+		sentBefore, firstErr := s.originSent()
 		receivedBefore, beforeErr := s.received()
 		machineErr := cost.watchMachine(ctx, s.Scratch)
-		sentAfter, lastErr := s.Origin.Sent()
+		sentAfter, lastErr := s.originSent()
 		received, afterErr := s.received()
 
 		cost.Seconds = time.Since(start).Seconds()
+		if s.paths != nil {
+			cost.Late = s.paths.Late()
+		}
 		cost.OriginBytes = sentAfter - sentBefore
 		var usedErr error
 		cost.Roles, usedErr = usage(roles)
@@ -134,7 +139,7 @@ func usage(roles []Role) (costs []RoleCost, err error) {
 		}
 	}
 	lab := process.UsageOf(os.Getpid())
-	return append(costs, RoleCost{Name: "lab and clients", Processes: 1, CPUSeconds: lab.CPU.Seconds(), MedianRSS: lab.PeakRSS, MaxRSS: lab.PeakRSS}), err
+	return append(costs, RoleCost{Name: "the lab", Processes: 1, CPUSeconds: lab.CPU.Seconds(), MedianRSS: lab.PeakRSS, MaxRSS: lab.PeakRSS}), err
 }
 
 // watchMachine samples the processors and the tmpfs until ctx ends.
@@ -180,6 +185,9 @@ func (c Cost) String() string {
 			payload := pairs * float64(c.Payload)
 			text += fmt.Sprintf("  each took %.3f s of CPU a publish, or %.1f s/GB, and sent %.2f copies\n", r.CPUSeconds/pairs, r.CPUSeconds/payload*1e9, float64(r.SentBytes)/payload)
 		}
+	}
+	if c.Late > 0 {
+		text += fmt.Sprintf("the lab delivered %.1f%% of packets over %v late\n", 100*c.Late, network.Tolerance)
 	}
 	return text + fmt.Sprintf("machine: %.1f cores busy, %.1f at the peak; %v of data at the peak\n", c.MeanCores, c.PeakCores, units.Bytes(c.PeakData))
 }

@@ -2,12 +2,15 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/release"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 )
 
@@ -16,12 +19,13 @@ type Report struct {
 	Command []string `json:"command"`
 	Seed    uint64   `json:"seed"`
 	// Congestion is the congestion control of the Internet fleet on one machine.
-	Congestion string        `json:"congestion,omitempty"`
-	Seeding    *Seeded       `json:"seeding,omitempty"`
-	Lag        *lag.Report   `json:"lag,omitempty"`
-	Loads      []load.Report `json:"loads,omitempty"` // one for each region
-	Hosts      *lag.Hosts    `json:"hosts,omitempty"`
-	Cost       *Cost         `json:"cost,omitempty"`
+	Congestion string          `json:"congestion,omitempty"`
+	Seeding    *Seeded         `json:"seeding,omitempty"`
+	Lag        *lag.Report     `json:"lag,omitempty"`
+	Release    *release.Report `json:"release,omitempty"`
+	Loads      []load.Report   `json:"loads,omitempty"` // one for each region
+	Hosts      *lag.Hosts      `json:"hosts,omitempty"`
+	Cost       *Cost           `json:"cost,omitempty"`
 }
 
 // Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost
@@ -47,6 +51,9 @@ func (r Report) Err() (err error) {
 	}
 	for _, sessions := range r.Loads {
 		err = errors.Join(err, sessions.Err())
+		if r.Release != nil && sessions.Took.Never > 0 {
+			err = errors.Join(err, fmt.Errorf("no session may fail on release day, and one said: %s", sessions.Example))
+		}
 	}
 	if r.Cost != nil {
 		err = errors.Join(err, r.Cost.Err())
@@ -63,6 +70,9 @@ func (r Report) String() (text string) {
 	}
 	if r.Hosts != nil {
 		text += r.Hosts.String()
+	}
+	if r.Release != nil {
+		text += r.Release.String()
 	}
 	for _, sessions := range r.Loads {
 		text += sessions.String()
@@ -85,4 +95,14 @@ func (r Report) Save(dir string) error {
 		err = errors.Join(err, r.Lag.WriteSamples(filepath.Join(dir, "lag.csv")))
 	}
 	return err
+}
+
+// ReadReport reads the report that was saved in dir.
+func ReadReport(dir string) (r Report, _ error) {
+	text, err := os.ReadFile(filepath.Join(dir, "report.json"))
+	if err != nil {
+		return r, err
+	}
+	err = json.Unmarshal(text, &r)
+	return r, err
 }

@@ -85,7 +85,7 @@ func (o Seeding) start(ctx context.Context, mirrors []*cluster.Server, next func
 
 // measure times the mirrors until they offer the version.
 func (o Seeding) measure(ctx context.Context, site *Site, mirrors []*cluster.Server, version uint64) (*Seeded, error) {
-	sentBefore, err := site.Origin.Sent()
+	sentBefore, err := site.originSent()
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (o Seeding) measure(ctx context.Context, site *Site, mirrors []*cluster.Ser
 	if err != nil {
 		return nil, err
 	}
-	sent, err := site.Origin.Sent()
+	sent, err := site.originSent()
 	seeded := &Seeded{Spread: sample.Summarize(times), Copy: slices.Min(received), Origin: units.Bytes(sent - sentBefore)}
 	for _, bytes := range received {
 		seeded.Mean += bytes / units.Bytes(len(received))

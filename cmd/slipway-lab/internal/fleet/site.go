@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -53,8 +54,11 @@ type Site struct {
 	Logs   string
 
 	// These are set only for the Internet fleet.
-	Clients    map[roster.Region]*network.Host
-	Congestion string // the congestion control in force
+	Clients         map[roster.Region]*network.Host
+	Congestion      string // the congestion control in force
+	clientAddresses map[roster.Region][]netip.Addr
+	farOrigins      []*network.Host // if there are any, Origin has only the publisher
+	paths           *network.Internet
 }
 
 // NewSite makes the hosts, with their links still unshaped.
@@ -82,8 +86,10 @@ func NewSite(ctx context.Context, hub *network.Hub, o Options) (*Site, error) {
 	if err == nil && o.Internet != nil {
 		err = s.joinInternet(ctx, hub)
 	}
-	return s, errors.Join(err, os.MkdirAll(s.Logs, 0o755), os.WriteFile(filepath.Join(o.Out, "mirrors.txt"), roster.Format(s.Roster), 0o644))
+	return s, errors.Join(err, os.MkdirAll(s.Logs, 0o755), os.WriteFile(s.rosterFile(), roster.Format(s.Roster), 0o644))
 }
+
+func (s *Site) rosterFile() string { return filepath.Join(s.Out, "mirrors.txt") }
 
 // addMirrorHost adds a host that lasts until ctx ends. A packet between two
 // distant mirrors crosses both of their links.
@@ -115,6 +121,11 @@ func (s *Site) Each(ctx context.Context, do func(ctx context.Context, mirror int
 
 // Shape limits every link to its rate.
 func (s *Site) Shape(ctx context.Context) error {
+	for _, host := range s.farOrigins {
+		if err := host.Shape(ctx, originRate, originRate); err != nil {
+			return err
+		}
+	}
 	return errors.Join(s.Origin.Shape(ctx, originRate, originRate), s.Each(ctx, func(ctx context.Context, i int) error {
 		down := units.Rate(s.Roster[i].Mbit) * roster.Mbit
 		if s.Uneven > 0 {

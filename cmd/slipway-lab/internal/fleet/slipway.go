@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
@@ -42,9 +40,26 @@ type Slipway struct {
 
 // Run starts the servers, seeds the mirrors, and measures the schedule.
 func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
+	return o.deploy(ctx, site, report, func(d deployment) error {
+		return site.Measure(ctx, report, d.system, d.roles, d.clients, d.striker.onSchedule)
+	})
+}
+
+// A deployment is a seeded fleet, and what a measurement needs of it.
+type deployment struct {
+	cluster   *cluster.Cluster
+	publisher *lag.Slipway
+	system    lag.System
+	roles     []Role
+	clients   lag.Sideshow
+	striker   *striker
+}
+
+// deploy starts the servers and seeds the mirrors. They run until measure returns.
+func (o Slipway) deploy(ctx context.Context, site *Site, report *Report, measure func(deployment) error) error {
 	options := cluster.Options{Binary: o.Binary, Dir: site.Scratch, Logs: site.Logs, Retention: o.Retention, Place: site.Origin.Do}
 	for i := range o.Origins {
-		options.Origins = append(options.Origins, fmt.Sprintf("%s:%d", site.Origin.Addr, originPort+2*i))
+		options.Origins = append(options.Origins, fmt.Sprintf("%s:%d", site.originHost(i).Addr, originPort+2*i))
 	}
 	var certificate string
 	if o.Nginx {
@@ -59,6 +74,9 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		return err
 	}
 	defer c.Close()
+	for i, origin := range c.Origins {
+		origin.Place = site.originHost(i).Do
+	}
 	if err := c.StartOrigins(); err != nil {
 		return err
 	}
@@ -86,17 +104,18 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 	report.Seeding = seeding
 	fmt.Fprint(site.Progress, seeding)
 
-	slipway := &lag.Slipway{Publisher: c.CLI, Dir: site.Scratch, Head: first, Packages: o.Packages, Poll: o.Poll}
-	var system lag.System = slipway
-	if site.Internet != nil {
-		system = site.Beside(slipway)
-	}
-	clients := func(running context.Context, _ *lag.Record) (err error) {
-		report.Loads, err = o.runClients(running, ctx, site, c.Repo)
+	clients, err := newClients(site, c.Repo, o.Clients)
+	if err != nil {
 		return err
 	}
-	roles := append(o.roles(site, c, mirrors), Role{Name: "nginx", Processes: nginxes})
-	if err := site.Measure(ctx, report, system, roles, clients, o.Strikes.sideshow(site, c, mirrors)); err != nil {
+	defer killAll(clients)
+	publisher := &lag.Slipway{Publisher: c.CLI, Dir: site.Scratch, Head: first, Packages: o.Packages, Poll: o.Poll}
+	d := deployment{cluster: c, publisher: publisher, system: publisher, clients: clients.sideshow(report), striker: newStriker(o.Strikes, site, c, mirrors)}
+	if site.Internet != nil {
+		d.system = site.Beside(publisher)
+	}
+	d.roles = append(o.roles(site, c, mirrors), Role{Name: "nginx", Processes: nginxes}, Role{Name: "clients", Processes: clients})
+	if err := measure(d); err != nil {
 		return err
 	}
 	status, err := c.Run(ctx, "status", "--json", "--timeout", "3s")
@@ -104,33 +123,6 @@ func (o Slipway) Run(ctx context.Context, site *Site, report *Report) error {
 		fmt.Fprintln(site.Progress, err)
 	}
 	return os.WriteFile(filepath.Join(site.Out, "status.json"), []byte(status), 0o644)
-}
-
-// runClients runs the sessions as [load.Run] does: in the hub, or else in each region.
-func (o Slipway) runClients(ctx, abort context.Context, site *Site, repo string) ([]load.Report, error) {
-	regions := []roster.Region{""}
-	if site.Internet != nil {
-		regions = roster.Regions
-	}
-	reports := make([]load.Report, len(regions))
-	var group errgroup.Group
-	for i, region := range regions {
-		clients := o.Clients
-		clients.Repo = repo
-		clients.Mirrors = site.Roster
-		clients.Seed = site.Tree.Seed + uint64(i)
-		clients.Region = region
-		clients.Dir = filepath.Join(site.Scratch, "clients", region.String())
-		clients.Out = site.Out
-		if host := site.Clients[region]; host != nil {
-			clients.Dial = host.Dial
-		}
-		group.Go(func() (err error) {
-			reports[i], err = load.Run(ctx, abort, clients)
-			return err
-		})
-	}
-	return reports, group.Wait()
 }
 
 // addMirrors tells each mirror its address and whether to relay, and no more.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,52 +25,71 @@ type Strikes struct {
 	StallLeader bool // and the leader too
 }
 
-func (s Strikes) sideshow(site *Site, c *cluster.Cluster, mirrors []*cluster.Server) lag.Sideshow {
-	var relays []int
+// A striker kills servers, and brings them back.
+type striker struct {
+	Strikes
+	site    *Site
+	cluster *cluster.Cluster
+	mirrors []*cluster.Server
+	relays  []int // indexes of mirrors
+	random  *rand.Rand
+}
+
+func newStriker(o Strikes, site *Site, c *cluster.Cluster, mirrors []*cluster.Server) *striker {
+	s := &striker{Strikes: o, site: site, cluster: c, mirrors: mirrors, random: rand.New(rand.NewPCG(site.Tree.Seed, 'k'))}
 	for i, m := range site.Roster {
 		if m.Relay {
-			relays = append(relays, i)
+			s.relays = append(s.relays, i)
 		}
 	}
-	random := rand.New(rand.NewPCG(site.Tree.Seed, 'k'))
-	outage := time.Duration(s.Every) * site.Schedule.Interval / 2
+	return s
+}
 
-	return func(ctx context.Context, r *lag.Record) error {
-		for n := site.Schedule.Warmup; s.Every > 0 && n < len(r.Publishes); n += s.Every {
-			after := time.Duration(random.Float64() * float64(s.Within))
-			if !delay.For(ctx, time.Until(r.Publishes[n].Due.Add(after))) {
-				return nil
-			}
-			leader, err := c.Leader(ctx)
-			if err != nil {
-				return err
-			}
-			random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-			chosen := relays[:(len(relays)+9)/10]
-			victims := []*cluster.Server{leader}
-			for _, i := range chosen {
-				victims = append(victims, mirrors[i])
-			}
-			r.Strike(n, chosen, time.Now().Add(outage))
-			var killing sync.WaitGroup
-			for _, victim := range victims {
-				if (s.Stall && victim != leader) || (s.StallLeader && victim == leader) {
-					victim.Pause()
-				} else {
-					killing.Go(victim.Kill)
-				}
-			}
-			fmt.Fprintf(site.Progress, "struck %s and %d relays, %.2f s into a publish\n", leader.Name, len(chosen), time.Since(r.Publishes[n].Due).Seconds())
-			delay.For(ctx, outage)
-			killing.Wait()
-			for _, victim := range victims {
-				victim.Resume()
-				err = errors.Join(err, victim.Start())
-			}
-			if err != nil {
-				return err
-			}
+// onSchedule is a sideshow.
+func (s *striker) onSchedule(ctx context.Context, r *lag.Record) error {
+	outage := time.Duration(s.Every) * r.Schedule.Interval / 2
+	for n := r.Schedule.Warmup; s.Every > 0 && n < len(r.Publishes); n += s.Every {
+		after := time.Duration(s.random.Float64() * float64(s.Within))
+		if !delay.For(ctx, time.Until(r.Publishes[n].Due.Add(after))) {
+			return nil
 		}
-		return nil
+		fmt.Fprintf(s.site.Progress, "%.2f s into a publish: ", after.Seconds())
+		if err := s.strike(ctx, r, n, outage); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// strike takes the leader and a tenth of the relays away, during a publish, until the outage or ctx ends.
+func (s *striker) strike(ctx context.Context, r *lag.Record, publish int, outage time.Duration) error {
+	leader, err := s.cluster.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	s.random.Shuffle(len(s.relays), func(i, j int) { s.relays[i], s.relays[j] = s.relays[j], s.relays[i] })
+	chosen := s.relays[:(len(s.relays)+9)/10]
+	victims := []*cluster.Server{leader}
+	for _, i := range chosen {
+		victims = append(victims, s.mirrors[i])
+	}
+	r.Strike(publish, chosen, time.Now().Add(outage))
+	var killing sync.WaitGroup
+	var names []string
+	for _, victim := range victims {
+		names = append(names, victim.Name)
+		if (s.Stall && victim != leader) || (s.StallLeader && victim == leader) {
+			victim.Pause()
+		} else {
+			killing.Go(victim.Kill)
+		}
+	}
+	fmt.Fprintln(s.site.Progress, "struck", strings.Join(names, ", "))
+	delay.For(ctx, outage)
+	killing.Wait()
+	for _, victim := range victims {
+		victim.Resume()
+		err = errors.Join(err, victim.Start())
+	}
+	return err
 }

@@ -46,7 +46,7 @@ func (r *Record) sample(publish, mirror int) Sample {
 
 // Counted returns the publishes after the warm-up that have come due.
 func (r *Record) Counted() []Publish {
-	counted := r.Publishes[r.Schedule.Warmup:]
+	counted := r.known()[r.Schedule.Warmup:]
 	if i := slices.IndexFunc(counted, func(p Publish) bool { return p.Due.After(time.Now()) }); i >= 0 {
 		return counted[:i]
 	}
@@ -81,8 +81,8 @@ type PublishLag struct {
 	Acknowledged sample.Seconds `json:"acknowledged"`
 }
 
-// spread summarizes the samples that a condition holds for.
-func (r Report) spread(holds func(Sample) bool) sample.Spread {
+// Spread summarizes the samples that a condition holds for.
+func (r Report) Spread(holds func(Sample) bool) sample.Spread {
 	var lags []sample.Seconds
 	for _, s := range r.Samples {
 		if holds(s) {
@@ -122,7 +122,7 @@ func (r *Record) Report() Report {
 	report.Acknowledged = sample.Summarize(acks)
 
 	group := func(name string, holds func(Sample) bool) {
-		if lags := report.spread(holds); lags.Count > 0 {
+		if lags := report.Spread(holds); lags.Count > 0 {
 			report.Groups = append(report.Groups, Group{name, lags})
 		}
 	}
@@ -150,7 +150,7 @@ func (r *Record) Report() Report {
 
 	for _, p := range r.Counted() {
 		number := p.Number - r.Schedule.Warmup + 1
-		lags := report.spread(func(s Sample) bool { return s.Headline() && s.Publish == number })
+		lags := report.Spread(func(s Sample) bool { return s.Headline() && s.Publish == number })
 		report.Publishes = append(report.Publishes, PublishLag{Group: Group{fmt.Sprint("publish ", number), lags},
 			Due: p.Due, Version: p.Version, Acknowledged: r.Origin.lag(p.Number, p.Due)})
 	}
@@ -177,21 +177,24 @@ func (r Report) Err() error {
 }
 
 func (r Report) String() string {
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	row := func(g Group) {
-		fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%v\t%d\t%d\n", g.Name, g.P50, g.P90, g.P99, g.Max, g.Count, g.Never)
-	}
-	fmt.Fprintln(table, "lag\tp50\tp90\tp99\tmax\tpairs\tnever")
+	var rows []Group
 	for _, p := range r.Publishes {
-		row(Group{fmt.Sprintf("%s, acknowledged in %v", p.Name, p.Acknowledged), p.Spread})
+		rows = append(rows, Group{fmt.Sprintf("%s, acknowledged in %v", p.Name, p.Acknowledged), p.Spread})
 	}
 	for _, g := range r.Worst {
-		row(Group{"worst: " + g.Name, g.Spread})
+		rows = append(rows, Group{"worst: " + g.Name, g.Spread})
 	}
-	row(Group{"acknowledged", r.Acknowledged})
-	for _, g := range r.Groups {
-		row(g)
+	rows = append(rows, Group{"acknowledged", r.Acknowledged})
+	return Table("lag", append(rows, r.Groups...))
+}
+
+// Table has a heading, and a row for each group.
+func Table(title string, groups []Group) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, title+"\tp50\tp90\tp99\tmax\tpairs\tnever")
+	for _, g := range groups {
+		fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%v\t%d\t%d\n", g.Name, g.P50, g.P90, g.P99, g.Max, g.Count, g.Never)
 	}
 	table.Flush()
 	return text.String()

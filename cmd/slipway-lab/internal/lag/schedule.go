@@ -6,8 +6,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/internal/delay"
@@ -83,63 +81,64 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 			return err
 		}
 	}
-	start := time.Now().Add(r.Schedule.Settle)
-	for i := range r.Publishes {
-		r.Publishes[i].Due = start.Add(r.Publishes[i].Due.Sub(time.Time{}))
-	}
+	r.Begin(time.Now().Add(r.Schedule.Settle))
 
-	running, finish := context.WithCancel(ctx)
-	defer finish()
-	group, running := errgroup.WithContext(running)
-	for mirror := range r.Mirrors {
-		group.Go(func() error { return system.Follow(running, r, mirror) })
-	}
-	for _, sideshow := range sideshows {
-		group.Go(func() error { return sideshow(running, r) })
-	}
 	prepared := new(Progress)
-	prepared.Reach(ahead, start)
-	group.Go(func() error {
-		for n := ahead; n < len(r.Publishes) && r.Origin.Await(running, n-ahead+1); n++ {
-			if err := system.Prepare(running, r.Publishes[n]); err != nil {
+	prepared.Reach(ahead, time.Now())
+	prepare := func(ctx context.Context, _ *Record) error {
+		for n := ahead; n < len(r.Publishes) && r.Origin.Await(ctx, n-ahead+1); n++ {
+			if err := system.Prepare(ctx, r.Publishes[n]); err != nil {
 				return err
 			}
 			prepared.Reach(n+1, time.Now())
 		}
 		return nil
-	})
-	group.Go(func() error {
-		for n := 0; n < len(r.Publishes) && r.awaitMirrors(running, n+1, false); n++ {
+	}
+	described := new(Progress)
+	describe := func(ctx context.Context, _ *Record) error {
+		for n := 0; n < len(r.Publishes) && r.AwaitMirrors(ctx, n+1, false); n++ {
 			fmt.Fprintln(progress, r.describe(n))
+			described.Reach(n+1, time.Now())
 		}
-		r.awaitMirrors(running, len(r.Publishes), r.Schedule.AwaitSlow)
-		finish()
 		return nil
-	})
-	group.Go(func() error {
+	}
+	return r.Conduct(ctx, system, append(sideshows, prepare, describe), func(ctx context.Context) error {
 		for n := range r.Publishes {
-			p := &r.Publishes[n]
-			if !delay.For(running, time.Until(p.Due)) || !prepared.Await(running, n+1) {
+			if !delay.For(ctx, time.Until(r.Publishes[n].Due)) || !prepared.Await(ctx, n+1) {
 				return nil
 			}
-			version, err := system.Publish(running, *p)
-			if err != nil {
-				return fmt.Errorf("publish %d: %w", n, err)
+			if err := r.Publish(ctx, system, n); err != nil {
+				return err
 			}
-			p.Version = version
-			r.Origin.Reach(n+1, time.Now())
 		}
-		delay.For(running, r.Schedule.Drain)
-		finish()
+		ctx, cancel := context.WithTimeout(ctx, r.Schedule.Drain)
+		defer cancel()
+		described.Await(ctx, len(r.Publishes))
+		r.AwaitMirrors(ctx, len(r.Publishes), r.Schedule.AwaitSlow)
 		return nil
 	})
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
-	}
-	return ctx.Err()
 }
 
-func (r *Record) awaitMirrors(ctx context.Context, count int, slowToo bool) bool {
+// Begin makes the planned publishes due from a time on.
+func (r *Record) Begin(start time.Time) {
+	for i := range r.Publishes {
+		r.Publishes[i].Due = start.Add(r.Publishes[i].Due.Sub(time.Time{}))
+	}
+}
+
+// Publish makes the publish of a number, which has been prepared, and notes its acknowledgement.
+func (r *Record) Publish(ctx context.Context, publisher Publisher, n int) error {
+	version, err := publisher.Publish(ctx, r.Publishes[n])
+	if err != nil {
+		return fmt.Errorf("publish %d: %w", n, err)
+	}
+	r.Publishes[n].Version = version
+	r.Origin.Reach(n+1, time.Now())
+	return nil
+}
+
+// AwaitMirrors reports whether the fast mirrors, or all, reached count publishes before ctx ended.
+func (r *Record) AwaitMirrors(ctx context.Context, count int, slowToo bool) bool {
 	for i, m := range r.Mirrors {
 		if (slowToo || m.Fast()) && !r.Served[i].Await(ctx, count) {
 			return false

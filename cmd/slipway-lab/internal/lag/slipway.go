@@ -28,6 +28,7 @@ type Slipway struct {
 	Publisher cluster.CLI
 	Dir       string // where changes wait, as tar files
 	Head      uint64 // the version that the next change builds on
+	Stage     string // what a release lands
 	Packages  Packages
 	// Poll is the reader's pause between looks at a mirror that is behind. It
 	// grows to 3% of the lag so far, which bounds both the cost and the error.
@@ -44,23 +45,20 @@ func (s *Slipway) Prepare(ctx context.Context, p Publish) error {
 	if err != nil {
 		return err
 	}
-	f, err := os.Create(s.tarPath(p))
-	if err != nil {
-		return err
+	if p.Kind == standin.Release {
+		p.Payload = nil // the stage has it
 	}
-	return errors.Join(standin.WriteTar(ctx, f, slices.Values(append(packages, p.Files()...))), f.Close())
+	return standin.WriteTarFile(ctx, s.tarPath(p), append(packages, p.Files()...))
 }
 
 // Publish runs the publish command, and again while its exit code says to.
 func (s *Slipway) Publish(ctx context.Context, p Publish) (version uint64, err error) {
-	const attempts, unavailable, unknownOutcome = 4, 6, 8
 	args := []string{"publish", "--tar", s.tarPath(p), "--base", strconv.FormatUint(s.Head, 10), "--id", rand.Text()}
-	for range attempts {
-		version, err = s.Publisher.Version(ctx, args...)
-		if code := cluster.ExitCode(err); code != unavailable && code != unknownOutcome {
-			break
-		}
+	if p.Kind == standin.Release {
+		args = append(args, "--from-stage", s.Stage)
 	}
+	output, _, err := s.Publisher.Insist(ctx, args...)
+	version, err = cluster.ParseNumber(output, err)
 	if err != nil {
 		return 0, err
 	}

@@ -89,14 +89,13 @@ func (r *Record) noteEvent(ctx context.Context, mirror int, e watch.Event) {
 		r.Wrong(name + ": " + e.Wrong)
 		return
 	}
-	for n := range r.Publishes {
-		p := &r.Publishes[n]
+	for n := range r.known() {
 		// A mirror may have a version before its publisher hears the number.
-		if p.After != e.Tree || !r.Origin.Await(ctx, n+1) {
+		if r.known()[n].After != e.Tree || !r.Origin.Await(ctx, n+1) {
 			continue
 		}
-		if p.Version != e.Version {
-			r.Wrong(fmt.Sprintf("%s gave version %d's files as version %d", name, p.Version, e.Version))
+		if version := r.known()[n].Version; version != e.Version {
+			r.Wrong(fmt.Sprintf("%s gave version %d's files as version %d", name, version, e.Version))
 			return
 		}
 		r.Served[mirror].Reach(n+1, e.At)

@@ -10,7 +10,7 @@ import (
 
 // links holds one session's connections, so that it can lose a server.
 type links struct {
-	connect func(ctx context.Context, network, address string) (net.Conn, error)
+	dialer net.Dialer
 
 	mu     sync.Mutex
 	open   []*link
@@ -31,7 +31,7 @@ func (l *link) Read(b []byte) (int, error) {
 }
 
 func (l *links) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := l.connect(ctx, network, addr)
+	conn, err := l.dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -29,10 +29,10 @@ import (
 // StandardRate is the whole fleet's sessions an hour.
 const StandardRate = 80_000
 
-const (
-	sessionTimeout = 2 * time.Minute
-	maxFiles       = 400
-)
+// SessionTimeout is how long a session may take.
+const SessionTimeout = 2 * time.Minute
+
+const maxFiles = 400
 
 // Options describes a load.
 type Options struct {
@@ -44,8 +44,8 @@ type Options struct {
 	Seed    uint64
 	Dir     string // for the clients' memories
 	Out     string // the folder for sessions.csv, or sessions-REGION.csv
-	// Dial connects from the clients' host, if that is not this one.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// From has addresses of this host. If there are any, each session uses one.
+	From []net.IP
 	// OwnChoice leaves the choice of mirrors to the client package.
 	OwnChoice bool
 }
@@ -66,9 +66,9 @@ type runner struct {
 	users   users
 }
 
-// Run starts sessions until the schedule or ctx ends. It then waits for those under way,
-// unless abort ends too. The schedule begins after a first client, so that there is one to return.
-func Run(ctx, abort context.Context, o Options) (Report, error) {
+// Run starts sessions until the schedule or ctx ends. It then waits for those under way.
+// The schedule begins after a first client, so that there is one to return.
+func Run(ctx context.Context, o Options) (Report, error) {
 	repo, err := config.LoadRepo(o.Repo)
 	if err != nil || o.PerHour <= 0 {
 		return Report{}, err
@@ -76,9 +76,6 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	name := "sessions.csv"
 	if o.Region != "" {
 		name = "sessions-" + o.Region.String() + ".csv"
-	}
-	if o.Dial == nil {
-		o.Dial = new(net.Dialer).DialContext
 	}
 	file, err := os.Create(filepath.Join(o.Out, name))
 	if err != nil {
@@ -90,15 +87,13 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	record := newRecord(file)
 	start := time.Now()
 	play := func(p plan, due time.Time) {
-		s := r.run(abort, p)
+		s := r.run(context.WithoutCancel(ctx), p)
 		s.Start = sample.Of(due.Sub(start))
 		s.Took = sample.Of(time.Since(due))
 		if s.Err == nil { // off the clock, since it takes the lab a while to make an index
 			s.Err = r.truth.checkWhole(s.Version, s.index)
 		}
-		if abort.Err() == nil {
-			record.add(s)
-		}
+		record.add(s)
 	}
 	play(newPlan(random, choose), start)
 	var running sync.WaitGroup
@@ -117,6 +112,7 @@ func Run(ctx, abort context.Context, o Options) (Report, error) {
 	report, err := record.report()
 	report.Region = o.Region
 	report.Began = start
+	report.PerHour = int(perHour)
 	return report, errors.Join(err, file.Close())
 }
 
@@ -166,7 +162,7 @@ func (r *runner) run(ctx context.Context, p plan) Session {
 	if err != nil {
 		return s
 	}
-	ctx, cancel := context.WithTimeout(ctx, sessionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, SessionTimeout)
 	defer cancel()
 	s.Err = r.session(ctx, p, v.user, &s)
 	r.users.dismiss(v, s.Err == nil)

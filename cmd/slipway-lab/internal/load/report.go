@@ -29,13 +29,17 @@ type Session struct {
 
 // Report is the outcome of a load.
 type Report struct {
-	Region roster.Region `json:"region,omitempty"`
-	Began  time.Time     `json:"began"` // what the sessions' starts count from
+	Region  roster.Region `json:"region,omitempty"`
+	Began   time.Time     `json:"began"`    // what the sessions' starts count from
+	PerHour int           `json:"per_hour"` // as scheduled
 	// Took counts a failed session as never finishing.
 	Took      sample.Spread `json:"took"`
 	Returning sample.Spread `json:"returning"` // those of Took whose client had an earlier index
 	Mixed     int           `json:"mixed"`
 	WentBack  int           `json:"went_back"`
+	Early     int           `json:"early"`     // saw a staged file
+	NotBegun  int           `json:"not_begun"` // for the lab's bound on sessions under way
+	MostOpen  int           `json:"most_open"` // at one time
 	Bytes     int64         `json:"bytes"`
 	Example   string        `json:"example_failure,omitempty"`
 }
@@ -71,12 +75,17 @@ func (r *record) add(s Session) {
 		failure = s.Err.Error()
 		r.totals.Example = failure
 	}
-	if errors.Is(s.Err, errMixed) {
+	switch {
+	case errors.Is(s.Err, errMixed):
 		r.totals.Mixed++
-	}
-	if errors.Is(s.Err, errWentBack) {
+	case errors.Is(s.Err, errWentBack):
 		r.totals.WentBack++
+	case errors.Is(s.Err, errEarly):
+		r.totals.Early++
+	case errors.Is(s.Err, errNotBegun):
+		r.totals.NotBegun++
 	}
+	r.totals.MostOpen = max(r.totals.MostOpen, s.UnderWay+1)
 	r.times = append(r.times, took)
 	r.totals.Bytes += s.Bytes
 	if s.Returning {
@@ -95,7 +104,7 @@ func (r *record) report() (Report, error) {
 // Err reports why a measurement taken under this load doesn't count: a broken
 // promise, or fewer than 99.9% of sessions finished.
 func (r Report) Err() error {
-	if r.Mixed+r.WentBack > 0 || r.Took.Never*1000 > r.Took.Count {
+	if r.Mixed+r.WentBack+r.Early > 0 || r.Took.Never*1000 > r.Took.Count {
 		return fmt.Errorf("%d of %d sessions failed, so the run doesn't count; one said: %s", r.Took.Never, r.Took.Count, r.Example)
 	}
 	return nil
@@ -106,6 +115,10 @@ func (r Report) String() string {
 	if r.Region != "" {
 		label += " in " + r.Region.String()
 	}
-	return fmt.Sprintf("%s: %d, of which %d failed, %d mixed versions and %d went back; %v (returning clients: p99 %v); %.1f MB received\n",
-		label, r.Took.Count, r.Took.Never, r.Mixed, r.WentBack, r.Took, r.Returning.P99, float64(r.Bytes)/1e6)
+	text := fmt.Sprintf("%s, %d an hour: %d, of which %d failed; %v (returning clients: p99 %v); up to %d at once; %.1f MB received\n",
+		label, r.PerHour, r.Took.Count, r.Took.Never, r.Took, r.Returning.P99, r.MostOpen, float64(r.Bytes)/1e6)
+	if r.Took.Never > 0 {
+		text += fmt.Sprintf("  %d mixed versions, %d went back, %d saw a staged file, and %d met the lab's own bound\n", r.Mixed, r.WentBack, r.Early, r.NotBegun)
+	}
+	return text
 }

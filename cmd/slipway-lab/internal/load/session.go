@@ -2,12 +2,15 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 
@@ -21,11 +24,12 @@ import (
 var (
 	errMixed    = errors.New("mixed versions")
 	errWentBack = errors.New("went back")
+	errEarly    = errors.New("saw a staged file")
 )
 
 // session reads the index, then files that it names, on new connections.
 func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) error {
-	links := &links{connect: r.Dial}
+	links := &links{dialer: r.dialer(p)}
 	defer func() { result.Bytes = links.close() }()
 	options := client.Options{StateDir: u.state, HTTPClient: &http.Client{Transport: &http.Transport{
 		DialContext: links.dial, MaxIdleConnsPerHost: 8,
@@ -74,7 +78,27 @@ func (r *runner) session(ctx context.Context, p plan, u *user, result *Session) 
 		links.loseBusiest()
 		files = files[p.files/2:]
 	}
-	return readFiles(s, files)
+	if err := readFiles(s, files); err != nil {
+		return err
+	}
+	return checkUnreleased(s, tree.Unreleased().Path)
+}
+
+// dialer connects from one of the clients' addresses.
+func (r *runner) dialer(p plan) (d net.Dialer) {
+	if len(r.From) > 0 {
+		d.LocalAddr = &net.TCPAddr{IP: r.From[p.seed%uint64(len(r.From))]}
+	}
+	return d
+}
+
+// checkUnreleased wants a file to be absent that is at most staged.
+func checkUnreleased(version fs.FS, path string) error {
+	_, err := fs.Stat(version, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("%w: %s", errEarly, path))
 }
 
 // digest is what is kept of an index.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,9 @@ const (
 	maxReturning = 400
 	maxNew       = 48
 )
+
+// errNotBegun is the lab's own failure, though it takes slow sessions to cause it.
+var errNotBegun = errors.New("not begun")
 
 // A user is one client machine. In a backlog it runs several sessions at once.
 type user struct {
@@ -68,7 +72,7 @@ func (us *users) admit(returning bool) (visit, error) {
 		v.user = &user{state: filepath.Join(us.dir, fmt.Sprint("client-", us.made))}
 		us.underWay.new++
 	default:
-		return v, fmt.Errorf("%d returning and %d new clients' sessions were already under way", us.underWay.returning, us.underWay.new)
+		return v, fmt.Errorf("%w: %d returning and %d new clients' sessions were already under way", errNotBegun, us.underWay.returning, us.underWay.new)
 	}
 	return v, nil
 }

@@ -66,7 +66,7 @@ func openTunnel(name string) (*os.File, error) {
 
 // carry passes on each packet after a delay, until from is closed.
 func carry(from, to *os.File, delay time.Duration) {
-	line := newDelayLine(delay, func(p []byte) { _, _ = to.Write(p) }) // a device that is down drops it
+	line := newDelayLine(delay, new(timing), func(p []byte) { _, _ = to.Write(p) }) // a device that is down drops it
 	defer line.close()
 	for buffer := make([]byte, 1<<17); ; {
 		n, err := from.Read(buffer)

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -24,7 +26,13 @@ const (
 type Internet struct {
 	writer syscall.RawConn // of the exit device
 	paths  Paths
+
+	carried sync.Map // a route to its bytes, as an *atomic.Uint64
+	timing  timing
 }
+
+// A route leads from one host to another.
+type route struct{ from, to netip.Addr }
 
 // Paths gives a packet's delay, and its chance of being lost.
 type Paths func(from, to netip.Addr) (delay time.Duration, loss float64)
@@ -52,20 +60,39 @@ func NewInternet(ctx context.Context, paths Paths) (*Internet, error) {
 
 // Join puts a host behind the Internet until ctx ends.
 func (n *Internet) Join(ctx context.Context, h *Host) error {
-	device := "to-" + h.port
+	device := entryDevice(h)
 	entry, err := openTunnel(device)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { entry.Close() })
 	go n.carry(entry, h.Addr)
-	return batch(ctx, nil, "ip", "link set "+device+" txqueuelen 20000 up",
-		fmt.Sprintf("route add %s dev %s table %d", h.Addr, device, internetTable))
+	return batch(ctx, nil, "ip", "link set "+device+" txqueuelen 20000 up", routeToEntry(h.Addr, h))
+}
+
+func entryDevice(h *Host) string { return "to-" + h.port }
+
+func routeToEntry(address netip.Addr, h *Host) string {
+	return fmt.Sprintf("route add %s dev %s table %d", address, entryDevice(h), internetTable)
+}
+
+// Carried returns the bytes that one host has sent to another.
+func (n *Internet) Carried(from, to *Host) uint64 { return n.counter(route{from.Addr, to.Addr}).Load() }
+
+func (n *Internet) counter(r route) *atomic.Uint64 {
+	count, _ := n.carried.LoadOrStore(r, new(atomic.Uint64))
+	return count.(*atomic.Uint64)
+}
+
+// Late returns the share of packets that the lab has held for over [Tolerance] too long.
+func (n *Internet) Late() float64 {
+	return float64(n.timing.late.Load()) / float64(max(n.timing.sampled.Load(), 1))
 }
 
 // carry takes what is bound for one host, until entry is closed.
 func (n *Internet) carry(entry *os.File, to netip.Addr) {
 	lines := map[time.Duration]*delayLine{} // each delay needs a queue of its own
+	counters := map[netip.Addr]*atomic.Uint64{}
 	buffer := make([]byte, 1<<17)
 	for {
 		size, err := entry.Read(buffer)
@@ -76,9 +103,14 @@ func (n *Internet) carry(entry *os.File, to netip.Addr) {
 		if !p.isIPv4() {
 			continue
 		}
-		delay, loss := n.paths(p.source(), to)
+		from := ownerOf(p.source())
+		if counters[from] == nil {
+			counters[from] = n.counter(route{from, to})
+		}
+		counters[from].Add(uint64(size - virtioSize))
+		delay, loss := n.paths(from, to)
 		if lines[delay] == nil {
-			lines[delay] = newDelayLine(delay, n.deliver)
+			lines[delay] = newDelayLine(delay, &n.timing, n.deliver)
 			defer lines[delay].close()
 		}
 		for _, survivor := range p.without(func() bool { return rand.Float64() < loss }) {

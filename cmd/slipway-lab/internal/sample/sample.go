@@ -38,6 +38,12 @@ func (s Seconds) MarshalJSON() ([]byte, error) {
 	return json.Marshal(float64(s))
 }
 
+// UnmarshalJSON reads what MarshalJSON writes.
+func (s *Seconds) UnmarshalJSON(text []byte) error {
+	*s = Never // which null leaves in place
+	return json.Unmarshal(text, (*float64)(s))
+}
+
 // Spread summarizes a set of times by nearest rank.
 type Spread struct {
 	Count int     `json:"count"`

@@ -74,6 +74,10 @@ func (s State) Since(earlier State) (changes []Change) {
 			changes = append(changes, before.Next(kind))
 		}
 	}
+	if added := s.Released - earlier.Released; added > 0 {
+		s.Released = earlier.Released
+		changes = append(changes, s.NextRelease(added))
+	}
 	return changes
 }
 
@@ -99,7 +103,7 @@ func (c Change) Size() (size int64) {
 // touched returns the packages whose index lines the nth change of a kind edits.
 func (t *Tree) touched(kind Kind, n int) (packages []int) {
 	for r := t.stream('z', int(kind[0]), n); len(packages) < packagesPerChange; {
-		if p := t.zipf(r.uniform()); !slices.Contains(packages, p) {
+		if p := t.zipf(r.uniform(), t.packages); !slices.Contains(packages, p) {
 			packages = append(packages, p)
 		}
 	}

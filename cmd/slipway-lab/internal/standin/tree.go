@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 )
 
 // The files at the top of every tree.
@@ -51,21 +52,30 @@ type State struct {
 	IndexSize uint64 // about how long the index is
 
 	Small, Routine, Large int // changes so far
+	Released              int // files that releases have added
 }
 
-const stateForm = "standin v1 seed=%d files=%d bytes=%d index=%d small=%d routine=%d large=%d\n"
+const (
+	stateForm    = "standin v1 seed=%d files=%d bytes=%d index=%d small=%d routine=%d large=%d"
+	releasedForm = " released=%d" // follows once there is a release
+)
 
 // String returns the line that the serial file holds.
 func (s State) String() string {
-	return fmt.Sprintf(stateForm, s.Seed, s.Files, s.Bytes, s.IndexSize, s.Small, s.Routine, s.Large)
+	line := fmt.Sprintf(stateForm, s.Seed, s.Files, s.Bytes, s.IndexSize, s.Small, s.Routine, s.Large)
+	if s.Released > 0 {
+		line += fmt.Sprintf(releasedForm, s.Released)
+	}
+	return line + "\n"
 }
 
 // ParseState reads the first line of a tree's serial or index.
 func ParseState(text []byte) (State, error) {
 	var s State
 	line := string(text[:min(len(text), 256)])
-	_, err := fmt.Sscanf(line, stateForm, &s.Seed, &s.Files, &s.Bytes, &s.IndexSize, &s.Small, &s.Routine, &s.Large)
-	if err != nil || min(s.Files, s.Small, s.Routine, s.Large) < 0 {
+	// The line is judged by whether it can be written again.
+	_, _ = fmt.Sscanf(line, stateForm+releasedForm, &s.Seed, &s.Files, &s.Bytes, &s.IndexSize, &s.Small, &s.Routine, &s.Large, &s.Released)
+	if !strings.HasPrefix(line, s.String()) || min(s.Files, s.Small, s.Routine, s.Large) < 0 {
 		return State{}, fmt.Errorf("%.40q is not the serial of a stand-in tree", line)
 	}
 	return s, nil
@@ -116,13 +126,17 @@ func (t *Tree) All() iter.Seq[File] {
 				return
 			}
 		}
-		each(append(t.images(), t.catalog(), t.Index(), t.Serial()))
+		each(slices.Concat(t.releasedFiles(0), t.images(), []File{t.catalog(), t.Index(), t.Serial()}))
 	}
 }
 
 // Popular draws a package's file as readers would: a few packages get most reads.
+// Once there is a release, half of the reads are of its files.
 func (t *Tree) Popular(r *rand.Rand) File {
-	return t.packageFiles(t.zipf(r.Float64()))[r.IntN(archiveSlot+1)]
+	if t.Released > 0 && r.IntN(2) == 0 {
+		return t.releasedFile(t.zipf(r.Float64(), t.Released))
+	}
+	return t.packageFiles(t.zipf(r.Float64(), t.packages))[r.IntN(archiveSlot+1)]
 }
 
 // Serial returns the file that holds the tree's state.
@@ -131,11 +145,11 @@ func (t *Tree) Serial() File {
 	return File{Path: SerialPath, Size: int64(len(line)), fixed: []byte(line)}
 }
 
-// zipf maps a uniform number to a package. Rank r has weight about 1/r, and a
+// zipf maps a uniform number to one of n. Rank r has weight about 1/r, and a
 // prime stride scatters the ranks over the tree.
-func (t *Tree) zipf(uniform float64) int {
-	rank := uint64(math.Pow(float64(t.packages+1), uniform)) - 1
-	return int((rank*2_147_483_647 + mix(t.Seed)>>1) % uint64(t.packages))
+func (t *Tree) zipf(uniform float64, n int) int {
+	rank := uint64(math.Pow(float64(n+1), uniform)) - 1
+	return int((rank*2_147_483_647 + mix(t.Seed)>>1) % uint64(n))
 }
 
 func (t *Tree) name(p int) string {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -112,6 +113,15 @@ func WriteTar(ctx context.Context, w io.Writer, files iter.Seq[File]) error {
 		return err
 	}
 	return tar.NewWriter(w).Close()
+}
+
+// WriteTarFile writes the files as a tar archive at path.
+func WriteTarFile(ctx context.Context, path string, files []File) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(WriteTar(ctx, f, slices.Values(files)), f.Close())
 }
 
 // writeMembers writes a stretch of a tar stream, without the end marker.

@@ -124,7 +124,20 @@ func check(ctx context.Context, client *http.Client, server string, version uint
 			return standin.State{}, err
 		}
 	}
-	return tree, checkPackages(ctx, client, fmt.Sprintf("%s/v/%d/", server, version))
+	folder := fmt.Sprintf("%s/v/%d/", server, version)
+	return tree, errors.Join(checkUnreleased(ctx, client, folder+tree.Tree().Unreleased().Path), checkPackages(ctx, client, folder))
+}
+
+// checkUnreleased wants a file to be absent that is at most staged.
+func checkUnreleased(ctx context.Context, client *http.Client, url string) error {
+	_, err := cluster.Get(ctx, client, url)
+	if err == nil {
+		return fmt.Errorf("%s: %w, since it is not released", url, ErrWrongBytes)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // checkPackages probes a version's real index, if it has one.
