@@ -75,10 +75,10 @@ func printChanges(l *lister, changes iter.Seq2[manifest.Change, error]) error {
 
 func printChange(l *lister, c manifest.Change) error {
 	kind := "modified"
-	if c.Old.Kind == manifest.Absent {
-		kind = "added"
-	} else if c.New.Kind == manifest.Absent {
+	if c.New.Kind == manifest.Absent {
 		kind = "deleted"
+	} else if c.Old.Kind == manifest.Absent {
+		kind = "added"
 	}
 	return l.row(
 		func() any {

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -112,11 +113,13 @@ func (s *stager) follow(signed *checkpoint.Checkpoint) {
 	if slices.Equal(wanted, s.wanted) {
 		return
 	}
+	if !slices.EqualFunc(wanted, s.wanted, func(a, b checkpoint.Stage) bool { return a.Name == b.Name }) {
+		s.notBefore = time.Time{} // what there is now may fit
+	}
 	for _, stage := range s.wanted {
 		s.ended[stage.Content] = signed.Signed().Version
 		if !slices.ContainsFunc(wanted, func(other checkpoint.Stage) bool { return other.Name == stage.Name }) {
 			s.stopJob()
-			s.notBefore = time.Time{}
 			s.mu.Lock()
 			delete(s.progress, stage.Name)
 			s.mu.Unlock()
@@ -211,10 +214,15 @@ func (s *stager) fetchAll(ctx context.Context, stages []checkpoint.Stage, spent 
 	if err == nil || errors.Is(err, store.ErrFull) {
 		s.removeRefs(spent)
 	}
+	var tooLarge error
 	for i := 0; err == nil && i < len(stages); i++ {
+		if left[i] > uint64(max(0, s.store.Room())) {
+			tooLarge = store.ErrFull
+			continue
+		}
 		err = s.fetch(ctx, stages[i], left[i])
 	}
-	return err
+	return cmp.Or(err, tooLarge)
 }
 
 func (s *stager) fetch(ctx context.Context, stage checkpoint.Stage, left uint64) error {

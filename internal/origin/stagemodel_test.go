@@ -66,19 +66,27 @@ type edit struct{ from, to string }
 
 func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 	sum = map[string]edit{}
+	changed := map[string]bool{}
 	for _, r := range s.revisions {
 		if r.number > revision {
 			break
 		}
 		count++
 		for path, e := range r.edits {
+			changed[path] = changed[path] || e.from != e.to
 			if first, again := sum[path]; again {
 				e.from = first.from
 			}
 			sum[path] = e
 		}
 	}
-	maps.DeleteFunc(sum, func(_ string, e edit) bool { return e.from == e.to })
+	for path, e := range sum {
+		if !changed[path] {
+			sum[path] = edit{to: e.to}
+		} else if e.from == e.to {
+			delete(sum, path)
+		}
+	}
 	return sum, count
 }
 
@@ -172,7 +180,7 @@ func (m *stageModel) add() {
 			edits[path] = edit{held, content}
 			conflict = conflict || (held != "" && !ch.Overwrite)
 		} else if m.head[path] != content {
-			edits[path] = edit{m.head[path], content}
+			edits[path] = edit{content, content}
 		}
 	}
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/keylock"
@@ -210,8 +209,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	objects := g.stageObjects()
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
-	asked := func(yield func(manifest.Change, error) bool) { a.changes(a.ctx)(yield) }
-	revision, err := objects.Write(a.ctx, objects.Effect(a.ctx, asked, g.head.Tree, on.Tree, result.Root.Tree), g.head, w.Put)
+	revision, err := objects.Write(a.ctx, objects.Effect(a.ctx, a.changes, g.head.Tree, on.Tree, result.Root.Tree), g.head, w.Put)
 	if err := cmp.Or(w.Close(), err); err != nil {
 		return err
 	}

@@ -3,7 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
-	"runtime"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,17 @@ type discloser struct {
 	index       *index.Index
 	refs        *refs.List
 
-	marking sync.Mutex // held while trees are walked
-
 	listing  sync.Mutex
 	unmarked map[object.ID]bool // the trees
+	marking  map[object.ID]bool // those that a walk has taken
+	walks    []*walk            // that are under way
+	ended    chan struct{}      // closed when the next of them ends
+}
+
+// A walk marks the trees that were waiting when it began. Walks run side by side, so a fix doesn't wait for a large stage's.
+type walk struct {
+	done chan struct{}
+	err  error
 }
 
 // Disclose makes a whole tree public. It doesn't block. A ref of a public kind does the same by itself;
@@ -59,14 +67,6 @@ func (d *discloser) disclosePublicRefs() {
 	}
 }
 
-func (d *discloser) take() map[object.ID]bool {
-	d.listing.Lock()
-	defer d.listing.Unlock()
-	trees := d.unmarked
-	d.unmarked = map[object.ID]bool{}
-	return trees
-}
-
 // IsPublic reports whether an object may be given to anyone who knows its hash.
 func (d *discloser) IsPublic(id object.ID) bool {
 	if !d.entries.keepsPrivate {
@@ -74,25 +74,71 @@ func (d *discloser) IsPublic(id object.ID) bool {
 	}
 	found, err := d.index.Locate(id)
 	if err == nil && found.Private {
-		_ = d.MarkDisclosed() // what it couldn't reach stays private
-		found, err = d.index.Locate(id)
+		found, err = d.awaitMark(id)
 	}
 	return err == nil && found.Exists() && !found.Private // one that is absent could arrive before it is read
 }
 
-// MarkDisclosed does the work that [Store.IsPublic] would otherwise do when it is next asked.
-func (d *discloser) MarkDisclosed() (err error) {
-	d.marking.Lock()
-	defer d.marking.Unlock()
-	helpers := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	for tree := range d.take() {
-		failure := d.gate.change(func() error { return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers) })
-		if failure != nil {
-			d.Disclose(tree)
-			err = failure
+// awaitMark returns an object's entry once it is public, or no tree that has been disclosed so far can make it so.
+func (d *discloser) awaitMark(id object.ID) (index.Item, error) {
+	for awaited := d.startWalk(); ; {
+		d.listing.Lock()
+		ended := d.ended
+		awaited = slices.DeleteFunc(awaited, func(w *walk) bool { return !slices.Contains(d.walks, w) })
+		d.listing.Unlock()
+		found, err := d.index.Locate(id)
+		if !found.Private || len(awaited) == 0 {
+			return found, err
 		}
+		<-ended
+	}
+}
+
+// MarkDisclosed does the work that [Store.IsPublic] would otherwise wait for when it is next asked.
+func (d *discloser) MarkDisclosed() (err error) {
+	for _, w := range d.startWalk() {
+		<-w.done
+		err = cmp.Or(err, w.err)
 	}
 	return err
+}
+
+// startWalk starts one if any tree is waiting, and returns all that are under way.
+func (d *discloser) startWalk() []*walk {
+	d.listing.Lock()
+	defer d.listing.Unlock()
+	trees := slices.DeleteFunc(slices.Collect(maps.Keys(d.unmarked)), func(tree object.ID) bool { return d.marking[tree] })
+	for _, tree := range trees {
+		delete(d.unmarked, tree)
+		d.marking[tree] = true
+	}
+	if len(trees) > 0 {
+		w := &walk{done: make(chan struct{})}
+		d.walks = append(d.walks, w)
+		go d.markTrees(w, trees)
+	}
+	return slices.Clone(d.walks)
+}
+
+// markTrees leaves those that it can't finish for the next walk.
+func (d *discloser) markTrees(w *walk, trees []object.ID) {
+	helpers := semaphore.NewWeighted(int64(parallelism() / 2))
+	for _, tree := range trees {
+		if err := d.gate.change(func() error { return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers) }); err != nil {
+			d.Disclose(tree)
+			w.err = err
+		}
+	}
+
+	d.listing.Lock()
+	defer d.listing.Unlock()
+	for _, tree := range trees {
+		delete(d.marking, tree)
+	}
+	d.walks = slices.DeleteFunc(d.walks, func(other *walk) bool { return other == w })
+	close(w.done)
+	close(d.ended)
+	d.ended = make(chan struct{})
 }
 
 // markPublic marks an object after all that is beneath it.

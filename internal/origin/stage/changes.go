@@ -30,7 +30,7 @@ func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes 
 			}
 		}
 
-		var sum manifest.Change
+		var path pathHistory
 		in := bufio.NewReader(nil)
 		for pair, err := range sorter.All() {
 			var c manifest.Change
@@ -42,17 +42,33 @@ func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes 
 				yield(manifest.Change{}, err)
 				return
 			}
-			if c.Path == sum.Path {
-				c.Old = sum.Old
-			} else if !sum.Old.Same(sum.New) && !yield(sum, nil) {
-				return
+			if c.Path != path.sum.Path {
+				if !path.flush(yield) {
+					return
+				}
+				path = pathHistory{sum: c}
 			}
-			sum = c
+			path.sum.New = c.New
+			path.changed = path.changed || !c.Old.Same(c.New)
 		}
-		if !sum.Old.Same(sum.New) {
-			yield(sum, nil)
-		}
+		path.flush(yield)
 	}
+}
+
+// A pathHistory adds up what some revisions say of one path.
+type pathHistory struct {
+	sum     manifest.Change
+	changed bool // or else they only repeat a change that has since landed or been dropped
+}
+
+func (h pathHistory) flush(yield func(manifest.Change, error) bool) (more bool) {
+	if h.sum.Path == "" || (h.changed && h.sum.Old.Same(h.sum.New)) {
+		return true
+	}
+	if !h.changed {
+		h.sum.Old = manifest.Entry{} // so it replaces nothing without a conflict
+	}
+	return yield(h.sum, nil)
 }
 
 func (o Objects) sortRevision(ctx context.Context, tree object.ID, number uint64, into *spill.Sorter) error {
@@ -107,13 +123,13 @@ func (r *fileReader) Read(p []byte) (int, error) {
 //
 // That is their difference, and also whatever the request asked for that only the stage already had. Its
 // publisher is told that this is saved, and the revision that has it may yet be dropped or taken down.
-func (o Objects) Effect(ctx context.Context, asked commit.Changes, head, before, after object.ID) commit.Changes {
+func (o Objects) Effect(ctx context.Context, asked func(context.Context) commit.Changes, head, before, after object.ID) commit.Changes {
 	difference := manifest.Diff(ctx, o.nodes(), before, after)
 	if head == before {
 		return difference
 	}
 	return func(yield func(manifest.Change, error) bool) {
-		next, stop := iter.Pull2(o.repeated(ctx, asked, head, after))
+		next, stop := iter.Pull2(o.repeated(ctx, asked(ctx), head, after))
 		defer stop()
 		again, failure, more := next()
 		for c, err := range difference {
@@ -132,32 +148,22 @@ func (o Objects) Effect(ctx context.Context, asked commit.Changes, head, before,
 	}
 }
 
-// repeated yields the differences between two trees at the paths that were asked for, and beneath those that are no longer folders.
-func (o Objects) repeated(ctx context.Context, asked commit.Changes, from, to object.ID) commit.Changes {
+// repeated yields a change from the staged entry to itself, for each path that was asked for and at which the head differs.
+func (o Objects) repeated(ctx context.Context, asked commit.Changes, head, staged object.ID) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
-		gone := "" // the last folder whose content has been yielded
 		for c, err := range asked {
+			var published, entry manifest.Entry
 			if err == nil {
-				c.Old, err = manifest.Tree{Nodes: o.nodes(), Root: from}.Find(ctx, c.Path)
+				published, err = manifest.Tree{Nodes: o.nodes(), Root: head}.Find(ctx, c.Path)
 			}
 			if err == nil {
-				c.New, err = manifest.Tree{Nodes: o.nodes(), Root: to}.Find(ctx, c.Path)
+				entry, err = manifest.Tree{Nodes: o.nodes(), Root: staged}.Find(ctx, c.Path)
 			}
-			if err == nil && (c.Old.Same(c.New) || (gone != "" && manifest.Within(c.Path, gone))) {
+			if err == nil && published.Same(entry) {
 				continue
 			}
-			if !yield(c, err) {
+			if !yield(manifest.Change{Path: c.Path, Old: entry, New: entry}, err) {
 				return
-			}
-			if c.Old.Kind != manifest.Dir {
-				continue
-			}
-			gone = c.Path
-			for inner, err := range manifest.Diff(ctx, o.nodes(), c.Old.Tree, object.ID{}) {
-				inner.Path = manifest.Join(gone, inner.Path)
-				if !yield(inner, err) {
-					return
-				}
 			}
 		}
 	}

@@ -27,6 +27,7 @@ var rows = []row{
 	{"steady", "publishers without pause, each adding 20 kB at a time", false, (*farm).steady},
 	{"burst", "publishers that all start at one moment", false, (*farm).burst},
 	{"region-down", "the same, with the nearer follower cut off", false, (*farm).regionDown},
+	{"staged", "as many add to one stage, and an indexer lands it", false, (*farm).staged},
 	{"small", "a lone publish of 20 kB, from beside the leader", false, (*farm).small},
 	{"routine", "the same with 10 MB", false, (*farm).routine},
 	{"side-by-side", "10 MB, with no delay between the nodes", true, (*farm).routine},

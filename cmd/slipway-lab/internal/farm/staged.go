@@ -1,0 +1,53 @@
+package farm
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
+)
+
+// staged has builders add to one stage at one moment. An indexer then fetches their files and lands them with an index.
+func (f *farm) staged(ctx context.Context) (string, error) {
+	start := time.Now()
+	before := len(f.acked)
+	builders, building := errgroup.WithContext(ctx)
+	for i := range f.Burst {
+		builders.Go(func() error {
+			archive, files := f.archive(smallFile, fmt.Sprintf("farm/builder-%d/staged.pkg", i))
+			_, err := f.run(building, fmt.Sprint("builder-", i), files, archive, "--tar", "-", "--stage", "farm")
+			return err
+		})
+	}
+	if err := builders.Wait(); err != nil {
+		return "", err
+	}
+	built := sample.Of(time.Since(start))
+
+	// Those acknowledgements were of revisions. The landing's must account for all their files.
+	var files []file
+	var reruns int
+	for _, a := range f.acked[before:] {
+		files = append(files, a.files...)
+		reruns += a.reruns
+	}
+	f.acked = f.acked[:before]
+
+	cli := f.cluster.CLI
+	cli.State = filepath.Join(f.dir, "states", "indexer")
+	revision, err := cli.Command("get", "--stage", "farm", "-o", filepath.Join(f.dir, "fetched")).Output(ctx)
+	if err != nil {
+		return "", err
+	}
+	archive, index := f.archive(1000*f.Burst, "farm/index")
+	if _, err := f.run(ctx, "indexer", append(files, index...), archive, "--tar", "-", "--from-stage", "farm@"+strings.TrimSpace(revision)); err != nil {
+		return "", err
+	}
+	f.acked[before].reruns += reruns
+	return fmt.Sprintf("%v to one version, of which the builders took %v", sample.Of(time.Since(start)), built), nil
+}

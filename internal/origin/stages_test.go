@@ -1,0 +1,352 @@
+package origin_test
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+func stageFiles(t *testing.T, client *control.Client, name string, content files) control.StageRevision {
+	t.Helper()
+	outcome, err := change{Request: request{Stage: name}, Files: content}.Send(t.Context(), client)
+	check(t, err)
+	return *outcome.Staged
+}
+
+func landStage(t *testing.T, client *control.Client, at control.StageRevision) (control.Outcome, error) {
+	return change{Request: request{FromStage: at}}.Send(t.Context(), client)
+}
+
+func TestNothingOfAStageIsPublicUntilItIsSpread(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, big := c.Client(c.AdminKey), noise(1, 900_000)
+		c.Publish(files{"first": "version"})
+		secret := change{Request: request{ID: begin(t, client), Stage: "embargoed"}, Files: files{"secret/big": big, "secret/small": "small"}}
+		records, changes, err := secret.Build()
+		check(t, errors.Join(err, client.Upload(t.Context(), secret.ID, records)))
+		content := append(objectsOf(t, big), objectsOf(t, "small")...)
+		// Someone who could guess the folder would know its node too.
+		var folders []object.ID
+		stamp := testrepo.Must(trust.ParseRoot(testrepo.Must(client.Begin(t.Context())).Root)).Stamp
+		testrepo.Must(manifest.Tree{}.Apply(t.Context(), testcluster.Sequence(changes), manifest.ApplyOptions{Stamp: stamp, Put: func(o object.Object) error {
+			folders = append(folders, o.ID)
+			return nil
+		}}))
+		wantNoPath := func(n *testcluster.Node) {
+			wantPrivate(t, n, folders...)
+			check(t, n.Reader().Lookup(t.Context(), wire.Lookup{Version: 1, Tree: folders[0], Depth: wire.Content, Paths: []string{"small"}}, func(r object.Record) error {
+				return fmt.Errorf("a lookup gave %s", r.ID)
+			}))
+		}
+		wantEmbargo := func() {
+			t.Helper()
+			for _, n := range c.Nodes {
+				n.AwaitVersion(1)
+				awaitObjects(t, c, n, records)
+				wantPrivate(t, n, content...)
+				wantNoPath(n)
+				for _, path := range []string{wire.PathCheckpoint + "0", wire.PathFleet, wire.PathStatus, "/", "/metrics"} {
+					awaitStatus(t, n.URL+path, http.StatusOK)
+					if status, body := get(n.URL + path); strings.Contains(body, "embargoed") {
+						t.Errorf("%s gives %d: %.200q", path, status, body)
+					}
+				}
+			}
+		}
+
+		wantEmbargo() // on its way
+		staged := testrepo.Must(secret.Send(t.Context(), client)).Staged
+		awaitStored(t, c, c.Leader(), folders[0], http.StatusOK)
+		wantEmbargo()
+		testrepo.Must(change{Request: request{FromStage: *staged, DryRun: true}}.Send(t.Context(), client))
+		wantEmbargo()
+		c.Nodes[0].Wipe()
+		c.Nodes[0].Start()
+		wantEmbargo()
+		c.Nodes[1].Stop()
+		check(t, os.RemoveAll(filepath.Join(c.Nodes[1].Dir, store.DirName, "index")))
+		c.Nodes[1].Start()
+		wantEmbargo()
+
+		testrepo.Must(control.SpreadStage.Do(t.Context(), client, *staged))
+		for _, n := range c.Nodes {
+			for _, id := range append(content, objectsOf(t, "version")...) {
+				awaitStatus(t, n.URL+"/objects/"+id.String(), http.StatusOK)
+			}
+			wantNoPath(n)
+		}
+	})
+}
+
+func TestAKeyGetsNoStagedObjectOutsideItsGrant(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		at := stageFiles(t, c.Client(c.AdminKey), "s", files{"mine/f": "mine", "other/f": "other"})
+		narrow := c.Client(c.Grant(credential.Publisher, "narrow", "mine"))
+		check(t, narrow.StagedObjects(t.Context(), at, objectsOf(t, "mine"), func(object.Object) error { return nil }))
+		wantError(t, narrow.StagedObjects(t.Context(), at, objectsOf(t, "other"), func(object.Object) error { return nil }), nil)
+	})
+}
+
+func TestBuildersLoseNothingWhileAnIndexerLandsAndLeadersDie(t *testing.T) {
+	const builders, each = 20, 12
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		for _, n := range c.Nodes {
+			n.Delay(80 * time.Millisecond)
+		}
+		var byRevision sync.Map // of paths
+		var work sync.WaitGroup
+		for b := range builders {
+			client := c.Client(c.AdminKey)
+			work.Go(func() {
+				for i := range each {
+					time.Sleep(time.Duration(b*37%500) * time.Millisecond)
+					path := fmt.Sprintf("pool/%d/%d", b, i)
+					if other, used := byRevision.LoadOrStore(stageFiles(t, client, "farm", files{path: path}).Revision, path); used {
+						t.Errorf("%s and %s have one revision", path, other)
+					}
+				}
+			})
+		}
+		var landings []control.Outcome
+		work.Go(func() {
+			indexer := c.Client(c.AdminKey)
+			for through := uint64(0); through < builders*each && !t.Failed(); {
+				stage, err := indexer.FindStage(t.Context(), "farm")
+				if errors.Is(err, fail.ErrNotFound) {
+					time.Sleep(10 * time.Millisecond) // or the simulated clock would stand still
+					continue
+				}
+				outcome, failure := landStage(t, indexer, stage.StageRevision)
+				check(t, errors.Join(err, failure))
+				landings, through = append(landings, outcome), stage.Revision
+			}
+		})
+		for i := range 5 {
+			leader := c.Leader()
+			time.Sleep(time.Duration(700+130*i) * time.Millisecond)
+			leader.Stop()
+			leader.Start()
+		}
+		work.Wait()
+
+		for i, landing := range landings {
+			want := files{}
+			byRevision.Range(func(revision, path any) bool {
+				want[path.(string)] = ""
+				if revision.(uint64) <= landing.FromStage.Revision {
+					want[path.(string)] = path.(string)
+				}
+				return true
+			})
+			if len(want) != builders*each || landing.Version != uint64(i+2) {
+				t.Fatalf("of %d files, landing %d made version %d", len(want), i, landing.Version)
+			}
+			wantFiles(t, c.Nodes[i%3], landing.Version, want)
+		}
+	})
+}
+
+func TestWaitingPublishesToAStageShareTheirRoundTrips(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		const roundTrip = 100 * time.Millisecond
+		client := c.Client(c.AdminKey)
+		stageFiles(t, client, "farm", files{"first": "file"})
+		for _, n := range otherNodes(c, c.Leader()) {
+			n.Delay(roundTrip)
+		}
+		began := time.Now()
+		var builders sync.WaitGroup
+		for i := range 200 {
+			builders.Go(func() { stageFiles(t, client, "farm", files{fmt.Sprint(i): fmt.Sprint("package ", i)}) })
+		}
+		builders.Wait()
+		if took := time.Since(began); took > 20*roundTrip {
+			t.Errorf("200 publishes took %v", took)
+		}
+	})
+}
+
+func TestAnEmptyNodeCatchesUpWithAStageThatKeepsGrowing(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, patient := c.Client(c.AdminKey), follower(c)
+		want := files{"big": noise(1, 8_000_000)}
+		stageFiles(t, client, "s", want)
+		patient.Wipe()
+		var caughtUp atomic.Bool
+		var builder sync.WaitGroup
+		builder.Go(func() {
+			for i := 0; !caughtUp.Load() && !t.Failed(); i++ {
+				want[fmt.Sprint(i)] = fmt.Sprint("package ", i)
+				stageFiles(t, client, "s", files{fmt.Sprint(i): want[fmt.Sprint(i)]})
+				time.Sleep(300 * time.Millisecond)
+			}
+		})
+		time.Sleep(30 * time.Second)
+		for _, n := range otherNodes(c, patient) {
+			n.ThrottleAll(300_000) // so that the trees which it first asks for are gone before it has them
+		}
+		patient.Start()
+		patient.AwaitVersion(0)
+		caughtUp.Store(true)
+		builder.Wait()
+
+		// It alone must now have all of it.
+		time.Sleep(5 * time.Second)
+		patient.Stop()
+		for _, n := range otherNodes(c, patient) {
+			n.Wipe()
+		}
+		report := testrepo.Must(recoveryOf(c, patient).Run(t.Context()))
+		patient.Start()
+		outcome, err := landStage(t, c.Client(c.AdminKey), testrepo.Must(control.ParseStageRevision(report.Stages[0])))
+		check(t, err)
+		wantFiles(t, patient, outcome.Version, want)
+	})
+}
+
+func TestAFileIsStagedAgainAfterItsTakedownIsLifted(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, bad := c.Client(c.AdminKey), files{"staged/bad": noise(7, 900_000)}
+		c.Publish(files{"bad": bad["staged/bad"]})
+		at := stageFiles(t, client, "s", bad)
+		order := takeDownBad(t, c)
+		wantErased(t, c, bad["staged/bad"][:64])
+		again := change{Request: request{Stage: "s"}, Files: bad}
+		for range 2 { // in force, and then lifted with no version since
+			_, err := landStage(t, client, at)
+			wantError(t, err, fail.ErrTakenDown)
+			_, err = again.Send(t.Context(), client)
+			wantError(t, err, fail.ErrTakenDown)
+			check(t, c.Admin.Lift(t.Context(), order))
+		}
+		c.Publish(nil, "bad")
+		outcome, err := landStage(t, client, stageFiles(t, client, "s", bad))
+		check(t, err)
+		wantFiles(t, follower(c), outcome.Version, bad)
+	})
+}
+
+func TestARevocationOrADropOvertakesALanding(t *testing.T) {
+	for name, kind := range map[string]error{"revoke": control.ErrDenied, "drop": fail.ErrConflict} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				client := c.Client(c.AdminKey)
+				at := stageFiles(t, c.Client(c.Grant(credential.Publisher, "leaked")), "s", files{"f": "backdoor"})
+				landing, changes := startPublishOn(t, client, request{FromStage: at}, files{"index": "index"})
+				landing.send(changes[0])
+				if name == "revoke" {
+					check(t, c.Admin.Revoke(t.Context(), "leaked"))
+				} else {
+					testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: 1}))
+				}
+				wantError(t, landing.finish(), kind)
+			})
+		})
+	}
+}
+
+func TestAChangeThatTwoKeysStagedOutlastsTheRevocationOfOne(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stageFiles(t, c.Client(c.Grant(credential.Publisher, "leaked")), "s", files{"both": "package", "only": "backdoor"})
+		at := stageFiles(t, client, "s", files{"both": "package"})
+		check(t, c.Admin.Revoke(t.Context(), "leaked"))
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision, OnlyRevoked: true}))
+		outcome, err := landStage(t, client, control.StageRevision{Name: "s"})
+		check(t, err)
+		wantFiles(t, c.Leader(), outcome.Version, files{"both": "package", "only": ""})
+	})
+}
+
+func TestALateCopyOfACallSparesTheNextStageOfThatName(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		first := stageFiles(t, client, "s", files{"a": "a"})
+		testrepo.Must(landStage(t, client, first))
+		stageFiles(t, client, "s", files{"b": "b"})
+
+		_, err := control.SpreadStage.Do(t.Context(), client, first)
+		wantError(t, err, fail.ErrNotFound)
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: first.Revision}))
+		if stage, err := client.FindStage(t.Context(), "s"); err != nil || stage.Spreading || stage.Revision != 2 {
+			t.Errorf("the stage is %+v: %v", stage, err)
+		}
+	})
+}
+
+// randomChange names one path of a few, which may be a folder, a file or a symlink in turn.
+func randomChange(random *rand.Rand) []manifest.Change {
+	path := []string{"a", "a/a", "a/a/a", "a/b", "a-b", "b", "b/a"}[random.IntN(7)]
+	empty := manifest.Entry{Kind: manifest.File, Sum: object.Sum(nil), Exec: random.IntN(2) == 0}
+	kinds := []manifest.Entry{{}, {Kind: manifest.Dir}, {Kind: manifest.Symlink, Target: fmt.Sprint(random.IntN(2))}, empty, empty}
+	return []manifest.Change{{Path: path, New: kinds[random.IntN(len(kinds))]}}
+}
+
+func TestLandingAStageIsLikePublishingItsRevisionsInTurn(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, random := c.Client(c.AdminKey), rand.New(rand.NewPCG(1, 2))
+		send := func(r request, dir string, changes []manifest.Change) (control.Outcome, error) {
+			r.ID, r.AllowMassDelete = begin(t, client), true
+			var placed []manifest.Change
+			for _, change := range changes {
+				placed = append(placed, manifest.Change{Path: path.Join(dir, change.Path), New: change.New})
+			}
+			return client.Publish(t.Context(), r, testcluster.Sequence(placed))
+		}
+		listing := func(dir string) (text string) {
+			testrepo.Must(send(request{DryRun: true, Overwrite: true, Effects: func(_ control.Outcome, deleted iter.Seq2[manifest.Change, error]) error {
+				for c, err := range deleted {
+					check(t, err)
+					text += fmt.Sprintln(strings.TrimPrefix(c.Path, dir), c.Old.Kind, c.Old.Exec, c.Old.Target)
+				}
+				return nil
+			}}, dir, []manifest.Change{{}}))
+			return text
+		}
+
+		c.Publish(files{"direct/z": "z", "staged/z": "z"})
+		want := map[uint64]string{} // by revision
+		var landed uint64
+		for range 400 {
+			changes, overwrite := randomChange(random), random.IntN(4) > 0
+			_, direct := send(request{Overwrite: overwrite}, "direct", changes)
+			outcome, err := send(request{Overwrite: overwrite, Stage: "s"}, "staged", changes)
+			if (err == nil) != (direct == nil) {
+				t.Fatalf("staging %v gave %v, and publishing %v", changes, err, direct)
+			}
+			if !outcome.Made {
+				continue
+			}
+			want[outcome.Staged.Revision] = listing("direct")
+			if random.IntN(4) == 0 {
+				landed += 1 + random.Uint64N(outcome.Staged.Revision-landed)
+				testrepo.Must(landStage(t, client, control.StageRevision{Name: "s", Revision: landed}))
+				if got := listing("staged"); got != want[landed] {
+					t.Fatalf("revision %d landed as\n%s\nand not as\n%s", landed, got, want[landed])
+				}
+			}
+		}
+	})
+}
