@@ -80,6 +80,27 @@ func TestAStarvedMirrorWaitsOnceForAllTheLevelsOfAManifest(t *testing.T) {
 	})
 }
 
+// In a storm the relays have scraps, and each version has several levels of nodes.
+func TestAMirrorThatWasJustRescuedDoesNotWaitAsLongAgain(t *testing.T) {
+	scenario(t, 8, 8, func(f *fixture) {
+		relay, origin := f.useEmptyRelay(), f.server("origin")
+		origin.roundTrip = 5 * relay.roundTrip
+		f.usePeers([]*server{relay}, origin)
+		start := time.Now()
+		for i, item := range f.items {
+			if i%2 == 1 {
+				f.give(relay, f.items[i:i+1])
+			}
+			if err := f.fetchWithin(time.Minute, 1, item); err != nil {
+				f.Error(err)
+			}
+		}
+		if took := time.Since(start); took > 2*originWait {
+			f.Errorf("took %v", took)
+		}
+	})
+}
+
 func TestResettingBackoffsDoesNotStartTheWaitAgain(t *testing.T) {
 	scenario(t, 8, 8, func(f *fixture) {
 		f.useEmptyRelay()

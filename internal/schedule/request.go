@@ -235,7 +235,10 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 	s.supply.gained(r.Source)
 	if r.Source.Role == LastResort && !w.held {
 		r.Job.rescued = true
+	}
+	if r.Source.Role == LastResort && w.rescued {
 		s.supply.rescued += w.size
+		s.supply.rescuedAt = s.supply.updatedAt
 	}
 	return true
 }

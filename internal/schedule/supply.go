@@ -11,6 +11,10 @@ const (
 	patience = 1500 * time.Millisecond
 	widening = 1500 * time.Millisecond
 
+	// Within rescueRemembered of one rescue, the next begins after only relapseAfter.
+	rescueRemembered = 10 * time.Second
+	relapseAfter     = 750 * time.Millisecond
+
 	// Sources starve a receiver while they give under a sixteenth of what its
 	// link carries. That rate is kept within these bounds, in bytes a second.
 	leastFedRate = 8e3
@@ -58,7 +62,8 @@ type supply struct {
 	crumbs int
 
 	// rescuing lasts from when the receiver is starved until its hunger is back within patience.
-	rescuing bool
+	rescuing  bool
+	rescuedAt time.Time // when the origin last gave what the others should have
 	// crawled is how long that had lasted when the sources last gave anything.
 	rescuingFor, crawled time.Duration
 	rescued              int // bytes that the origin has given since then
@@ -86,7 +91,8 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	} else {
 		s.hunger = max(s.hunger-elapsed, 0)
 	}
-	if s.rescuing = s.starved() || (s.rescuing && s.hunger > patience); s.rescuing {
+	relapsed := s.hunger > relapseAfter && now.Sub(s.rescuedAt) < rescueRemembered
+	if s.rescuing = s.starved() || relapsed || (s.rescuing && s.hunger > patience); s.rescuing {
 		s.rescuingFor += elapsed
 	} else {
 		s.rescued, s.rescuingFor, s.crawled = 0, 0, 0
