@@ -12,6 +12,9 @@ import (
 // originWait is the longest that a starved mirror waits before it asks the origin for everything.
 const originWait = 3 * time.Second
 
+// tiny is the least size at which the fixture's objects differ.
+const tiny = 10
+
 func (f *fixture) servers(names ...string) (servers []*server) {
 	for _, name := range names {
 		servers = append(servers, f.server(name))
@@ -74,7 +77,7 @@ func (f *fixture) fetchLevels(size int, between func()) {
 }
 
 func TestAStarvedMirrorWaitsOnceForAllTheLevelsOfAManifest(t *testing.T) {
-	scenario(t, 48, 8, func(f *fixture) {
+	scenario(t, 48, tiny, func(f *fixture) {
 		f.useEmptyRelay()
 		f.fetchLevels(16, func() {})
 	})
@@ -82,7 +85,7 @@ func TestAStarvedMirrorWaitsOnceForAllTheLevelsOfAManifest(t *testing.T) {
 
 // In a storm the relays have scraps, and each version has several levels of nodes.
 func TestAMirrorThatWasJustRescuedDoesNotWaitAsLongAgain(t *testing.T) {
-	scenario(t, 8, 8, func(f *fixture) {
+	scenario(t, 8, tiny, func(f *fixture) {
 		relay, origin := f.useEmptyRelay(), f.server("origin")
 		origin.roundTrip = 5 * relay.roundTrip
 		f.usePeers([]*server{relay}, origin)
@@ -102,7 +105,7 @@ func TestAMirrorThatWasJustRescuedDoesNotWaitAsLongAgain(t *testing.T) {
 }
 
 func TestResettingBackoffsDoesNotStartTheWaitAgain(t *testing.T) {
-	scenario(t, 8, 8, func(f *fixture) {
+	scenario(t, 8, tiny, func(f *fixture) {
 		f.useEmptyRelay()
 		f.fetchLevels(1, f.pool.ResetBackoffs)
 	})
@@ -111,7 +114,7 @@ func TestResettingBackoffsDoesNotStartTheWaitAgain(t *testing.T) {
 // Relays that were cut off together are rescued together.
 func TestARescueThatARelayHelpsToFinishDoesNotStartTheWaitAgain(t *testing.T) {
 	for late := originWait / 2; late < originWait+300*time.Millisecond; late += 50 * time.Millisecond {
-		scenario(t, 6, 8, func(f *fixture) {
+		scenario(t, 6, tiny, func(f *fixture) {
 			relay := f.useEmptyRelay()
 			defer time.AfterFunc(late, func() { f.give(relay, f.items[:2]) }).Stop()
 			f.fetchLevels(5, func() {})
@@ -122,7 +125,7 @@ func TestARescueThatARelayHelpsToFinishDoesNotStartTheWaitAgain(t *testing.T) {
 func TestChangingTargetsDoesNotPutTheOriginOff(t *testing.T) {
 	for name, scraps := range map[string]bool{"with nothing from the relay": false, "with scraps of each": true} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, 50, 8, func(f *fixture) {
+			scenario(t, 50, tiny, func(f *fixture) {
 				relay := f.useEmptyRelay()
 				for try := range 2 {
 					items := slices.Clone(f.items[2:])
