@@ -293,7 +293,7 @@ func (s *bench) addFiles(b *testing.B, first, count int) {
 			check(b, w.Flush())
 			s.mu.Lock()
 			if p := s.lanes.content[0].pack; p != nil {
-				p.open = false
+				p.open.Store(false)
 				s.lanes.content[0].pack = nil
 			}
 			s.mu.Unlock()

@@ -158,7 +158,7 @@ func (cp *checkpointer) freeze() snapshot {
 
 // isDead reports whether a pack may be deleted. The caller holds mu.
 func (t *entryTable) isDead(p *packFile) bool {
-	return !p.open && p.Objects == 0 && !t.keptForRereading(p)
+	return !p.open.Load() && p.Objects == 0 && !t.keptForRereading(p)
 }
 
 func (cp *checkpointer) save(snap snapshot) error {

@@ -161,3 +161,21 @@ func TestADamagedStoreWithholdsAnUpload(t *testing.T) {
 		t.Error("an object of the damaged version is withheld")
 	}
 }
+
+func TestWriteThatWasGivenUpLeavesNoWithdrawnBytes(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	s, banned := open(t, spacious(fs)), object.New(noise(-1, 3000))
+	defer kill(s)
+	publish(t, s, 1, release(t, 1))
+	check(t, errors.Join(s.Withdraw([]trust.Order{{File: banned.ID, Stamp: 1, Objects: []object.ID{banned.ID}}}), s.Erase(ctx)))
+	p := s.lanes.small.pack
+	fs.onWrites(func(string, string) error {
+		p.open.Store(false) // as a quarantine does
+		return nil
+	})
+	check(t, errors.Join(s.Put(banned), s.Erase(ctx)))
+	if packsHold(t, s, banned.Plain) {
+		t.Fatal("a pack still holds the file")
+	}
+}

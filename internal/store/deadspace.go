@@ -33,7 +33,7 @@ func (er *eraser) searchDeadSpace(ctx context.Context) error {
 	sizes := map[uint32]int64{}
 	for _, p := range er.entries.packs.all() {
 		p.Suspect = p.Loose > 0
-		p.open = p.open && !p.Suspect // or later uploads would keep it so
+		p.open.Store(p.open.Load() && !p.Suspect) // or later uploads would keep it so
 		switch {
 		case p.attempted > p.Size:
 			p.markToErase()
@@ -69,6 +69,20 @@ func (er *eraser) searchDeadSpace(ctx context.Context) error {
 	er.entries.mu.Unlock()
 	_ = er.checkpoints.checkpoint() // without it, a restart only searches again
 	return nil
+}
+
+// markGivenUpWrites is for those that came after the search, such as a refused upload's.
+func (er *eraser) markGivenUpWrites() {
+	if !er.entries.withdrawals().inForce() {
+		return
+	}
+	er.entries.mu.Lock()
+	defer er.entries.mu.Unlock()
+	for _, p := range er.entries.packs.all() {
+		if p.attempted > p.Size {
+			p.markToErase()
+		}
+	}
 }
 
 // liveExtents returns the frames that the index points to in the given packs.

@@ -88,6 +88,7 @@ func (er *eraser) Erase(ctx context.Context) error {
 		if err := er.searchDeadSpace(ctx); err != nil {
 			return err
 		}
+		er.markGivenUpWrites()
 		if err := errors.Join(er.shredRevived(ctx), er.rewriteMarked(ctx)); err != nil {
 			return err
 		}
@@ -164,7 +165,7 @@ func (er *eraser) abandonRotten(packs []*packFile) error {
 			er.entries.set(now.Item, e)
 		}
 	}
-	empty.pack.open = false
+	empty.pack.open.Store(false)
 	er.entries.mu.Unlock()
 	return er.checkpoints.removeDead()
 }

@@ -235,7 +235,7 @@ func TestAWriteThatTheStoreGaveUpIsErased(t *testing.T) {
 		"another pack failed to sync": func(s *Store) error {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.packs.get(1).open = false
+			s.packs.get(1).open.Store(false)
 			return nil
 		},
 	} {

@@ -172,7 +172,7 @@ func (t *entryTable) coverLost(lost []object.ID) {
 	maps.Copy(known.Covered, setOf(lost))
 	for _, p := range t.packs.all() {
 		p.Quarantined = p.Quarantined || uncovered
-		p.open = p.open && !p.Quarantined // so that new objects go elsewhere
+		p.open.Store(p.open.Load() && !p.Quarantined) // so that new objects go elsewhere
 	}
 }
 

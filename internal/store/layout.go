@@ -119,7 +119,7 @@ func (df *defragmenter) separateNodes(ctx context.Context, duty *dutyCycle) erro
 
 // isMixed reports whether a finished pack has both nodes and content. The caller holds mu.
 func (p *packFile) isMixed() bool {
-	if p.open || p.drained || p.Loose > 0 { // a loose object may be a node that is yet to be sealed
+	if p.open.Load() || p.drained || p.Loose > 0 { // a loose object may be a node that is yet to be sealed
 		return false
 	}
 	return p.Unsorted || (0 < p.Nodes && p.Nodes < p.Objects)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -46,18 +48,18 @@ type packFile struct {
 	packState
 	saved      packState // as the last checkpoint has it
 	file       *disk.File
-	synced     int64     // the bytes known to be durable
-	attempted  int64     // the furthest that any write may have reached; one that was given up leaves bytes past Size
-	open       bool      // a lane may append to it
-	syncFailed bool      // a sync failed, so it can never be trusted past synced
-	recounted  bool      // for the objects that it lost then; under [packWriter.syncing]
-	drained    bool      // compaction has moved all that it could read
-	reported   bool      // damage in it has been logged
-	seen       uint32    // the last epoch in which a writer used an unreferenced object in it
-	swept      bool      // it has gained no loose object since it was last searched for them
-	sweptBelow uint32    // the last search freed only those that were last used before this epoch
-	spared     int64     // its unreferenced objects that an incomplete tree is known to need
-	piece      object.ID // what last kept it suspect; under [compactor.collecting]
+	synced     int64       // the bytes known to be durable
+	attempted  int64       // the furthest that any write may have reached; one that was given up leaves bytes past Size
+	open       atomic.Bool // a lane may append to it; may be read without mu
+	syncFailed bool        // a sync failed, so it can never be trusted past synced
+	recounted  bool        // for the objects that it lost then; under [packWriter.syncing]
+	drained    bool        // compaction has moved all that it could read
+	reported   bool        // damage in it has been logged
+	seen       uint32      // the last epoch in which a writer used an unreferenced object in it
+	swept      bool        // it has gained no loose object since it was last searched for them
+	sweptBelow uint32      // the last search freed only those that were last used before this epoch
+	spared     int64       // its unreferenced objects that an incomplete tree is known to need
+	piece      object.ID   // what last kept it suspect; under [compactor.collecting]
 }
 
 // sweepAgain has the collector search the pack for unreferenced objects once more.

@@ -35,7 +35,7 @@ type packWriter struct {
 // doesn't point the index at the new frame, that is dead space.
 func (pw *packWriter) append(l *lane, frames *batch, claim func(old index.Item, stored index.Entry)) error {
 	for {
-		if l.pack == nil {
+		if l.pack == nil || !l.pack.open.Load() {
 			if err := pw.startPack(l); err != nil {
 				return wrapStep("start a pack", err)
 			}
@@ -47,14 +47,14 @@ func (pw *packWriter) append(l *lane, frames *batch, claim func(old index.Item, 
 		err := p.file.Append(frames.Bytes, p.Size, pw.lanes.writebackSize())
 		pw.entries.mu.Lock()
 		p.attempted = max(p.attempted, p.Size+int64(len(frames.Bytes)))
-		if p.open {
+		if p.open.Load() {
 			defer pw.entries.mu.Unlock()
 			if err != nil {
 				return wrapStep("write a pack", err)
 			}
 			pw.entries.packs.grow(p, p.Size+int64(len(frames.Bytes)))
 			if p.Size >= pw.space.packSize() {
-				p.open = false
+				p.open.Store(false)
 				l.pack = nil
 			}
 			for _, o := range frames.objects {
@@ -82,7 +82,8 @@ func (pw *packWriter) startPack(l *lane) error {
 	if err != nil {
 		return err
 	}
-	p := &packFile{packState: packState{Number: number}, file: pw.packDir.File(pack.Name(number), created), open: true}
+	p := &packFile{packState: packState{Number: number}, file: pw.packDir.File(pack.Name(number), created)}
+	p.open.Store(true)
 	if _, err := p.file.WriteAt([]byte(pack.Header), 0); err != nil {
 		return errors.Join(err, p.file.Remove())
 	}
@@ -101,7 +102,7 @@ func (pw *packWriter) evacuate(ctx context.Context, p *packFile) (left int64, er
 	objects := func() int64 {
 		pw.entries.mu.Lock()
 		defer pw.entries.mu.Unlock()
-		p.open = false
+		p.open.Store(false)
 		return p.Objects
 	}
 	if objects() == 0 {

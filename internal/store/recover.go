@@ -185,7 +185,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn withdrawals) error
 	rv.entries.packs.add(slices.Collect(maps.Values(packs))...)
 	rv.entries.packs.newNames = true
 	for _, old := range previous {
-		old.open = false
+		old.open.Store(false)
 		err = errors.Join(err, old.file.Close())
 	}
 	return err

@@ -75,11 +75,11 @@ func (pw *packWriter) syncPack(p *packFile, size int64) (finished bool, err erro
 	defer pw.entries.mu.Unlock()
 	if err == nil {
 		p.synced = size
-		return !p.open && size == p.Size, nil
+		return !p.open.Load() && size == p.Size, nil
 	}
 	// Replay prefers the copy in the later pack, so rescued objects need a new one.
 	for _, other := range pw.entries.packs.all() {
-		other.open = false
+		other.open.Store(false)
 	}
 	p.syncFailed = true
 	return false, err
