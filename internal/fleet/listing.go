@@ -39,10 +39,10 @@ func (r *Register) Mirrors(previous []trust.Mirror, now time.Time) []trust.Mirro
 	cutOff := len(list) == 0
 	for _, old := range previous {
 		m := r.members[old.Name]
-		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful || m.barred || m.Leaving) {
+		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful || m.barred) {
 			continue
 		}
-		undecided := !r.settled(now) && (m == nil || m.whyUnlisted() == "")
+		undecided := !r.settled(now) && (m == nil || (m.whyUnlisted() == "" && !m.Leaving))
 		if undecided || cutOff {
 			old.Fresh = old.Fresh && undecided && (m == nil || r.fresh(m))
 			list = append(list, old)
