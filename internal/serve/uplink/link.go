@@ -52,6 +52,7 @@ type Link struct {
 	all         pacer     // the upload limit
 	readerShare pacer     // what other classes leave of the upload limit
 	readerPace  hostPacer // the governor's rate
+	cpuPace     pacer     // what leaves the CPU for urgent work
 	proxiedPace pacer     // the same for readers behind a proxy
 	relayShare  pacer     // what replication leaves of a full link
 	relayPace   hostPacer
@@ -83,6 +84,8 @@ type Options struct {
 	Unsent int
 	// Crowded reports whether connections are running out, so that stalled ones must go soon.
 	Crowded func() bool
+	// Fetching, if set, reports whether the server is getting a new version.
+	Fetching func() bool
 	// Received counts the bytes that replication has brought in. It is nil on a mirror.
 	Received func() uint64
 }
@@ -154,6 +157,7 @@ func (l *Link) pacersFor(s sending, pacers []*pacer) []*pacer {
 			add(&l.proxiedPace)
 		}
 		add(&l.readerShare)
+		add(&l.cpuPace)
 	case Relaying:
 		if l.relayPace.slows(s.host) {
 			add(&l.relayPace.pacer)

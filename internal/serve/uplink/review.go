@@ -18,6 +18,8 @@ type reviewer struct {
 	relayGovernor governor
 	// stageGovernor paces stages, which all else is ahead of.
 	stageGovernor governor
+	cpuGovernor   cpuGovernor
+	backlog       backlogProbe
 	courtesy      courtesy
 	timer         *time.Timer
 	stopped       bool
@@ -81,6 +83,7 @@ func (l *Link) review() {
 
 	readers := int(l.flows.busy[Reading].Load())
 	l.proxiedPace.set(r.courtesy.observe(readers, rates[Reading], r.relayed+r.replicated))
+	l.reviewCPU(readers, rates[Reading])
 	var relays int
 	if r.governor.dedicated {
 		relays = int(l.flows.busy[Relaying].Load())
@@ -114,6 +117,16 @@ func (l *Link) review() {
 	} else {
 		l.reviewing.Store(false)
 	}
+}
+
+func (l *Link) reviewCPU(readers int, read units.Rate) {
+	r := &l.reviewer
+	var backlog time.Duration
+	urgent := l.Fetching != nil && readers >= backlogCrowd && (l.Fetching() || r.relayed+r.replicated > read/1000)
+	if urgent {
+		backlog = r.backlog.measure()
+	}
+	l.cpuPace.set(r.cpuGovernor.observe(urgent, backlog, read))
 }
 
 // yield is [leftOver], or no limit if nothing is ahead.
