@@ -269,15 +269,25 @@ func (n *node) stillNeeded(round time.Duration, now time.Time) bool {
 	})
 }
 
-// standbyFor draws relays for n to turn to: from the top of its region, or for those at the top from other regions' holders.
+// standbyFor draws relays for n to turn to: from the top of its region, and failing that of the others.
 func (p *planner) standbyFor(n *node, level uint8, sources []*node) []*node {
-	var candidates []*node
+	var near, far []*node
 	for _, g := range p.regions {
-		if (g == p.regionOf(n)) == (level >= firstFedLevel) {
-			candidates = append(candidates, g.top...)
+		for _, relay := range g.top {
+			switch {
+			case relay.level >= level || slices.Contains(sources, relay):
+			case g == p.regionOf(n):
+				near = append(near, relay)
+			default:
+				far = append(far, relay)
+			}
 		}
 	}
-	return n.draw(slices.DeleteFunc(candidates, func(c *node) bool { return c.level >= level || slices.Contains(sources, c) }), standbyEach)
+	standby := n.draw(near, standbyEach)
+	if len(standby) == standbyEach {
+		return standby
+	}
+	return append(standby, n.draw(far, standbyEach-len(standby))...)
 }
 
 func relaysOf(nodes []*node) []Relay {
