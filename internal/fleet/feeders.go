@@ -13,16 +13,16 @@ const (
 	feedersEach = 4
 	standbyEach = 2
 	// A mirror is slow if it receives at under slowRate, and under a slowFactor'th of what its
-	// region's best relays send at. So a fleet that is slow all over has no slow mirrors.
+	// region's typical relay does. So a fleet that is slow all over has no slow mirrors.
 	slowRate   = units.Rate(2e6)
-	slowFactor = 8
+	slowFactor = 3
 	// slowEach is how many slow mirrors a weak relay feeds at most.
 	slowEach = 3
 )
 
 // classify decides whether n is slow. It stays so until it receives half as fast again.
-func (n *node) classify(best units.Rate, now time.Time) {
-	limit := min(slowRate, best/slowFactor)
+func (n *node) classify(typical units.Rate, now time.Time) {
+	limit := min(slowRate, typical/slowFactor)
 	if n.slow {
 		limit += limit / 2
 	}

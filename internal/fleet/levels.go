@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	holderFanOut = 2
 	fanOut       = 3
 	// With over easyCopies fast mirrors for each strong relay, untried relays help, of which
-	// untriedWorthOne count as one. With over mostCopies for each feeder, weak ones do too.
+	// untriedWorthOne count as one. With over mostCopies even so, weak ones do too.
 	easyCopies      = 4
 	untriedWorthOne = 3
 	mostCopies      = 6
@@ -47,7 +48,8 @@ type region struct {
 	fast   int        // how many of its mirrors aren't slow, relays or not
 	best   units.Rate // of its relays' ratings
 	// promising is a rate of receiving that shows a better link than the typical relay's, and than 100 Mbit/s.
-	promising units.Rate
+	promising   units.Rate
+	typicalDown units.Rate // what its relays have lately received at
 
 	feeders []*node   // those that feed fast mirrors, by level
 	top     []*node   // the first two levels
@@ -158,6 +160,7 @@ func (g *region) weigh() {
 	if planned := slices.DeleteFunc(slices.Clone(current), func(n *node) bool { return !n.plans }); len(planned) > 0 {
 		current = planned
 	}
+	g.typicalDown = median(mapped(current, func(n *node) units.Rate { return n.down }))
 	typical := median(mapped(current, func(n *node) units.Rate { return n.peak }))
 	g.promising = min(max(typical, ampleRate)*11/10, trialRate)
 	// What no follower has seen can't set the bar, unless many share it.
@@ -195,15 +198,22 @@ func (g *region) chooseFeeders(now time.Time) (feeders []*node) {
 			weak = append(weak, n)
 		}
 	}
-	// lacking returns how many more feeders there must be for each to send so many copies, if so many are worth one.
-	lacking := func(copies, worthOne int) int {
-		return max(0, (worthOne*(max(g.fast, 1)-copies*len(feeders))+copies-1)/copies)
+	capacity := float64(len(feeders))
+	// enlist adds relays, of which so many count as a strong one, until that would send no more than so many copies.
+	enlist := func(from *[]*node, worthOne, copies float64, fit func(*node) bool) {
+		count := int(math.Ceil(worthOne * (float64(max(g.fast, 1))/copies - capacity)))
+		taken := take(from, max(count, 0), fedLevel-1, fit)
+		feeders = append(feeders, taken...)
+		capacity += float64(len(taken)) / worthOne
 	}
 	if len(feeders) == 0 {
-		feeders, untried = untried, nil
+		enlist(&untried, untriedWorthOne, 1, anyNode)
 	}
-	feeders = append(feeders, take(&untried, lacking(easyCopies, untriedWorthOne), fedLevel-1, anyNode)...)
-	feeders = append(feeders, take(&weak, lacking(mostCopies, fullWeight/weakWeight), fedLevel-1, anyNode)...)
+	enlist(&untried, untriedWorthOne, easyCopies, anyNode)
+	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return n.grade() > 0 && !n.slow })
+	if len(feeders) == 0 {
+		feeders = take(&weak, 1, fedLevel-1, anyNode)
+	}
 	for _, n := range slices.Concat(untried, weak) {
 		n.weight = weakWeight
 		n.moveTo(n.lowestLevel(), now)

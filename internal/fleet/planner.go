@@ -222,7 +222,7 @@ func (p *planner) plan(n *node, balance bool, now time.Time) (plan *Plan, final 
 		return nil, false
 	}
 	g := p.regionOf(n)
-	n.classify(g.best, now)
+	n.classify(g.typicalDown, now)
 	self := n.place()
 	hasHolder := slices.ContainsFunc(g.top, func(h *node) bool { return h.level == holderLevel && h.told.Level == holderLevel })
 	if n.relay && n.told.Level == holderLevel && n.level != holderLevel && !hasHolder {

@@ -46,7 +46,7 @@ func (n *node) draw(relays []*node, count int) []*node {
 		}
 		own := score(n.seed, relay.seed, float64(relay.weight))
 		if relay.slow {
-			own *= slowFactor
+			own *= fullWeight
 		}
 		if (len(best) == count && own >= best[count-1].score) || relay.url == n.url || n.aheadOf(relay) {
 			continue

@@ -10,10 +10,11 @@ import (
 func (m *mirror) push(objects []schedule.Item) {
 	count := m.scheduler.FeedConnections()
 	m.scheduler.ExpectPushes(count > 0)
-	for len(m.streams) < count {
-		m.streams = append(m.streams, m.connect(m.origins[len(m.streams)%originNodes], &m.host))
+	m.streams = nil // a mirror renews those that have lost a packet, and the rest are as good as new
+	for i := range count {
+		m.streams = append(m.streams, m.connect(m.origins[i%originNodes], &m.host))
+		m.connections--
 	}
-	m.streams = m.streams[:count]
 	if count == 0 || m.gone() {
 		return
 	}
