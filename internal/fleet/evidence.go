@@ -56,7 +56,7 @@ func (n *node) samples(report Report, now time.Time) map[*node]sample {
 }
 
 // testifies reports whether n's own link is likely to be fast enough for it to judge a relay's.
-func (n *node) testifies() bool { return !n.slow && (n.peak > slowRate || n.ready(firstFedLevel)) }
+func (n *node) testifies() bool { return !n.slow && (n.peak.Down > slowRate || n.ready(firstFedLevel)) }
 
 func (n *node) witnesses() (count int) {
 	for _, follower := range n.followers {
@@ -67,7 +67,7 @@ func (n *node) witnesses() (count int) {
 	return count
 }
 
-func (s sample) failed() bool { return s.passedOver && s.bytes == 0 }
+func (s sample) failed() bool { return s.passedOver && s.bytes == 0 && s.sending < tellingTime }
 
 // evidence is what each of a relay's followers has lately seen of it.
 type evidence map[*node]sample

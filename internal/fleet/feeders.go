@@ -26,7 +26,8 @@ func (n *node) classify(typical units.Rate, now time.Time) {
 	if n.slow {
 		limit += limit / 2
 	}
-	n.slow = n.down > 0 && n.down < limit
+	starvedRelay := n.relay && n.peak.Down > 2*slowRate
+	n.slow = n.down > 0 && n.down < limit && !starvedRelay
 	if n.level >= fedLevel {
 		n.moveTo(n.lowestLevel(), now)
 	}

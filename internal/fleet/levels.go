@@ -47,8 +47,8 @@ type region struct {
 	relays []*node    // those that follow plans
 	fast   int        // how many of its mirrors aren't slow, relays or not
 	best   units.Rate // of its relays' ratings
-	// promising is a rate of receiving that shows a better link than the typical relay's, and than 100 Mbit/s.
-	promising   units.Rate
+	// promising has the rates that show a better link than the typical relay's, and than 100 Mbit/s.
+	promising   Link
 	typicalDown units.Rate // what its relays have lately received at
 
 	feeders []*node   // those that feed fast mirrors, by level
@@ -161,8 +161,9 @@ func (g *region) weigh() {
 		current = planned
 	}
 	g.typicalDown = median(mapped(current, func(n *node) units.Rate { return n.down }))
-	typical := median(mapped(current, func(n *node) units.Rate { return n.peak }))
-	g.promising = min(max(typical, ampleRate)*11/10, trialRate)
+	down := median(mapped(current, func(n *node) units.Rate { return n.peak.Down }))
+	sent := median(mapped(current, func(n *node) units.Rate { return n.peak.Sent }))
+	g.promising = Link{Down: min(max(down, ampleRate)*11/10, trialRate), Sent: min(max(sent, ampleRate/2)*13/10, trialRate)}
 	// What no follower has seen can't set the bar, unless many share it.
 	g.best = bestFew(mapped(current, (*node).rate))
 	for _, n := range current {
@@ -261,7 +262,7 @@ func sortByMerit(relays []*node, level uint8) {
 			cmp.Compare(b.grade(), a.grade()),
 			cmp.Compare(max(a.level, level), max(b.level, level)), // the next level down checks in soonest
 			cmp.Compare(b.rating.Proven, a.rating.Proven),
-			cmp.Compare(b.peak, a.peak),
+			cmp.Compare(b.peak.Down+2*b.peak.Sent, a.peak.Down+2*a.peak.Sent),
 			cmp.Compare(a.seed, b.seed),
 		)
 	})

@@ -220,7 +220,7 @@ func TestEveryFieldOfAReportIsBounded(t *testing.T) {
 	huge := strings.Repeat("<\x00\xff", 100_000)
 	report := Report{
 		Release: huge, Problem: huge, Root: []byte(huge), Version: math.MaxUint64, Left: math.MaxUint64,
-		Held: math.MinInt64, OriginRTT: math.MaxInt64, Link: Link{math.MaxUint64, math.MaxUint64},
+		Held: math.MinInt64, OriginRTT: math.MaxInt64, Link: Link{math.MaxUint64, math.MaxUint64, math.MaxUint64},
 		Earlier: map[uint64]time.Duration{}, Received: map[string]uint64{huge: math.MaxUint64},
 	}
 	for i := range uint64(10_000) {

@@ -22,6 +22,8 @@ type Link struct {
 	Down units.Rate `json:"down,omitempty"`
 	// Up is the mirror's upload limit, if it has one.
 	Up units.Rate `json:"up,omitempty"`
+	// Sent is the best rate at which it has sent since its last report.
+	Sent units.Rate `json:"sent,omitempty"`
 }
 
 // Report is what a mirror says when it checks in.

@@ -41,7 +41,7 @@ type node struct {
 	roundTrip time.Duration // to the origin; zero if unknown
 	version   uint64
 	down      units.Rate // the last that it knew
-	peak      units.Rate // the highest
+	peak      Link       // the highest that it has reported
 	relay     bool       // others can fetch from it
 	overdueAt time.Time  // when it is left out, unless it has checked in again
 	currentAt time.Time  // when it last held what its region does
@@ -108,7 +108,7 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 	if n.sources == nil {
 		n.follow(p.relaysAt(report.Sources)) // as an earlier leader had planned
 	}
-	n.peak = max(n.peak, report.Link.Down)
+	n.peak = Link{Down: max(n.peak.Down, report.Link.Down), Sent: max(n.peak.Sent, report.Link.Sent)}
 	n.troubled = len(report.PassedOver) > 0
 	for source, s := range n.samples(report, now) {
 		p.stale = source.rating.hear(n, s, source.witnesses(), source.told.Level == holderLevel, p.round) || p.stale

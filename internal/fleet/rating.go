@@ -39,7 +39,7 @@ type savedRating struct {
 	Limit units.Rate `json:"limit,omitempty"`
 	// Failed says that it then sent next to nothing, which tells nothing of its link.
 	Failed bool `json:"failed,omitempty"`
-	// Promising says that it claims to have received unusually fast since then.
+	// Promising says that it claims to have sent or received unusually fast since then.
 	Promising bool `json:"promising,omitempty"`
 }
 
@@ -56,9 +56,9 @@ func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trial
 
 // claim takes the relay's word for its link, which can earn it a trial and no more. luck, from
 // 0 to 1, spreads out the trials of relays that lagged together and show no sign of a better link.
-func (r *rating) claim(link Link, promising units.Rate, luck float64, now time.Time) {
+func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	r.uploadLimit = link.Up
-	r.Promising = r.Promising || link.Down >= cmp.Or(promising, trialRate)
+	r.Promising = r.Promising || link.Down >= cmp.Or(promising.Down, trialRate) || link.Sent >= cmp.Or(promising.Sent, trialRate)
 	wait := max(r.penalty, firstPenalty)
 	switch {
 	case r.Promising, r.Failed:

@@ -114,6 +114,7 @@ type host struct {
 	followers      []*mirror
 	parked         []*request
 	sent, received int
+	sending        peakMeter
 	ration         fleet.Ration // of an origin node
 }
 

@@ -79,7 +79,7 @@ func (m *mirror) checkIn() {
 	}
 	report := fleet.Report{
 		URL: m.url, Relay: m.Relay, Mesh: true, Advised: m.advised, Version: m.whole,
-		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate())},
+		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate()), Sent: m.sending.take()},
 		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
 		SparesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),
 	}
@@ -95,7 +95,7 @@ func (m *mirror) checkIn() {
 		source.Waited, source.Sending, source.PassedOver = 0, 0, 0
 	}
 	if m.boasts() {
-		report.Link.Down = 100_000 * mbit
+		report.Link = fleet.Link{Down: 100_000 * mbit, Sent: 100_000 * mbit}
 	}
 	var advice fleet.Advice
 	var err error

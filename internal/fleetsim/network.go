@@ -3,6 +3,8 @@ package fleetsim
 import (
 	"math"
 	"time"
+
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
@@ -71,6 +73,27 @@ func (l *link) carry(packets int, now time.Duration) (time.Duration, bool) {
 	}
 	l.free = max(l.free, now) + l.timeFor(packets)
 	return l.free - now, true
+}
+
+// peakMeter finds the highest rate over spans of peakSpan.
+type peakMeter struct {
+	span        time.Duration // the number of the current one
+	bytes, most int
+}
+
+const peakSpan = 200 * ms
+
+func (p *peakMeter) add(bytes int, now time.Duration) {
+	if now/peakSpan != p.span {
+		p.span, p.bytes = now/peakSpan, 0
+	}
+	p.bytes += bytes
+	p.most = max(p.most, p.bytes)
+}
+
+func (p *peakMeter) take() units.Rate {
+	defer func() { p.most = 0 }()
+	return units.Rate(float64(p.most) / peakSpan.Seconds())
 }
 
 // delay is how long a small message takes. It waits in both queues, and is never lost.
@@ -142,6 +165,7 @@ func (c *connection) send(bytes int) {
 		}
 		c.from.sent += bytes // as a server counts, without what TCP sends again
 		c.to.received += bytes
+		c.from.sending.add(bytes, c.elapsed)
 		c.after(entering+c.repairTime(packets), func() { c.deliver(bytes) })
 	})
 }

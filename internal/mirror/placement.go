@@ -47,7 +47,7 @@ func (f *membership) timing(ctx context.Context) context.Context {
 // peers. The caller holds the membership's lock.
 func (m *Mirror) describeLink(report *fleet.Report) {
 	f := m.fleet
-	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.server.CurrentUploadLimit()}
+	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.server.CurrentUploadLimit(), Sent: m.server.TakePeak()}
 	plan := cmp.Or(f.place.Plan, &fleet.Plan{})
 	report.PlanSum, report.Sources = plan.Sum(), plan.Sources()
 	report.OriginRTT = f.roundTrips.least()

@@ -37,6 +37,9 @@ func (s *Server) Tune(t Tuning) {
 // CurrentUploadLimit is that of the last [Server.Tune].
 func (s *Server) CurrentUploadLimit() units.Rate { return s.port.Link.Limit() }
 
+// TakePeak is [uplink.Link.TakePeak].
+func (s *Server) TakePeak() units.Rate { return s.port.Link.TakePeak() }
+
 // Run serves on ln until ctx ends, within the limits on connections, time and
 // upload rate. When it returns, no request is using the store.
 func Run(ctx context.Context, ln net.Listener, s *Server) error {

@@ -71,8 +71,10 @@ type Link struct {
 
 // sample is a connection, and the host that it was sending to.
 type sample struct {
-	flow *Flow
-	host netip.Addr
+	flow   *Flow
+	host   netip.Addr
+	direct bool   // to another host, with no proxy between
+	from   uint64 // how many bytes it had taken before
 }
 
 // maxSamples is how many connections a review looks at.
@@ -203,7 +205,7 @@ func (l *Link) noteWrite(f *Flow, n int) {
 	defer l.recentMu.Unlock()
 	if len(l.recent) < maxSamples {
 		f.noted.Store(true)
-		l.recent = append(l.recent, sample{f, f.sending.host.address})
+		l.recent = append(l.recent, sample{f, f.sending.host.address, !f.sending.proxied && !f.local(), f.written.Load() - uint64(n)})
 	}
 }
 

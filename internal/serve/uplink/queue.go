@@ -14,6 +14,7 @@ const fullQueue = 30 * time.Millisecond
 type tcpState struct {
 	resent              bool   // some packet, ever
 	acknowledged        uint64 // bytes
+	outOfOrder          uint64 // bytes that have arrived beyond those
 	inFlight            bool
 	smoothedRTT, minRTT time.Duration
 	sinceSent, sinceAck time.Duration

@@ -21,6 +21,7 @@ type reviewer struct {
 	cpuGovernor   cpuGovernor
 	backlog       backlogProbe
 	courtesy      courtesy
+	peak          peakMeter
 	timer         *time.Timer
 	stopped       bool
 
@@ -112,7 +113,9 @@ func (l *Link) review() {
 	l.relayShare.set(yield(link, r.replicated))
 	l.stageShare.set(yield(cmp.Or(link, l.Limit()), r.read+r.relayed+r.replicated))
 
-	if active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.read > 0 {
+	again := active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.read > 0
+	r.peak.review(now.Sub(r.at), !again, deliveredOf)
+	if again {
 		l.scheduleReview()
 	} else {
 		l.reviewing.Store(false)
@@ -148,6 +151,9 @@ func (l *Link) sampleWaits(crowd bool) queueSamples {
 	waits := queueSamples{}
 	for _, s := range recent {
 		s.flow.noted.Store(false)
+		if s.direct && len(l.reviewer.peak.counted) < maxSamples {
+			l.reviewer.peak.watch(s.flow, s.from)
+		}
 		if !crowd {
 			continue
 		}

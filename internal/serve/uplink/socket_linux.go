@@ -25,6 +25,7 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 		ok = true
 		state = tcpState{
 			acknowledged: info.Bytes_acked,
+			outOfOrder:   uint64(info.Sacked) * uint64(info.Snd_mss),
 			resent:       info.Total_retrans > 0,
 			inFlight:     info.Unacked > 0,
 			smoothedRTT:  time.Duration(info.Rtt) * time.Microsecond,
