@@ -31,6 +31,7 @@ type sample struct {
 	waited, sending time.Duration
 	need            units.Rate // from this relay, to fill a fast link
 	passedOver      bool
+	pace            units.Rate // at which the follower received from all its sources
 	// The relay had between fewest and most witnesses meanwhile. They all fetch a version at the same time, so their rates add up.
 	fewest, most int
 }
@@ -40,12 +41,19 @@ func (n *node) samples(report Report, now time.Time) map[*node]sample {
 	if !n.testifies() {
 		return nil
 	}
+	var total float64
+	var longest time.Duration
+	for _, source := range n.sources {
+		total += float64(report.Received[source.url])
+		longest = max(longest, report.Waited[source.url])
+	}
 	samples := map[*node]sample{}
 	for i, source := range n.sources {
 		s := sample{at: now, bytes: float64(report.Received[source.url]), need: ampleRate / units.Rate(len(n.sources))}
 		s.waited = min(max(report.Waited[source.url], 0), longestInterval)
 		s.sending = min(max(report.Sending[source.url], 0), s.waited)
 		s.fewest, s.most = min(n.crowds[i], source.witnesses()), max(n.crowds[i], source.witnesses())
+		s.pace = rateOf(total, max(longest, tellingTime))
 		// If nobody has given it anything, the fault may be the origin's or its own.
 		s.passedOver = slices.Contains(report.PassedOver, source.url) && len(report.Received) > 0
 		if s.failed() || s.waited > 0 {
@@ -90,6 +98,7 @@ func (e *evidence) add(follower *node, s sample, followers int, round time.Durat
 	return finding{
 		followers: median(mapped(all, func(s sample) int { return s.most })),
 		overall:   median(mapped(all, func(s sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) })),
+		pace:      median(mapped(all, func(s sample) units.Rate { return s.pace })),
 		failed:    2*(len(all)-len(sound)) > max(followers, len(all)),
 		bytes:     median(mapped(all, func(s sample) float64 { return s.bytes })),
 		waited:    median(mapped(all, func(s sample) time.Duration { return s.waited })),
@@ -105,7 +114,7 @@ type finding struct {
 	overall         units.Rate // which the relay can surely send at
 	bytes           float64
 	waited, sending time.Duration
-	need            units.Rate
+	need, pace      units.Rate
 }
 
 func rateOf(bytes float64, took time.Duration) units.Rate {
@@ -118,6 +127,9 @@ func (f finding) whileSending() units.Rate { return rateOf(f.bytes*float64(f.fol
 func (f finding) telling() bool {
 	return f.bytes*float64(f.followers) >= tellingTotal || f.sending >= tellingTime
 }
+
+// fair reports whether the relay had enough followers, and the version soon enough, to show what it can send.
+func (f finding) fair() bool { return f.followers >= fewFollowers && f.pace >= ampleRate/2 }
 
 // saturated reports whether the relay's own uplink held its followers up, at a rate too low for a strong relay.
 func (f finding) saturated() bool {

@@ -19,9 +19,12 @@ const (
 	fanOut       = 3
 	// With over easyCopies fast mirrors for each strong relay, untried relays help, of which
 	// untriedWorthOne count as one. With over mostCopies even so, weak ones do too.
-	easyCopies      = 4
+	easyCopies      = 3
 	untriedWorthOne = 3
 	mostCopies      = 6
+
+	// A region whose typical relay receives at under starvedRate is slow all over.
+	starvedRate = slowRate / 4
 
 	// A relay has the full weight at fullFrom of its region's best rate, and half at
 	// halfFrom. It keeps either down to keptTo of that, so that noise moves nothing.
@@ -170,6 +173,10 @@ func (g *region) weigh() {
 		g.best = max(g.best, min(n.rating.Proven, n.rate()))
 	}
 	for _, n := range g.spares {
+		if n.starved = g.typicalDown > 0 && g.typicalDown < starvedRate; n.starved {
+			n.weigh(1) // no rating means anything, and each move would cost the origin bytes
+			continue
+		}
 		strength := float64(n.rate()) / float64(g.best)
 		if g.best < trialRate { // all have lagged, and what they sent then is known only roughly
 			strength *= 2
@@ -207,10 +214,10 @@ func (g *region) chooseFeeders(now time.Time) (feeders []*node) {
 		feeders = append(feeders, taken...)
 		capacity += float64(len(taken)) / worthOne
 	}
-	if len(feeders) == 0 {
-		enlist(&untried, untriedWorthOne, 1, anyNode)
+	if len(feeders)*easyCopies < g.fast { // all at once, so that the strong ones are soon found
+		enlist(&untried, untriedWorthOne, 1, func(n *node) bool { return !n.rating.Tried })
 	}
-	enlist(&untried, untriedWorthOne, easyCopies, anyNode)
+	enlist(&untried, untriedWorthOne, easyCopies+1, anyNode)
 	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return n.grade() > 0 && !n.slow })
 	if len(feeders) == 0 {
 		feeders = take(&weak, 1, fedLevel-1, anyNode)
@@ -271,7 +278,7 @@ func sortByMerit(relays []*node, level uint8) {
 // grade orders relays by weight, and then by the evidence for it.
 func (n *node) grade() int {
 	switch {
-	case n.late || n.rating.Failed:
+	case n.late || (n.rating.Failed && !n.starved):
 		return 0
 	case n.likelyStrong():
 		return 2*int(n.weight) + 1
@@ -280,7 +287,7 @@ func (n *node) grade() int {
 }
 
 func (n *node) likelyStrong() bool {
-	return n.weight > weakWeight && (n.rating.proven() || (n.rating.Promising && n.rating.penalty == 0))
+	return n.weight > weakWeight && !n.starved && (n.rating.proven() || (n.rating.Promising && n.rating.penalty == 0))
 }
 
 // formGroups divides the holders into groups, and the second level among those.

@@ -54,6 +54,7 @@ type node struct {
 	weight  uint16
 	group   int  // of holders, which it belongs to or follows
 	late    bool // it has lacked what its region holds for too long
+	starved bool // its whole region is
 	slow    bool
 
 	told      Place   // in its last plan

@@ -39,6 +39,8 @@ type savedRating struct {
 	Limit units.Rate `json:"limit,omitempty"`
 	// Failed says that it then sent next to nothing, which tells nothing of its link.
 	Failed bool `json:"failed,omitempty"`
+	// Tried says that it has had followers who were fed at a fair pace, and so a chance to show its strength.
+	Tried bool `json:"tried,omitempty"`
 	// Promising says that it claims to have sent or received unusually fast since then.
 	Promising bool `json:"promising,omitempty"`
 }
@@ -75,6 +77,7 @@ func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 // hear takes one follower's sample, and reports whether the relay is now found to lag.
 func (r *rating) hear(follower *node, latest sample, followers int, holder bool, round time.Duration) (lags bool) {
 	seen, ok := r.evidence.add(follower, latest, followers, round)
+	r.Tried = r.Tried || (ok && seen.fair())
 	switch {
 	case !ok:
 	case seen.failed && !holder && !r.failedBefore(latest.at): // a feeder may only have been kept waiting itself
