@@ -63,6 +63,17 @@ func (n *node) samples(report Report, now time.Time) map[*node]sample {
 	return samples
 }
 
+// starves reports whether a mirror has been receiving for long, and got little.
+func starves(report Report) bool {
+	var total float64
+	var longest time.Duration
+	for _, url := range report.Sources[:min(len(report.Sources), groupHolders)] {
+		total += float64(report.Received[url])
+		longest = max(longest, report.Sending[url])
+	}
+	return longest > 2*tellingTime && rateOf(total, longest) < slowRate/4
+}
+
 // testifies reports whether n's own link is likely to be fast enough for it to judge a relay's.
 func (n *node) testifies() bool { return !n.slow && (n.peak.Down > slowRate || n.ready(firstFedLevel)) }
 

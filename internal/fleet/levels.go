@@ -23,9 +23,6 @@ const (
 	untriedWorthOne = 3
 	mostCopies      = 6
 
-	// A region whose typical relay receives at under starvedRate is slow all over.
-	starvedRate = slowRate / 4
-
 	// A relay has the full weight at fullFrom of its region's best rate, and half at
 	// halfFrom. It keeps either down to keptTo of that, so that noise moves nothing.
 	fullWeight, halfWeight, weakWeight = 8, 4, 1
@@ -90,7 +87,7 @@ func (g *region) arrange(groups int, due uint64, round time.Duration, now time.T
 	newest := g.version()
 	version := min(due, newest)
 	g.markLate(newest, version, round, now)
-	g.weigh()
+	g.weigh(g.starved(round, now))
 	if len(g.relays) == 0 {
 		return
 	}
@@ -156,8 +153,13 @@ func (g *region) markLate(newest, due uint64, round time.Duration, now time.Time
 	}
 }
 
+// starved reports whether the region is slow all over: most of its relays have lately been.
+func (g *region) starved(round time.Duration, now time.Time) bool {
+	return median(mapped(g.spares, func(n *node) time.Duration { return now.Sub(n.starvedAt) })) < 2*round
+}
+
 // weigh gives each relay its weight.
-func (g *region) weigh() {
+func (g *region) weigh(starved bool) {
 	current := slices.DeleteFunc(slices.Clone(g.spares), func(n *node) bool { return n.late })
 	// Relays that can't be feeders set the bar only for each other.
 	if planned := slices.DeleteFunc(slices.Clone(current), func(n *node) bool { return !n.plans }); len(planned) > 0 {
@@ -173,7 +175,7 @@ func (g *region) weigh() {
 		g.best = max(g.best, min(n.rating.Proven, n.rate()))
 	}
 	for _, n := range g.spares {
-		if n.starved = g.typicalDown > 0 && g.typicalDown < starvedRate; n.starved {
+		if n.starved = starved; n.starved {
 			n.weigh(1) // no rating means anything, and each move would cost the origin bytes
 			continue
 		}

@@ -44,6 +44,7 @@ type node struct {
 	peak      Link       // the highest that it has reported
 	relay     bool       // others can fetch from it
 	overdueAt time.Time  // when it is left out, unless it has checked in again
+	starvedAt time.Time  // when it last said that it gets little
 	currentAt time.Time  // when it last held what its region does
 	troubled  bool       // it has spoken ill of a source, or lacks one
 	rating    rating
@@ -110,6 +111,9 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 		n.follow(p.relaysAt(report.Sources)) // as an earlier leader had planned
 	}
 	n.peak = Link{Down: max(n.peak.Down, report.Link.Down), Sent: max(n.peak.Sent, report.Link.Sent)}
+	if starves(report) {
+		n.starvedAt = now
+	}
 	n.troubled = len(report.PassedOver) > 0
 	for source, s := range n.samples(report, now) {
 		p.stale = source.rating.hear(n, s, source.witnesses(), source.told.Level == holderLevel, p.round) || p.stale

@@ -15,7 +15,8 @@ func (p Plan) Routes() schedule.Routes {
 	for _, feeder := range p.Feeders {
 		hops = max(hops, min(int(feeder.Place.Level)-1, mostHops))
 	}
-	return schedule.Routes{Hops: hops, Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
+	rank := (LastLevel-int(p.Self.Level))<<16 + int(p.Self.Weight)
+	return schedule.Routes{Rank: rank, Hops: hops, Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
 }
 
 func urlsIn(relays []Relay) []string {

@@ -110,6 +110,7 @@ func (m *mirror) checkIn() {
 	if advice.Plan != nil {
 		m.plan = *advice.Plan
 		m.place = m.plan.Self
+		m.wakeParked()
 	}
 	m.scheduler.SetRoutes(m.plan.Routes())
 	if m.advised {

@@ -192,5 +192,5 @@ func (s *Scheduler) overtaking() bool { return s.versionJobs > 0 || s.clockedAt.
 // reviewLane reports whether a lane's request should be cancelled.
 func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
 	r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
-	return r.Idle || r.givenUp || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+	return r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
 }

@@ -56,6 +56,7 @@ type Request struct {
 	state     state
 	cancelled bool
 	givenUp   bool // it is in a lane, and its objects won't come
+	outranks  bool // the mirror has moved up since it was made
 	created   time.Time
 	sent      time.Time // when it got a connection, or until then created
 	due       time.Time // when it is next to be judged

@@ -23,6 +23,8 @@ type Routes struct {
 	Standby []string
 	// Hops is how many relays the objects pass before they reach the furthest feeder.
 	Hops int
+	// Rank grows as the mirror moves up among the relays.
+	Rank int
 	// Direct says that the origin comes before the spares.
 	Direct bool
 	// Share is the fraction of all objects that other mirrors expect this one to have first.
@@ -37,8 +39,12 @@ type routing struct {
 	rescuing, deserted, overtaking bool
 }
 
-// SetRoutes replaces the routes. Requests under way run on.
+// SetRoutes replaces the routes. Requests under way run on, unless the mirror has moved up:
+// their relays may then come to wait for it, and must judge them again.
 func (s *Scheduler) SetRoutes(r Routes) {
+	for _, request := range s.requests {
+		request.outranks = request.outranks || (request.Wait > 0 && r.Rank > s.routes.Rank)
+	}
 	s.routes = r
 	s.revision++
 }

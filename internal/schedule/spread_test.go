@@ -326,3 +326,17 @@ func TestAJobFailsWhenTheOriginIsGoneAndNoRelayGetsItsObjects(t *testing.T) {
 	}
 	t.Error("it is still waiting")
 }
+
+func TestAMirrorThatMovesUpAsksAgainForWhatIsParked(t *testing.T) {
+	c := newCell(t, 0)
+	job := c.Add(Batch{Items: []Item{{ID: object.ID{1}, Size: chunk}}, Version: 1}, c.now)
+	c.play(job, 100*ms)
+	for rank, want := range []int{1, 2} {
+		routes := c.routes
+		routes.Rank = rank
+		c.SetRoutes(routes)
+		if c.play(job, 100*ms); len(c.asked) != want {
+			t.Fatalf("at rank %d it has made %d requests, want %d", rank, len(c.asked), want)
+		}
+	}
+}

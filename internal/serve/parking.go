@@ -23,6 +23,9 @@ type Relay interface {
 // Only those that its target has too will come.
 const skippedWait = 500 * time.Millisecond
 
+// reviewPlaceEvery is how soon a request stops waiting once the relay has moved down.
+const reviewPlaceEvery = 250 * time.Millisecond
+
 // parking is how a request waits for the objects that the server lacks.
 type parking struct {
 	wait        time.Duration // since the last one came
@@ -108,18 +111,34 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, came bool) {
 	idle := time.NewTimer(p.wait)
 	defer idle.Stop()
+	review := time.NewTicker(reviewPlaceEvery)
+	defer review.Stop()
 	for state := s.Board.State(); p.version == 0 || state.Whole < p.version; state = s.Board.State() {
 		select {
 		case id := <-ended:
 			return id, true
 		case <-state.Changed:
 			continue
+		case <-review.C:
+			if !s.movedDown(p) {
+				continue
+			}
 		case <-idle.C:
 		case <-s.stopping.Done():
 		}
 		break
 	}
 	return object.ID{}, false
+}
+
+// movedDown reports whether a new plan may have this server wait for the one that asks.
+func (s *Server) movedDown(p parking) bool {
+	relay, ok := s.Node.(Relay)
+	if !ok || p.theirs == (fleet.Place{}) {
+		return false
+	}
+	now := relay.Place()
+	return now.Level >= p.theirs.Level && (now.Level > p.own.Level || now.Weight < p.own.Weight)
 }
 
 // await starts waiting for one object, unless the server waits for too many

@@ -3,6 +3,7 @@ package serve
 import (
 	"net/http"
 	"net/http/httptrace"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,5 +67,22 @@ func TestABadPlaceOrVersionIsRefused(t *testing.T) {
 		if got := s.do("POST /objects?wait=1s&" + query); got.code != http.StatusBadRequest {
 			t.Errorf("%s gave %d", query, got.code)
 		}
+	}
+}
+
+// movingRelay has a place that a test changes.
+type movingRelay struct {
+	relayNode
+	place *atomic.Pointer[fleet.Place]
+}
+
+func (n movingRelay) Place() fleet.Place { return *n.place.Load() }
+
+func TestARelayThatMovesDownStopsWaiting(t *testing.T) {
+	var place atomic.Pointer[fleet.Place]
+	place.Store(&fleet.Place{Level: 1, Weight: 1, Seed: 1})
+	s := newSite(t, func(c *Config) { c.Node = movingRelay{relayNode{c.Node, 1}, &place} })
+	if s.park(wire.Spread{Version: 1, Place: "3.1.2"}, object.New([]byte("x")), func() { place.Store(&fleet.Place{Level: 4, Weight: 1, Seed: 1}) }) {
+		t.Error("it came")
 	}
 }
