@@ -37,6 +37,9 @@ func (r Report) bounded() (Report, error) {
 	if len(r.Received) > MaxEntries {
 		r.Received = nil
 	}
+	if len(r.Waited) > MaxEntries {
+		r.Waited = nil
+	}
 	if len(r.PassedOver) > MaxEntries {
 		r.PassedOver = nil
 	}

@@ -63,15 +63,15 @@ func (n *node) samples(report Report, now time.Time) map[*node]sample {
 	return samples
 }
 
-// starves reports whether a mirror has been receiving for long, and got little.
+// starves reports whether a mirror has waited long for its relays, and got little.
 func starves(report Report) bool {
 	var total float64
 	var longest time.Duration
-	for _, url := range report.Sources[:min(len(report.Sources), groupHolders)] {
+	for url, waited := range report.Waited {
 		total += float64(report.Received[url])
-		longest = max(longest, report.Sending[url])
+		longest = max(longest, waited)
 	}
-	return longest > 2*tellingTime && rateOf(total, longest) < slowRate/4
+	return longest > 4*tellingTime && rateOf(total, longest) < slowRate/4
 }
 
 // testifies reports whether n's own link is likely to be fast enough for it to judge a relay's.

@@ -155,7 +155,7 @@ func (g *region) markLate(newest, due uint64, round time.Duration, now time.Time
 
 // starved reports whether the region is slow all over: most of its relays have lately been.
 func (g *region) starved(round time.Duration, now time.Time) bool {
-	return median(mapped(g.spares, func(n *node) time.Duration { return now.Sub(n.starvedAt) })) < 2*round
+	return median(mapped(g.spares, func(n *node) time.Duration { return now.Sub(n.starvedAt) })) < round
 }
 
 // weigh gives each relay its weight.
@@ -220,7 +220,7 @@ func (g *region) chooseFeeders(now time.Time) (feeders []*node) {
 		enlist(&untried, untriedWorthOne, 1, func(n *node) bool { return !n.rating.Tried })
 	}
 	enlist(&untried, untriedWorthOne, easyCopies+1, anyNode)
-	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return n.grade() > 0 && !n.slow })
+	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return !n.late && !n.slow })
 	if len(feeders) == 0 {
 		feeders = take(&weak, 1, fedLevel-1, anyNode)
 	}

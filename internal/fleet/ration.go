@@ -79,11 +79,11 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	}
 	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
 	ration := (rationCopies + nodes - 1) / nodes
-	seedsRation := max(ration, originCopies) // every group of seeds may ask this node
+	holdersRation := max(ration, originCopies) // every group of holders may ask this node
 
 	switch {
 	case claim.Alone:
-	case (claim.Share || claim.Mirror == 0) && within(seedsRation): // it is a seed, or may be
+	case (claim.Share || claim.Mirror == 0) && within(holdersRation): // it is a holder, or may be
 		if !within(ration) && r.fleetStarved(now) {
 			return false
 		}
@@ -103,7 +103,7 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	for _, id := range ids {
 		// The cap keeps mirrors that aren't rationed from using up the others' future.
 		debt := r.debt(id.Hint(), clock) + time.Duration(part*float64(perCopy))
-		r.setPaid(id.Hint(), clock+min(debt, time.Duration(seedsRation)*perCopy))
+		r.setPaid(id.Hint(), clock+min(debt, time.Duration(holdersRation)*perCopy))
 	}
 	return true
 }
