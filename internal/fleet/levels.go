@@ -176,6 +176,7 @@ func (g *region) weigh(starved bool) {
 	}
 	for _, n := range g.spares {
 		if n.starved = starved; n.starved {
+			n.late = false
 			n.weigh(1) // no rating means anything, and each move would cost the origin bytes
 			continue
 		}
@@ -220,7 +221,7 @@ func (g *region) chooseFeeders(now time.Time) (feeders []*node) {
 		enlist(&untried, untriedWorthOne, 1, func(n *node) bool { return !n.rating.Tried })
 	}
 	enlist(&untried, untriedWorthOne, easyCopies+1, anyNode)
-	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return !n.late && !n.slow })
+	enlist(&weak, fullWeight/weakWeight, mostCopies, func(n *node) bool { return !n.slow })
 	if len(feeders) == 0 {
 		feeders = take(&weak, 1, fedLevel-1, anyNode)
 	}

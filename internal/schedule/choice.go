@@ -107,10 +107,17 @@ func (c *choice) canWait(job *Job) bool {
 	return job.spreading() && c.ordinary&^c.failing != 0 && !c.supply.deserted()
 }
 
+// refusable reports whether the origin may refuse an object. A holder whose peers have given
+// most of a job and then stopped must have its share, since they are all waiting for that.
+func (c *choice) refusable(w *Want) bool {
+	awaited := w.held && c.supply.unfed >= patience && 4*w.job.missing <= len(w.job.wants)
+	return c.canWait(w.job) && !awaited
+}
+
 // origins returns the last resorts that may be asked for an object.
 func (c *choice) origins(w *Want) sourceSet {
 	origins := c.lastResorts &^ (w.refused | w.job.abandoned)
-	if c.rationing != 0 && c.canWait(w.job) {
+	if c.rationing != 0 && c.refusable(w) {
 		origins &^= c.rationing
 	}
 	return origins

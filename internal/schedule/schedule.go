@@ -220,7 +220,7 @@ func (s *Scheduler) full() bool {
 func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *Request {
 	first := wants[0]
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, Wait: first.job.Wait, bytes: first.size}
-	r.Refusable = source.Role == LastResort && choice.canWait(first.job)
+	r.Refusable = source.Role == LastResort && choice.refusable(first)
 	r.InShare = source.Role == LastResort && first.held
 	r.Unfed = !s.supply.flowing
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
