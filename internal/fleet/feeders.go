@@ -36,8 +36,13 @@ func (n *node) classify(typical units.Rate, now time.Time) {
 // dividesFor reports whether n is to ask each holder for its share. That saves a hop, and
 // so is for every fast mirror if the holders are all the feeders that there are.
 func (g *region) dividesFor(n *node, level uint8) bool {
-	if len(g.groups) == 0 || (level > holderLevel && !g.groups[0][0].likelyStrong()) {
-		return false // with feeders, a weak holder holds up only the others
+	switch {
+	case len(g.groups) == 0:
+		return false
+	case g.starved: // a feeder would have nothing to give for a minute
+		return true
+	case level > holderLevel && !g.groups[0][0].likelyStrong(): // with feeders, a weak holder holds up only the others
+		return false
 	}
 	return level < firstFedLevel || (len(g.groups[0]) == len(g.feeders) && !n.slow)
 }

@@ -54,6 +54,7 @@ type region struct {
 	feeders []*node   // those that feed fast mirrors, by level
 	top     []*node   // the first two levels
 	groups  [][]*node // the first level
+	starved bool
 	history
 }
 
@@ -87,7 +88,8 @@ func (g *region) arrange(groups int, due uint64, round time.Duration, now time.T
 	newest := g.version()
 	version := min(due, newest)
 	g.markLate(newest, version, round, now)
-	g.weigh(g.starved(round, now))
+	g.starved = g.isStarved(round, now)
+	g.weigh()
 	if len(g.relays) == 0 {
 		return
 	}
@@ -153,13 +155,13 @@ func (g *region) markLate(newest, due uint64, round time.Duration, now time.Time
 	}
 }
 
-// starved reports whether the region is slow all over: most of its relays have lately been.
-func (g *region) starved(round time.Duration, now time.Time) bool {
+// isStarved reports whether the region is slow all over: most of its relays have lately been.
+func (g *region) isStarved(round time.Duration, now time.Time) bool {
 	return median(mapped(g.spares, func(n *node) time.Duration { return now.Sub(n.starvedAt) })) < round
 }
 
 // weigh gives each relay its weight.
-func (g *region) weigh(starved bool) {
+func (g *region) weigh() {
 	current := slices.DeleteFunc(slices.Clone(g.spares), func(n *node) bool { return n.late })
 	// Relays that can't be feeders set the bar only for each other.
 	if planned := slices.DeleteFunc(slices.Clone(current), func(n *node) bool { return !n.plans }); len(planned) > 0 {
@@ -175,7 +177,7 @@ func (g *region) weigh(starved bool) {
 		g.best = max(g.best, min(n.rating.Proven, n.rate()))
 	}
 	for _, n := range g.spares {
-		if n.starved = starved; n.starved {
+		if n.starved = g.starved; n.starved {
 			n.late = false
 			n.weigh(1) // no rating means anything, and each move would cost the origin bytes
 			continue

@@ -239,6 +239,9 @@ func (p *planner) plan(n *node, balance bool, now time.Time) (plan *Plan, final 
 	divided := g.dividesFor(n, self.Level)
 	var sources []*node
 	if divided {
+		if n.level > dividedLevel {
+			n.group = int(n.seed % (2 * originCopies)) // which any number of groups divides
+		}
 		sources = slices.Clone(g.groups[n.group%len(g.groups)])
 	} else {
 		sources = g.feedersFor(n, self.Level, balance)

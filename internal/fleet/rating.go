@@ -25,6 +25,7 @@ const (
 type rating struct {
 	savedRating
 	uploadLimit units.Rate
+	measures    bool // it can tell how fast it sends, which one behind a proxy can't
 	penalty     time.Duration
 	judgedAt    time.Time // when the penalty last grew or shrank
 	failedAt    time.Time // when it first gave nothing, since it last gave much
@@ -60,6 +61,7 @@ func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trial
 // 0 to 1, spreads out the trials of relays that lagged together and show no sign of a better link.
 func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	r.uploadLimit = link.Up
+	r.measures = r.measures || link.Sent > 0
 	r.Promising = r.Promising || link.Down >= cmp.Or(promising.Down, trialRate) || link.Sent >= cmp.Or(promising.Sent, trialRate)
 	wait := max(r.penalty, firstPenalty)
 	switch {
@@ -87,7 +89,7 @@ func (r *rating) hear(follower *node, latest sample, followers int, holder bool,
 	case seen.telling():
 		r.failedAt = time.Time{}
 		r.keepPace(min(2*seen.overall, topRate), latest.at)
-		r.Promising = r.Promising || (r.penalty == 0 && seen.whileSending() >= trialRate)
+		r.Promising = r.Promising || (!r.measures && r.penalty == 0 && seen.whileSending() >= trialRate)
 	}
 	return false
 }
