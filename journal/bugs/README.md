@@ -247,7 +247,7 @@ Some were in 0.4.0, and some came from a fix.
 | [Two local IPv6 ranges pass as public](new-local-ipv6-passes-as-public.md) | fixed |
 | [`log` leaves out versions that a lagging origin node lacks](new-log-omits-what-a-lagging-node-lacks.md) | fixed |
 | [An origin node that starts alone gives a taken-down file](new-lone-node-serves-taken-down.md) | fixed |
-| [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | partly fixed |
+| [A long publish is decided again with the head locked](new-long-stream-redone-under-head-lock.md) | fixed |
 | [A server that loses its index during an erasure complies too soon](new-lost-index-cuts-erasure-short.md) | fixed |
 | [A malformed ignore file blocks the checkout of its correction](new-malformed-ignore-file-blocks-checkout.md) | fixed |
 | [Many revocations in a row freeze the mirror list](new-many-revokes-freeze-mirror-list.md) | fixed |
@@ -461,7 +461,7 @@ Those that had no page above.
 
 | Bug | State |
 |---|---|
-| [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | open |
+| [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed |
 | [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed |
 | [An excluded path stays published](limit-excluded-path-stays.md) | fixed |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |

@@ -1,6 +1,6 @@
 # A burst of versions runs stamps ahead of the clock
 
-State: open
+State: fixed (for changes to different paths)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -8,14 +8,9 @@ State: open
 
 **Cause** Each version's stamp is at least a second past the last one's.
 
-**Fix** None. Two were weighed:
+**Fix** A version [shares its parent's stamp](../shared-stamps.md) unless a reader could then miss a change. One path that changes several times a second still runs
+stamps ahead, and so does a burst of symlinks to folders.
 
-- Stamp only the paths that change twice ahead. But every version changes the folders above its paths, conflicts are found by stamps, and a takedown withdraws
-  the entries up to its stamp. Mirrors and clients of 0.4.0 rely on all three.
-- Hold the leader to one version a second. Ten publishers at once would then wait 10 s, against a promised 5.
+**Test** `TestABurstOfVersionsKeepsStampsNearTheClock`, which was an expected failure.
 
-The time that is ahead makes no tool keep a stale file, which a repeated time would.
-
-**Test** `TestABurstOfVersionsKeepsStampsNearTheClock` shows it.
-
-**Cost** None.
+**Cost** A publish that turns out to need the next second is judged again, for up to 10,000 changes.
