@@ -123,6 +123,9 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		if err := check.require(try); err != nil {
 			return err
 		}
+		if !request.Sent.IsZero() && request.OnRetry != nil {
+			request.OnRetry()
+		}
 		request.Sent = time.Now().UTC()
 		line, err := json.Marshal(request)
 		if err != nil {

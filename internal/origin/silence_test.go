@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,5 +73,28 @@ func TestOnlyAFarQuorumGoesUnaskedForATicket(t *testing.T) {
 
 		bulk := files{"bulk": noise(1, 3<<20)}
 		wantFiles(t, follower(c), c.Publish(bulk), bulk)
+	})
+}
+
+func TestAPublishThatOutlivesItsLeaderAsksAboutItMeanwhile(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		records, changes, err := change{Files: files{"g": "second"}}.Build()
+		check(t, err)
+		check(t, origin.Upload(t.Context(), id, records))
+		leader := c.Leader()
+		c.Isolate(leader)
+		leader.Stop()
+		var asked atomic.Bool
+		server := http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) })}
+		defer server.Close()
+		go func() { _ = server.Serve(testcluster.Network.ListenAt(leader.Address)) }()
+		_, err = origin.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes))
+		wantError(t, err, control.ErrIncomplete)
+		if !asked.Load() {
+			t.Error("the absent member has yet to be asked")
+		}
 	})
 }

@@ -108,5 +108,14 @@ func (f *fenced) Publish(ctx context.Context, request control.Request, changes i
 	f.mu.Lock()
 	request.KeyList = f.proof
 	f.mu.Unlock()
+
+	// A new leader may lack the upload, and have the publish begin again. Its doubt's time can run meanwhile.
+	var early sync.WaitGroup
+	defer early.Wait()
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request.OnRetry = sync.OnceFunc(func() {
+		early.Go(func() { _, _ = f.BeginWith(asking, control.Opening{Quick: true}) })
+	})
 	return f.Origin.Publish(ctx, request, changes)
 }

@@ -264,17 +264,15 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
 	objects := append(f.stopBatches(), newNodes...)
-	var pushed []object.ID
-	if len(newNodes) <= PushNodes {
-		pushed = objects
-		f.leader.Pusher.Push(pushed)
-	}
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
-		request := Request{Upload: f.upload, Objects: objects, Pushed: slices.Concat(pushed, f.pushedTo(m.ID)), Tree: tree, From: from, Takedowns: takedowns}
+		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, From: from, Takedowns: takedowns}
+		if len(newNodes) <= PushNodes && f.leader.Pusher.pushBulk(m.ID, objects) {
+			request.Pushed = slices.Concat(request.Pushed, objects)
+		}
 		from = []uint64{m.ID, leader}
 		go func() {
 			f.awaitBatches(sending, m.ID)
