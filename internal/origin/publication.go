@@ -86,14 +86,12 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if p.DryRun {
 		return p.dryRun(ctx)
 	}
-	if p.landing != nil || !p.prepareSmall(ctx) {
-		err := p.prepare(ctx)
-		if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
-			err = p.prepare(ctx)
-		}
-		if err != nil {
-			return state.Result{Err: err}
-		}
+	err := p.prepare(ctx)
+	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
+		err = p.prepareLarge(ctx)
+	}
+	if err != nil {
+		return state.Result{Err: err}
 	}
 	return (&contender{publication: p}).commit(ctx)
 }
@@ -117,20 +115,34 @@ func (p *publication) earlierResult() (state.Result, bool) {
 	return p.replica.state.Decision(p.by, p.ID, p.Name)
 }
 
+func (p *publication) prepare(ctx context.Context) error {
+	if p.landing != nil {
+		return p.prepareLarge(ctx)
+	}
+	small, err := p.prepareSmall(ctx)
+	if small || errors.Is(err, control.ErrIncomplete) { // a second look would no longer tell damage from absence
+		return err
+	}
+	return p.prepareLarge(ctx)
+}
+
 // prepareSmall reports whether the request's content is sound, and little enough to travel beside its entry.
-// It leaves anything doubtful to prepare, and so does an origin that is short of room: an entry that the
+// It leaves anything doubtful to prepareLarge, and so does an origin that is short of room: an entry that the
 // followers can't store would block the log, and with it the expiry that could make some.
-func (p *publication) prepareSmall(ctx context.Context) bool {
+func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
 	if p.expansion != nil || !p.replica.hasGroups() || !p.succession.quorumHasRoom() {
-		return false
+		return false, nil
 	}
 	defer p.activity.begin()()
 	content, small := p.listContent(ctx)
-	if !small || p.checker.CheckFiles(ctx, p.changes(ctx)) != nil {
-		return false
+	if !small {
+		return false, nil
+	}
+	if err := p.checker.CheckFiles(ctx, p.changes(ctx)); err != nil {
+		return false, err
 	}
 	p.draft.unsentContent = content
-	return true
+	return true, nil
 }
 
 // listContent returns the objects of the request's files, if they are few and the store has them all.
@@ -158,10 +170,10 @@ func (p *publication) listContent(ctx context.Context) (ids []object.ID, ok bool
 	return ids, !slices.ContainsFunc(ids, func(id object.ID) bool { return !p.replica.store.Holds(id) })
 }
 
-// prepare checks the files' hashes. Meanwhile it builds the tree on the newest version,
+// prepareLarge checks the files' hashes. Meanwhile it builds the tree on the newest version,
 // and has that made durable on this node and on a majority. Unless the draft
 // is a refusal, every change has then arrived and passed the check.
-func (p *publication) prepare(ctx context.Context) error {
+func (p *publication) prepareLarge(ctx context.Context) error {
 	if err := p.slot.take(ctx); err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 }
 
 func (p *publication) checkAndStage(ctx context.Context) state.Result {
-	if !p.prepareSmall(ctx) {
+	if small, _ := p.prepareSmall(ctx); !small { // the full check meets any error again
 		p.draft.slow = true
 		if err := p.checkStagedFiles(ctx); err != nil {
 			return state.Result{Err: err}
