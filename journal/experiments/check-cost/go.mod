@@ -1,0 +1,3 @@
+module checkcost
+
+go 1.26
