@@ -64,7 +64,9 @@ func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, pro
 		evicted.Reset()
 	}
 	if h == nil {
-		c.port.noteTurnedAway(now)
+		if c.port.table.has(c) { // or it was closed for another reason, such as a takedown
+			c.port.noteTurnedAway(now)
+		}
 		return false
 	}
 	c.host = h

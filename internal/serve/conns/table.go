@@ -217,6 +217,12 @@ func (t *table) remove(c *Conn) {
 	t.leave(c)
 }
 
+func (t *table) has(c *Conn) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return c.slot.host != nil
+}
+
 func (t *table) all() (all []*Conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

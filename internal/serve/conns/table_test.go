@@ -1,6 +1,9 @@
 package conns
 
 import (
+	"log/slog"
+	"net"
+	"net/http"
 	"net/netip"
 	"testing"
 	"time"
@@ -146,5 +149,16 @@ func TestAGreedyHostIsFoundInALargeTableAndACampusIsSpared(t *testing.T) {
 func TestAHostIsAnAddressOrASlash64(t *testing.T) {
 	if hostOf(AddressOf("2001:db8::1")) != hostOf(AddressOf("2001:db8::ffff:2")) || hostOf(hostNumber(1)) == hostOf(hostNumber(2)) {
 		t.Error("a host is an IPv6 /64 or an IPv4 address")
+	}
+}
+
+func TestARequestOnAClosedConnectionIsNoOverload(t *testing.T) {
+	port := NewPort(Options{Connections: 100, Logger: slog.New(slog.DiscardHandler)})
+	near, _ := net.Pipe()
+	c := port.newConn(near)
+	port.table.add(c, time.Now())
+	c.Reset()
+	if c.Admit(new(http.Request), hostNumber(1), uplink.Reading, false) || port.Problem() != "" {
+		t.Errorf("it was admitted, or the port says %q", port.Problem())
 	}
 }
