@@ -67,10 +67,10 @@ func boasting(fault Fault) func(*Fleet, int) Result {
 	}
 }
 
-// Settle runs a new fleet until its links are measured and its seeds chosen.
+// Settle runs a new fleet until its relays are rated.
 func (f *Fleet) Settle() {
 	f.Run(20 * time.Second)
-	f.repeat(2, Routine)
+	f.repeat(5, Routine)
 }
 
 // strike gives a fault to a random tenth of the fast mirrors.

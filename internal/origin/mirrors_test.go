@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -279,6 +280,41 @@ func TestALeaderThatHasLostTheListDoesNotReplaceItWithAnEmptyOne(t *testing.T) {
 		time.Sleep(time.Second)
 		if list, err := signedList(t.Context(), c, node); err != nil || len(list.Mirrors) != 1 {
 			t.Errorf("got %+v, %v", list, err)
+		}
+	})
+}
+
+func TestARelaysRatingAndPlanOutlastTheLeader(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "one"})
+		old := c.Leader()
+		behind := c.Nodes[(slices.Index(c.Nodes, old)+1)%len(c.Nodes)]
+		relay, leaf := newStandIn(t, c, "relay", behind, honestly), newStandIn(t, c, "leaf", behind, honestly)
+		asRelay := fleet.Report{URL: relay.url, Relay: true, Mesh: true, Version: version, OriginRTT: time.Millisecond, PlanSum: fleet.Plan{}.Sum()}
+		second := map[string]time.Duration{relay.url: time.Second}
+		asLeaf := fleet.Report{
+			Mesh: true, Version: version, OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum, Link: fleet.Link{Down: 20e6},
+			Received: map[string]uint64{relay.url: 15e6}, Waited: second, Sending: second,
+		}
+		for range 4 {
+			_, err := relay.client.CheckIn(t.Context(), asRelay)
+			check(t, err)
+			_, err = leaf.client.CheckIn(t.Context(), asLeaf)
+			check(t, err)
+			time.Sleep(3 * time.Second)
+		}
+
+		old.Stop()
+		c.Leader()
+		advice, err := leaf.client.CheckIn(t.Context(), fleet.Report{Mesh: true, OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum})
+		if err != nil || advice.Plan == nil || !slices.Equal(advice.Plan.Sources(), []string{relay.url}) {
+			t.Fatalf("before the relay has checked in, the advice is %+v, %v", advice, err)
+		}
+		_, err = relay.client.CheckIn(t.Context(), asRelay)
+		check(t, err)
+		status, _ := admin.AwaitFleet(t.Context(), c.Repo, admin.Goal{Version: version}, 0)
+		if !slices.ContainsFunc(status.Mirrors, func(m fleet.MirrorView) bool { return m.Level == 1 && m.Rating == 30e6 }) {
+			t.Errorf("the mirrors are %+v", status.Mirrors)
 		}
 	})
 }
