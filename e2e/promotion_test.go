@@ -39,6 +39,7 @@ func TestCopyAndMove(t *testing.T) {
 	s.want("4\n2", "slipway cp --version 1 a/two c/; slipway cat c/two")
 	s.want("5\n1", `printf '/b/one=x\r\n' | slipway publish --prefix c --copy-from -; slipway cat c/x`)
 	s.want("2", "slipway checkout tree >&2; cat tree/c/two")
+	s.wantExit(2, `did it mean "c/x"`, "echo 'c/x ' | slipway publish --base 5 --delete-from -")
 
 	s.sh("slipway takedown c/two --reason bad")
 	s.wantExit(9, "", "slipway cp c d")

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
@@ -38,6 +39,11 @@ type Copy struct {
 	Move bool
 }
 
+// maxCopies bounds a list that compresses well.
+const maxCopies = 2_000_000
+
+var errTooManyCopies = fail.As(fail.ErrUsage, "nothing was published: a list may have %d copies; name their folders instead", maxCopies)
+
 // The bits of a copy's first byte.
 const (
 	copyInto = 1 << iota
@@ -47,8 +53,9 @@ const (
 // A CopyWriter makes a list of copies: in gzip, for each a byte of flags and three texts that end in NUL.
 // Those are how the source starts, how the destination starts, and how both end.
 type CopyWriter struct {
-	list bytes.Buffer
-	zip  *gzip.Writer
+	list  bytes.Buffer
+	zip   *gzip.Writer
+	count int
 }
 
 // NewCopyWriter starts an empty list.
@@ -60,6 +67,10 @@ func NewCopyWriter() *CopyWriter {
 
 // Add fails once the list is too long for any request.
 func (w *CopyWriter) Add(c Copy) error {
+	w.count++
+	if w.count > maxCopies {
+		return errTooManyCopies
+	}
 	var flags byte
 	if c.Into {
 		flags |= copyInto
@@ -91,7 +102,16 @@ func (c *Copies) All() iter.Seq2[Copy, error] {
 			yield(Copy{}, malformed(err))
 			return
 		}
-		Stream(bufio.NewReaderSize(zip, 4*manifest.MaxPath), readCopy)(yield)
+		count := 0
+		for next, err := range Stream(bufio.NewReaderSize(zip, 4*manifest.MaxPath), readCopy) {
+			count++
+			if count > maxCopies {
+				err = errTooManyCopies
+			}
+			if !yield(next, err) || err != nil {
+				return
+			}
+		}
 	}
 }
 

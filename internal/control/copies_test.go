@@ -3,11 +3,12 @@ package control
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"testing"
 )
 
 func FuzzCopyList(f *testing.F) {
-	f.Add([]byte("\x03a/b\x00c\x00"))
+	f.Add([]byte("\x03a/b\x00c\x00/d\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		want, err := readCopy(bufio.NewReader(bytes.NewReader(data)))
 		if err != nil {
@@ -28,4 +29,15 @@ func FuzzCopyList(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnEndlessListOfCopiesIsRefused(t *testing.T) {
+	w := NewCopyWriter()
+	var err error
+	for range maxCopies + 1 {
+		err = w.Add(Copy{Source: "a", Dest: "b"})
+	}
+	if !errors.Is(err, errTooManyCopies) {
+		t.Errorf("got %v", err)
+	}
 }

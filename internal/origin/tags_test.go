@@ -42,9 +42,7 @@ func TestMovesAndTagsUnderLoadSurviveLeaders(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		list := control.NewCopyWriter()
-		testrepo.Must(0, list.Add(control.Copy{Source: "incoming", Dest: "done/" + name, Move: true}))
-		intent := &control.Intent{Copies: &control.Copies{List: testrepo.Must(list.Finish())}}
+		intent := copying(0, control.Copy{Source: "incoming", Dest: "done/" + name, Move: true})
 		moved, moveErr := client.Publish(ctx, control.Request{ID: ticket.ID, Intent: intent, Overwrite: true, AllowMassDelete: true}, nil)
 		version, err := client.Tag(ctx, ticket, control.Tagging{Name: tag, Version: max(moved.Version, outcome.Version)})
 		if err != nil {

@@ -20,6 +20,7 @@ func (p *Publisher) newDraft() *draft {
 	slices.Sort(p.Delete) // for [Publisher.deletes]
 	for _, deleted := range p.Delete {
 		d.request.Intent.Delete = append(d.request.Intent.Delete, d.inScope(deleted))
+		d.noteSpellings("/", deleted) // it is in no tree
 	}
 	for _, dependency := range p.Depends {
 		full := d.inScope(dependency.Path)

@@ -456,6 +456,7 @@ Those that had no page above.
 | [`recover` takes a version that expires meanwhile for damage](v6-recover-asks-about-expired-versions.md) | fixed |
 | [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
 | [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
+| [`--keep-times` forgets expired versions while the first is retained](v6-kept-first-version-hides-history.md) | fixed |
 
 ## Limits, and what was once taken for one
 
