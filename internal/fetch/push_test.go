@@ -83,7 +83,8 @@ func TestAPushThatNeverComesCostsAMoment(t *testing.T) {
 func TestUnwantedPushesTakeBoundedMemoryForAMoment(t *testing.T) {
 	scenario(t, 200, pushedSize, func(f *fixture) {
 		f.push(f.useFarOrigin(), intact)
-		kept := f.pool.early.bytes
+		var kept int
+		f.pool.note(func(time.Time) { kept = f.pool.early.bytes })
 		time.Sleep(2 * keepEarly)
 		if left := len(f.pool.takeEarly()); kept > schedule.MaxPush || left > 0 {
 			f.Errorf("%d bytes were kept, and %d parts still are", kept, left)
