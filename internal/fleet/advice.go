@@ -29,6 +29,9 @@ func (r *Register) size() int { return len(r.sorted) + len(r.unheard) }
 
 // advise answers a mirror that has just reported.
 func (r *Register) advise(m *member, report Report, now time.Time) Advice {
+	if r.settled(now) {
+		report.Sources = nil // or a mirror could choose which relays to speak of
+	}
 	n := r.planner.record(m.name, report, now)
 	r.noteUsable(m)
 	if r.planner.due(now) {

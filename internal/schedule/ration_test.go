@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/object"
 )
 
 // refusing lets time pass while the origin refuses all that it may, and peers lack everything.
@@ -97,5 +99,22 @@ func TestAMirrorSaysWhetherItsPeersHaveFedIt(t *testing.T) {
 		}
 		asked := to(origin, b.pass(patience+widening+mostFood, func() { b.park(to(peer, b.requests)...) }).Start)
 		b.expect(len(asked) > 0 && asked[0].Unfed != fed, "fed: %v; it asked %+v", fed, asked)
+	}
+}
+
+func TestAHolderInsistsOnItsShareOnlyOnceItsPeersHaveGivenMostOfAJob(t *testing.T) {
+	for objects, want := range map[byte]bool{2: false, 8: true} {
+		c := newCell(t, fastLink)
+		delete(c.rates, c.originNode)
+		c.SetRoutes(Routes{Direct: true, Share: 0.125, Relays: func(id object.ID) []string { return []string{"0"}[:min(id[0], 1)] }})
+		var items []Item
+		for i := range objects {
+			items = append(items, Item{ID: object.ID{i}, Size: chunk})
+		}
+		job := c.Add(Batch{Items: items, Version: 1}, c.now)
+		c.play(job, 500*ms)
+		c.end(Rationed, to(c.originNode, c.requests)...)
+		_, insisted := c.refusing(5 * time.Second)
+		c.expect(insisted == want, "with one of %d objects left, it insisted: %v", objects, insisted)
 	}
 }
