@@ -55,3 +55,28 @@ func TestStatusShowsAProvenFollowerThatLags(t *testing.T) {
 		slow.AwaitVersion(head)
 	})
 }
+
+func TestAFollowerTakesASnapshotsVersionsTogether(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		const roundTrip = 150 * time.Millisecond
+		far := follower(c)
+		far.AwaitVersion(c.Publish(files{"first": "1"}))
+		far.Stop()
+		var head uint64
+		for i := range 140 {
+			head = c.Publish(files{fmt.Sprintf("pool/main/b%d/pkg%d/recipe", i%4, i): fmt.Sprint(i)})
+			if i%70 == 69 {
+				time.Sleep(time.Minute) // the record's second segment has the log compacted
+			}
+		}
+		far.Distance(roundTrip / 2)
+		began := time.Now()
+		far.Start()
+		far.AwaitVersion(head)
+		trips := int(time.Since(began) / roundTrip)
+		t.Logf("it took %d round trips", trips)
+		if trips > 40 {
+			t.Fail()
+		}
+	})
+}

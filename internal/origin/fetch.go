@@ -123,7 +123,7 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 // gather fetches for many trees in the round trips of a few. It takes the latest together, a level of all at a time.
 // Then it finishes the newest, after which the rest have little in common that is missing.
 func (r *replica) gather(ctx context.Context, trees []object.ID) error {
-	transfer.Gather(ctx, r.store, r.peers.Pool, trees[max(0, len(trees)-4*gathered):])
+	r.gatherLatest(ctx, trees)
 	if err := r.fetcher.Tree(ctx, trees[len(trees)-1], r.peers.Pool); err != nil {
 		return err
 	}
@@ -136,6 +136,10 @@ func (r *replica) gather(ctx context.Context, trees []object.ID) error {
 		})
 	}
 	return runs.Wait()
+}
+
+func (r *replica) gatherLatest(ctx context.Context, trees []object.ID) {
+	transfer.Gather(ctx, r.store, r.peers.Pool, trees[max(0, len(trees)-4*gathered):])
 }
 
 // replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at
@@ -222,6 +226,7 @@ func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) er
 		}
 		return nil
 	}
+	r.gatherLatest(ctx, treesOf(roots)) // or a far node would need many round trips for each run, while versions expire
 	runs := slices.Collect(slices.Chunk(roots, len(roots)/historyRuns+1))
 	first := []trust.SignedRoot{roots[len(roots)-1]}
 	for _, run := range runs {
