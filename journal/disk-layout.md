@@ -25,7 +25,7 @@ A small change still goes to one pack, nodes and all. A second pack would add a 
 | A cold package | ms | Seeks | Over a plain tree |
 |---|---|---|---|
 | Before | 133 | 14.6 | 4.1 |
-| After, two runs | 42.8, 44.7 | 3.5, 3.2 | 1.32, 1.27 |
+| After, three runs | 42.8, 44.7, 45.4 | 3.5, 3.2, 3.5 | 1.32, 1.27, 1.44 |
 
     sudo slipway-lab bench slow-read --seed 7
 

@@ -29,14 +29,14 @@ A delta has other bits in the Bloom filter than an entry. Otherwise a reader of 
 | A modelled disk, 150 seeks a second, cold | Before | After |
 |---|---|---|
 | 10 MB in 20 folders, reads (this change alone, on a loop device) | 1,437, 1,355, 1,124 | 135, 132, 128 |
-| The same in seconds, with [the new layout](disk-layout.md) | 8.9, 8.6, 9.7 | 1.35, 1.06, 1.05; again 1.09, 1.06, 1.06 |
+| The same in seconds, with [the new layout](disk-layout.md) | 8.9, 8.6, 9.7 | 1.35, 1.06, 1.05; 1.09, 1.06, 1.06; 1.50, 1.07, 1.13 |
 | 300 small files | 58 s, 7,884 reads | 4.5 and 5.1 s, 700 and 758 reads |
 | One small file | 0.73 s | 0.10 s |
 | A start after a kill | 40 s, 5,650 reads | 0.25 s, 33 reads |
 
     sudo slipway-lab bench slow-update --files 1000000 --seed 7
 
-The update of 1.35 s made 167 reads. 300 files change about 750 nodes, so I expected 1,500 reads. The kernel's read-ahead in the packs of nodes saves half.
+The updates of 1.35 and 1.50 s, each the first after a restart, made 167 and 164 reads. 300 files change about 750 nodes, so I expected 1,500 reads. The kernel's read-ahead in the packs of nodes saves half.
 
 The start is the work of a second change: a checkpoint follows a commit once a restart would repeat 300 reads. A kill in the moment between a large
 commit and its checkpoint still repeats that commit's reads.
