@@ -1,0 +1,89 @@
+# A build farm across regions
+
+With nodes 80 to 150 ms apart, 0.5.0 committed 3.6 publishes a second. Each held the head for three round trips: an order to a follower, its fetch, and the log.
+Figures are from `slipway-lab farm`, one run each on four cores of a busy machine, unless they say otherwise. The commands share those cores with the nodes.
+
+## The roofline
+
+A publish needs one round trip to the nearest follower, 80 ms, and about 15 ms to start a process. So 50 builders could make 520 publishes a second. On 32 quiet cores they make 235 to 261.
+
+| Round trips of a lone small publish | Before | Now | Floor |
+|---|---|---|---|
+| Leader to follower: `begin`, the tree, the log | 1 + 2 + 1 | 1 | 1 |
+| Publisher to a follower, to confirm the leader, beside `begin` | 3 | 0 | 0 |
+| Publisher to leader: TCP, TLS, `begin`, `missing`, `upload`, `publish` | 6 | 5 | 3 |
+
+These are counted from the code, and a far publisher was not timed. Its floor needs ids that the origin doesn't issue, and content inside the request.
+The nodes' syncs in series are unchanged at seven, but a group shares them: pack and catalog on the leader, those and the log on a follower, then the commit index and the version.
+
+## Each change
+
+Each row adds to those above. The first two were measured while other work shared the cores.
+
+| | 50 builders, a second | 400 at once, p99 | Lone 20 kB | Lone 10 MB: median, worst |
+|---|---|---|---|---|
+| Before | 3.6 | 60 s for 200 | 0.55 to 0.73 s † | 0.7 to 2.1, 3.3 s † |
+| Turns on the tip, groups, and objects pushed beside the entry | 36 | 21 s | 0.39 s | 1.9, 3.5 s |
+| Endorsements, no early connections, and reads that don't wait for each other | 94 | 6.5 s | 0.22 s | 1.0, 2.1 s |
+| Unconfirmed tickets, and bulk pushed over 16 open connections, nearest first | 92 to 104 | 4.6 to 5.8 s | 0.14 s | 0.29, 0.66 s |
+
+† On 32 quiet cores. Changes within a row were not timed apart. Of four later runs of 10 MB, one had a median of 1.0 s, beside a full test run; that was not traced.
+
+| Choice | Rejected |
+|---|---|
+| One entry for a group | An entry each, pipelined, needs no new format. But each costs every node its syncs, and every mirror a checkpoint. |
+| A verdict names its parent's tree | The number alone would do, until a proposal's outcome is unknown: another version may then take that number. |
+| A call of its own for pushed objects | In the entry, a takedown couldn't erase them. On the log's stream, they would delay heartbeats on a slow link. |
+| Groups set out a quarter of a commit apart | Unspaced, the first four publishes took the four places, and the rest waited a round trip. |
+| A turn that expires | A budget of steps must foresee every slow thing. Hostile patterns, a stalled read and a starved thread now all cost the others 100 ms. |
+
+## A large publish
+
+It is judged once, beside the others. Then each rule is asked whether the changes since matter to it, and if none does, the two trees are grafted, at the cost of the others' changes.
+A test that compares this with a fresh judgement found two holes at once: a deletion beneath a folder that had become a symlink, and an excluded path that `--delete` named.
+
+Its entries can't keep their first stamp: a path may have come and gone meanwhile under a later one. So they are remade with a stamp that the head has yet to reach.
+
+| A million paths among small publishes | Slowest small one | The large one |
+|---|---|---|
+| 0.5.0, nodes side by side | 12.5 s | |
+| The lead guessed from the count, which missed once | 0.59 s | 76 s |
+| The lead includes the first copy's measured time | 0.58 s | 55 s |
+| The same, with a fault run and tests on its cores | 1.03 s | 142 s |
+
+Its first pass ended after about 30 s, so the others' speed nearly doubles its time.
+
+## A silent node
+
+The 2 s were the question about a recovery. No publisher can tell a silent node from a recovered one on a slow link, so someone must wait. But once a version has been made without
+the absent member, a recovery on that member lacks it whatever later publishers do. So that one wait stands for five minutes, unless the leader is interrupted.
+The median beside a frozen node is 0.15 s, and one publish in five minutes takes 2.1 s. **That misses "as with none".** The price is that nodes which run on through a mistaken recovery
+may lose five more minutes of publishes, if only publishers could have told them.
+
+## Catching up
+
+Taking a laggard's latest 256 trees together, before the newest alone, cut 150 entries from 28 round trips to 22, handshakes included. Failover with a follower 100 behind takes 4.5 to 4.7 s:
+0.7 for the election, nearly 3 for 2 MB on cold connections, and 0.5 for the new leader's wait for mirrors.
+
+Fault runs with far nodes found two stalls:
+
+- A node on an old disk took 16 s. A snapshot's versions began with 17 trees in turn. Gathered, 140 take 18 round trips and not 97.
+- A publish took 5.5 s over a failover. It waited for the old leader's copy of its upload, and then began again and waited 2 s for news. Those now overlap. A large tree's nodes also no longer share the entries' connection.
+
+## 170,000 versions
+
+`experiments/group-commit/versions.sh`, one node and a mirror. The pace fell from 770 a second to about 300, with a worst wait of 13 s. The mirror kept 23,288 of them, and peaked at 165 MB.
+**The origin peaked at 826 MB, and took 9 s to restart.** A lone publish still took 0.06 s. Every root is in the state and in each snapshot, which is the likely cause and is not fixed.
+
+## Patches on upload stay
+
+`experiments/group-commit/upload-patches.sh`: at 10 Mbit/s, an edit of Debian's gzipped index takes 1.4 s with them and 10.5 s without.
+
+## Wrong guesses
+
+- Groups alone were to meet the target. But each command opened 18 connections whenever `begin` took over 8 ms, and on two cores 400 builders didn't finish in 170 s. They now take 12 s.
+- Confirming the leader was thought to hide behind the upload. With a small upload it was the longest step.
+
+## Not done
+
+An upload to a far leader uses a connection for each 2 MB, and so is slow on a lossy path: 10 MB took 5 to 14 s. The lead doesn't move towards the publishers.
