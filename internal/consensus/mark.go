@@ -56,10 +56,15 @@ type instant struct {
 	Monotonic int64 `json:"monotonic"`
 }
 
-func now() instant {
+// monotonicZero is when the machine's monotonic clock began, which all processes agree on.
+var monotonicZero = func() time.Time {
 	var monotonic unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic) // it fails only for an unknown clock
-	return instant{Wall: time.Now().UnixNano(), Monotonic: monotonic.Nano()}
+	return time.Now().Add(-time.Duration(monotonic.Nano()))
+}()
+
+func now() instant {
+	return instant{Wall: time.Now().UnixNano(), Monotonic: int64(time.Since(monotonicZero))}
 }
 
 // lapsed reports whether either clock has moved by more than a mark's lifetime since it was renewed.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/testnet"
 )
 
 var markedDisk = replica.Image{HardState: replica.HardState{Term: 2}, Entries: entries(1, 1, 2)}
@@ -71,6 +72,17 @@ func TestAMarkLapsesByEitherClock(t *testing.T) {
 		must(t, os.WriteFile(marks.path, appendText(appendText(nil, markFormat), string(body)), 0o600))
 		wantMarked(t, cfg, name, test.marked)
 	}
+}
+
+// Otherwise a simulation that is short of CPU would see its marks lapse.
+func TestMarksAgeOnlyBySimulatedTime(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		before := now()
+		time.Sleep(time.Minute)
+		if age := time.Duration(now().Monotonic - before.Monotonic); age != time.Minute {
+			t.Errorf("a minute took %v", age)
+		}
+	})
 }
 
 func TestAMarkOfTheLastReleaseIsCarriedOver(t *testing.T) {
