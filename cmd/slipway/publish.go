@@ -76,6 +76,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags.StringVar(&o.fromStage, "from-stage", "", "land the changes of this `stage`, given as NAME or NAME@REVISION, in the same version")
 	flags.Float64Var(&o.whenSpread, "when-spread", 0, "publish only once this `share` of the mirrors has the content, such as 0.9")
 	refuseRepeats(cmd, "paths-from", "tar", "check", "stage", "from-stage")
+	cmd.MarkFlagsMutuallyExclusive("from-stage", "when-spread")
 	for _, other := range []string{"from-stage", "when-spread", "depends", "keep-times"} {
 		cmd.MarkFlagsMutuallyExclusive("stage", other)
 	}

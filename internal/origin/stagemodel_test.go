@@ -58,7 +58,7 @@ type modelStage struct {
 type modelRevision struct {
 	number uint64
 	by     *modelBuilder
-	edits  map[string]edit
+	edits  map[string][]edit
 }
 
 // An edit is a path's content before and after. "" is absent.
@@ -72,12 +72,14 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			break
 		}
 		count++
-		for path, e := range r.edits {
-			changed[path] = changed[path] || e.from != e.to
-			if first, again := sum[path]; again {
-				e.from = first.from
+		for path, edits := range r.edits {
+			for _, e := range edits {
+				first, again := sum[path]
+				if !again || first.from == first.to {
+					first, changed[path] = e, e.from != e.to
+				}
+				sum[path] = edit{first.from, e.to}
 			}
-			sum[path] = e
 		}
 	}
 	for path, e := range sum {
@@ -165,7 +167,7 @@ func (m *stageModel) add() {
 	ch := change{Request: request{Stage: name, Overwrite: m.random.IntN(3) > 0}, Files: files{}}
 	asked := files{pick(m, modelPaths...): m.content(), pick(m, modelPaths...): pick(m, "", m.content())}
 	staged, _ := stage.through(stage.last)
-	edits, conflict := map[string]edit{}, false
+	edits, conflict := map[string][]edit{}, false
 	for path, content := range asked {
 		if content == "" {
 			ch.Delete = append(ch.Delete, path)
@@ -177,10 +179,11 @@ func (m *stageModel) add() {
 			held = e.to
 		}
 		if held != content {
-			edits[path] = edit{held, content}
+			edits[path] = []edit{{held, content}}
 			conflict = conflict || (held != "" && !ch.Overwrite)
-		} else if m.head[path] != content {
-			edits[path] = edit{content, content}
+		}
+		if m.head[path] != content && m.head[path] != held {
+			edits[path] = append(edits[path], edit{content, content})
 		}
 	}
 
@@ -372,7 +375,7 @@ func (m *stageModel) checkStage(name string, stage *modelStage, staged map[strin
 			if err != nil {
 				return err
 			}
-			if c.Old.Kind == manifest.File || c.New.Kind == manifest.File {
+			if c.Old.Kind != manifest.Dir && c.New.Kind != manifest.Dir {
 				got[c.Path] = [2]object.ID{c.Old.Sum, c.New.Sum}
 			}
 		}

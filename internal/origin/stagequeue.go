@@ -201,15 +201,17 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err != nil {
 		return err
 	}
+	if !a.grantCoversScope() {
+		result.Notes.StillPublic = control.PathList{} // which could name staged paths outside the grant
+	}
 	a.draft.result = result
 	if a.DryRun {
 		return nil
 	}
 
-	objects := g.stageObjects()
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
-	revision, err := objects.Write(a.ctx, objects.Effect(a.ctx, a.changes, g.head.Tree, on.Tree, result.Root.Tree), g.head, w.Put)
+	revision, err := g.stageObjects().Write(a.ctx, stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Asked: a.changes}, w.Put)
 	if err := cmp.Or(w.Close(), err); err != nil {
 		return err
 	}

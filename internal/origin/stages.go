@@ -51,6 +51,9 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 	if p.Intent != nil && len(p.Intent.Depends) > 0 {
 		return state.Result{Err: fail.As(fail.ErrUsage, "a stage keeps no dependencies: give --depends when it lands")}
 	}
+	if (p.Sync || p.Intact || p.Expect != nil) && !p.grantCoversScope() { // a refusal could name staged paths outside it
+		return state.Result{Err: fail.As(control.ErrDenied, "to sync or check a stage, publisher %q must give a --prefix within %q", p.grant.Name, p.grant.Prefixes)}
+	}
 	if p.DryRun {
 		return p.dryRunOnStage(ctx)
 	}
@@ -62,6 +65,10 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 		_ = p.leader.fruitless.of(p.by).Wait(ctx) // the outcome stands in any case
 	}
 	return result
+}
+
+func (p *publication) grantCoversScope() bool {
+	return commit.MayRead(p.grant, manifest.Change{Path: string(p.Scope)})
 }
 
 func (p *publication) checkAndStage(ctx context.Context) state.Result {
@@ -275,12 +282,11 @@ func (s *publishService) controlStage(ctx context.Context, from control.Caller, 
 		return err
 	}
 	defer unlock()
-	found, release, err := s.replica.acquireStage(control.StageRevision{Name: name})
+	found, err := s.replica.stages().At(control.StageRevision{Name: name})
 	if err != nil {
 		return err
 	}
-	defer release()
-	if err := s.checkControls(ctx, grant, found); err != nil {
+	if err := s.checkControls(ctx, grant, name); err != nil {
 		return err
 	}
 	command, err := draw(found)
@@ -296,11 +302,16 @@ func (s *publishService) controlStage(ctx context.Context, from control.Caller, 
 
 // checkControls looks at each revision by itself, since mirrors also get the files that later ones have replaced.
 // A grant for the whole tree needs no reading, so it can drop a stage that is damaged.
-func (s *publishService) checkControls(ctx context.Context, grant control.Grant, found state.Stage) error {
+func (s *publishService) checkControls(ctx context.Context, grant control.Grant, name string) error {
 	if len(grant.Prefixes) == 0 {
 		return commit.CheckControls(grant, manifest.Change{})
 	}
 	defer s.activity.begin()()
+	found, release, err := s.replica.acquireStage(control.StageRevision{Name: name})
+	if err != nil {
+		return err
+	}
+	defer release()
 	for one := range slices.Chunk(found.Revisions, 1) {
 		found.Revisions = one
 		for c, err := range s.stageObjects().Changes(ctx, found) {

@@ -280,6 +280,20 @@ func TestAChangeThatTwoKeysStagedOutlastsTheRevocationOfOne(t *testing.T) {
 	})
 }
 
+func TestStagingWhatAPathOnceHeldIsNotTakenForNoChange(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, all := c.Client(c.AdminKey), control.StageRevision{Name: "s"}
+		for _, step := range [][2]string{{"first", "staged"}, {"fix", "first"}} {
+			c.Publish(files{"f": step[0]})
+			testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"f": step[1]}}.Send(t.Context(), client))
+		}
+		_, err := landStage(t, client, all)
+		wantError(t, err, fail.ErrConflict)
+		outcome := testrepo.Must(change{Request: request{FromStage: all, Overwrite: true}}.Send(t.Context(), client))
+		wantFiles(t, c.Leader(), outcome.Version, files{"f": "first"})
+	})
+}
+
 func TestALateCopyOfACallSparesTheNextStageOfThatName(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)

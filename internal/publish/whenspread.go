@@ -74,8 +74,7 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	}
 	request.ID, request.Name, request.Stage = ticket.ID, "", "when-spread-"+digest.String()[:16]
 	// These count when the request itself is sent.
-	request.FromStage, request.KeepTimes = control.StageRevision{}, false
-	request.Expect, request.Intact = nil, false
+	request.Expect, request.Intact, request.KeepTimes = nil, false, false
 	intent := *request.Intent
 	intent.Depends = nil
 	request.Intent = &intent

@@ -3,7 +3,6 @@ package stage
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -42,7 +41,7 @@ func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes 
 				yield(manifest.Change{}, err)
 				return
 			}
-			if c.Path != path.sum.Path {
+			if c.Path != path.sum.Path || path.isUndone() {
 				if !path.flush(yield) {
 					return
 				}
@@ -58,11 +57,13 @@ func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes 
 // A pathHistory adds up what some revisions say of one path.
 type pathHistory struct {
 	sum     manifest.Change
-	changed bool // or else they only repeat a change that has since landed or been dropped
+	changed bool // or else they only claim it: see [Effect.changes]
 }
 
+func (h pathHistory) isUndone() bool { return h.changed && h.sum.Old.Same(h.sum.New) }
+
 func (h pathHistory) flush(yield func(manifest.Change, error) bool) (more bool) {
-	if h.sum.Path == "" || (h.changed && h.sum.Old.Same(h.sum.New)) {
+	if h.sum.Path == "" || h.isUndone() {
 		return true
 	}
 	if !h.changed {
@@ -118,51 +119,38 @@ func (r *fileReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Effect yields the changes that a revision must hold, given those that its request asked for, the head, and the
-// head with the stage's changes before and after the request.
+// An Effect is what one request has done to a preview.
+type Effect struct {
+	Head          commit.Head
+	Before, After object.ID
+	Asked         func(context.Context) commit.Changes
+}
+
+// changes yields those that a revision must hold: the difference that its request made, and then the request's
+// claims. A claim is a change from an entry to itself, at a path that the request named, and that the stage had already
+// changed. Its publisher is told that the entry is saved, and the revision that it rests on may yet be dropped.
 //
-// That is their difference, and also whatever the request asked for that only the stage already had. Its
-// publisher is told that this is saved, and the revision that has it may yet be dropped or taken down.
-func (o Objects) Effect(ctx context.Context, asked func(context.Context) commit.Changes, head, before, after object.ID) commit.Changes {
-	difference := manifest.Diff(ctx, o.nodes(), before, after)
-	if head == before {
-		return difference
-	}
+// Unless withAll is set, it leaves out the claims whose entries are in the difference too.
+func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
-		next, stop := iter.Pull2(o.repeated(ctx, asked(ctx), head, after))
-		defer stop()
-		again, failure, more := next()
-		for c, err := range difference {
-			for ; more && failure == nil && manifest.ComparePaths(again.Path, c.Path) <= 0; again, failure, more = next() {
-				if again.Path != c.Path && !yield(again, nil) {
-					return
-				}
-			}
-			if !yield(c, cmp.Or(err, failure)) {
+		for c, err := range manifest.Diff(ctx, nodes, e.Before, e.After) {
+			if !yield(c, err) {
 				return
 			}
 		}
-		for more && yield(again, failure) {
-			again, failure, more = next()
+		if e.Before == e.Head.Tree {
+			return
 		}
-	}
-}
-
-// repeated yields a change from the staged entry to itself, for each path that was asked for and at which the head differs.
-func (o Objects) repeated(ctx context.Context, asked commit.Changes, head, staged object.ID) commit.Changes {
-	return func(yield func(manifest.Change, error) bool) {
-		for c, err := range asked {
-			var published, entry manifest.Entry
-			if err == nil {
-				published, err = manifest.Tree{Nodes: o.nodes(), Root: head}.Find(ctx, c.Path)
+		for c, err := range e.Asked(ctx) {
+			find := func(tree object.ID) (entry manifest.Entry) {
+				if err == nil {
+					entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, c.Path)
+				}
+				return entry
 			}
-			if err == nil {
-				entry, err = manifest.Tree{Nodes: o.nodes(), Root: staged}.Find(ctx, c.Path)
-			}
-			if err == nil && published.Same(entry) {
-				continue
-			}
-			if !yield(manifest.Change{Path: c.Path, Old: entry, New: entry}, err) {
+			published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
+			claimed := !published.Same(before) && !published.Same(after) && (withAll || before.Same(after))
+			if (claimed || err != nil) && !yield(manifest.Change{Path: c.Path, Old: after, New: after}, err) {
 				return
 			}
 		}

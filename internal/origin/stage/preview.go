@@ -19,20 +19,15 @@ type Preview struct {
 	Revisions int
 }
 
-// Preview returns the tree of a stage's preview on a head. If the store still has the last
-// one, the work follows what the head has changed since. The caller holds a lease.
+// Preview returns the tree of a stage's preview on a head, which is the last one if that still applies.
+// The caller holds a lease.
 func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Head, last Preview, put func(object.Object) error) (manifest.Entry, error) {
 	if len(stage.Revisions) == 0 {
 		return manifest.Entry{Kind: manifest.Dir, Tree: head.Tree, Count: head.Count}, nil
 	}
-	if kept, _ := o.Store.Whole(last.Root.Tree); kept && last.Stage == stage.Tree && last.Revisions == len(stage.Revisions) {
-		if last.Head == head.Tree {
-			return last.Root, nil
-		}
-		root, _, err := manifest.Tree{Nodes: o.nodes(), Root: last.Root.Tree}.Graft(ctx, last.Head, head.Tree, head.Stamp, put)
-		if err == nil {
-			return root, nil
-		}
+	current := last.Head == head.Tree && last.Stage == stage.Tree && last.Revisions == len(stage.Revisions)
+	if kept, _ := o.Store.Whole(last.Root.Tree); kept && current { // making it again meets any error
+		return last.Root, nil
 	}
 	result, err := manifest.Tree{Nodes: o.nodes(), Root: head.Tree}.Apply(ctx, o.Changes(ctx, stage), manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put})
 	return result.Root, err

@@ -1,7 +1,7 @@
 // Package stage keeps a stage's revisions in a tree, so that the store, replication, takedowns,
 // backups and recovery treat them as they do any other. The tree has two folders:
 //
-//	changes/REVISION    a file: that revision's changes in tree order, as [manifest.AppendChange] writes them
+//	changes/REVISION    a file: that revision's changes, as [manifest.AppendChange] writes them
 //	content/REVISION/N  each file that those changes bring, numbered in that order
 //
 // Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
@@ -54,12 +54,14 @@ func (r Revision) Size() uint64 { return r.content.Size }
 // Content is the tree of its files.
 func (r Revision) Content() object.ID { return r.content.Tree }
 
-// Write makes the objects of a revision whose changes were judged on a head. It reads the changes twice.
-func (o Objects) Write(ctx context.Context, changes commit.Changes, head commit.Head, put func(object.Object) error) (r Revision, err error) {
-	changes = stamped(changes, head)
+// Write makes the objects of a revision.
+func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Object) error) (r Revision, err error) {
+	changes := func(withAll bool) commit.Changes {
+		return stamped(effect.changes(ctx, o.nodes(), withAll), effect.Head)
+	}
 	files := func(yield func(manifest.Change, error) bool) {
 		var count uint64
-		for c, err := range changes {
+		for c, err := range changes(false) {
 			if err == nil && c.New.Size == 0 {
 				continue
 			}
@@ -79,7 +81,7 @@ func (o Objects) Write(ctx context.Context, changes commit.Changes, head commit.
 	var encoding sync.WaitGroup
 	defer encoding.Wait()
 	defer encoded.Close()
-	encoding.Go(func() { out.CloseWithError(control.WriteChanges(out, changes)) })
+	encoding.Go(func() { out.CloseWithError(control.WriteChanges(out, changes(true))) })
 	r.changes, err = manifest.BuildFile(encoded, put)
 	r.changes.Stamp = 1
 	return r, err
