@@ -84,7 +84,7 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	switch {
 	case claim.Alone:
 	case (claim.Share || claim.Mirror == 0) && within(holdersRation): // it is a holder, or may be
-		if !within(ration) && r.fleetStarved(now) {
+		if !claim.Share && !within(ration) && r.fleetStarved(now) {
 			return false
 		}
 	default:

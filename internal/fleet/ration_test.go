@@ -102,3 +102,15 @@ func TestAFleetThatIsAlreadyStarvedGetsAtMostFiveCopiesBesideItsSeeds(t *testing
 		}
 	}
 }
+
+func TestEveryGroupsHolderGetsItsShareWhileTheFleetIsStarved(t *testing.T) {
+	var r Ration
+	now := time.Unix(1e9, 0)
+	for n := range uint64(fewStarved + 1) {
+		r.Admit(Claim{Mirror: n + 1}, []object.ID{{2}}, 1, 3, now)
+	}
+	holder := func(n uint64) Claim { return Claim{Mirror: n, Share: true} }
+	if got := copiesGiven(&r, 600, holder, 3, now, time.Second); got != originCopies {
+		t.Errorf("%d holders got it", got)
+	}
+}
