@@ -124,7 +124,7 @@ func (l *Ledger) IsSpared(version uint64) bool {
 
 // Restart gives a version a whole period from the next Advance, unless it has longer.
 func (l *Ledger) Restart(version uint64) {
-	if t := l.startedTerm(version); t != nil && t.Deadline <= sum(l.Now, t.Period) {
+	if t := l.startedTerm(version); t != nil && t.Deadline-l.Now <= t.Period {
 		t.Deadline, t.Limit = 0, 0
 	}
 }
