@@ -57,6 +57,7 @@ func (b *Board) AdoptTakedowns(orders trust.SignedTakedowns) error {
 		s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool { return orders.CoversPatch(p.Version) })
 		return true
 	})
+	defer b.tellServer(orders.Serial)
 	return b.withdraw()
 }
 
@@ -104,7 +105,7 @@ func (b *Board) CatchUpTakedowns(ctx context.Context, serial uint64, source *wir
 	return err
 }
 
-// OnTakedown has [Board.Erase] call forget before and after it erases what new orders name.
+// OnTakedown has the Board call forget when it adopts new orders, and again once it has erased what they name.
 // A server then drops whatever of that it has in memory, or on its way to a client.
 func (b *Board) OnTakedown(forget func()) { b.onTakedown.Store(&forget) }
 
@@ -121,9 +122,7 @@ func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
 	if serial == 0 {
 		return nil
 	}
-	err := b.withdraw()
-	b.tellServer(serial)
-	if err := errors.Join(err, b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
+	if err := errors.Join(b.withdraw(), b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
 		return fmt.Errorf("erase what was taken down: %w", err)
 	}
 	b.tellServer(serial)

@@ -89,6 +89,9 @@ func (s *sender) loadChunks(chunks []manifest.Chunk, buf []byte) (piece, error) 
 	if err != nil || first.at.Pack != nil || !admitted {
 		return first, err
 	}
+	if err := s.checkHash(chunks[0].ID, first.data); err != nil {
+		return piece{}, err
+	}
 	plain, count := s.appendCompressed(append(buf[:0], first.data...), chunks[1:])
 	return piece{plain, copies.Add(ticket, chunks[:1+count], plain)}, nil
 }
@@ -102,13 +105,22 @@ func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []by
 			break
 		}
 		p, err := s.loadChunk(chunk, scratch[:])
-		if err != nil || p.at.Pack != nil {
+		if err != nil || p.at.Pack != nil || s.checkHash(chunk.ID, p.data) != nil {
 			break // its own turn will meet the error again
 		}
 		plain = append(plain, p.data...)
 		count++
 	}
 	return plain, count
+}
+
+// checkHash is for bytes that are to be copied, since no scrub or repair reaches a copy.
+func (s *sender) checkHash(id object.ID, plain []byte) error {
+	if object.Sum(plain) == id {
+		return nil
+	}
+	_, _ = s.server.Store.Get(s.ctx, id) // which has the store note the damage
+	return fail.As(fail.ErrCorrupt, "object %s fails its hash", id)
 }
 
 func (s *sender) loadChunk(chunk manifest.Chunk, buf []byte) (piece, error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -52,13 +53,22 @@ func withTLS(c *Config) { c.Certificate = new(must(tls.X509KeyPair(testnet.Certi
 
 // begin starts a download, and reads none of it.
 func (s *site) begin(path string) io.Reader {
-	resp, err := plainClient.Get(s.url + path)
+	resp, err := narrowClient.Get(s.url + path)
 	check(err)
 	s.t.Cleanup(func() { _ = resp.Body.Close() })
 	return resp.Body
 }
 
-// pastBuffers is more than two sockets' buffers hold.
+// narrowClient has a receive buffer of a fixed size. Linux would let one grow to 32 MiB.
+var narrowClient = &http.Client{Transport: &http.Transport{
+	DisableCompression: true,
+	TLSClientConfig:    &tls.Config{InsecureSkipVerify: true},
+	DialContext: (&net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { check(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1<<20)) })
+	}}).DialContext,
+}}
+
+// pastBuffers is more than a server's socket and narrowClient's hold.
 const pastBuffers = 24 << 20
 
 func TestRangesAndObjectsAreExact(t *testing.T) {
@@ -109,6 +119,53 @@ func TestEachResponseChecksItsFramesAfresh(t *testing.T) {
 		}
 		s.want(s.do("/v/1/f", "Range: bytes=-1"), 503)
 	})
+}
+
+// Bad memory may change an object after it was hashed, and before its frame got a CRC.
+func (s *site) publishWithWrongChunk(content string) (right object.Object) {
+	chunks := 0
+	must(manifest.BuildFile(strings.NewReader(content), func(o object.Object) error {
+		if chunks++; chunks == 3 {
+			right = object.New(slices.Clone(o.Plain))
+			o = object.New(append([]byte{^o.Plain[0]}, o.Plain[1:]...))
+			o.ID = right.ID
+		}
+		return s.put(o)
+	}))
+	s.publish(files{"f": content})
+	return right
+}
+
+func TestAChunkThatHasFailedItsHashIsNotSentForItsCRC(t *testing.T) {
+	s := newSite(t)
+	content := noise(2 << 20)
+	right := s.publishWithWrongChunk(content)
+	if _, err := s.store.Get(t.Context(), right.ID); err == nil {
+		t.Fatal("the chunk is sound")
+	}
+	if got := s.do("/v/1/f"); got.err == nil || !strings.HasPrefix(content, got.body) {
+		t.Errorf("got %d bytes, %v", len(got.body), got.err)
+	}
+	if got := s.do("/objects/" + right.ID.String()); got.code != 503 {
+		t.Errorf("the chunk alone gave %d", got.code)
+	}
+	check(s.put(right))
+	if got := s.do("/v/1/f"); got.body != content {
+		t.Errorf("the repair went unheeded: %v", got.err)
+	}
+}
+
+func TestNoPlainCopyIsMadeOfAWrongChunk(t *testing.T) {
+	s := newSite(t)
+	content := indexText(20000)
+	right := s.publishWithWrongChunk(content)
+	if got := s.do("/v/1/f"); got.err == nil || !strings.HasPrefix(content, got.body) {
+		t.Errorf("got %d bytes, %v", len(got.body), got.err)
+	}
+	check(s.put(right))
+	if got := s.do("/v/1/f"); got.body != content {
+		t.Errorf("the repair went unheeded: %v", got.err)
+	}
 }
 
 func TestADownloadOutlastsItsPacksAndKeepsNone(t *testing.T) {
@@ -183,7 +240,7 @@ func TestATakedownCutsItsOwnDownloadsBeforeItIsReported(t *testing.T) {
 		for _, chunk := range s.chunks("bad") {
 			ids = append(ids, chunk.ID[:]...)
 		}
-		batch, err := plainClient.Post(s.url+wire.PathObjects, "", bytes.NewReader(ids))
+		batch, err := narrowClient.Post(s.url+wire.PathObjects, "", bytes.NewReader(ids))
 		check(err)
 		defer batch.Body.Close()
 		bad, good := s.begin("/v/1/bad"), s.begin("/v/1/good")
@@ -200,6 +257,18 @@ func TestATakedownCutsItsOwnDownloadsBeforeItIsReported(t *testing.T) {
 			t.Errorf("another file gave %d bytes, %v", len(got), err)
 		}
 	})
+}
+
+// An earlier order's erasure may take hours.
+func TestATakedownCutsDownloadsBeforeItsErasureBegins(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"bad": noise(pastBuffers)})
+	underWay := s.begin("/v/1/bad")
+	entry := must(s.tree().Lookup(t.Context(), "bad"))
+	s.order(trust.Order{File: entry.Sum, Objects: []object.ID{entry.Tree}, Versions: []uint64{1}})
+	if _, err := io.ReadAll(underWay); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the download ended with %v", err)
+	}
 }
 
 func TestADownloadOutlastsItsPlainCopiesAndATakedownDropsThem(t *testing.T) {

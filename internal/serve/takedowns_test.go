@@ -12,12 +12,17 @@ import (
 
 // takeDown has the site comply with one order.
 func (s *site) takeDown(order trust.Order) {
+	s.order(order)
+	check(s.board.Erase(s.t.Context(), func() error { return nil }))
+}
+
+// order puts an order into force, and erases nothing.
+func (s *site) order(order trust.Order) {
 	order.ID = 1
 	order.Reason = "bad"
 	order.Stamp = s.head.Stamp
 	signed := must(s.signer.SignTakedowns(trust.Takedowns{Repository: "harborline", Serial: trust.TakedownSerial(1, 1), Orders: []trust.Order{order}}))
 	check(s.board.PostTakedowns(signed.Note))
-	check(s.board.Erase(s.t.Context(), func() error { return nil }))
 }
 
 // givenBy returns the routes of the batch protocol that give an object.

@@ -114,6 +114,9 @@ func (rd *objectReader) readFrame(item index.Item, buf []byte) (object.Record, e
 	if err == nil && r.ID != item.ID {
 		err = fmt.Errorf("found %s in its place", r.ID)
 	}
+	if err == nil && p.doubted.Load() {
+		_, err = r.Verify()
+	}
 	return r, err
 }
 

@@ -117,9 +117,19 @@ func (sc *scrubber) scrubbedAt() time.Time {
 	return at
 }
 
-// isSound reads a pack and reports whether it is all there, or not needed.
+// isSound hashes a pack's objects and reports whether it is all there, or not needed.
 func (sc *scrubber) isSound(p *packFile, each func(pack.Item) error) bool {
-	intact, _ := sc.reader.scan(p, each) // an error leaves it not intact
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	intact, _ := sc.reader.scan(p, func(item pack.Item) error { // an error leaves it not intact
+		if _, err := item.VerifyInto(buffer[:]); err != nil {
+			sc.entries.mu.Lock()
+			defer sc.entries.mu.Unlock()
+			p.doubt() // even for a dead frame, which a [Cursor] may come upon
+			return err
+		}
+		return each(item)
+	})
 	// A deleted file stays readable while it is open, but not after a restart.
 	_, statErr := p.file.Size()
 	sc.entries.mu.Lock()

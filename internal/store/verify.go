@@ -101,10 +101,7 @@ func (sc *scrubber) hashPacks(ctx context.Context) error {
 	g.SetLimit(parallelism())
 	for i, p := range packs {
 		g.Go(func() error {
-			if sc.isSound(p, func(item pack.Item) error {
-				_, err := item.Verify()
-				return errors.Join(err, ctx.Err())
-			}) {
+			if sc.isSound(p, func(pack.Item) error { return ctx.Err() }) {
 				packs[i] = nil
 			}
 			return nil
