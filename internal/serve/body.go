@@ -17,7 +17,7 @@ var (
 )
 
 // body puts a buffer in front of a response, which spares small writes a system call each.
-// It takes the buffer only when asked, so a download that goes straight from the packs has none.
+// It takes the buffer only when asked, so a download that goes straight to its socket has none.
 type body struct {
 	limits *limits
 	to     io.Writer

@@ -72,7 +72,7 @@ func (b *fileBody) writeSpan(out *body, part extent) error {
 		return err
 	}
 	s := &sender{server: b.server, ctx: b.ctx, reply: b.reply, body: out, cursor: b.server.Store.NewCursor(part.to - part.from)}
-	s.direct = b.reply.conn != nil && b.reply.conn.CanSendFile()
+	s.direct = b.reply.conn != nil && b.reply.conn.CanWriteFrom()
 	return s.sendChunks(b.file, part)
 }
 

@@ -5,24 +5,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
-	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 )
 
 // A client decides how long a write takes, so whatever a response holds during one is held
-// for as long as the client likes. A response therefore checks a frame in a borrowed buffer, gives
-// that back, and sends the bytes from the pack. Memory only makes it cheaper, and is never waited for.
+// for as long as the client likes. A response therefore checks a frame in a borrowed buffer, and
+// gives that back before it waits: see [remainder]. Memory only makes it cheaper, and is never waited for.
 
-const (
-	// minSendFile is the fewest bytes for which a system call of their own is cheaper than a copy.
-	minSendFile = 8 << 10
-	// checkLasts is how long after its check a frame may be sent from the pack. Later
-	// its pages may have been evicted and read anew, so it is checked again.
-	checkLasts = 10 * time.Second
-)
+// minDirect is the fewest bytes for which a system call of their own is cheaper than a copy.
+const minDirect = 8 << 10
 
 // sender writes stored bytes to one response.
 type sender struct {
@@ -31,7 +26,7 @@ type sender struct {
 	reply  *reply
 	body   *body
 	cursor *store.Cursor
-	// direct says that bytes may go from a pack to the socket with no copy.
+	// direct says that bytes may go to the socket with no buffer of the response's own.
 	direct bool
 }
 
@@ -84,7 +79,7 @@ func (s *sender) sendSome(load loader, sent int) (n, left int, err error) {
 // cheapest way to write some or all of that which holds only memory that was free.
 func (s *sender) prepare(load loader, sent int) (left int, write func() (int, error), err error) {
 	l := s.server.limits
-	loads := l.loads[s.reply.class()]
+	loads := s.loads()
 	if err := loads.Acquire(s.ctx, 1); err != nil {
 		return 0, nil, err
 	}
@@ -97,10 +92,14 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 	}
 	p = p.slice(sent, len(p.data))
 	left = len(p.data)
-	pack, offset := checkedPack{p.at.Pack, time.Now()}, p.at.Offset
-	if s.direct && p.at.Pack != nil && left >= minSendFile {
-		buffer.Return()
-		return left, func() (int, error) { return s.sendFile(pack, offset, left) }, nil
+	if s.direct && p.at.Pack != nil && left >= minDirect {
+		rest := &remainder{sender: s, piece: p, length: left, release: buffer.Return}
+		if l.buffers.TryAcquire(1) {
+			rest.release = func() { buffer.Return(); l.buffers.Release(1) }
+		} else {
+			rest.letGo(0)
+		}
+		return left, func() (int, error) { return s.sendDirect(rest) }, nil
 	}
 	out := s.body.writer()
 	if data := p.data; left > out.Size() && l.spare(l.buffers, 1) {
@@ -116,7 +115,9 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 		n, err := out.Write(p.data) // only copies
 		return left, func() (int, error) { return n, err }, nil
 	case p.at.Pack != nil:
-		return left, func() (int, error) { return pack.copyTo(out, offset, left) }, nil
+		rest := &remainder{sender: s, piece: p, length: left, release: func() {}}
+		rest.letGo(0)
+		return left, func() (int, error) { return rest.copyTo(out) }, nil
 	}
 	n, _ := out.Write(p.data[:out.Available()]) // only copies, and an error sticks
 	if !l.memory.TryAcquire(int64(left - n)) {
@@ -129,60 +130,14 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 	}, nil
 }
 
-func (s *sender) sendFile(pack checkedPack, offset int64, length int) (int, error) {
+func (s *sender) loads() *semaphore.Weighted { return s.server.limits.loads[s.reply.class()] }
+
+func (s *sender) sendDirect(rest *remainder) (int, error) {
+	defer rest.letGo(rest.length)
 	if err := errors.Join(s.body.flush(), s.reply.flush()); err != nil {
 		return 0, err
 	}
-	n, err := s.reply.conn.SendFile(s.reply.ResponseWriter, pack, offset, length)
+	n, err := s.reply.conn.WriteFrom(s.reply.ResponseWriter, rest, rest.length)
 	s.reply.bodyBytes += int64(n)
 	return n, err
-}
-
-// errCheckAgain means that a frame's check has lapsed, or that its pack has been deleted.
-var errCheckAgain = errors.New("the frame must be read again")
-
-// checkedPack is a pack in which a frame was checked at some time.
-type checkedPack struct {
-	pack    store.PackReader
-	checked time.Time
-}
-
-// Control makes it an [uplink.File].
-func (c checkedPack) Control(use func(fd uintptr)) error {
-	return c.whileValid(func() error { return c.pack.Control(use) })
-}
-
-func (c checkedPack) whileValid(read func() error) error {
-	if time.Since(c.checked) > checkLasts {
-		return errCheckAgain
-	}
-	err := read()
-	if errors.Is(err, fs.ErrClosed) {
-		return errCheckAgain
-	}
-	return err
-}
-
-// copyTo reads a part of the pack into out's buffer, as fast as the client empties that.
-func (c checkedPack) copyTo(out *bufio.Writer, offset int64, length int) (copied int, _ error) {
-	for copied < length {
-		if out.Available() == 0 {
-			if err := out.Flush(); err != nil {
-				return copied, err
-			}
-		}
-		room := out.AvailableBuffer()[:min(out.Available(), length-copied)]
-		err := c.whileValid(func() error {
-			_, err := c.pack.ReadAt(room, offset+int64(copied))
-			return err
-		})
-		if err != nil {
-			return copied, err
-		}
-		if _, err := out.Write(room); err != nil {
-			return copied, err
-		}
-		copied += len(room)
-	}
-	return copied, nil
 }

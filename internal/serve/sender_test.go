@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
@@ -195,15 +196,25 @@ func TestADownloadOutlastsItsPacksAndKeepsNone(t *testing.T) {
 	})
 }
 
-func TestACheckLapses(t *testing.T) {
-	s := newSite(t)
-	s.publish(files{"f": noise(100)})
-	_, at, err := s.store.NewCursor(0).Locate(s.chunks("f")[0].ID, nil)
-	check(err)
-	old := checkedPack{at.Pack, time.Now().Add(-2 * checkLasts)}
-	_, err = old.copyTo(bufio.NewWriter(io.Discard), at.Offset, 100)
-	if !errors.Is(err, errCheckAgain) || !errors.Is(old.Control(func(uintptr) {}), errCheckAgain) {
-		t.Errorf("got %v", err)
+// The kernel must not be given the pack's own pages, and a frame's second reading needs a check too.
+func TestDamageAfterAFramesCheckReachesNoClient(t *testing.T) {
+	for _, size := range []int{500_000, pastBuffers} {
+		everyWay(t, func(t *testing.T, s *site) {
+			content := noise(size)
+			s.publish(files{"f": content})
+			underWay := s.begin("/v/1/f")
+			for sent, link := uint64(0), s.server.port.Link; sent != link.SentAs(uplink.Reading); time.Sleep(100 * time.Millisecond) {
+				sent = link.SentAs(uplink.Reading)
+			}
+			for _, path := range must(filepath.Glob(filepath.Join(s.dir, "packs", "*"))) {
+				pack := must(os.OpenFile(path, os.O_WRONLY, 0))
+				must(pack.Write(make([]byte, must(pack.Stat()).Size())))
+				check(pack.Close())
+			}
+			if got, err := io.ReadAll(underWay); !strings.HasPrefix(content, string(got)) {
+				t.Errorf("got wrong bytes among %d, and then %v", len(got), err)
+			}
+		})
 	}
 }
 

@@ -1,27 +1,22 @@
 package store
 
 import (
+	"io"
+
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 
-// An Extent is where a record's data lies in a pack, for a server that sends it from there.
+// An Extent is where a record's data lies in a pack, for a server that reads it again as a client takes it.
 //
 // It keeps nothing open, since a client may take hours over it. So compaction, erasure and the
 // disk limit never wait for one. Once the pack has been deleted, every use of it fails
 // with [io/fs.ErrClosed], and the holder asks the store again.
 type Extent struct {
-	Pack   PackReader
+	Pack   io.ReaderAt
 	Offset int64
-}
-
-// PackReader reads a pack.
-type PackReader interface {
-	ReadAt(p []byte, offset int64) (int, error)
-	// Control lends the descriptor, for a call that waits for nothing but the disk.
-	Control(use func(fd uintptr)) error
 }
 
 // A Cursor reads the objects of one response, one at a time, such as a file's chunks in order.

@@ -27,6 +27,7 @@ func TestAnExtentKeepsNoPackFromCompaction(t *testing.T) {
 	}
 	before := locate()
 	check(t, errors.Join(s.Expire(1), s.Collect(ctx)))
-	wantErr(t, before.Pack.Control(func(uintptr) {}), fs.ErrClosed)
+	_, err := before.Pack.ReadAt(make([]byte, 1), before.Offset)
+	wantErr(t, err, fs.ErrClosed)
 	locate()
 }

@@ -109,13 +109,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// CanSendFile reports whether [Conn.SendFile] works on this connection.
-func (c *Conn) CanSendFile() bool { return c.port.tls == nil && c.flow.CanSendFile() }
+// CanWriteFrom reports whether [Conn.WriteFrom] works on this connection.
+func (c *Conn) CanWriteFrom() bool { return c.port.tls == nil && c.flow.CanWriteFrom() }
 
-// SendFile adds a part of a file to a body of stated length, without copying it.
+// WriteFrom adds a source's bytes to a body of stated length.
 // All that was written to w before must have been flushed.
-func (c *Conn) SendFile(w http.ResponseWriter, file uplink.File, offset int64, length int) (int, error) {
-	n, err := c.flow.SendFile(file, offset, length)
+func (c *Conn) WriteFrom(w http.ResponseWriter, source uplink.Source, length int) (int, error) {
+	n, err := c.flow.WriteFrom(source, length)
 	// net/http is told afterwards, since it would hold a 32 KiB buffer for as long as the client takes.
 	_, _ = w.(io.ReaderFrom).ReadFrom(alreadySent(n)) // it has nothing to write
 	return n, err
@@ -126,7 +126,7 @@ type alreadySent int64
 
 func (alreadySent) Read([]byte) (int, error) { return 0, io.EOF }
 
-// ReadFrom is how net/http learns of what [Conn.SendFile] has sent.
+// ReadFrom is how net/http learns of what [Conn.WriteFrom] has sent.
 func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
 	if n, ok := r.(alreadySent); ok {
 		return int64(n), nil

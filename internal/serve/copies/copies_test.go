@@ -89,7 +89,7 @@ func TestCopiesGiveWayToTheStore(t *testing.T) {
 		at := add(c, 1)
 		room.Store(chunkSize)
 		time.Sleep(2 * roomCheck)
-		if err := at.Pack.Control(func(uintptr) {}); !errors.Is(err, fs.ErrClosed) || add(c, 2).Pack != nil {
+		if _, err := at.Pack.ReadAt(make([]byte, 1), at.Offset); !errors.Is(err, fs.ErrClosed) || add(c, 2).Pack != nil {
 			t.Errorf("the cache still takes room: %v", err)
 		}
 	})

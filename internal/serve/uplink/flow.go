@@ -99,21 +99,33 @@ func (f *Flow) TryWrite(p []byte) (n int, err error) {
 	return n, nil
 }
 
-// File lends its descriptor, for a call that waits for nothing but the disk.
-type File interface {
-	Control(use func(fd uintptr)) error
+// A Source has bytes that take no memory while the client is waited for.
+type Source interface {
+	// Lend calls use with some of the bytes from an offset on, of which about likely will be taken. use must not wait.
+	Lend(from, likely int, use func([]byte) (taken int)) error
 }
 
-// CanSendFile reports whether [Flow.SendFile] works on this connection.
-func (f *Flow) CanSendFile() bool {
+// CanWriteFrom reports whether [Flow.WriteFrom] suits this connection.
+func (f *Flow) CanWriteFrom() bool {
 	_, tcp := f.Conn.(*net.TCPConn)
 	return tcp
 }
 
-// SendFile sends a part of a file without copying it.
-func (f *Flow) SendFile(file File, offset int64, length int) (int, error) {
-	return f.send(length, func(done, n int) (int, error) {
-		return sendFile(f.Conn.(*net.TCPConn), file, offset+int64(done), n)
+// WriteFrom sends a source's bytes. When the socket is full, it waits with only the next byte in hand.
+func (f *Flow) WriteFrom(source Source, length int) (int, error) {
+	next := make([]byte, 0, 1)
+	return f.send(length, func(done, n int) (sent int, _ error) {
+		err := source.Lend(done, min(n, max(f.unsent.wanted, minWrite)), func(data []byte) int {
+			data = data[:min(n, len(data))]
+			sent, _ = f.TryWrite(data) // the next byte meets any error too
+			next = append(next[:0], data[sent:min(sent+1, len(data))]...)
+			return sent
+		})
+		if err != nil || len(next) == 0 {
+			return sent, err
+		}
+		waited, err := f.Conn.Write(next)
+		return sent + waited, err
 	})
 }
 
