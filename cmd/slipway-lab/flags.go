@@ -118,6 +118,7 @@ func (f *siteFlags) run(cmd *cobra.Command, o fleet.Options, system siteSystem) 
 				return err
 			}
 			report.Congestion = site.Congestion
+			report.RoundTrips = site.RoundTrips
 			return system(ctx, site, report)
 		})
 	})

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
@@ -121,22 +122,22 @@ func TestCommands(t *testing.T) {
 		if _, err := os.Stat("/dev/net/tun"); err != nil {
 			t.Skip("the Internet fleet needs TUN devices")
 		}
-		// Nothing reaches asia in less than a round trip and a half.
-		wantFar := func(out string) {
+		// Nothing reaches asia in less than half a round trip, or a round trip and a half if it must be asked for.
+		wantFar := func(out string, least float64) {
 			r := report(t, out)
 			wantServed(t, r, 4)
 			i := slices.IndexFunc(r.Lag.Groups, func(g lag.Group) bool { return g.Name == "  in asia" })
-			if i < 0 || r.Lag.Groups[i].P50 < 0.2 {
-				t.Errorf("%s: asia is missing or near: %v", out, r.Lag.Groups)
+			if i < 0 || float64(r.Lag.Groups[i].P50) < least || r.RoundTrips["asia"] < 150*time.Millisecond {
+				t.Errorf("%s: asia is missing or near: %v, %v", out, r.RoundTrips, r.Lag.Groups)
 			}
 		}
 		const internet = " --internet --loss 0 --seed 1 --mirrors 5 --files 50 --index 10kB --change small --count 1 --warm-up 0"
 		shell(t, "slipway-lab fleet --sessions 3600 --out internet"+internet)
-		wantFar("internet")
+		wantFar("internet", 0.075)
 		if exec.Command("/usr/bin/python3", "-c", "import libtorrent").Run() != nil {
 			t.Skip("the swarm needs python3-libtorrent")
 		}
 		shell(t, "slipway-lab peer swarm --out swarm"+internet)
-		wantFar("swarm")
+		wantFar("swarm", 0.2)
 	})
 }

@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -84,7 +86,26 @@ func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) (err error) {
 			return err
 		}
 	}
-	return nil
+	return s.timeRegions()
+}
+
+// timeRegions measures the round trip from the origin's host to a mirror's in each region.
+func (s *Site) timeRegions() error {
+	s.RoundTrips = map[roster.Region]time.Duration{}
+	return s.Origin.Do(func() error {
+		for i, m := range s.Roster {
+			if _, timed := s.RoundTrips[m.Region]; timed || m.Detour() > 0 {
+				continue
+			}
+			began := time.Now()
+			_, err := net.DialTimeout("tcp", netip.AddrPortFrom(s.Hosts[i].Addr, MirrorPort).String(), time.Minute)
+			if !errors.Is(err, syscall.ECONNREFUSED) { // nothing listens yet
+				return fmt.Errorf("the path to %s didn't bring a refusal: %w", m.Region, err)
+			}
+			s.RoundTrips[m.Region] = time.Since(began)
+		}
+		return nil
+	})
 }
 
 // originHost returns the host of an origin node.

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/release"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 )
 
@@ -19,13 +21,15 @@ type Report struct {
 	Command []string `json:"command"`
 	Seed    uint64   `json:"seed"`
 	// Congestion is the congestion control of the Internet fleet on one machine.
-	Congestion string          `json:"congestion,omitempty"`
-	Seeding    *Seeded         `json:"seeding,omitempty"`
-	Lag        *lag.Report     `json:"lag,omitempty"`
-	Release    *release.Report `json:"release,omitempty"`
-	Loads      []load.Report   `json:"loads,omitempty"` // one for each region
-	Hosts      *lag.Hosts      `json:"hosts,omitempty"`
-	Cost       *Cost           `json:"cost,omitempty"`
+	Congestion string `json:"congestion,omitempty"`
+	// RoundTrips lead from the origin to each of its regions, as measured.
+	RoundTrips map[roster.Region]time.Duration `json:"round_trips,omitempty"`
+	Seeding    *Seeded                         `json:"seeding,omitempty"`
+	Lag        *lag.Report                     `json:"lag,omitempty"`
+	Release    *release.Report                 `json:"release,omitempty"`
+	Loads      []load.Report                   `json:"loads,omitempty"` // one for each region
+	Hosts      *lag.Hosts                      `json:"hosts,omitempty"`
+	Cost       *Cost                           `json:"cost,omitempty"`
 }
 
 // Measure runs the schedule on a seeded and shaped fleet, and adds lag and cost

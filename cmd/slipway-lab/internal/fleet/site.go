@@ -55,7 +55,8 @@ type Site struct {
 
 	// These are set only for the Internet fleet.
 	Clients         map[roster.Region]*network.Host
-	Congestion      string // the congestion control in force
+	Congestion      string                          // the congestion control in force
+	RoundTrips      map[roster.Region]time.Duration // from the origin, as measured
 	clientAddresses map[roster.Region][]netip.Addr
 	farOrigins      []*network.Host // if there are any, Origin has only the publisher
 	paths           *network.Internet
