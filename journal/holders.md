@@ -47,8 +47,10 @@ It saves three tenths of the CPU, but a large request to a weak or far peer sets
 | A third more lanes | 1.06, 1.12, 1.27 | 1.56 | 0.106 | 3.12 |
 | 384 streams for a lone holder, not 192 | 1.05, 1.10, 1.29 | 1.51 | 0.110 | 3.17 |
 | Asking for lost parts as the push ends, not after a silence | 1.03, 1.10, 1.29 | 1.89 | 0.112 | 3.13 |
+| Large objects first (`experiments/large-objects-early.patch`), two runs | 1.02, 1.09, 1.27; 1.03, 1.10, 1.35 | 1.55; 2.31 | 0.101; 0.110 | 3.12 |
+| The same code without it, in turn with those | 1.03, 1.08, 1.29; 1.03, 1.06, 1.26 | 3.36; 1.55 | 0.113; 0.104 | 3.12 |
 
-None of the last four was kept.
+None of those five changes was kept.
 
 **A stream that has lost a packet stays slow.** TCP keeps its lowered threshold for as long as the connection lives, and a stream carries too little to raise it. `asia`'s holder took
 1.00 s for the first of eight publishes and 1.31 for the last. The origin now ends such a stream, and the holder opens another: 0.96 to 1.16 s throughout.
@@ -104,6 +106,15 @@ With one of `eu`'s two holders frozen, that region's worst lag was 1.79 s (told)
 - **That a rate could be read from short samples.** Lanes hide up to an object each until it is whole, and a 100 Mbit/s link read 136. Long samples alone then saw only slow start in a routine change.
 
 ## What is left
+
+[Performance](../docs/performance.md#one-machine) has the runs with the real register. Three targets are missed.
+
+- **600 mirrors on 32 cores** now keep up, but with a p99 of 2.6 s at best. A publish takes them 0.09 to 0.2 s each, or about 70 core-seconds, and 32 cores need over 1.5 s for the fast mirrors' part. So CPU is still the limit.
+  On six cores, 112 mirrors with no clients had a worst lag of 1.71 s (told).
+- **From cold they take 10 to 12 copies**, against 4.9 for 24 mirrors and 5.4 for 100. The tree is only 13 MB, so the mirror list and the checkpoint may be much of that. We didn't measure the split.
+- **About one publish in 15 has a straggler** of 1.9 to 3.4 s, with no fault. We didn't find the cause. With 100 mirrors on a host that was short of CPU, most publishes had one.
+
+And these remain:
 
 - `asia`'s tail is TCP's. By calculation, of 714 pushed parts about 36 lose a packet, and in one publish in five a resent packet is lost too. Its holder then ends at 1.1 to 1.2 s, and its followers 0.3 s later. Parity parts
   might cure that, and weren't tried. A region with eight holders has little more than one part on each stream, so no part waits behind a lost one.
