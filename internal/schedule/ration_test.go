@@ -118,3 +118,15 @@ func TestAHolderInsistsOnItsShareOnlyOnceItsPeersHaveGivenMostOfAJob(t *testing.
 		c.expect(insisted == want, "with one of %d objects left, it insisted: %v", objects, insisted)
 	}
 }
+
+func TestTheSecondInRankClaimsAFrozenHoldersShare(t *testing.T) {
+	c := newCell(t, frozen, fastLink)
+	c.SetRoutes(Routes{Direct: true, Share: 0.125, Relays: func(id object.ID) []string { return []string{c.relays[min(id[0], 1)].Name} }})
+	var items []Item
+	for i := range byte(8) {
+		items = append(items, Item{ID: object.ID{i}, Size: chunk})
+	}
+	c.play(c.Add(Batch{Items: items, Version: 1}, c.now), 2*time.Second)
+	asked := to(c.originNode, c.asked)
+	c.expect(len(asked) > 0 && asked[0].InShare, "it made %d requests of the origin, and the first not as a holder", len(asked))
+}

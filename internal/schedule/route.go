@@ -127,7 +127,9 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 	if s.routes.Relays != nil {
 		planned = s.routes.Relays(w.ID)
 	}
-	w.held = s.routes.Direct && len(planned) == 0
+	// The second in rank stands in for a holder that has fallen far behind the others, and has the same claim on the origin.
+	standsIn := len(planned) == 1 && 2*w.job.missing <= len(w.job.wants) && s.firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) == nil
+	w.held = s.routes.Direct && (len(planned) == 0 || standsIn)
 	w.rescued = w.rescued && s.supply.rescuing
 	origins := c.origins(w)
 	working := origins&^c.backedOff != 0
