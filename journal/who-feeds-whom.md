@@ -111,3 +111,38 @@ The extra copies went to mirrors whose feeders had nothing to give for a minute,
 ## The register's cost
 
 Ten seconds of 2,000 relays took 0.54 s of one core, half of it in logarithms for the spares. Most are now skipped by a bound. Above 2,000 mirrors check-ins are spaced out, to 200 regular ones a second.
+
+## The ration again
+
+Two more stalls were the origin refusing the one mirror that all others waited for. Both are from the simulator, at 600 mirrors.
+
+| A first copy of 100 MB, on two seeds | p99, s | Copies |
+|---|---|---|
+| Holders are rationed with the rest once the fleet is starved | 39.5, 26.4 | 4.1, 4.3 |
+| **Each node gives holders three copies regardless** | 20.4, 20.2 | 4.7, 4.9 |
+| Four | 19.1, 19.4 | 5.1, 5.4 |
+| Holders are never refused | 19.5, 18.6 | 5.6, 5.3 |
+
+With a tenth of the fast mirrors frozen the p99 had been under 1.8 s in two runs, and then was 12 s in one that froze a holder in every region. Those who stood in for them were more than eight, so they looked like a starved fleet.
+
+| The second in rank asks as a holder | p99 with a tenth frozen | Copies in that first copy; in a starved fleet |
+|---|---|---|
+| Never | 12.1 s | 4.7; 4.6 to 6.7 |
+| Whenever it has passed over the first | about 2 s | 5.4; 6.1 to 8.3 |
+| **If it also has half of the job** | 1.8 s | 4.8; 4.8 to 7.6 |
+
+Each change of code redraws who freezes, so the rows aren't of the same holders. The last row's froze three, in two regions.
+
+## Results
+
+By `slipway-lab simulate`, p99 from the acknowledgement, one seed. The mesh's figures had objects of 256 kB, and these 160.
+
+| | The mesh | Plans |
+|---|---|---|
+| Routine change at 60, 600 and 2,000 mirrors | 1.5, 1.9, 2.1 s | 1.3, 1.7, 2.0 s; a few commits earlier 1.6, 1.8, 1.8 |
+| The origin's copies at 2,000 | 3.5 | 3.0 |
+| A tenth trickle, at 600 | 3.8 s | 1.8 s; 1.75 and 6.9 before the last change above |
+| 100 MB at 600: a change; from cold | 12 s; 14 s and 8.6 copies | 10 s; 20 s and 4.7 copies |
+
+With 0.2 s to acknowledge, 600 mirrors miss the target of 1.8 s by about 0.1 s in the simulator. What is left is `asia`'s holders waiting for lost packets. When a tenth freeze, up to three mirrors in 600 hear of the version
+only at their next check-in, probably because all three relays that they listen to froze. The simulator lacks the pings by which a real mirror would notice.
