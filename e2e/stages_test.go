@@ -178,7 +178,7 @@ func newStagedDrill(t *testing.T) *drill {
 
 func TestStagesComeBackFromABackupStillUnderEmbargo(t *testing.T) {
 	d := newStagedDrill(t)
-	d.sh("slipway backup saved")
+	d.want("2", "slipway backup saved >&2; echo lost >secret/lost; slipway publish secret --stage secret")
 	d.destroyOrigin()
 	if said := d.recover("--backup saved"); !strings.Contains(said, "Stages kept: open@1, secret@1.") {
 		t.Errorf("recover said:\n%s", said)
@@ -186,7 +186,9 @@ func TestStagesComeBackFromABackupStillUnderEmbargo(t *testing.T) {
 	d.startOrigin(0)
 	d.awaitStatus("200", d.origins[0]+"/objects/$(sha256sum <open/open | cut -c-64)")
 	d.awaitStatus("404", d.origins[0]+"/objects/$(sha256sum <secret/secret | cut -c-64)")
-	d.want("1000000002\nsecret", "slipway publish --from-stage secret; slipway cat secret")
+	d.want("1000000002", "echo other >secret/lost; slipway publish secret --stage secret")
+	d.wantExit(3, "only up to revision 1", "slipway publish --from-stage secret@2")
+	d.want("1000000002\nsecret", "slipway publish --from-stage secret@1; slipway cat secret")
 }
 
 func TestARecoveryFromMirrorsNamesTheStagesThatItLacks(t *testing.T) {
@@ -196,5 +198,5 @@ func TestARecoveryFromMirrorsNamesTheStagesThatItLacks(t *testing.T) {
 		t.Errorf("recover said:\n%s", said)
 	}
 	d.startOrigin(0)
-	d.want("1\nA open", "slipway publish open --stage open --id open; slipway stage show open")
+	d.want("1000000002\nA open", "slipway publish open --stage open --id open; slipway stage show open")
 }

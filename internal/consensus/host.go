@@ -78,8 +78,8 @@ func (h host) Fetch(f replica.Fetch, done func(error)) func() {
 		if f.Kind == replica.FetchLogged {
 			return h.machine.FetchLogged(ctx, f.From, f.Data)
 		}
-		h.node.fetching.Lock() // until the one that this replaces has ended
-		defer h.node.fetching.Unlock()
+		h.node.fetching <- struct{}{} // until the one that this replaces has ended
+		defer func() { <-h.node.fetching }()
 		if f.Kind == replica.FetchSnapshot {
 			return h.machine.FetchSnapshot(ctx, f.From[0], f.Index, f.Data)
 		}

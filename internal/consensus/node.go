@@ -36,7 +36,7 @@ type Node struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
-	fetching sync.Mutex
+	fetching chan struct{} // full during a fetch; a wait for a mutex would stop a simulated clock
 	closing  sync.Once
 
 	mu       sync.Mutex // never held across I/O or a call of the state machine
@@ -54,6 +54,7 @@ func Start(cfg Config, sm StateMachine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
+		fetching: make(chan struct{}, 1),
 		id:       cfg.ID,
 		cluster:  cfg.Cluster,
 		client:   cfg.Client,

@@ -122,7 +122,7 @@ func (d *discloser) startWalk() []*walk {
 
 // markTrees leaves those that it can't finish for the next walk.
 func (d *discloser) markTrees(w *walk, trees []object.ID) {
-	helpers := semaphore.NewWeighted(int64(parallelism() / 2))
+	helpers := semaphore.NewWeighted(int64(parallelism() - 1))
 	for _, tree := range trees {
 		if err := d.gate.change(func() error { return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers) }); err != nil {
 			d.Disclose(tree)
@@ -143,7 +143,7 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 
 // markPublic marks an object after all that is beneath it.
 func (d *discloser) markPublic(ref manifest.Ref, helpers *semaphore.Weighted) error {
-	before, err := d.index.Locate(ref.ID)
+	before, err := d.index.Get(ref.ID)
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (d *discloser) markPublic(ref manifest.Ref, helpers *semaphore.Weighted) er
 	}
 
 	d.entries.mu.Lock()
-	found, err := d.index.Get(ref.ID)
+	found, err := d.index.Refresh(before)
 	if err == nil && found.Private && found.Sealed == before.Sealed { // or else it may have gained children meanwhile
 		public := found.Entry
 		public.Private = false

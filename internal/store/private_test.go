@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -103,4 +104,24 @@ func TestPrivacyAgainstModel(t *testing.T) {
 		defer func() { kill(m.store) }()
 		t.Repeat(rapid.StateMachineActions(m))
 	})
+}
+
+// BenchmarkDisclose times what the first request for a new version of 500,000 files waits for.
+func BenchmarkDisclose(b *testing.B) {
+	content := files{}
+	for i := range 500_000 {
+		content[fmt.Sprintf("%d/%d", i/500, i)] = fmt.Append(nil, i)
+	}
+	tr := build(b, content)
+	for b.Loop() {
+		b.StopTimer()
+		s, err := Open(b.TempDir(), Options{TakesUploads: true, MemoryBudget: 96 << 20})
+		check(b, err)
+		publish(b, s, 1, tr)
+		b.StartTimer()
+		check(b, s.MarkDisclosed())
+		b.StopTimer()
+		check(b, s.Close())
+		b.StartTimer()
+	}
 }

@@ -31,6 +31,7 @@ func (s *Store) CommitAll(roots []trust.SignedRoot) error {
 		for _, tree := range trees { // their roots are signed, whether or not the catalog takes them
 			s.Disclose(tree)
 		}
+		s.startWalk() // while the catalog syncs
 		added, err := s.refs.AddVersions(roots)
 		for _, root := range added {
 			s.ageNodeCache(root.Version)

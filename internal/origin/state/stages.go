@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -143,6 +144,9 @@ func (all Stages) At(at control.StageRevision) (Stage, error) {
 		return Stage{}, fail.As(fail.ErrConflict, "conflict: changes were dropped from stage %q after revision %d; read it again at %d", at.Name, through, stage.Last)
 	}
 	count := sort.Search(len(stage.Revisions), func(i int) bool { return stage.Revisions[i].Number > through })
+	if kept := stage.Revisions[count-1].Number; kept != through && trust.Epoch(through) < trust.Epoch(stage.Last) {
+		return Stage{}, fail.As(fail.ErrConflict, "conflict: a recovery kept stage %q only up to revision %d; read it again at %d", at.Name, kept, stage.Last)
+	}
 	stage.Revisions = stage.Revisions[:count:count]
 	stage.Last = through
 	return stage, nil
@@ -263,7 +267,11 @@ func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool)
 // restoreStages takes the stages that a recovery has kept. Whether a revision that they lack had landed
 // can't be told, so its request may be made again: on a head that has its changes, that stages nothing.
 func (s *State) restoreStages(kept Stages) {
-	s.Staged = kept
+	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
+	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First}
+	for i := range s.Staged.Open {
+		s.Staged.Open[i].Last = s.Staged.Floor
+	}
 	s.Requests.undoStaged("its stage was lost when the origin was recovered", func(at control.StageRevision) bool {
 		_, found := slices.BinarySearchFunc(kept.Find(at.Name).Revisions, at.Revision, func(r Revision, n uint64) int { return cmp.Compare(r.Number, n) })
 		return !found
