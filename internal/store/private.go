@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -41,8 +42,10 @@ type discloser struct {
 
 // A walk marks the trees that were waiting when it began. Walks run side by side, so a fix doesn't wait for a large stage's.
 type walk struct {
-	done chan struct{}
-	err  error
+	// folders has the IDs of their folders' private nodes. Those are marked last, and asked for first.
+	folders sync.Map
+	done    chan struct{}
+	err     error
 }
 
 // Disclose makes a whole tree public. It doesn't block. A ref of a public kind does the same by itself;
@@ -87,10 +90,18 @@ func (d *discloser) awaitMark(id object.ID) (index.Item, error) {
 		awaited = slices.DeleteFunc(awaited, func(w *walk) bool { return !slices.Contains(d.walks, w) })
 		d.listing.Unlock()
 		found, err := d.index.Locate(id)
+		for _, w := range awaited {
+			if _, listed := w.folders.Load(id); listed {
+				found.Private = false
+			}
+		}
 		if !found.Private || len(awaited) == 0 {
 			return found, err
 		}
-		<-ended
+		select {
+		case <-ended:
+		case <-time.After(2 * time.Millisecond): // a long walk goes in tree order, as mirrors ask
+		}
 	}
 }
 
@@ -124,7 +135,13 @@ func (d *discloser) startWalk() []*walk {
 func (d *discloser) markTrees(w *walk, trees []object.ID) {
 	helpers := semaphore.NewWeighted(int64(parallelism() - 1))
 	for _, tree := range trees {
-		if err := d.gate.change(func() error { return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers) }); err != nil {
+		err := d.gate.change(func() error {
+			var listing sync.WaitGroup
+			defer listing.Wait()
+			listing.Go(func() { d.listFolders(w, tree) })
+			return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers)
+		})
+		if err != nil {
 			d.Disclose(tree)
 			w.err = err
 		}
@@ -139,6 +156,28 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 	close(w.done)
 	close(d.ended)
 	d.ended = make(chan struct{})
+}
+
+// listFolders passes over what it can't read, which the marking reports.
+func (d *discloser) listFolders(w *walk, id object.ID) {
+	if found, _ := d.index.Locate(id); !found.Private {
+		return
+	}
+	if _, listed := w.folders.LoadOrStore(id, nil); listed {
+		return
+	}
+	node, err := d.reader.storedNode(context.Background(), id)
+	if err != nil {
+		return
+	}
+	for _, link := range node.Links {
+		d.listFolders(w, link.ID)
+	}
+	for i := range node.Entries {
+		if e := &node.Entries[i]; e.Kind == manifest.Dir {
+			d.listFolders(w, e.Tree)
+		}
+	}
 }
 
 // markPublic marks an object after all that is beneath it.

@@ -2,7 +2,7 @@
 """Times a release on loopback: release.py SLIPWAY [FILES [BYTES_EACH]].
 
 Three origin nodes, and three mirrors that are held to 100 Mbit/s. Every file is checked on one mirror.
-With FILES of 0 it times only small publishes and an import, which any release can do.
+With FILES of 0 it times only an import and small publishes, with no limit, which any release can do.
 """
 import os, statistics, subprocess, sys, tempfile, time, urllib.request
 
@@ -76,9 +76,9 @@ with tempfile.TemporaryDirectory() as scratch:
         run("publish", "fix", "--prefix", "fix")
         for i, address in enumerate(mirrors):
             run("grant", "mirror", f"m{i}", "-o", f"m{i}.key")
-            serve("mirror", f"--data=m{i}", f"--key=m{i}.key", "--listen", address, "--advertise", "http://" + address, "--download-limit=100Mbit")
+            serve("mirror", f"--data=m{i}", f"--key=m{i}.key", "--listen", address, "--advertise", "http://" + address, *(["--download-limit=100Mbit"] if files else []))
         run("status", "--wait", "1")
-        time.sleep(10)
+        time.sleep(3)
         if files:
             fixes("before")
             release()

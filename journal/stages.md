@@ -1,0 +1,53 @@
+# Stages
+
+A fix that followed 1 GB took 139 s to reach the fleet, since its version contains that gigabyte. And 30 builders that raced for one index took 72 s.
+A model built [stages](../docs/stages.md) for both. [The embargo](embargo.md) has its own page. Options marked "weighed" were not built.
+
+## What a stage is
+
+| Option | Verdict |
+|---|---|
+| A branch: a base tree, and a tree for each revision | Weighed. The base keeps expired files for ever, a later `--base` conflicts falsely, and mirrors would get its paths. |
+| One pair of sparse trees, before and after | Weighed. Landing some revisions, or dropping one key's, rewrites both, which needs room and a second agreement. |
+| **A list of changes for each revision, beside its files under numbers** | Chosen. Both lie in one ordinary tree, so replication, clean-up, takedowns and backups needed no new walk. Landing and dropping change only the state. |
+
+Mirrors get only the numbered files, so a landing still sends its manifests. Those bear the landing's stamp, and could not have gone ahead anyway.
+
+## What a publish to it is judged on
+
+| Option | Verdict |
+|---|---|
+| The head, with a check for overlaps between revisions | Weighed. It needs no order, but deleting a staged file would be no change, and the file would land. |
+| The head with the stage on top, carried to each new head by a graft | Built, and deleted. It disagreed with a fresh one where the head had held the staged file and then changed it. |
+| **The same, made again whenever the head has moved** | Chosen. A group then costs a pass over the stage's changes, which was not measured for a huge stage beside a busy head. |
+
+Each stage has its own queue, and not a place in the versions' sequencer, whose turns last 100 ms. Its groups don't overlap.
+A burst of 400 made four: of 1, 7, 256 and 136. Judging took 1 to 3 ms a publish, and a large group about 1 s to commit.
+
+A landing is one trial with two merges, the stage's and then the command's. Two trials would have judged `--depends` against a tree that never was a head.
+
+`--when-spread` doesn't land its stage. It sends the original request, and then drops the stage. So ids, `--depends`, `--check` and a working copy's record need nothing new.
+The price is that the origin hashes the files twice, and that a `--base` can expire during the wait.
+
+## Figures
+
+Three cores of a busy Xeon ran every process, in memory. `experiments/stages/release.py` has three mirrors on loopback, each held to 100 Mbit/s. One run:
+
+| 1 GB in 10,000 files | |
+|---|---|
+| Staging | 6.5 s |
+| Spreading | 86.5 s, or 0.93 of the link |
+| The worst of 40 fixes of 50 kB: before; meanwhile | 0.019 s; 0.045 s |
+| Landing: to its acknowledgement; from that to the last mirror | 0.22 s; 0.17 s |
+
+`slipway-lab farm staged` has 400 builders, one indexer and three regions, and no mirror. Eight runs took 9.1, 9.6, 10.0, 12.9, 15.7, 17.1, 17.7 and 20.3 s, against a target of 15.
+Those cores are the limit: 400 plain publishes took 9.1 s, and in both runs whose logs were read the starved leader lost its place. In three runs the indexer took 3 to 6 s and not 0.5, which is unexplained.
+
+## Wrong guesses
+
+- *A publish of what the stage already has is no change.* If the first key is then revoked, the second's acknowledged file is lost. So the revision records a claim.
+- *A claim can bear the head's entry as its old one.* After a partial landing that hid a later change back to it. The model of whole copies shared the mistake, and passed.
+  A test that compares landing with publishing each revision in turn found it at once. A claim now goes from an entry to itself.
+- *Revisions that add up to nothing can be forgotten.* Not if the head has changed the path since, and the last one asked for the old file.
+- *A note can say that a recovery reuses revisions' numbers.* An indexer could then land files that it never read. They now jump, as versions do.
+- *A staged file can have any stamp.* A takedown erases entries up to the head's stamp, so it gets the earliest that no past order covers.
