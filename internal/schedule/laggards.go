@@ -144,7 +144,8 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		e := &relay.effort
 		grace := s.grace(relay) << min(moves, maxDoublings)
 		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, s.fairRate()))
-		if e.worked >= grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
+		// The standby may be far, and would then end long after a relay that only began slowly.
+		if e.worked >= 2*grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
 			s.transfer.enlisted = true
 		}
 		// A relay may freeze after its replies have begun. Only a holder needs another to compare it with, since it turns to the origin.

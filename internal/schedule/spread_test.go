@@ -265,6 +265,17 @@ func TestTheStandbyHelpsALoneHolderOnlyIfThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestASlowStartDoesNotCallTheStandby(t *testing.T) {
+	c := newCell(t, 1e6)
+	standby := c.peer("standby", far)
+	c.routes.Standby = []string{"standby"}
+	job := c.await(64, chunk)
+	c.play(job, 400*ms)
+	c.rates[c.relays[0]] = fastLink
+	c.play(job, time.Minute)
+	c.expect(len(to(standby, c.asked)) == 0, "it was called")
+}
+
 func TestARequestThatIsNearlyDoneLeavesARelayThatFreezes(t *testing.T) {
 	c := newCell(t, 4e6, 4e6)
 	job := c.await(64, chunk)
