@@ -107,12 +107,13 @@ With one of `eu`'s two holders frozen, that region's worst lag was 1.79 s (told)
 
 ## What is left
 
-[Performance](../docs/performance.md#one-machine) has the runs with the real register. Three targets are missed.
+[Performance](../docs/performance.md#one-machine) has the runs with the real register. These targets are missed.
 
 - **600 mirrors on 32 cores** now keep up, but with a p99 of 2.6 s at best. A publish takes them 0.09 to 0.2 s each, or about 70 core-seconds, and 32 cores need over 1.5 s for the fast mirrors' part. So CPU is still the limit.
   On six cores, 112 mirrors with no clients had a worst lag of 1.71 s (told).
-- **From cold they take 10 to 12 copies**, against 4.9 for 24 mirrors and 5.4 for 100. The tree is only 13 MB, so the mirror list and the checkpoint may be much of that. We didn't measure the split.
-- **About one publish in 15 has a straggler** of 1.9 to 3.4 s, with no fault. We didn't find the cause. With 100 mirrors on a host that was short of CPU, most publishes had one.
+- **From cold they take 10 to 12 copies**, against 4.9 to 5.2 for 24 mirrors and 5.4 for 100. The tree is only 13 MB, so the mirror list and the checkpoint may be much of that. We didn't measure the split.
+- **The p99 with 24 mirrors is 1.51 to 1.59 s.** About one publish in 15 used to have a straggler of 1.9 to 3.4 s, with no fault. In the one that we traced, a slow start had called a far standby. That now
+  waits twice as long, and the worst of the next 40 publishes was 1.87 s. The run of 100 mirrors, on a host short of CPU, had such stragglers in most publishes. It was before that change, and wasn't repeated.
 
 And these remain:
 
