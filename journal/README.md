@@ -13,6 +13,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [full-disks](full-disks.md) | How is an expiry recorded when there is no room to write it? |
 | | [recounts](recounts.md) | What may a seal be trusted for after a takedown or a lost pack? |
 | | [refs](refs.md) | What must a store keep, how does clean-up pass damage, and what does "complied" mean? |
+| | [disk-layout](disk-layout.md) | How are a file's chunks kept together, and the index in memory? |
+| | [update-reads](update-reads.md) | How do an update's reads follow only what changed? |
+| | [huge-stores](huge-stores.md) | What grows with the packs, objects and versions? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
@@ -26,10 +29,17 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [backup](backup.md) | How is a running origin backed up in files that never change? |
 | | [origin-judges](origin-judges.md) | Who judges a publish, and against which head? |
 | | [control-port](control-port.md) | Who gets the TLS port's connections, and how does a publisher get round a cut? |
+| | [crowds-at-the-port](crowds-at-the-port.md) | How do 5,000 mirrors and a farm keep their connections? |
 | | [publish-path](publish-path.md) | How does a publish reach a majority without holding up others? |
 | | [origin-intake](origin-intake.md) | How is a publish acknowledged as soon as it has been sent, and why did the lead move? |
 | | [replication](replication.md) | Does a follower need three ways to get a publish, and how is a node divided? |
 | | [acknowledging](acknowledging.md) | Where do the milliseconds before an acknowledgement go? |
+| | [group-commit](group-commit.md) | How does an origin in three regions keep up with hundreds of builders? |
+| | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
+| | [stages](stages.md) | How does a release spread ahead of its version? |
+| | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
+| | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |
+| | [tags](tags.md) | How is a version kept for years under one name? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
@@ -37,6 +47,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [records](records.md) | What is a record of, and when does a command refuse to guess? |
 | | [copy-tokens](copy-tokens.md) | How does a working copy know that it has not been refilled? |
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
+| | [scans](scans.md) | What do the guards cost a scan? |
+| | [key-search](key-search.md) | How far should a publish search for Slipway's own keys? |
 | | [whole-sets](whole-sets.md) | How does a publish that sends part of a tree avoid signing a broken one? |
 | | [source-trees](source-trees.md) | What do real trees and archives need: exclusions, times, secrets and the guard on deletions? |
 | | [renames](renames.md) | How can a renamed directory cost no bytes for its files, and still get new times? |
@@ -52,6 +64,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
+| | [holders](holders.md) | What replaces the mesh, and what did each change gain? |
+| | [who-feeds-whom](who-feeds-whom.md) | Cells, or holders and feeders? |
+| | [relay-ratings](relay-ratings.md) | How is a relay's strength learnt and remembered? |
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
 | | [ration](ration.md) | How do the origin's copies stay bounded when every mirror is starved? |
 | | [scheduler-rules](scheduler-rules.md) | What is each rule of the scheduler worth, and which test would miss it? |
@@ -64,6 +79,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [whole-sessions](whole-sessions.md) | Do a second HTTP server and an allocator pay in whole sessions, and where is the roofline? |
 | | [fair-shares](fair-shares.md) | How does a server stay open to all, in bounded memory and files? |
 | | [readers-last](readers-last.md) | How do readers give way on a full link, with no setting? |
+| | [big-mirrors](big-mirrors.md) | How does a mirror hold 20,000 downloads, and why not with sendfile? |
 | | [unpinned](unpinned.md) | How do unchanged machines and caches live with versions? |
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |

@@ -1,5 +1,7 @@
 # A write that was given up survived a takedown
 
+State: fixed
+
 **Seen:** at case 2,927 of `TestTakedownsAgainstModel`, a pack still had a withdrawn file, and the store said that it had complied. `BenchmarkGrowth`, which
 closes many packs, met the same cause as a restart of three minutes.
 
