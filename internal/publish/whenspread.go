@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,12 +73,30 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	if err != nil {
 		return nil, err
 	}
+	intent := *request.Intent
+	if intent.Copies != nil {
+		// An earlier run may have staged the sources' deletion, or copies of what they held then. So only the head can judge it.
+		request.ID = ticket.ID
+		if ticket, err = w.rehearse(ctx, request, all); err != nil {
+			return nil, err
+		}
+		intent.Copies = &control.Copies{Version: cmp.Or(intent.Copies.Version, request.Base, ticket.Version), List: intent.Copies.List}
+		request.Overwrite = true
+	}
 	request.ID, request.Name, request.Stage = ticket.ID, "", "when-spread-"+digest.String()[:16]
 	// These count when the request itself is sent.
 	request.Expect, request.Intact, request.KeepTimes = nil, false, false
-	intent := *request.Intent
 	intent.Depends = nil
 	request.Intent = &intent
 	outcome, err := w.Origin.Publish(ctx, request, all)
 	return outcome.Staged, err
+}
+
+// rehearse sends a request as a dry run, which uses up its id, and returns a ticket with another.
+func (w *WhenSpread) rehearse(ctx context.Context, request control.Request, all changes) (control.Ticket, error) {
+	request.Name, request.DryRun = "", true
+	if _, err := w.Origin.Publish(ctx, request, all); err != nil {
+		return control.Ticket{}, err
+	}
+	return w.BeginNamed(ctx, "")
 }

@@ -162,6 +162,8 @@ type trial struct {
 	*Commit
 	Head
 	before, after manifest.Tree // after is set once all the changes are in
+	withStaged    manifest.Tree // what the request's own changes meet: before, with any stage that it lands
+	stagedCount   uint64        // of its entries
 	rules         []rule
 	exclusions    exclusions
 	result        Result
@@ -195,7 +197,9 @@ func (t *trial) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, staged.Root.Tree, w) }); err != nil {
+	t.withStaged = manifest.Tree{Nodes: t.nodes, Root: staged.Root.Tree}
+	t.stagedCount = staged.Root.Count
+	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, w) }); err != nil {
 		return err
 	}
 	t.after = manifest.Tree{Nodes: t.nodes, Root: t.result.Root.Tree}
@@ -214,7 +218,7 @@ func (t *trial) run(ctx context.Context) error {
 }
 
 // build merges the request's own changes into a tree, and shows each step to the rules.
-func (t *trial) build(ctx context.Context, onto object.ID, writer Writer) error {
+func (t *trial) build(ctx context.Context, writer Writer) error {
 	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.changed })
 	options := manifest.ApplyOptions{
 		Stamp: t.result.Stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,
@@ -243,7 +247,7 @@ func (t *trial) build(ctx context.Context, onto object.ID, writer Writer) error 
 		}
 	}
 	asked := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.asked })
-	result, err := manifest.Tree{Nodes: t.nodes, Root: onto}.Apply(ctx, func(yield func(manifest.Change, error) bool) {
+	result, err := t.withStaged.Apply(ctx, func(yield func(manifest.Change, error) bool) {
 		for c, err := range t.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++

@@ -22,7 +22,7 @@ func deletionsTakeEffect(t *trial) rule {
 }
 
 func (t *trial) checkPresent(ctx context.Context, path string) error {
-	found, err := descend(ctx, t.before, path)
+	found, err := descend(ctx, t.withStaged, path)
 	switch {
 	case err != nil:
 		return err
@@ -59,6 +59,9 @@ func (t *trial) refusePutBack(ctx context.Context, c manifest.Change) error {
 // refuseMisspelt refuses a listed deletion that names nothing, and is plainly a mistake for a path that the head has.
 func (t *trial) refuseMisspelt(ctx context.Context) error {
 	for _, spelling := range t.intent.Spellings {
+		if t.isEmbargoed(string(spelling.Meant)) {
+			continue
+		}
 		t.reads.add(string(spelling.Listed), false)
 		t.reads.add(string(spelling.Meant), false)
 		listed, err := t.before.Find(ctx, string(spelling.Listed))

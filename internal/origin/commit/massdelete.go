@@ -16,7 +16,7 @@ func noMassDelete(t *trial) rule {
 	if t.AllowMassDelete || t.Undoes != "" { // a revert names what it undoes, so it is no accident
 		return rule{}
 	}
-	g := massDeleteGuard{head: t.before, count: t.Count, covers: covered(t.Grant, t.Scope)}
+	g := massDeleteGuard{head: t.before, covers: covered(t.Grant, t.Scope)}
 	var renames control.HashRenames
 	return rule{
 		ownOnly: true,
@@ -25,7 +25,10 @@ func noMassDelete(t *trial) rule {
 			return nil
 		},
 		deleted: g.note,
-		last:    func(ctx context.Context) error { return g.check(ctx, t.result.Deleted, renames.Count()) },
+		last: func(ctx context.Context) error {
+			g.head, g.count = t.withStaged, t.stagedCount
+			return g.check(ctx, t.result.Deleted, renames.Count())
+		},
 		moved: func(ctx context.Context, m move) error {
 			shrunk, err := g.shrinks(ctx, m)
 			if err != nil {

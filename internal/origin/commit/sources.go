@@ -19,11 +19,11 @@ func copiesAsMeant(t *trial) rule {
 			if x.refusal != nil {
 				return x.refusal
 			}
-			return x.checkSources(ctx, x.from.Root, t.before.Root)
+			return t.checkSources(ctx, x.from.Root, t.before.Root)
 		},
 		asked: t.refuseFileOverFolder,
 		last:  t.noteDangling,
-		moved: func(ctx context.Context, m move) error { return x.checkSources(ctx, m.from.Root, m.to.Root) },
+		moved: func(ctx context.Context, m move) error { return t.checkSources(ctx, m.from.Root, m.to.Root) },
 	}
 }
 
@@ -32,7 +32,8 @@ func (t *trial) isCopy(c manifest.Change) bool { return t.Expansion != nil && c.
 
 // checkSources makes it a conflict if a source has changed or gone between two trees, or if one that is
 // to be moved has gained something. Overwrite doesn't win those, since a move would then lose that change.
-func (x *Expansion) checkSources(ctx context.Context, from, to object.ID) error {
+func (t *trial) checkSources(ctx context.Context, from, to object.ID) error {
+	x := t.Expansion
 	if len(x.copied.hashes)+len(x.moved.hashes) == 0 {
 		return nil
 	}
@@ -40,6 +41,9 @@ func (x *Expansion) checkSources(ctx context.Context, from, to object.ID) error 
 	for c, err := range manifest.Diff(ctx, x.from.Nodes, from, to) {
 		if err != nil {
 			return err
+		}
+		if t.isEmbargoed(c.Path) {
+			continue
 		}
 		if x.moved.has(c.Path) || (c.Old.Kind != manifest.Absent && x.copied.has(c.Path)) {
 			conflicts.Add(c.Path)
@@ -56,7 +60,7 @@ func (t *trial) refuseFileOverFolder(ctx context.Context, c manifest.Change) err
 	if !t.isCopy(c) || t.deletes.covers(c.Path) {
 		return nil
 	}
-	held, err := t.before.Find(ctx, c.Path)
+	held, err := t.withStaged.Find(ctx, c.Path)
 	if err != nil {
 		return err
 	}

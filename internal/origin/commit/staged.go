@@ -13,7 +13,7 @@ import (
 // judge by what a user meant, and they did so when each change was staged.
 func (t *trial) applyStaged(ctx context.Context) (result manifest.Result, err error) {
 	if t.Staged == nil {
-		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root}}, nil
+		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root, Count: t.Count}}, nil
 	}
 	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] {
 		if r.ownOnly {
@@ -64,3 +64,8 @@ func CheckControls(g control.Grant, c manifest.Change) error {
 
 // MayRead reports whether a grant lets its holder see a staged change.
 func MayRead(g control.Grant, c manifest.Change) bool { return permits(g, c) }
+
+// isEmbargoed reports whether the verdict must not depend on a path, since that would tell what a stage has there.
+func (t *trial) isEmbargoed(path string) bool {
+	return t.Stage != "" && !MayRead(t.Grant, manifest.Change{Path: path})
+}

@@ -36,7 +36,7 @@ func symlinkedFoldersStay(t *trial) rule {
 			return nil
 		}
 		last = folder
-		held, err := descend(ctx, t.before, folder)
+		held, err := descend(ctx, t.withStaged, folder)
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func symlinkedFoldersStay(t *trial) rule {
 			return nil
 		}
 		replaced = append(replaced, held)
-		return t.refuseReplacing(ctx, t.before, held)
+		return t.refuseReplacing(ctx, t.withStaged, held)
 	}}
 }
 

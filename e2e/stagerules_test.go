@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAMoveWithWhenSpreadCanBeRunAgain(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("mkdir tree/testing; echo one >tree/testing/p; slipway publish tree")
+	const promote = "slipway publish --copy testing=stable --delete testing --allow-mass-delete --when-spread 0.9"
+	s.wantExit(6, "remains", promote+" --base 1 --timeout 3s")
+	s.want("2", "echo two >tree/testing/p; slipway publish tree")
+	s.wantExit(3, "testing/p", promote+" --base 1") // with no mirror, so before it waits
+
+	s.addMirror("mirror", "127.0.0.2")
+	s.want("3\nstable\ntwo", promote+" --base 2 --timeout 3m; slipway stage; slipway ls --version 3; slipway cat --version 3 stable/p")
+}
+
+func TestARefusalTellsNothingOfAStageOutsideTheGrant(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("mkdir -p tree/pool fix/pool; echo old >tree/pool/ssl; slipway publish tree; slipway grant publisher a --prefix mine -o a.key")
+	probe := func() string {
+		return s.sh(`slipway publish --key a.key --stage s --dry-run --copy pool=mine 2>&1 || true
+			echo 'pool/new ' | slipway publish --key a.key --stage s --dry-run --overwrite --delete-from - 2>&1 || true`)
+	}
+	before := probe()
+	s.sh("echo fix | tee fix/pool/ssl fix/pool/new; slipway publish fix --stage s --base 1")
+	if after := probe(); after != before {
+		t.Errorf("it said\n%s\nand once the fix was staged\n%s", before, after)
+	}
+	s.want("2\nold", "slipway publish --key a.key --stage s --copy pool=mine; slipway cat --stage s mine/ssl")
+}
+
+func TestALandingsOwnChangesMeetTheStages(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo old >tree/old; slipway publish tree; mkdir -p new/43 own/current; echo x | tee new/43/a new/43/b own/current/index; ln -s 43 new/current")
+	s.sh("slipway publish new --stage s --base 1")
+	s.wantExit(2, "is a symlink", "slipway publish own --from-stage s --base 1 --overwrite")
+	s.wantExit(2, "is a folder", "slipway publish --copy old=43 --from-stage s --overwrite")
+	s.want("2\na", "slipway publish --from-stage s --delete 43/b --overwrite 2>&1; slipway ls --version 2 43")
+}
