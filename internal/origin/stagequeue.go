@@ -102,15 +102,32 @@ type stageGroup struct {
 	unsent    []object.ID // the first of the objects that the followers lack
 }
 
+// begin keeps what the group stores, until end.
+func (g *stageGroup) begin() (_ context.Context, end func()) {
+	idle := g.activity.begin()
+	ctx, cancel := context.WithCancel(g.leader.ctx)
+	g.job = stagingJob + rand.Text()
+	done := g.replica.leases.Use(g.job)
+	return ctx, func() {
+		done()
+		g.replica.leases.Drop(g.job)
+		cancel()
+		idle()
+	}
+}
+
+// prune commits a group of no publishes, whose tree is without the revisions that have ended. The caller holds the stage's lock.
+func (g *stageGroup) prune() error {
+	ctx, end := g.begin()
+	defer end()
+	g.read()
+	return g.propose(ctx).Err
+}
+
 // commit decides the first of some publishes, and returns those that must be tried again.
 func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
-	defer g.activity.begin()()
-	ctx, cancel := context.WithCancel(g.leader.ctx)
-	defer cancel()
-	g.job = stagingJob + rand.Text()
-	defer g.replica.leases.Drop(g.job)
-	defer g.replica.leases.Use(g.job)()
-
+	ctx, end := g.begin()
+	defer end()
 	unlock, err := g.leader.stages.changing.Lock(ctx, g.name)
 	if err != nil {
 		return failAll(waiting, err)
@@ -146,19 +163,22 @@ func failAll(additions []*addition, err error) (none []*addition) {
 	return nil
 }
 
-// open reads the stage and the head, and makes the preview.
-func (g *stageGroup) open(ctx context.Context) error {
+// read takes the stage and the head as they are now.
+func (g *stageGroup) read() {
 	g.replica.mu.RLock()
 	g.stages = g.replica.state.Stages()
 	g.head = headAt(g.replica.state.Head(), g.replica.state.Takedowns()).Head
 	g.replica.mu.RUnlock()
 	g.head.Stamp = max(g.head.Stamp, 1)
-	current := g.stages.Find(g.name)
-	for _, tree := range []object.ID{g.head.Tree, current.Tree} {
+	for _, tree := range []object.ID{g.head.Tree, g.stages.Find(g.name).Tree} {
 		_, _ = g.replica.store.Whole(tree) // so that the lease keeps it; reading it tells of any failure
 	}
+}
 
-	last := g.preview
+// open reads the stage and the head, and makes the preview.
+func (g *stageGroup) open(ctx context.Context) error {
+	g.read()
+	current, last := g.stages.Find(g.name), g.preview
 	g.preview = stage.Preview{Head: g.head.Tree}
 	w := newNodeWriter(ctx, g.replica.store, g.compressors, func(object.Object) error { return nil })
 	root, err := g.stageObjects().Preview(ctx, current, g.head, last, w.Put)
@@ -245,7 +265,7 @@ func (g *stageGroup) note(unsent ...object.ID) {
 func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
 	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts}
-	if len(g.revisions) > 0 {
+	if len(g.revisions) > 0 || len(g.verdicts) == 0 {
 		w := g.newWriter(ctx, func(object.Object) error { return nil })
 		to, err := g.stageObjects().Extend(ctx, current, g.revisions, w.Put)
 		if err := cmp.Or(w.Close(), err); err != nil {

@@ -250,25 +250,32 @@ func (s *publishService) withStage(ctx context.Context, from control.Caller, at 
 
 // spreadStage serves [control.SpreadStage].
 func (s *publishService) spreadStage(ctx context.Context, from control.Caller, seen control.StageRevision) (control.None, error) {
-	return control.None{}, s.controlStage(ctx, from, seen.Name, func(found state.Stage) (state.Command, error) {
+	return control.None{}, s.controlStage(ctx, from, seen.Name, func(leader *leaderState, found state.Stage) error {
 		if seen.Revision < found.Opened {
-			return state.Command{}, control.NoSuchStage(seen.String())
+			return control.NoSuchStage(seen.String())
 		}
-		return state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}, nil
+		if found.ValidFrom != 0 && !found.Spreading { // its tree may still have files that were dropped under embargo
+			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {
+				return err
+			}
+		}
+		return s.gateway.propose(state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}).Err
 	})
 }
 
 // dropStage serves [control.DropStage].
 func (s *publishService) dropStage(ctx context.Context, from control.Caller, drop control.StageDrop) (control.None, error) {
-	err := s.controlStage(ctx, from, drop.Name, func(state.Stage) (state.Command, error) { return state.Command{By: from.Identity, Drop: &drop}, nil })
+	err := s.controlStage(ctx, from, drop.Name, func(*leaderState, state.Stage) error {
+		return s.gateway.propose(state.Command{By: from.Identity, Drop: &drop}).Err
+	})
 	if errors.Is(err, fail.ErrNotFound) { // the call is being repeated
 		err = nil
 	}
 	return control.None{}, err
 }
 
-// controlStage commits a command about a stage, if the caller's grant covers all of its changes.
-func (s *publishService) controlStage(ctx context.Context, from control.Caller, name string, draw func(state.Stage) (state.Command, error)) error {
+// controlStage calls change under the stage's lock, if the caller's grant covers all of its changes.
+func (s *publishService) controlStage(ctx context.Context, from control.Caller, name string, change func(*leaderState, state.Stage) error) error {
 	leader, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
 	if err != nil {
 		return err
@@ -289,11 +296,7 @@ func (s *publishService) controlStage(ctx context.Context, from control.Caller, 
 	if err := s.checkControls(ctx, grant, name); err != nil {
 		return err
 	}
-	command, err := draw(found)
-	if err != nil {
-		return err
-	}
-	err = s.gateway.propose(command).Err
+	err = change(leader, found)
 	if errors.Is(err, state.ErrStale) {
 		return &control.RetryError{Reason: "the stage has changed"}
 	}

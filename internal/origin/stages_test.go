@@ -364,3 +364,49 @@ func TestLandingAStageIsLikePublishingItsRevisionsInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestSpreadingAStageDisclosesNothingThatWasDroppedFromIt(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, narrow := c.Client(c.AdminKey), c.Client(c.Grant(credential.Publisher, "narrow", "mine"))
+		c.Publish(files{"first": "version"})
+		stageFiles(t, c.Client(c.Grant(credential.Publisher, "gone")), "s", files{"other/f": "secret"})
+		at := stageFiles(t, narrow, "s", files{"mine/f": "mine"})
+		check(t, c.Admin.Revoke(t.Context(), "gone"))
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision, OnlyRevoked: true}))
+		at = testrepo.Must(client.FindStage(t.Context(), "s")).StageRevision
+
+		testrepo.Must(control.SpreadStage.Do(t.Context(), narrow, at))
+		for _, n := range c.Nodes {
+			awaitStatus(t, n.URL+"/objects/"+objectsOf(t, "mine")[0].String(), http.StatusOK)
+			wantPrivate(t, n, objectsOf(t, "secret")...)
+		}
+		wantFiles(t, follower(c), testrepo.Must(landStage(t, narrow, at)).Version, files{"mine/f": "mine", "other/f": ""})
+	})
+}
+
+func TestStagingAFileAgainAddsNothingToTheSize(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stageFiles(t, client, "s", files{"f": "12345"})
+		stageFiles(t, client, "s", files{"f": "12345", "g": "67"})
+		if size := testrepo.Must(client.FindStage(t.Context(), "s")).Size; size != 7 {
+			t.Errorf("the stage has %d bytes", size)
+		}
+	})
+}
+
+func TestASuspendedKeysChangesDoNotLand(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		stageFiles(t, c.Client(c.Grant(credential.Publisher, "doubtful")), "s", files{"f": "package"})
+		c.Nodes[0].Stop()
+		testrepo.Must(recoveryOf(c, c.Nodes[0]).Run(t.Context()))
+		c.Nodes[0].Start()
+
+		client, all := c.Client(c.AdminKey), control.StageRevision{Name: "s"}
+		_, err := landStage(t, client, all)
+		wantError(t, err, control.ErrDenied)
+		testrepo.Must(c.Admin.Resume(t.Context(), []string{"doubtful"}))
+		wantFiles(t, c.Nodes[0], testrepo.Must(landStage(t, client, all)).Version, files{"f": "package"})
+	})
+}

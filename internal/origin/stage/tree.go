@@ -43,13 +43,16 @@ type Objects struct {
 func (o Objects) nodes() manifest.Loader { return commit.Retained(o.Store.Nodes()) }
 
 // A Revision is stored, and not yet part of a stage.
-type Revision struct{ changes, content manifest.Entry }
+type Revision struct {
+	changes, content manifest.Entry
+	size             uint64
+}
 
 // IsEmpty reports whether it has no changes.
 func (r Revision) IsEmpty() bool { return r.changes.Size == 0 }
 
-// Size is that of its files.
-func (r Revision) Size() uint64 { return r.content.Size }
+// Size is that of its files, less those that the stage had at the same paths.
+func (r Revision) Size() uint64 { return r.size }
 
 // Content is the tree of its files.
 func (r Revision) Content() object.ID { return r.content.Tree }
@@ -66,6 +69,9 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 				continue
 			}
 			count++
+			if !c.Old.Same(c.New) {
+				r.size += c.New.Size
+			}
 			if !yield(manifest.Change{Path: nameOf(count), New: c.New}, err) {
 				return
 			}

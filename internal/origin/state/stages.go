@@ -199,6 +199,12 @@ func (s *State) CheckLanding(l *Landing) error {
 	if revoked := s.Describe(stage).Revoked; len(revoked) > 0 {
 		return fail.As(control.ErrDenied, `nothing was published: the stage has changes by a revoked key, of %q; run "slipway stage drop %s --revoked"`, revoked[0], l.Name)
 	}
+	for _, r := range stage.Revisions {
+		if s.checkSuspended(r.By) != nil { // its revocation may have been lost
+			return fail.As(control.ErrDenied, `nothing was published: the stage has changes by %q, whose key is suspended since the origin was recovered; `+
+				`the admin must run "slipway grant resume" or "slipway revoke" for it`, r.By.Name)
+		}
+	}
 	return nil
 }
 

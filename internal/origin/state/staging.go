@@ -18,7 +18,7 @@ type Staging struct {
 	From      object.ID `json:"from,omitzero"`
 	Takedowns uint64    `json:"takedowns,omitempty"`
 
-	// To has the new revisions too. It is zero if there are none.
+	// To has the new revisions too, and none that has ended. It is zero if the tree stays.
 	To        StageTrees `json:"to,omitzero"`
 	Additions []Addition `json:"additions"`
 }
@@ -65,7 +65,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		result, _ := s.decision(a.By, a.ID, "")
 		all.Group = append(all.Group, result)
 	}
-	if stage.Last > g.Last {
+	if !g.To.Tree.IsZero() {
 		stage.Opened = cmp.Or(stage.Opened, g.Last+1)
 		stage.StageTrees = g.To
 		s.setStage(stage)
