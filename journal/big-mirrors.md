@@ -64,7 +64,7 @@ without that hadn't ended in 60 s. With it the lag's median was 0.46 s and its w
 
 ## Ten times the clients
 
-At 400,000 sessions an hour, 264 of a region's 1,939 had failed on real machines. Their records are lost, but the lab failed any session beyond 448 under way, whatever the rate. That bound now follows the rate.
+At 400,000 sessions an hour, 264 of a region's 1,939 had failed on real machines. Their records are lost, but the lab failed any session beyond 448 under way, whatever the rate. For these runs that bound was raised tenfold.
 Three runs of 60 mirrors with 800,000 an hour, all from one address, while the leader and a tenth of the relays froze:
 
 | Sessions | Failed | Most under way | p99 |
@@ -73,7 +73,7 @@ Three runs of 60 mirrors with 800,000 an hour, all from one address, while the l
 | 8,778 | 0 | 1,216 | 14.6 s |
 | 7,784 | 0 | 451 | 18.7 s |
 
-The old bound would have failed sessions in two of them. The old server was not run at this rate, and the slow sessions were not traced.
+The usual bound would have failed sessions in two of them, so they are not passes. A review restored it, and the lab counts such sessions apart. The old server was not run at this rate, and the slow sessions were not traced.
 
 ## The commands and the mount
 

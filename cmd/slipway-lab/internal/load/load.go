@@ -81,7 +81,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir, perHour: o.PerHour}}
+	r := &runner{Options: o, origins: repo.OriginURLs(), truth: newTruth(), users: users{dir: o.Dir}}
 	random := rand.New(rand.NewPCG(o.Seed, 'l'))
 	choose := chooser(o.Mirrors)
 	record := newRecord(file)

@@ -12,7 +12,7 @@ const (
 	// regulars is how many returning clients take turns. Each comes back after a
 	// few seconds, so its copy of the index is a publish or so old.
 	regulars = 128
-	// These bound the sessions under way at the standard rate, and so memory: a returning client holds
+	// These bound the sessions under way, and so memory: a returning client holds
 	// up to 10 MB, and a new one most of the index. One that is due beyond them fails.
 	maxReturning = 400
 	maxNew       = 48
@@ -41,8 +41,6 @@ func (u *user) see(version uint64) uint64 {
 // one for being busy: that costs a hundred times the bytes, so any backlog would feed itself.
 type users struct {
 	dir string
-	// perHour raises the bounds in proportion, so that they allow sessions the same time at any rate.
-	perHour int
 
 	mu       sync.Mutex
 	regulars []*user // whose turn is next comes first
@@ -63,11 +61,11 @@ func (us *users) admit(returning bool) (visit, error) {
 	defer us.mu.Unlock()
 	v := visit{returning: returning && len(us.regulars) > 0, beside: us.underWay.returning + us.underWay.new}
 	switch {
-	case v.returning && us.underWay.returning < us.bound(maxReturning):
+	case v.returning && us.underWay.returning < maxReturning:
 		v.user = us.regulars[0]
 		us.regulars = append(us.regulars[1:], v.user)
 		us.underWay.returning++
-	case !v.returning && us.underWay.new < us.bound(maxNew):
+	case !v.returning && us.underWay.new < maxNew:
 		us.made++
 		v.user = &user{state: filepath.Join(us.dir, fmt.Sprint("client-", us.made))}
 		us.underWay.new++
@@ -76,8 +74,6 @@ func (us *users) admit(returning bool) (visit, error) {
 	}
 	return v, nil
 }
-
-func (us *users) bound(standard int) int { return max(standard, standard*us.perHour/StandardRate) }
 
 // dismiss ends a visit. A new client that got the index becomes a regular, if there is room.
 func (us *users) dismiss(v visit, hasIndex bool) {
