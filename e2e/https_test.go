@@ -30,7 +30,20 @@ func TestAMirrorSpeaksHTTPSAndRereadsItsCertificate(t *testing.T) {
 	s.awaitOutput("not reloaded", "cat log")
 	s.sh("curl -fsS --cacert first.pem https://%s/healthz", address)
 
+	issue("cut")
+	s.sh("head -c 100 first.pem >>cert.pem && kill -HUP $(cat pid)")
+	s.awaitOutput("is cut short", "cat log")
+
 	issue("second")
 	s.sh("kill -HUP $(cat pid)")
 	s.awaitOutput("ok", "curl -fs --cacert second.pem https://%s/healthz", address)
+}
+
+// A start may take hours, if the index must be rebuilt. Here it waits for its settings, in a pipe.
+func TestAHangupDuringAMirrorsStartIsNotLost(t *testing.T) {
+	s := newLoneSite(t, time.Hour)
+	s.sh("mkfifo slow.toml")
+	s.serve(`sh -c 'echo $$ >pid; exec slipway mirror --data late --listen %s --config slow.toml 2>log'`, testport.Addr(t, "127.0.0.1"))
+	s.sh("{ rm slow.toml && touch slow.toml && kill -HUP $(cat pid); } >slow.toml")
+	s.awaitOutput("reloaded the limits", "cat log")
 }

@@ -41,6 +41,8 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
   slipway mirror --config /etc/slipway/mirror.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			hangups := make(chan os.Signal, 1) // keeps one that comes during the start
+			signal.Notify(hangups, syscall.SIGHUP)
 			settings, err := mirrorSettings(configFile, cmd.Flags())
 			if err != nil {
 				return err
@@ -60,7 +62,7 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
 				return errors.Join(syncOnce(cmd, m), m.Close())
 			}
 			relaxTimers()
-			reloadOnHangup(cmd, m, configFile)
+			go reloadOn(hangups, cmd, m, configFile)
 			listener, err := net.Listen("tcp", string(settings.Listen))
 			if err == nil {
 				err = m.Serve(cmd.Context(), listener)
@@ -114,20 +116,16 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 	return c, errors.Join(err, applyServingFlags(given, &c.Settings))
 }
 
-// reloadOnHangup has each SIGHUP give the mirror its settings anew.
-func reloadOnHangup(cmd *cobra.Command, m *mirror.Mirror, configFile string) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	go func() {
-		for range hangups {
-			settings, err := mirrorSettings(configFile, cmd.Flags())
-			if err != nil {
-				newLogger().Warn("the settings were not reloaded", "cause", err)
-				continue
-			}
-			m.Reload(cmd.Context(), settings)
+// reloadOn has each signal give the mirror its settings anew.
+func reloadOn(signals <-chan os.Signal, cmd *cobra.Command, m *mirror.Mirror, configFile string) {
+	for range signals {
+		settings, err := mirrorSettings(configFile, cmd.Flags())
+		if err != nil {
+			newLogger().Warn("the settings were not reloaded", "cause", err)
+			continue
 		}
-	}()
+		m.Reload(cmd.Context(), settings)
+	}
 }
 
 // exactValue spells out a flag's value, where String may round it.

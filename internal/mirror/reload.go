@@ -1,10 +1,13 @@
 package mirror
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"os"
 	"reflect"
 	"time"
 
@@ -21,12 +24,25 @@ func (c Config) tuning() (serve.Tuning, error) {
 	if c.TLSCert == "" || c.Once {
 		return t, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+	certificate, err := loadCertificate(c.TLSCert, c.TLSKey)
 	if err != nil {
 		return t, fail.As(fail.ErrUsage, "--tls-cert and --tls-key must name a PEM certificate chain and its key: %w", err)
 	}
 	t.Certificate = &certificate
 	return t, nil
+}
+
+func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
+	chain, err := os.ReadFile(chainFile)
+	key, keyErr := os.ReadFile(keyFile)
+	if err := cmp.Or(err, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key) // which skips what it can't decode
+	if err == nil && len(certificate.Certificate) < bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")) {
+		err = fmt.Errorf("a certificate in %s is cut short or malformed", chainFile)
+	}
+	return certificate, err
 }
 
 // Reload gives a serving mirror new limits, and has it read its certificate again. The outcome is logged.
