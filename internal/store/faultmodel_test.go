@@ -173,7 +173,7 @@ func (m *faultModel) attempt(t *rapid.T, step func() error) (acknowledged bool) 
 	}
 	err := step()
 	beside.Wait()
-	m.store.background.Wait()
+	m.awaitBackground()
 	fs.setHook(nil)
 	m.limitDisk(0)
 	if fault == "failed reads" {
@@ -192,6 +192,17 @@ func (m *faultModel) attempt(t *rapid.T, step func() error) (acknowledged bool) 
 		m.restart(t, crash)
 	}
 	return err == nil
+}
+
+// awaitBackground waits for a commit's walks first, since one may start a checkpoint.
+func (m *faultModel) awaitBackground() {
+	m.store.listing.Lock()
+	walks := slices.Clone(m.store.walks)
+	m.store.listing.Unlock()
+	for _, w := range walks {
+		<-w.done
+	}
+	m.store.background.Wait()
 }
 
 // failReads starts an outage of the disk that destroys nothing.
