@@ -41,7 +41,17 @@ Packs that were read from the disk are 15% cheaper than ones just written, proba
 
 **An extent pins nothing.** Counting references to open packs would have needed rules in compaction, erasure, the disk limit and the pool of descriptors, and a stalled client
 could have held each up. Instead a response borrows the descriptor for one system call. If the pack has gone, it looks the chunk up again and carries on at the same offset.
-A check lapses after 10 s in the same way. In between, a page that is evicted and then misread would go out unchecked.
+
+**`sendfile` was wrong.** The other figures here were taken with it. We had judged the gap between check and send harmless, and the fault runner then got [wrong bytes](bugs/sendfile-sends-unchecked-bytes.md) through it.
+Responses now write the memory that they checked. That change alone, on the busy Xeon with `serving --size 500MB --for 2s` (medians of three; the builds ran one after the other):
+
+| Load | `sendfile` | Checked writes |
+|---|---|---|
+| Packages | 0.43 | 0.59 |
+| An ISO | 0.42 | 0.53 |
+| 400 slow readers | 0.90 | 1.07 |
+| Four indexes | 0.41 | 0.49 |
+| 2,000 slow readers of an index | 1.22, in 152 MiB | 1.44, in 163 MiB |
 
 **Plain copies are files.** We first meant to keep decompressed chunks in the heap and let `--memory` size that. But the heap must give way to a crowd, which is when
 it is needed. A `memfd` has the same fault. Files cost disk writes, so those are held to 1 MiB/s after the first filling. With under 128 MiB of room there are none, and text costs 2.5.

@@ -64,6 +64,8 @@ func (c Config) Validate() error {
 		return fail.As(fail.ErrUsage, "give --data DIR, the folder for the mirror's copy")
 	case c.DiskLimit > 0 && c.DiskLimit < 1e6:
 		return fail.As(fail.ErrUsage, "a disk limit of %v holds nothing: give it a unit, as in 600GB", c.DiskLimit)
+	case c.UploadLimit > 0 && c.UploadLimit < 1000:
+		return fail.As(fail.ErrUsage, "an upload limit of %v serves nobody: give 1kB/s or more, as in 200Mbit", c.UploadLimit)
 	case c.Memory > 0 && c.Memory < serve.DefaultMemory:
 		return fail.As(fail.ErrUsage, "a mirror needs more memory than %v: give --memory 200MiB or more, as in 4GB", c.Memory)
 	case (c.TLSCert == "") != (c.TLSKey == ""):

@@ -25,6 +25,10 @@ func TestAReloadChangesEachLimit(t *testing.T) {
 			t.Errorf("the next version took %v", took)
 		}
 		m.Reload(t.Context(), Config{}) // a mistake changes nothing
+		c.UploadLimit = 1               // a write would wait for minutes, whatever limit came next
+		if m.reload(c) == nil {
+			t.Fatal("a byte a second was accepted")
+		}
 		began = time.Now()
 		m.expect("/v/2/f", 200, content)
 		if took := time.Since(began); took < 39*time.Second {

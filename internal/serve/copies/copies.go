@@ -46,7 +46,7 @@ type Cache struct {
 	clears  int
 }
 
-// A segment is only appended to, since a socket may still refer to its pages.
+// A segment is only appended to, since a response may still be reading it.
 type segment struct {
 	file *disk.File
 	size int64
