@@ -67,10 +67,12 @@ func (f fixture) node(leader string, publish publishFunc) string {
 	return f.serve(mux)
 }
 
-func (f fixture) serve(mux *http.ServeMux) string {
+func (f fixture) serve(mux *http.ServeMux) string { return f.serveAs("1", mux) }
+
+func (f fixture) serveAs(name string, mux *http.ServeMux) string {
 	address, l := f.listen()
 	server := &httptest.Server{Listener: l, Config: &http.Server{Handler: mux}}
-	server.TLS = must(must(f.admin.Issue(credential.Origin, "1")).ServerTLS(f.admin.CertificatePEM()))
+	server.TLS = must(must(f.admin.Issue(credential.Origin, name)).ServerTLS(f.admin.CertificatePEM()))
 	server.StartTLS()
 	f.Cleanup(server.Close)
 	return address

@@ -63,7 +63,7 @@ func (v votes) count(origins []string) *confirmation {
 // confirmations must not overlap.
 func (c *Client) ConfirmLeader(ctx context.Context) (release func(), err error) {
 	origins := *c.origins.Load()
-	leader, err := c.poll(ctx, false)
+	leader, err := c.poll(ctx, false, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (c *Client) turnTo(leader *confirmation) {
 }
 
 // poll asks all the origins at once, and returns as soon as half of them agree. So a silent one costs nothing.
-func (c *Client) poll(parent context.Context, believeRecovered bool) (*confirmation, error) {
+func (c *Client) poll(parent context.Context, believeRecovered bool, endorsed endorsements) (*confirmation, error) {
 	origins := *c.origins.Load()
 	ctx, done := context.WithTimeout(parent, c.scaled(c.timeout))
 	defer done()
@@ -108,6 +108,7 @@ func (c *Client) poll(parent context.Context, believeRecovered bool) (*confirmat
 	var asking sync.WaitGroup
 	for _, node := range origins {
 		asking.Go(func() {
+			ctx := endorsed.onHandshake(ctx, func(vote confirmation) { note(node, vote) })
 			for ; ctx.Err() == nil; search.pause(ctx) {
 				note(node, search.askWhoLeads(ctx, node))
 			}
@@ -147,24 +148,28 @@ func (c *Client) idOf(node string) string {
 	return name
 }
 
-// A leaderCheck keeps one publish from going to a leader that nobody has confirmed.
+// A leaderCheck keeps one publish from being decided by a leader that nobody has confirmed.
 type leaderCheck struct {
 	client *Client
 	early  chan *confirmation // nil unless an early poll's result has yet to be taken
 	leader *confirmation
+	// likely may be sent a request before it is confirmed. Its answer is believed only after.
+	likely *confirmation
 }
 
-// checkLeaderEarly polls in the background if it must, so that the answer comes during the upload.
+// checkLeaderEarly polls in the background, so that the answer comes during the upload.
 func (c *Client) checkLeaderEarly(ctx context.Context, issuer string, ticket Ticket) *leaderCheck {
-	if leader := c.endorsed(issuer, ticket.Endorsements); leader != nil || len(*c.origins.Load()) == 1 {
-		return &leaderCheck{client: c, leader: leader}
+	origins := *c.origins.Load()
+	if len(origins) == 1 {
+		return &leaderCheck{client: c}
 	}
+	endorsed := c.openEndorsements(issuer, ticket.Endorsements)
 	early := make(chan *confirmation, 1)
 	go func() {
-		leader, _ := c.poll(ctx, true) // require polls again, and reports that
+		leader, _ := c.poll(ctx, true, endorsed) // require polls again, and reports that
 		early <- leader
 	}()
-	return &leaderCheck{client: c, early: early}
+	return &leaderCheck{client: c, early: early, likely: endorsed.predict(issuer, origins)}
 }
 
 // require returns a [RetryError] if the confirmed leader is another node than the attempt's.
@@ -180,24 +185,24 @@ func (l *leaderCheck) require(try *attempt) (err error) {
 		}
 		l.early = nil
 	}
-	if l.confirms(try.node) {
+	if c.isAt(l.leader, try.node) {
 		return nil
 	}
-	if l.leader, err = c.poll(try.ctx, true); err != nil {
+	if l.leader, err = c.poll(try.ctx, true, nil); err != nil {
 		return err
 	}
-	if l.confirms(try.node) {
+	if c.isAt(l.leader, try.node) {
 		return nil
 	}
 	c.turnTo(l.leader)
 	return &RetryError{Reason: "the other origin nodes name another leader"}
 }
 
-func (l *leaderCheck) confirms(node string) bool {
-	if l.leader == nil {
+func (c *Client) isAt(leader *confirmation, node string) bool {
+	if leader == nil {
 		return false
 	}
-	return node == l.leader.address || (l.leader.id != "" && l.leader.id == l.client.idOf(node))
+	return node == leader.address || (leader.id != "" && leader.id == c.idOf(node))
 }
 
 // checkOutcome holds a leader that has spoken of a recovery to a number that only a recovery's key can sign.

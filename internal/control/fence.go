@@ -28,15 +28,13 @@ type Doubt struct {
 	Members []string `json:"members,omitempty"`
 	// Recent says that every member was in touch seconds ago.
 	Recent bool `json:"recent,omitempty"`
-	// Waited says that a publisher has lately given the servers their full time, so that the next need not wait for them.
-	Waited bool `json:"waited,omitempty"`
 }
 
 // How long servers have to tell of a recovery. Only a silent one costs that much.
 const (
-	// AskTimeout is what a leader gets for its first reply. So a recovered origin
+	// askTimeout is what a leader gets for its first reply. So a recovered origin
 	// is heard over any link on which a publish would reach it at the first try.
-	AskTimeout = firstReplyTimeout
+	askTimeout = firstReplyTimeout
 	// recentAskTimeout keeps the wait from adding to that for an election.
 	recentAskTimeout = 500 * time.Millisecond
 )
@@ -44,7 +42,7 @@ const (
 // Ask returns the newest key list that the servers have and the leader lacks, or
 // nil. The chain supplies the root key.
 func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
-	timeout := AskTimeout
+	timeout := askTimeout
 	if d.Recent {
 		timeout = recentAskTimeout
 	}

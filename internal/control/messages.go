@@ -120,8 +120,6 @@ type Request struct {
 	Seen []byte `json:"seen,omitempty"`
 	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
 	KeyList []byte `json:"key_list,omitempty"`
-	// Unanswered are the absent members of a [Doubt] whose servers got their full time, and were not all heard.
-	Unanswered []string `json:"unanswered,omitempty"`
 	// OnRetry, if set, is called each time that a client sends the request again.
 	OnRetry func() `json:"-"`
 	// Sent is what the publisher's clock showed. [Client.Publish] sets it.

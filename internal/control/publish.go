@@ -120,8 +120,10 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	}
 	check := c.leaderCheck(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
-		if err := check.require(try); err != nil {
-			return err
+		if request.DryRun || !request.Sent.IsZero() || !c.isAt(check.likely, try.node) {
+			if err := check.require(try); err != nil {
+				return err
+			}
 		}
 		if !request.Sent.IsZero() && request.OnRetry != nil {
 			request.OnRetry()
@@ -144,8 +146,16 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		if source, ok := errors.AsType[sourceError](writeErr); ok {
 			return source.error
 		}
-		if retry, ok := errors.AsType[*RetryError](err); ok && writeErr == nil && retry.Proposed && !request.DryRun {
+		if retry, ok := errors.AsType[*RetryError](err); ok {
+			if writeErr == nil && retry.Proposed && !request.DryRun {
+				c.inDoubt.Store(request.ID, true)
+			}
+			return err
+		}
+		if unconfirmed := check.require(try); unconfirmed != nil {
+			outcome = Outcome{}
 			c.inDoubt.Store(request.ID, true)
+			return unconfirmed
 		}
 		return err
 	})

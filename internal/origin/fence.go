@@ -38,8 +38,6 @@ const (
 	mirrorsAsked = 3
 	// recentAbsence is how long an absence counts as [control.Doubt.Recent]. It covers an election.
 	recentAbsence = 3 * time.Second
-	// silenceLife is how long one publisher's wait for silent servers spares the others theirs.
-	silenceLife = 5 * time.Minute
 )
 
 // A fence holds the key list of the latest recovery that a node has heard of.
@@ -51,7 +49,6 @@ type fence struct {
 	latest atomic.Pointer[recoveryProof]
 	// allInTouch is when no member was last seen to be absent, or nil.
 	allInTouch atomic.Pointer[time.Time]
-	silence    atomic.Pointer[silence] // nil unless it is still good
 }
 
 type recoveryProof struct {
@@ -251,7 +248,5 @@ func (f *fence) doubt() *control.Doubt {
 	}
 	last := f.allInTouch.Load()
 	recent := last != nil && time.Since(*last) < recentAbsence
-	silence := f.silence.Load()
-	waited := silence.lasts(f.members.Status().Term) && slices.Equal(silence.absent, origins)
-	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs(), Recent: recent, Waited: waited}
+	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs(), Recent: recent}
 }

@@ -159,7 +159,6 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
 		n.fence.watch,
-		n.fence.watchSilence,
 		n.orders.run,
 		n.endorser.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },

@@ -145,7 +145,6 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	}
 	if result.Outcome.Made && !result.Outcome.Repeated && request.Stage == "" {
 		leader.register.Published(result.Outcome.Version, time.Now())
-		s.fence.noteUnanswered(request.Unanswered)
 	}
 	return result.Outcome, result.Err
 }

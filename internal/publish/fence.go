@@ -5,7 +5,6 @@ import (
 	"context"
 	"iter"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
@@ -32,9 +31,8 @@ func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 
 type fenced struct {
 	Origin
-	chain      *trust.Chain
-	asking     sync.WaitGroup
-	unanswered atomic.Pointer[[]string] // for [control.Request.Unanswered]
+	chain  *trust.Chain
+	asking sync.WaitGroup
 
 	mu     sync.Mutex
 	newest trust.KeyList
@@ -72,17 +70,13 @@ func (f *fenced) ask(ctx context.Context, doubt control.Doubt) {
 		full.Recent = false
 		go func() {
 			defer close(answered)
-			began := time.Now()
 			f.learn(full.Ask(ctx, f.chain))
-			if time.Since(began) >= control.AskTimeout {
-				f.unanswered.Store(&full.Absent)
-			}
 		}()
-		if doubt.Recent && !doubt.Waited {
+		if doubt.Recent {
 			f.asking.Go(func() { f.learn(doubt.Ask(ctx, f.chain)) })
 		}
 	}
-	if answered := f.answered; !doubt.Recent && !doubt.Waited {
+	if answered := f.answered; !doubt.Recent {
 		f.asking.Go(func() { <-answered })
 	}
 }
@@ -102,9 +96,6 @@ func (f *fenced) learn(note []byte) {
 
 func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	f.asking.Wait()
-	if absent := f.unanswered.Swap(nil); absent != nil {
-		request.Unanswered = *absent
-	}
 	f.mu.Lock()
 	request.KeyList = f.proof
 	f.mu.Unlock()

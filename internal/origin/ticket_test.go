@@ -7,47 +7,45 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
-func TestOnePublishWaitsForASilentMemberOnBehalfOfTheRest(t *testing.T) {
+func TestAPublisherHearsOfARecoveryOnAMemberThatWasSilentToTheLast(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		c.Publish(files{"f": "first"})
-		absent := follower(c)
-		absent.Stop()
-		defer testcluster.Network.ListenAt(absent.Address).Close()
-		wantWait := func(want bool, content string) {
-			t.Helper()
-			origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		survivor := c.Nodes[0]
+		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
+		send := func(content string) error {
+			client := c.Client(c.AdminKey)
+			client.SetOrigins(c.Repo.Origins[1:])
+			origin := publish.Fenced(client, testrepo.Must(c.Repo.Chain()))
 			id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
-			began := time.Now()
 			records, changes, err := change{Files: files{"f": content}}.Build()
 			check(t, err)
 			check(t, origin.Upload(t.Context(), id, records))
-			testrepo.Must(origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes)))
-			if took := time.Since(began); (want && took < control.AskTimeout) || (!want && took > time.Second/10) {
-				t.Errorf("the publish of %q took %v", content, took)
+			_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+			return err
+		}
+		leaveBehind(t, c, survivor)
+		news := testrepo.Must(wire.NewClient("http://"+survivor.Address, http.DefaultClient).KeyList(t.Context(), 2))
+		survivor.Stop()
+		var replyAfter atomic.Int64
+		server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
+				_, _ = w.Write(news)
 			}
-		}
-		time.Sleep(10 * time.Second)
-		wantWait(true, "first") // which makes no version, so that nothing could yet be lost
-		wantWait(true, "second")
-		wantWait(false, "soon after")
-		time.Sleep(4 * time.Minute)
-		wantWait(false, "later")
-		time.Sleep(time.Minute)
-		wantWait(true, "much later")
+		})}
+		defer server.Close()
+		go func() { _ = server.Serve(testcluster.Network.ListenAt(survivor.Address)) }()
 
-		other := otherNodes(c, c.Leader())[0]
-		if other == absent {
-			other = otherNodes(c, c.Leader())[1]
-		}
-		other.Stop()
+		replyAfter.Store(int64(time.Hour))
 		time.Sleep(10 * time.Second)
-		other.Start()
-		wantWait(true, "after a break")
+		check(t, send("beside a silent member"))
+		replyAfter.Store(int64(1500 * time.Millisecond))
+		wantError(t, send("lost"), nil)
 	})
 }
 
