@@ -10,7 +10,7 @@ A publish needs one round trip to the nearest follower, 80 ms, and about 15 ms t
 | Round trips of a lone small publish | Before | Now | Floor |
 |---|---|---|---|
 | Leader to follower: `begin`, the tree, the log | 1 + 2 + 1 | 1 | 1 |
-| Publisher to a follower, to confirm the leader, beside `begin` | 3 | 0 | 0 |
+| Publisher to a follower, to confirm the leader, beside the rest | 3 | 2 | 2 |
 | Publisher to leader: TCP, TLS, `begin`, `missing`, `upload`, `publish` | 6 | 5 | 3 |
 
 These are counted from the code, and a far publisher was not timed. Its floor needs ids that the origin doesn't issue, and content inside the request.
@@ -56,9 +56,25 @@ Its first pass ended after about 30 s, so the others' speed nearly doubles its t
 ## A silent node
 
 The 2 s were the question about a recovery. No publisher can tell a silent node from a recovered one on a slow link, so someone must wait. But once a version has been made without
-the absent member, a recovery on that member lacks it whatever later publishers do. So that one wait stands for five minutes, unless the leader is interrupted.
-The median beside a frozen node is 0.15 s, and one publish in five minutes takes 2.1 s. **That misses "as with none".** The price is that nodes which run on through a mistaken recovery
-may lose five more minutes of publishes, if only publishers could have told them.
+the absent member, a recovery on that member lacks it whatever later publishers do. So one wait was made to stand for five minutes (`experiments/group-commit/shared-silence.patch`).
+That [lost publishes](bugs/new-shared-silence-hides-recovery.md), and was taken out. **Every publish beside a silent node waits 2 s, which misses "as with none".**
+
+| Option | Beside a frozen node | Verdict |
+|---|---|---|
+| One wait in five minutes | 0.14 s | Four of five publishes after a recovery were acknowledged and lost. |
+| After one full wait, only the member's usual round trips | Not built | The leader knows its own link to the member as it was, and not the publisher's as it is. One lost SYN takes 1 s. |
+| A few times the publisher's own TCP handshake | Not built | A proxy completes that at once, and a cut link never. |
+| **Each publisher waits** | 2.1 s | Publishers wait side by side, and beside their uploads. A host that refuses the connection costs nothing, and `member remove` ends the wait. |
+
+## Confirming the leader
+
+Endorsements alone [let removed nodes pass for the origin](bugs/new-endorsement-needs-no-address.md). Now each signer must also answer a handshake at a listed address, beside the commit.
+On four cores, alternately, twice each but for the burst:
+
+| | Lone 20 kB | 50 builders, a second | 400 at once, p99 |
+|---|---|---|---|
+| Endorsements alone | 0.14 s | 90, 97 | 3.5 s |
+| **With the handshake** | 0.18 s | 76, 84 | 5.2 s |
 
 ## Catching up
 

@@ -114,6 +114,7 @@ func (f *farm) routine(ctx context.Context) (string, error) {
 func (f *farm) silent(ctx context.Context) (string, error) {
 	f.nodes[far].Pause()
 	defer f.nodes[far].Resume()
+	delay.For(ctx, 6*time.Second) // publishers wait in full only for a member that the leader has missed for a while
 	return f.small(ctx)
 }
 
