@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
@@ -176,5 +177,29 @@ func TestANodeWhoseDiskWasMendedSoonTakesTheLeadFromAFullOne(t *testing.T) {
 			full.noNewPacks.Store(false)
 			time.Sleep(10 * time.Second)
 		}
+	})
+}
+
+func TestEveryPublishOnAFullLeaderMovesToTheNext(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		for _, n := range c.Nodes {
+			n.Distance(roundTrip / 2)
+		}
+		time.Sleep(10 * time.Second)
+		diskOf(c.Leader()).noNewPacks.Store(true)
+		var publishes errgroup.Group
+		start := time.Now().Add(20 * time.Second)
+		for i := range 20 { // so that some are asking for a successor when the first has found one
+			client := c.Client(c.AdminKey)
+			id := begin(t, client)
+			publishes.Go(func() error {
+				time.Sleep(time.Until(start) + time.Duration(i)*roundTrip/5)
+				_, changes, _ := change{Files: files{fmt.Sprint("copy", i): "one"}}.Build()
+				_, err := client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes))
+				return err
+			})
+		}
+		check(t, publishes.Wait())
 	})
 }

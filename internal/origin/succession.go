@@ -91,7 +91,7 @@ func (s *succession) stepDown(ctx context.Context, why error, better question) b
 		return true
 	}
 	if !s.poll(ctx, peer.Timeout, s.members.Majority(), better) {
-		return false
+		return !s.raft.Status().Leading // losing the lead cuts a caller's poll short
 	}
 	s.log.Warn("giving up the lead, as this disk can't take publishes and the others' can", "error", why)
 	s.raft.Yield()
