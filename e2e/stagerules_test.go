@@ -43,3 +43,25 @@ func TestALandingsOwnChangesMeetTheStages(t *testing.T) {
 	s.wantExit(2, "is a folder", "slipway publish --copy old=43 --from-stage s --overwrite")
 	s.want("2\na", "slipway publish --from-stage s --delete 43/b --overwrite 2>&1; slipway ls --version 2 43")
 }
+
+func TestABackupsStageUnderEmbargoCountsOverAnOlderLog(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("mkdir secret; echo secret >secret/secret; slipway publish secret --stage secret; slipway backup saved")
+	d.loseDisk()
+	d.recover(true, "Stages kept: secret@1.", "--backup saved")
+	d.origin.Nodes[0].Start()
+	d.want("1000000002\nsecret", "slipway publish --from-stage secret; slipway cat secret")
+}
+
+func TestARecoveryKeepsTheStagesOfBothHistories(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("mkdir a b; echo a >a/a; echo b >b/b; slipway publish a --stage a; slipway backup saved")
+	d.startOnBackup()
+	d.sh("slipway publish b --stage b")
+	d.wantExit(1, "changes that the origin has lost", "slipway backup saved")
+	d.origin.Nodes[0].Stop()
+	d.recover(true, "Stages kept: a@1, b@1.", "--backup saved")
+	d.origin.Nodes[0].Start()
+	d.want("a\nb", "slipway publish --from-stage a >&2; slipway publish --from-stage b >&2; slipway cat a; slipway cat b")
+}

@@ -29,6 +29,7 @@ const (
 	members    section = 'm'
 	recoveries section = 'r'
 	stages     section = 's'
+	stagings   section = 'e'
 	tags       section = 'n'
 	takedowns  section = 't'
 	versions   section = 'v'

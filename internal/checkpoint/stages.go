@@ -29,6 +29,14 @@ func (d *Draft) SetStages(spreading []Stage) {
 	d.set(stages.key(), data)
 }
 
+// NoteStaging makes this a new checkpoint, and tells no more of a stage under embargo than when one changed.
+// So a position also orders the stages of two logs or backups, and shows an origin that it has lost some.
+// The nonce sets two histories apart.
+func (d *Draft) NoteStaging(nonce string) {
+	sum := object.Sum([]byte(d.get(stagings.key()) + nonce))
+	d.set(stagings.key(), sum[:])
+}
+
 // Stages returns those that are spreading, by name. It fails only for a checkpoint that no origin would sign.
 func (c *Checkpoint) Stages() (spreading []Stage, _ error) {
 	for list := (reader{data: []byte(c.table().get(stages.key()))}); len(list.data) > 0; {

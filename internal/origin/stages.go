@@ -11,7 +11,9 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -134,7 +136,32 @@ func (p *publication) openLanding(ctx context.Context) error {
 	p.onClose(release)
 	p.landing = found.Landing()
 	p.staged = func(ctx context.Context) changeSeq { return p.stageObjects().Changes(ctx, found) }
-	return view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) })
+	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
+		return err
+	}
+	return p.checkStagedSound(ctx)
+}
+
+// checkStagedSound keeps a file that is known to be damaged out of the head, where it would stop every mirror. Its seal doesn't show that.
+func (p *publication) checkStagedSound(ctx context.Context) error {
+	objects := p.replica.store
+	if damaged, _ := objects.Damaged(); len(damaged) == 0 {
+		return nil
+	}
+	defer p.activity.begin()()
+	for c, err := range p.staged(ctx) {
+		if err != nil {
+			return err
+		}
+		if ref, hasContent := c.New.Ref(); !hasContent || objects.Withdrawn(ref) || !commit.MayRead(p.grant, c) {
+			continue // the rules refuse the last two
+		}
+		ids, err := filecheck.Uploaded{Store: objects}.Objects(ctx, c.New)
+		if err != nil || slices.ContainsFunc(ids, func(id object.ID) bool { return !objects.Holds(id) }) {
+			return cmp.Or(ctx.Err(), awaitRepair(fmt.Errorf("the staged file %q is damaged; if no other node has it, stage it again", c.Path)))
+		}
+	}
+	return nil
 }
 
 // checkStageRepeat is [publication.checkRepeat] for what the two requests had to do with stages. It reports whether that is all to check.

@@ -410,3 +410,19 @@ func TestASuspendedKeysChangesDoNotLand(t *testing.T) {
 		wantFiles(t, c.Nodes[0], testrepo.Must(landStage(t, client, all)).Version, files{"f": "package"})
 	})
 }
+
+func TestADamagedStagedFileLandsOnlyOnceItIsStagedAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, big := c.Client(c.AdminKey), noise(1, 900_000)
+		c.Publish(files{"first": "version"})
+		at := stageFiles(t, client, "s", files{"big": big})
+		rot(t, c.Nodes[0], big[:64])
+		wantError(t, client.StagedObjects(t.Context(), at, objectsOf(t, big), func(object.Object) error { return nil }), nil)
+
+		if _, err := landStage(t, client, at); err == nil || !strings.Contains(err.Error(), `"big" is damaged`) {
+			t.Fatalf("landing gave %v", err)
+		}
+		outcome := testrepo.Must(landStage(t, client, stageFiles(t, client, "s", files{"big": big})))
+		wantFiles(t, c.Nodes[0], outcome.Version, files{"big": big})
+	})
+}

@@ -123,6 +123,7 @@ func (s *State) signChanges(now time.Time) error {
 	}
 	if changed.stages {
 		draft.SetStages(s.Staged.Spreading())
+		draft.NoteStaging(s.Requests.lastID())
 	}
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)

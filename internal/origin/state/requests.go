@@ -58,6 +58,14 @@ func (s *State) NewRequestID() string {
 	return strconv.FormatUint(s.Requests.count(), 10) + "." + rand.Text() + s.epochSuffix()
 }
 
+// lastID returns the digest of the last decided request's id, which is random, or "".
+func (q *requests) lastID() string {
+	if len(q.Records) == 0 {
+		return ""
+	}
+	return q.Records[len(q.Records)-1].ID
+}
+
 // epochSuffix ends each id that has been issued since the last recovery.
 func (s *State) epochSuffix() string {
 	epoch := s.chain.Latest().Epoch()

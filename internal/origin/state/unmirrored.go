@@ -40,6 +40,17 @@ func (u Unmirrored) Describe(ref refs.Ref) string {
 	return UnmirroredKinds[ref.Kind]
 }
 
+// WithStagesOf adds the stages that another history has and this one never had, as after a start on an old disk.
+func (u Unmirrored) WithStagesOf(other Unmirrored) Unmirrored {
+	for _, stage := range other.Stages.Open {
+		own := u.Stages.Find(stage.Name)
+		if len(own.Revisions) == 0 && own.Last < stage.Last && u.Stages.CheckRoom(stage.Name, 0) == nil {
+			u.Stages = u.Stages.with(stage)
+		}
+	}
+	return u
+}
+
 // Without returns what is left when one of those trees is lost.
 func (u Unmirrored) Without(lost refs.Ref) Unmirrored {
 	if lost.Kind == refs.Record {

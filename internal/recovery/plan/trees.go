@@ -86,7 +86,13 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 			from = w.Account
 		}
 	}
-	p.Unmirrored = *from.Unmirrored
+	found := from.Unmirrored.WithStagesOf(*d.log.Unmirrored)
+	for _, w := range d.witnesses() {
+		if w.believed && w.Unmirrored != nil {
+			found = found.WithStagesOf(*w.Unmirrored)
+		}
+	}
+	p.Unmirrored = found
 	p.Recorded = state.Recorded{Head: from.head(), Orders: from.orders(), Grants: from.Grants}
 	if from.Position == d.log.Position {
 		p.Recorded.Head = p.Certain
@@ -101,7 +107,7 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 		}
 	}
 	for _, stage := range newest.Stages {
-		if stage.Revision > from.Unmirrored.Stages.Find(stage.Name).Last {
+		if stage.Revision > found.Stages.Find(stage.Name).Last {
 			p.LostStages = append(p.LostStages, stage)
 		}
 	}
