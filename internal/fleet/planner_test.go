@@ -114,13 +114,13 @@ func TestPlansFollowTheLinksWithoutAFlood(t *testing.T) {
 	}
 	var mean float64
 	for range 20 {
-		w.run(time.Second, w.wantAtMost(3*originCopies))
+		w.run(time.Second, w.wantAtMost(3*originCopies), w.wantNoHole)
 		mean += w.originCopies() / 20
 	}
 	if mean > 4.5 {
 		t.Errorf("the origin would send %.2f copies meanwhile", mean)
 	}
-	w.run(2 * checkInEvery)
+	w.wantOneGroupInEachRegion()
 	w.wantWellFed()
 }
 
@@ -184,16 +184,21 @@ func TestRelaysThatFallBehindServeOnlyEachOther(t *testing.T) {
 }
 
 func TestAColdFleetIsJoinedUpAtOnce(t *testing.T) {
-	w := newWorld(t, 100)
-	for _, m := range w.mirrors {
-		m.Version, m.cold = 0, true
-		m.next = m.next.Add(time.Minute)
-	}
-	w.run(time.Minute + 3*time.Second)
-	w.wantThreeCopies()
-	for _, m := range w.mirrors {
-		if len(m.sources) != spareCount {
-			t.Fatalf("%s has %d sources", m.name, len(m.sources))
+	for _, measures := range []bool{false, true} {
+		w := newWorld(t, 100)
+		for _, m := range w.mirrors {
+			m.Version, m.cold = 0, !measures
+			m.next = m.next.Add(time.Minute)
+		}
+		w.run(time.Minute + 3*time.Second)
+		// The first measurements move holders, and until all have heard of that some objects have two.
+		if got := w.originCopies(); got < originCopies || (got > originCopies && !measures) {
+			t.Errorf("the origin would send %.2f copies", got)
+		}
+		for _, m := range w.mirrors {
+			if len(m.sources) != spareCount {
+				t.Fatalf("%s has %d sources", m.name, len(m.sources))
+			}
 		}
 	}
 }
@@ -272,7 +277,6 @@ func TestHoldersThatStopAreReplacedAtOnce(t *testing.T) {
 		m.dead = true
 	}
 	w.run(4*time.Second, w.wantAtMost(4))
-	w.run(checkInEvery)
 	w.wantThreeCopies()
 	if got := len(w.holders()); got != originCopies*groupHolders {
 		t.Errorf("there are %d holders", got)
@@ -366,5 +370,56 @@ func TestALargeFleetChecksInLessOften(t *testing.T) {
 	w.mirrors[0].dead = true
 	if w.run(45 * time.Second); !w.view(w.mirrors[0]).Alive {
 		t.Error("it is silent before it has missed three check-ins")
+	}
+}
+
+func TestEachRegionSoonFetchesOneCopyThroughItsStrongRelays(t *testing.T) {
+	w := newWorld(t, 250)
+	w.run(1200 * time.Millisecond)
+	w.run(20*time.Second, w.wantNoHole)
+	w.wantOneGroupInEachRegion()
+}
+
+// wantOneGroupInEachRegion also requires that only fast relays are holders.
+func (w *world) wantOneGroupInEachRegion() {
+	w.t.Helper()
+	w.wantThreeCopies()
+	for region := range regionRTTs {
+		fast := slices.DeleteFunc(w.holders(), func(m *simulated) bool { return m.region != region || !m.fast })
+		if len(fast) != groupHolders || len(w.holders()) != originCopies*groupHolders {
+			w.t.Errorf("region %d has %d fast holders, of %d in all regions", region, len(fast), len(w.holders()))
+		}
+	}
+}
+
+func TestAHolderThatStartsWithItsOriginKeepsItsShareUntilChecked(t *testing.T) {
+	w := newWorld(t, 0)
+	m := w.join("m")
+	holders := holdersOf(holderLevel, 8, 8, 8, 8)
+	m.plan = Plan{Self: holders[0].Place, Holders: holders}
+	w.checkIn(m)
+	if m.plan.Share() != 0.25 {
+		t.Errorf("it has %+v", m.plan)
+	}
+}
+
+// wantNoHole requires that for each object, three holders at least would turn to the origin without waiting.
+func (w *world) wantNoHole() {
+	holders := w.holders()
+	for n := range 16 {
+		fetching := slices.DeleteFunc(slices.Clone(holders), func(m *simulated) bool { return w.source(m, n) != nil })
+		if len(fetching) < originCopies {
+			w.t.Fatalf("an object is fetched only %d times", len(fetching))
+		}
+	}
+}
+
+func TestThreeUnevenRelaysAreAllFed(t *testing.T) {
+	w := oneRegion(t, 3, 30e6)
+	weak := w.mirrors[2]
+	weak.claim = 1e6
+	w.run(time.Minute)
+	if w.mirrors[0].plan.Share() != 1 || w.mirrors[1].plan.Share() != 1 || (weak.plan.Share() != 1 && w.source(weak, 0) == nil) {
+		t.Errorf("their plans are %+v", mapped(w.mirrors, func(m *simulated) Plan { return m.plan }))
 	}
 }

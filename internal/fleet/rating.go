@@ -30,6 +30,8 @@ type rating struct {
 	judgedAt    time.Time // when the penalty last grew or shrank
 	failedAt    time.Time // when it first gave nothing, since it last gave much
 	evidence    evidence
+	// promisedDown, unless zero, is the downlink that alone makes it promising.
+	promisedDown units.Rate
 }
 
 // savedRating is the part of a rating that outlasts a leader.
@@ -62,7 +64,7 @@ func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trial
 func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	r.uploadLimit = link.Up
 	r.measures = r.measures || link.Sent > 0
-	r.Promising = r.Promising || link.Down >= cmp.Or(promising.Down, trialRate) || link.Sent >= cmp.Or(promising.Sent, trialRate)
+	r.judgePromise(link, promising)
 	wait := max(r.penalty, firstPenalty)
 	switch {
 	case r.Promising, r.Failed:
@@ -73,6 +75,21 @@ func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	}
 	if now.Sub(r.judgedAt) >= wait {
 		r.Limit, r.Failed = 0, false
+	}
+}
+
+// judgePromise holds a claim against the region's bar. The first relays to be measured meet a low
+// one, so a promise that rests only on a downlink lapses if the bar rises above that.
+func (r *rating) judgePromise(link, bar Link) {
+	down := max(link.Down, r.promisedDown)
+	switch {
+	case link.Sent >= cmp.Or(bar.Sent, trialRate):
+		r.Promising, r.promisedDown = true, 0
+	case r.Promising && r.promisedDown == 0:
+	case down >= cmp.Or(bar.Down, trialRate):
+		r.Promising, r.promisedDown = true, down
+	default:
+		r.Promising, r.promisedDown = false, 0
 	}
 }
 
@@ -89,7 +106,9 @@ func (r *rating) hear(follower *node, latest sample, followers int, holder bool,
 	case seen.telling():
 		r.failedAt = time.Time{}
 		r.keepPace(min(2*seen.overall, topRate), latest.at)
-		r.Promising = r.Promising || (!r.measures && r.penalty == 0 && seen.whileSending() >= trialRate)
+		if !r.measures && r.penalty == 0 && seen.whileSending() >= trialRate {
+			r.Promising, r.promisedDown = true, 0
+		}
 	}
 	return false
 }
@@ -108,6 +127,7 @@ func (r *rating) lag(seen finding, now time.Time) {
 		r.penalty = min(max(firstPenalty, r.penalty*penaltyFactor), longestPenalty)
 	}
 	r.Limit, r.Failed, r.Promising, r.judgedAt = max(seen.whileSending(), 1), seen.failed, false, now
+	r.promisedDown = 0
 	clear(r.evidence)
 }
 

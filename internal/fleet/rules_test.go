@@ -88,7 +88,7 @@ func TestAHolderFromBeforeAnyMeasurementMustEarnItsPlace(t *testing.T) {
 		m.claim = 30e6
 		m.next = w.now.Add(time.Second)
 	}
-	holder.claim = 11e6
+	holder.claim = 14e6
 	holder.next = w.now
 	w.run(time.Minute)
 	if holder.plan.Share() > 0 {
