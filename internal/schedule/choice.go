@@ -64,7 +64,7 @@ func (c *choice) add(source *Source) {
 	} else {
 		c.ordinary |= source.bit
 	}
-	if c.now.Before(source.stalledUntil) {
+	if c.now.Before(source.stalledUntil) || c.now.Before(source.shunnedUntil) {
 		c.stalled |= source.bit
 	}
 	if source.BackedOff(c.now) {

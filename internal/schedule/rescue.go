@@ -11,6 +11,8 @@ func (s *Scheduler) rescue(c *choice) bool {
 	}
 	before := s.originOwes
 	most := min(s.supply.rescued, 2*s.window.size()) + coldRequest
+	// Relays that deliver again keep their work, or a near origin would take it before the hunger had passed.
+	recovered := s.supply.food >= mostFood/2
 	// take moves objects from the end of a line, where the relays will come last.
 	take := func(line []*Want) []*Want {
 		for i := len(line) - 1; i >= 0 && s.originOwes < most; i-- {
@@ -28,6 +30,9 @@ func (s *Scheduler) rescue(c *choice) bool {
 			continue
 		}
 		job.stranded = take(job.stranded)
+		if recovered {
+			continue
+		}
 		for _, relay := range s.sources {
 			if job.lines[relay] = take(job.lines[relay]); len(job.lines[relay]) == 0 {
 				delete(job.lines, relay)
@@ -35,7 +40,7 @@ func (s *Scheduler) rescue(c *choice) bool {
 		}
 	}
 	for _, r := range s.requests {
-		if r.state != inLane || r.cancelled {
+		if r.state != inLane || r.cancelled || recovered {
 			continue
 		}
 		s.cede(r, most, c)

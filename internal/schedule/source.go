@@ -114,6 +114,7 @@ type Source struct {
 	stalledUntil   time.Time // it is asked only for what no other source holds
 	backoffUntil   time.Time // it is asked only after even the last resorts
 	bannedUntil    time.Time // its backoff is for lying, and nothing ends it early
+	shunnedUntil   time.Time // it has lied as a relay, and counts as stalled whatever else it does
 	wholeOnlyUntil time.Time // it is not asked for parts
 	singlyUntil    time.Time // it is asked for one object at a time
 	failedAt       time.Time

@@ -193,6 +193,35 @@ func TestALaggardIsTriedAgainLessAndLessOften(t *testing.T) {
 	c.expect(c.relays[0].lapses == 0, "it wasn't forgiven")
 }
 
+func TestALiarIsLeftAloneForAnHourUnlessItIsTheOnlyRelay(t *testing.T) {
+	for relays, wantAsked := range map[int]bool{1: true, 2: false} {
+		c := newCell(t, slices.Repeat([]float64{fastLink}, relays)...)
+		job := c.await(1, chunk)
+		spoiled := c.one()
+		c.end(Lied, spoiled)
+		c.play(job, time.Minute)
+		askedAfter := func(d time.Duration) bool {
+			c.now, c.asked = c.now.Add(d), nil
+			c.play(c.await(64, chunk), time.Minute)
+			return len(to(spoiled.Source, c.asked)) > 0
+		}
+		c.expect(askedAfter(50*time.Minute) == wantAsked, "among %d relays, it was asked: %v", relays, !wantAsked)
+		c.expect(askedAfter(time.Hour), "among %d relays, it was never asked again", relays)
+	}
+}
+
+func TestARescueEndsAtItsFirstObjectIfTheRelayHasRecovered(t *testing.T) {
+	c := newCell(t, fastLink)
+	job := c.await(64, chunk)
+	c.supply.hunger = patience + widening
+	c.play(job, time.Minute)
+	fromOrigin := 0
+	for _, r := range to(c.originNode, c.asked) {
+		fromOrigin += r.bytes
+	}
+	c.expect(job.Done() && fromOrigin <= chunk, "the origin was asked for %d objects of 64", fromOrigin/chunk)
+}
+
 func TestWhatARelayLacksIsAskedOfTheNext(t *testing.T) {
 	c := newCell(t, 0, 0)
 	c.await(1, chunk)
