@@ -88,6 +88,24 @@ func TestRangesAndObjectsAreExact(t *testing.T) {
 	})
 }
 
+func TestAnyChunksMayLackAPlainCopy(t *testing.T) {
+	s := newSite(t)
+	content := indexText(30000)
+	s.publish(files{"f": content})
+	random, copies := rand.New(rand.NewPCG(1, 2)), s.server.copies
+	for range 100 {
+		copies.Clear()
+		for _, chunk := range s.chunks("f") {
+			if ticket, _ := copies.Admit(0); random.IntN(3) > 0 {
+				copies.Add(ticket, []manifest.Chunk{chunk}, []byte(content[chunk.Offset:][:chunk.Size]))
+			}
+		}
+		from := random.IntN(len(content))
+		to := from + 1 + random.IntN(len(content)-from)
+		s.wantBody(s.do("/v/1/f", fmt.Sprintf("Range: bytes=%d-%d", from, to-1)), 206, content[from:to])
+	}
+}
+
 func TestAConnectionOutlastsADownloadFromThePacks(t *testing.T) {
 	s := newSite(t)
 	content := noise(1 << 20)

@@ -76,6 +76,17 @@ func TestAnHonestCrowdIsNotCutAndLeavesRoomForMirrors(t *testing.T) {
 	}
 }
 
+func TestTheLinkIsToldWhenThePortIsCrowded(t *testing.T) {
+	port := NewPort(Options{Connections: 160})
+	l := &lobby{table: port.table}
+	if l.ask(1, 100, uplink.Reading); port.Link.Crowded() {
+		t.Error("it is crowded with 30 places free")
+	}
+	if l.ask(1, 20, uplink.Reading); !port.Link.Crowded() {
+		t.Error("it isn't with 10")
+	}
+}
+
 func TestWaitingConnectionsGiveWayByWaste(t *testing.T) {
 	l := newLobby(100)
 	for range connsPerMirror {

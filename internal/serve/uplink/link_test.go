@@ -158,7 +158,20 @@ func TestRelayingGivesAFullLinkToReplication(t *testing.T) {
 	})
 }
 
+// bytesSource is a Source in memory.
+type bytesSource []byte
+
+func (s bytesSource) Lend(from, _ int, use func([]byte) int) error {
+	use(s[from:])
+	return nil
+}
+
 func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
+	wantPatience(t, (*Flow).Write)
+	wantPatience(t, func(f *Flow, p []byte) (int, error) { return f.WriteFrom(bytesSource(p), len(p)) })
+}
+
+func wantPatience(t *testing.T, write func(*Flow, []byte) (int, error)) {
 	for _, crowded := range []bool{false, true} {
 		testnet.Bubble(t, func(t *testing.T) {
 			near, far := net.Pipe()
@@ -177,7 +190,7 @@ func TestOnlyAReaderThatStopsIsCut(t *testing.T) {
 				}
 			}()
 			start := time.Now()
-			n, err := c.Write(make([]byte, 2*taken))
+			n, err := write(c, make([]byte, 2*taken))
 			if silence := time.Since(start) - taken*pause; n != taken || !errors.Is(err, os.ErrDeadlineExceeded) || silence < patience || silence > patience+writeCheck {
 				t.Errorf("crowded %v: cut after %d bytes and %v of silence: %v", crowded, n, silence, err)
 			}
