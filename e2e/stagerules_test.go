@@ -44,6 +44,19 @@ func TestALandingsOwnChangesMeetTheStages(t *testing.T) {
 	s.want("2\na", "slipway publish --from-stage s --delete 43/b --overwrite 2>&1; slipway ls --version 2 43")
 }
 
+func TestAFixFromAWorkingCopyLeavesWhatThatHasStagedUnderEmbargo(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo old >tree/f; slipway publish tree; mkdir tree/43; echo secret >tree/43/iso; slipway publish tree --stage f43; echo fix >tree/f")
+	for _, flags := range []string{"", "--overwrite", "--base 1", "--stage fixes", "--when-spread 0.9"} {
+		s.wantExit(3, "43/iso", "slipway publish tree "+flags)
+	}
+	s.wantExit(3, "43/iso", "echo respin >tree/43/iso; slipway publish tree")
+	s.want("2\nf", "slipway publish tree --exclude /43; slipway ls --version 2")
+	s.want("2\n3", "slipway publish tree --stage f43 --overwrite; slipway publish --from-stage f43")
+	s.want("4\nrespin", "echo next >tree/f; slipway publish tree; slipway cat --version 4 43/iso")
+}
+
 func TestABackupsStageUnderEmbargoCountsOverAnOlderLog(t *testing.T) {
 	d := newDisaster(t)
 	d.sh("mkdir secret; echo secret >secret/secret; slipway publish secret --stage secret; slipway backup saved")

@@ -55,6 +55,9 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 	if err := s.refuseUnknownDeletions(ctx, d, ticket.Version); err != nil {
 		return err
 	}
+	if err := s.refuseStaged(ctx, s.outbox.Copy, d); err != nil {
+		return err
+	}
 	// A recovery may have lost what the record takes as published.
 	recoveries, err := s.outbox.Recoveries(ticket.Version)
 	if err != nil {

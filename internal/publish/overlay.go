@@ -48,6 +48,9 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 				return err
 			}
 		}
+		if err := p.noteStage(wc); err != nil {
+			return err
+		}
 		if wc.Recorded() && p.Request.Stage == "" {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
@@ -94,6 +97,11 @@ func (o *overlay) read(ctx context.Context, d *draft) (err error) {
 func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) error {
 	if err := o.compareList(ctx, o.tree, d, ticket.Version); err != nil {
 		return err
+	}
+	if o.copy != nil {
+		if err := o.refuseStaged(ctx, o.copy.Copy, d); err != nil {
+			return err
+		}
 	}
 	return o.refuseRollback(ctx, d, ticket.Version)
 }

@@ -57,6 +57,7 @@ type Origin interface {
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
+	ReadStage(ctx context.Context, at control.StageRevision, read control.StageReader) error
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }
 

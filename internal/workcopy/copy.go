@@ -57,6 +57,7 @@ const (
 	outcomeName   = "resumed.json"
 	deletedName   = "resumed-deletions" // followed by .REQUEST.LIST
 	sparedName    = "spared.json"
+	stagedToName  = "staged-to.json"
 )
 
 // Options say which working copy to open.
