@@ -52,6 +52,10 @@ Responses now write the memory that they checked. That change alone, on the busy
 | 400 slow readers | 0.90 | 1.07 |
 | Four indexes | 0.41 | 0.49 |
 | 2,000 slow readers of an index | 1.22, in 152 MiB | 1.44, in 163 MiB |
+| 19,000 downloads, with `--size 1GB` (single runs) | 1.02, at 10 Gbit/s | 1.51 at 10 Gbit/s, and 1.65 at 9 |
+| A change's worst lag there | 0.37 s | 1.5 and 1.8 s |
+
+In that crowd most bytes are read twice. We guessed that larger second reads would save system calls: 72 KiB more gave 1.48, and 256 KiB more gave 1.84. Neither was kept.
 
 **Plain copies are files.** We first meant to keep decompressed chunks in the heap and let `--memory` size that. But the heap must give way to a crowd, which is when
 it is needed. A `memfd` has the same fault. Files cost disk writes, so those are held to 1 MiB/s after the first filling. With under 128 MiB of room there are none, and text costs 2.5.
