@@ -458,6 +458,7 @@ Those that had no page above.
 | [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
 | [`--keep-times` forgets expired versions while the first is retained](v6-kept-first-version-hides-history.md) | fixed |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
+| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | open |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed |
 
