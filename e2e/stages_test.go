@@ -153,8 +153,11 @@ func TestStagesHaveConflictsGrantsAndIDs(t *testing.T) {
 	// A working copy still has its changes to publish after their stage is dropped, and an id is free again.
 	s.want("1\nA new\nD old", "mv tree/old tree/new; slipway publish tree --stage w --id w; slipway stage show w")
 	s.sh("slipway stage drop w")
-	s.want("2\n2\nnew\nx\ny", "slipway publish tree --stage w --id w; slipway publish tree; slipway ls")
-	s.want("2", "slipway publish --from-stage w")
+	s.want("2", "slipway publish tree --stage w --id w")
+	s.wantExit(3, "wait in stage w", "slipway publish tree")
+	s.sh("slipway stage drop w; slipway publish --stage same --copy old=new --delete old --base 1")
+	s.want("2\nnew\nx\ny", "slipway publish tree; slipway ls")
+	s.want("2", "slipway publish --from-stage same")
 
 	s.sh("slipway revoke b")
 	s.wantExit(1, "stage drop s --revoked", "slipway publish --from-stage s")
