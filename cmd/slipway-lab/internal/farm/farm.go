@@ -32,6 +32,10 @@ type Options struct {
 	Packages string        // a folder of real packages, or ""
 	Disk     string        // a folder for all data
 	Out      string        // a folder for logs, or ""
+
+	Afar        bool    // the publishers are at the site farthest from the leader
+	LossPercent float64 // of the packets between sites, each way
+	Congestion  string  // every host's congestion control, or "" for the machine's
 }
 
 // The sites, as the publishers see them.
@@ -69,12 +73,18 @@ func Run(ctx context.Context, hub *network.Hub, o Options, names []string, out i
 		if err != nil {
 			return err
 		}
+		if o.Congestion != "" {
+			if err := host.SetCongestionControl(o.Congestion); err != nil {
+				return fmt.Errorf("choose %s: %w", o.Congestion, err)
+			}
+		}
 		hosts = append(hosts, host)
 	}
 	sites, err := network.NewSites(ctx, hosts...)
 	if err != nil {
 		return err
 	}
+	sites.SetLoss(o.LossPercent / 100)
 	for _, r := range rows {
 		byDefault := len(names) == 0 && (r.name != "import" || o.Packages != "")
 		if !byDefault && !slices.Contains(names, r.name) {
@@ -109,8 +119,14 @@ func (f *farm) measure(ctx context.Context, r row) (result string, err error) {
 	if err := f.start(ctx, r.sideBySide); err != nil {
 		return "", err
 	}
+	if f.Afar {
+		f.sites.Move(f.publishers, far)
+	}
 	if result, err = r.measure(f, ctx); err != nil {
 		return "", err
+	}
+	if f.LossPercent > 0 || f.Afar {
+		f.place(true) // or reading every file back would take minutes
 	}
 	return result, f.check(ctx)
 }

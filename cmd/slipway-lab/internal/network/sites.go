@@ -16,11 +16,12 @@ var siteRoundTrips = [SiteCount][SiteCount]time.Duration{
 	{150 * time.Millisecond, 120 * time.Millisecond, 0},
 }
 
-// Sites puts hosts in three places that are 80 to 150 ms apart, with no loss. Site 1 is
+// Sites puts hosts in three places that are 80 to 150 ms apart, with no loss at first. Site 1 is
 // the nearer to site 0. A host that is in no site is beside all.
 type Sites struct {
-	mu sync.RWMutex
-	of map[netip.Addr]int
+	mu   sync.RWMutex
+	of   map[netip.Addr]int
+	loss float64
 }
 
 // NewSites returns sites that last until ctx ends, and that these hosts can be moved to.
@@ -45,13 +46,20 @@ func (s *Sites) Move(h *Host, site int) {
 	s.of[h.Addr] = site
 }
 
+// SetLoss sets the chance that a packet between two sites is lost.
+func (s *Sites) SetLoss(chance float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.loss = chance
+}
+
 func (s *Sites) path(from, to netip.Addr) (delay time.Duration, loss float64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	a, fromSite := s.of[from]
 	b, toSite := s.of[to]
-	if !fromSite || !toSite {
+	if !fromSite || !toSite || a == b {
 		return 0, 0
 	}
-	return siteRoundTrips[a][b] / 2, 0
+	return siteRoundTrips[a][b] / 2, s.loss
 }
