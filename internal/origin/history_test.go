@@ -11,7 +11,6 @@ import (
 )
 
 func TestTimesAreKeptOnlyInFoldersThatNoVersionHasFilled(t *testing.T) {
-	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Retention: time.Second})
 	client := c.Client(c.AdminKey)
 	c.Publish(files{"a": "", "b": "", "c": "", "d": "", "used/deep/index": "old"})

@@ -32,7 +32,6 @@ type slowOrigin struct {
 
 // startSlowOrigin runs on the real clock, since the store's probe waits for a read on a lock.
 func startSlowOrigin(t *testing.T) *slowOrigin {
-	t.Parallel()
 	const pattern = "watched-pattern"
 	resumed := make(chan struct{})
 	o := &slowOrigin{resume: sync.OnceFunc(func() { close(resumed) })}

@@ -11,7 +11,6 @@ import (
 )
 
 func TestAnIDStandsForOneChangeAfterItsVersionHasExpired(t *testing.T) {
-	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})
 	client := c.Client(c.AdminKey)
 	job := func(built files) change {

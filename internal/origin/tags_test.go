@@ -20,7 +20,6 @@ import (
 
 // Builders add to a folder, and race to move all of it away and to tag the result, while versions expire and leaders lose their disks.
 func TestMovesAndTagsUnderLoadSurviveLeaders(t *testing.T) {
-	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Retention: time.Second})
 	ctx := t.Context()
 	var mu sync.Mutex

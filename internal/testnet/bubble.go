@@ -18,7 +18,8 @@ var bubbles struct {
 // A bubble's timers share one context in the race detector, which crashes if two
 // threads fire them at once (go.dev/issue/78156). So under the detector the
 // process has one thread for as long as any bubble runs. Races are still found,
-// since it judges by synchronization and not by timing.
+// since it judges by synchronization and not by timing. A cluster on the real clock
+// starves beside a busy bubble, so its test must not run in parallel with one.
 func Bubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	if raceDetector {
