@@ -88,6 +88,86 @@ The mended build was commit `2317602` on a slightly earlier base, with huge page
 | 25 files at 100 ms | 368 ms | 341 ms |
 | Peak memory of the publisher, the origin and the mirror, MiB | 714, 376, 171 | 751, 365, 177 |
 
+## 0.6.0 against 0.5.0
+Holders replaced the mesh, and the server and the commit path were rewritten. Each had been timed by itself, mostly on busy cores. Here the whole takes turns with
+0.5.0 (`9129fd3`), old first, on fresh 32-core AMD EPYC VMs. The new lab drove both. No run was a warm-up and none is left out, so the first pays for untouched memory.
+[Performance](../docs/performance.md) has the commands.
+
+### The Internet fleet of 24
+Three jobs ran side by side: the fleet on 12 cores, a 250 MB change and then the downloads on 12, and one origin and mirror on 8. The 250 MB are eight random files,
+published to an idle fleet of the same shape after three routine changes. A share is the time that the link needs over the time taken.
+
+| | 0.5.0 | `55fab52` |
+|---|---|---|
+| Lag p50, s | 1.208, 1.221, 1.215 | 1.080, 1.072, 1.091 |
+| p99 of 340 pairs | 1.829, 1.827, 1.948 | 1.584, 1.495, 1.560 |
+| Worst | 1.868, 1.991, 2.172 | 1.651, 1.601, 1.625 |
+| Acknowledged, median, ms | 85, 80, 84 | 81, 88, 86 |
+| CPU a publish, ms: gigabit relays | 383, 401, 391 | 225, 225, 212 |
+| Other relays | 309, 309, 307 | 115, 116, 122 |
+| Other fast mirrors | 203, 211, 205 | 104, 112, 106 |
+| Slow mirrors | 122, 125, 126 | 56, 58, 55 |
+| The origin's copies | 3.30, 3.25, 3.22 | 3.14, 3.13, 3.13 |
+| Sessions; none failed | 66, 72, 73 | 81, 92, 89 |
+| 250 MB at 100 Mbit/s: median share (slowest) | 0.93 (0.88), 0.93 (0.88), 0.93 (0.87) | 0.96 (0.88), 0.89 (0.81), 0.91 (0.78) |
+| At a gigabit | 0.23 (0.09), 0.21 (0.09), 0.23 (0.09) | 0.33 (0.11), 0.33 (0.14), 0.31 (0.13) |
+| CPU, s/GB | 22.3, 20.5, 19.9 | 8.2, 9.5, 9.3 |
+| The origin's copies | 2.83, 2.93, 2.92 | 3.26, 3.29, 3.31 |
+| The VM's wait for its host, s | 16, 14, 3 | 1, 1, 1 |
+
+The p99 fell by 15%, and CPU by two fifths to three fifths. Two earlier results didn't hold. We had 0.92 to 0.97 of a 100 Mbit/s link and 6.6 to 7.7 s/GB, and took both targets
+for met. Here both are missed, and two runs of three are behind 0.5.0 at 100 Mbit/s. The mesh's CPU is also a quarter above its earlier figure, so the setting probably explains the CPU.
+The share was not traced.
+
+### One origin and one mirror
+With 200,000 files. The eight-core runs are medians of 9 changes, and the others of 15, which is why their payloads differ.
+
+| | Eight cores, busy VM: 0.5.0 | `55fab52` | Idle VM: 0.5.0 | `3618e0e` |
+|---|---|---|---|---|
+| Import, s | 6.9, 5.28, 5.24 | 5.39, 4.99, 5.1 | 3.97, 4.45, 3.08 | 2.9, 2.82, 3.37 |
+| Copy, s | 3.23, 2.42, 2.19 | 2.31, 2.21, 2.2 | 2.36, 2.59, 2.25 | 1.98, 2.29, 2.42 |
+| Publish, ms | 144, 93, 98 | 97, 99, 111 | 124, 108, 106 | 110, 109, 107 |
+| Scan, ms | 1,200, 1,110, 1,090 | 729, 720, 720 | 538, 554, 517 | 410, 409, 456 |
+| Update, ms | 13.5, 8.3, 8.4 | 8.3, 9.9, 11.5 | 10.3, 9.3, 9.2 | 10.8, 10.3, 10.3 |
+| Its bytes for its payload, kB | 141 for 127 | the same | 345 for 332 | the same |
+| Free, ms | 46, 48, 42 | 45, 46, 44 | 52, 59, 50 | 51, 51, 56 |
+| The freeing alone, ms | 1.76, 2.09, 1.70 | **3.10, 2.88, 3.08** | 1.89, 2.43, 2.35 | **3.19, 3.57, 3.58** |
+| Restart, ms: mirror | 59, 54, 57 | 51, 47, 46 | 65, 67, 73 | 43, 34, 38 |
+| Origin | 82, 58, 60 | 40, 41, 48 | 79, 74, 69 | 50, 50, 49 |
+| Peak MiB: import | 399, 423, 434 | 430, 422, 422 | 607, 651, 610 | 626, 616, 647 |
+| Copy | 161, 166, 166 | 166, 167, 170 | 167, 169, 167 | 169, 167, 167 |
+| Publish | 51, 54, 59 | 58, 60, 60 | 60, 60, 58 | 63, 65, 61 |
+| Scan | 182, 190, 185 | 151, 146, 150 | 287, 305, 293 | 166, 167, 172 |
+| Origin | 283, 305, 303 | 278, 269, 267 | 332, 342, 352 | 303, 313, 302 |
+| Serving mirror | 91, 91, 91 | 56, 55, 54 | 106, 100, 99 | 71, 65, 66 |
+
+The freeing alone costs about 1.2 ms more in both settings, which is past the 15% that a figure may slip. The update's median is 19% worse in one and 11% in the other, with ranges that
+overlap or touch. Neither was traced. The scan was meant to undo 0.5.0's doubling, and takes 0.65 to 0.76 of its time, so it is probably still behind 0.4.0, which wasn't run.
+
+### Downloads without `sendfile`
+CPU s/GB of `55fab52`. Each run is `serving --size 1GB --runs 1`, so each has new files.
+
+| Load | Slipway | nginx |
+|---|---|---|
+| `small` | 42.1, 23.9, 42.1 | 14.2, 10.6, 15.3 |
+| `packages` | 0.671, 0.683, 0.650 | 0.372, 0.364, 0.369 |
+| `iso` | 0.618, 0.611, 0.659 | 0.319, 0.313, 0.316 |
+| `ranges` | 27.7, 28.5, 27.6 | 4.94, 5.04, 5.12 |
+| `indexes` | 0.463, 0.476, 0.493 | 0.349, 0.343, 0.348 |
+| `slow` | 1.12, 1.27, 1.09 | 0.091, 0.099, 0.100 |
+| `packages/tls` | 1.30, 1.34, 1.16 | 1.38, 1.56, 1.17 |
+| `packages/proxy` | 2.43, 2.33, 2.45 | 1.80, 1.31, 1.24 |
+| `crowd` | 1.49, 1.39, 1.37 | 0.199, 0.167, 0.165 |
+| `crowd` of 19,000, `3618e0e` | 2.01, 2.58, 2.35 | 0.60, 0.41, 0.62 |
+| Its MB/s | 827, 729, 811 | 1,250, 1,249, 1,250 |
+
+With `sendfile`, on another VM, packages cost 0.68 against nginx's 0.48, and the slow readers 1.23 against 0.24. So the ratios rose because nginx was cheaper here and the mirror wasn't.
+[Big mirrors](big-mirrors.md) has that change by itself. In a crowd the mirror also fetches changes, and slows its readers for them, while nginx only serves.
+
+### Larger fleets
+Only the new build ran these. With 100 mirrors on the Internet's paths, `3618e0e` had p90s of 2.23, 2.45 and 2.00 s, p99s of 3.03, 4.71 and 2.46, and worst lags of 3.18, 5.03 and 3.09.
+The lab delivered 22, 17 and 19% of packets late, at a peak of 28 or 29 cores. So these runs can't tell the design's tail from the machine's.
+
 ## The misses
 These are 0.2.0's.
 - **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
