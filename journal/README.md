@@ -35,6 +35,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [replication](replication.md) | Does a follower need three ways to get a publish, and how is a node divided? |
 | | [acknowledging](acknowledging.md) | Where do the milliseconds before an acknowledgement go? |
 | | [group-commit](group-commit.md) | How does an origin in three regions keep up with hundreds of builders? |
+| | [far-uploads](far-uploads.md) | Why is an upload to a far leader slow, and what would more connections gain? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
