@@ -78,3 +78,13 @@ func TestARecoveryKeepsTheStagesOfBothHistories(t *testing.T) {
 	d.origin.Nodes[0].Start()
 	d.want("a\nb", "slipway publish --from-stage a >&2; slipway publish --from-stage b >&2; slipway cat a; slipway cat b")
 }
+
+func TestARecoveryNamesTheStageThatLosesItsNameToAnother(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("mkdir a b; echo a >a/a; echo b >b/b; slipway publish a --stage s; slipway backup saved")
+	d.startOnBackup()
+	d.sh("slipway publish b --stage s")
+	d.origin.Nodes[0].Stop()
+	d.recover(true, "were set aside: s@1.", "--backup saved")
+}

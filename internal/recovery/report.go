@@ -41,8 +41,11 @@ type Report struct {
 
 	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
 	Stages     []string `json:"stages,omitempty"`
-	LostStages []string `json:"lost_stages,omitempty"` // LostTags have been deleted, since their versions could not be kept. The names stay taken.
-	LostTags   []string `json:"lost_tags,omitempty"`
+	LostStages []string `json:"lost_stages,omitempty"`
+	// SetAsideStages are in a log or backup, and are not kept as that has them.
+	SetAsideStages []string `json:"set_aside_stages,omitempty"`
+	// LostTags have been deleted, since their versions could not be kept. The names stay taken.
+	LostTags []string `json:"lost_tags,omitempty"`
 
 	// Takedowns are the orders that the log lacked.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
@@ -91,6 +94,11 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	for _, stage := range p.LostStages {
 		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
 	}
+	for _, stage := range p.SetAsideStages {
+		report.SetAsideStages = append(report.SetAsideStages, fmt.Sprint(stage.Name, "@", stage.Last))
+	}
+	slices.Sort(report.SetAsideStages)
+	report.SetAsideStages = slices.Compact(report.SetAsideStages)
 	for _, tag := range p.LostTags {
 		report.LostTags = append(report.LostTags, tag.Name)
 	}
@@ -171,6 +179,7 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
+	text.addIf(len(r.SetAsideStages) > 0, "These stages of another log or backup were set aside: %s. Stage again any of their changes that are neither published nor in a kept stage, unless they were dropped.", strings.Join(r.SetAsideStages, ", "))
 	text.addIf(len(r.LostStages) > 0, "No log or backup has these stages as they last were, so stage their changes again: %s. Any that was not spreading is unknown.", strings.Join(r.LostStages, ", "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
 }

@@ -29,6 +29,9 @@ type Plan struct {
 	Lost []string
 	// LostStages were spreading, and are at revisions that no log or backup has.
 	LostStages []checkpoint.Stage
+	// SetAsideStages are in a log or backup, and are not kept as that has them. Nothing
+	// tells an earlier state of a stage from one that another history made under its name.
+	SetAsideStages []state.Stage
 	// LostTags are those that it deletes, since their versions can't be kept.
 	LostTags []checkpoint.Tag
 	// Exports are the histories whose changes are left out of the head.

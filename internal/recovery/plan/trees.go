@@ -86,10 +86,10 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 			from = w.Account
 		}
 	}
-	found := from.Unmirrored.WithStagesOf(*d.log.Unmirrored)
+	found := p.mergeStages(*from.Unmirrored, *d.log.Unmirrored)
 	for _, w := range d.witnesses() {
 		if w.believed && w.Unmirrored != nil {
-			found = found.WithStagesOf(*w.Unmirrored)
+			found = p.mergeStages(found, *w.Unmirrored)
 		}
 	}
 	p.Unmirrored = found
@@ -112,6 +112,17 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 		}
 	}
 	return questions
+}
+
+// mergeStages adds the stages of another log or backup, and notes those that it can't.
+func (p *Plan) mergeStages(kept, other state.Unmirrored) state.Unmirrored {
+	kept = kept.WithStagesOf(other)
+	for _, stage := range other.Stages.Open {
+		if kept.Stages.Find(stage.Name).Tree != stage.Tree {
+			p.SetAsideStages = append(p.SetAsideStages, stage)
+		}
+	}
+	return kept
 }
 
 func (d *decision) checkContentWhole() error {
