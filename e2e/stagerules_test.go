@@ -88,3 +88,25 @@ func TestARecoveryNamesTheStageThatLosesItsNameToAnother(t *testing.T) {
 	d.origin.Nodes[0].Stop()
 	d.recover(true, "were set aside: s@1.", "--backup saved")
 }
+
+func TestASymlinkTellsNothingOfAStageOutsideTheGrant(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh(`mkdir -p tree/mine tree/a/b tree/a/secret fix/secret own/direct back/round; echo x | tee tree/a/secret/f fix/secret/f own/direct/f back/round/f
+		ln -s ../secret tree/mine/direct; ln -s ../secret/../mine tree/mine/round; ln -s ../secret/f tree/a/b/link
+		slipway publish tree; slipway grant publisher a --prefix mine -o a.key`)
+	probes := []string{"own --prefix mine", "back --prefix mine", "--copy a/b/link=mine/link"}
+	probe := func(args string) string {
+		return s.sh("slipway publish --key a.key --stage s --dry-run --overwrite %s 2>&1 || true", args)
+	}
+	before := map[string]string{}
+	for _, args := range probes {
+		before[args] = probe(args)
+	}
+	s.sh("slipway publish fix --stage s")
+	for _, args := range probes {
+		if after := probe(args); after != before[args] {
+			t.Errorf("%s said\n%s\nand once the folder was staged\n%s", args, before[args], after)
+		}
+	}
+}

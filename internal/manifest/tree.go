@@ -126,6 +126,11 @@ func (n *Node) linkFor(name string) int {
 // The entry's stamp is raised to that of any symlink on the way, since pointing
 // a link elsewhere changes what the path reads as.
 func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
+	return t.ResolveAvoiding(ctx, path, nil)
+}
+
+// ResolveAvoiding is [Tree.Resolve] in a tree without the paths that hidden reports, if that is set.
+func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(string) bool) (string, Entry, error) {
 	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
 	links := 0
 	linkStamp := int64(0)
@@ -144,6 +149,8 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 		case name == "..":
 			trail = trail[:len(trail)-1]
 			continue
+		case hidden != nil && hidden(Join(pathOfTrail(trail), name)):
+			return "", Entry{}, NoSuchPath(path)
 		}
 		e, err := t.Child(ctx, here, name)
 		switch {
@@ -167,13 +174,9 @@ func (t Tree) Resolve(ctx context.Context, path string) (string, Entry, error) {
 			linkStamp = max(linkStamp, e.Stamp)
 		}
 	}
-	names := make([]string, 0, 8)
-	for _, e := range trail[1:] {
-		names = append(names, e.Name)
-	}
 	found := trail[len(trail)-1]
 	found.Stamp = max(found.Stamp, linkStamp)
-	return strings.Join(names, "/"), found, nil
+	return pathOfTrail(trail), found, nil
 }
 
 // List yields the entries of dir whose names sort after the given one.
@@ -244,4 +247,13 @@ func sequence[T any](produce func(emit func(T) error) error) iter.Seq2[T, error]
 			yield(zero, err)
 		}
 	}
+}
+
+// pathOfTrail joins the names of the entries that lead down from the root.
+func pathOfTrail(trail []Entry) string {
+	names := make([]string, 0, 8)
+	for _, e := range trail[1:] {
+		names = append(names, e.Name)
+	}
+	return strings.Join(names, "/")
 }

@@ -64,7 +64,11 @@ func descend(ctx context.Context, tree manifest.Tree, path string) (_ manifest.I
 
 // resolve returns what a path leads to, with its own stamp, or else an absent entry.
 func resolve(ctx context.Context, tree manifest.Tree, path string) (manifest.Item, error) {
-	resolved, _, err := tree.Resolve(ctx, path)
+	return resolveAvoiding(ctx, tree, path, nil)
+}
+
+func resolveAvoiding(ctx context.Context, tree manifest.Tree, path string, hidden func(string) bool) (manifest.Item, error) {
+	resolved, _, err := tree.ResolveAvoiding(ctx, path, hidden)
 	if _, nowhere := errors.AsType[*manifest.NoPathError](err); nowhere {
 		return manifest.Item{}, nil
 	} else if err != nil {

@@ -195,7 +195,7 @@ func (r *relinked) checkReleasesIn(ctx context.Context, folder string) error {
 
 // resolveBoth returns what a path leads to before and after, and their real paths.
 func (r *relinked) resolveBoth(ctx context.Context, path string) (_ manifest.Change, places [2]string, _ error) {
-	before, oldErr := resolve(ctx, r.before, path)
-	after, newErr := resolve(ctx, r.after, path)
+	before, _, oldErr := r.resolveVisible(ctx, r.before, path)
+	after, _, newErr := r.resolveVisible(ctx, r.after, path) // the landing checks what is embargoed
 	return manifest.Change{Path: path, Old: before.Entry, New: after.Entry}, [2]string{before.Path, after.Path}, errors.Join(oldErr, newErr)
 }

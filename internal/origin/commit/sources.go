@@ -73,11 +73,11 @@ func (t *trial) refuseFileOverFolder(ctx context.Context, c manifest.Change) err
 // noteDangling names the copied symlinks whose targets can't be reached from their new place.
 func (t *trial) noteDangling(ctx context.Context) error {
 	for _, link := range t.Expansion.links {
-		target, err := asRead(ctx, t.after, link)
+		target, embargoed, err := t.resolveVisible(ctx, t.after, link)
 		if err != nil {
 			return err
 		}
-		if target.Kind == manifest.Absent {
+		if target.Kind == manifest.Absent && !embargoed {
 			t.result.Notes.Dangling.Add(link)
 		}
 	}

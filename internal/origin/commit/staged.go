@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -68,4 +69,13 @@ func MayRead(g control.Grant, c manifest.Change) bool { return permits(g, c) }
 // isEmbargoed reports whether the verdict must not depend on a path, since that would tell what a stage has there.
 func (t *trial) isEmbargoed(path string) bool {
 	return t.Stage != "" && !MayRead(t.Grant, manifest.Change{Path: path})
+}
+
+// resolveVisible follows a path's symlinks. It finds nothing if they lead to or through an embargoed path, and reports that.
+func (t *trial) resolveVisible(ctx context.Context, tree manifest.Tree, path string) (_ manifest.Item, embargoed bool, _ error) {
+	found, err := resolveAvoiding(ctx, tree, path, func(step string) bool {
+		embargoed = t.isEmbargoed(step) && !slices.ContainsFunc(t.Grant.Prefixes, func(prefix control.Path) bool { return manifest.Within(string(prefix), step) })
+		return embargoed
+	})
+	return found, embargoed, err
 }

@@ -54,9 +54,12 @@ func (t *trial) refuseReplacing(ctx context.Context, head manifest.Tree, link ma
 	if _, aboveScope := beneath(string(t.Scope), link.Path); aboveScope {
 		return refuseThroughSymlink(string(t.Scope), link)
 	}
-	target, err := resolve(ctx, head, link.Path)
+	target, embargoed, err := t.resolveVisible(ctx, head, link.Path)
 	if err != nil {
 		return err
+	}
+	if embargoed {
+		return refuse(fail.ErrUsage, "nothing was staged: %q is a symlink that leads out of this key's grant; to put a folder there, delete the symlink with --delete", link.Path)
 	}
 	if target.Kind != manifest.Dir {
 		return nil
