@@ -168,6 +168,20 @@ With `sendfile`, on another VM, packages cost 0.68 against nginx's 0.48, and the
 Only the new build ran these. With 100 mirrors on the Internet's paths, `3618e0e` had p90s of 2.23, 2.45 and 2.00 s, p99s of 3.03, 4.71 and 2.46, and worst lags of 3.18, 5.03 and 3.09.
 The lab delivered 22, 17 and 19% of packets late, at a peak of 28 or 29 cores. So these runs can't tell the design's tail from the machine's.
 
+The standard fleet of 600 had a publish every 6 s. An earlier build of 0.6.0 ran on another VM, so the columns are not a fair race.
+
+| | `0b344be` | `3618e0e` |
+|---|---|---|
+| Lag p50, s | 3.28, 1.74, 2.25 | 2.95, 2.38, 1.80 |
+| p99 | 7.84, 3.37, 2.56 | 4.64, 2.90, 2.12 |
+| Worst | | 4.81, 4.39, 2.79 |
+| The VM's wait for its host, s | 150, 90, 15 | 144, 67, 37 |
+| CPU a publish, ms: gigabit relays; other relays | | 259, 212, 193; 137, 131, 107 |
+| Sessions' p99, s; none failed | | 3.9, 2.2, 1.6 |
+| The origin's copies in the cold start | 12.4, 10.3, 11.5 | 5.4, 9.4, 7.6 |
+
+On both VMs the p99 fell with each run, as did the wait for the host. Even the best run misses 2.0 s.
+
 ## The misses
 These are 0.2.0's.
 - **Cold copy against rsync in shards:** 12.7 and 12.6 s against 8.3 and 9.0, in the same runs. We check every object's hash and seal one version, and it does
