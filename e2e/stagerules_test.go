@@ -110,3 +110,15 @@ func TestASymlinkTellsNothingOfAStageOutsideTheGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestAStagedFileThatTheHeadHadAlreadyIsNotLost(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("mkdir r; echo x | tee tree/lib tree/o tree/p r/lib r/app; slipway publish tree")
+	const stage = "tar -cC r . | slipway publish --tar - --stage s"
+	s.sh(stage + "; slipway publish --delete lib --base 1")
+	s.want("app\nlib\no\np", "slipway publish --from-stage s >&2; slipway ls --version 3")
+
+	s.sh(stage + "; mkdir fix; echo fix >fix/lib; slipway publish fix --base 3")
+	s.wantExit(3, "lib", "slipway publish --from-stage s")
+}

@@ -124,11 +124,14 @@ type Effect struct {
 	Head          commit.Head
 	Before, After object.ID
 	Asked         func(context.Context) commit.Changes
+	// HasBase is set if the request has one. What it names just as its base has it is then no wish of its own.
+	HasBase bool
 }
 
 // changes yields those that a revision must hold: the difference that its request made, and then the request's
 // claims. A claim is a change from an entry to itself, at a path that the request named, and that the stage had already
 // changed. Its publisher is told that the entry is saved, and the revision that it rests on may yet be dropped.
+// A request with no base also claims the files and symlinks that the head has already, since a version may yet remove those.
 //
 // Unless withAll is set, it leaves out the claims whose entries are in the difference too.
 func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool) commit.Changes {
@@ -138,7 +141,7 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 				return
 			}
 		}
-		if e.Before == e.Head.Tree {
+		if e.Before == e.Head.Tree && e.HasBase {
 			return
 		}
 		for c, err := range e.Asked(ctx) {
@@ -149,7 +152,9 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 				return entry
 			}
 			published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
-			claimed := !published.Same(before) && !published.Same(after) && (withAll || before.Same(after))
+			restsOnStage := !published.Same(before) && !published.Same(after)
+			restsOnHead := !e.HasBase && published.Same(after) && (after.Kind == manifest.File || after.Kind == manifest.Symlink)
+			claimed := (restsOnStage || restsOnHead) && (withAll || before.Same(after))
 			if (claimed || err != nil) && !yield(manifest.Change{Path: c.Path, Old: after, New: after}, err) {
 				return
 			}
