@@ -135,7 +135,9 @@ func (m *stageModel) send(ch change, by *control.Client) (outcome control.Outcom
 	if m.random.IntN(5) == 0 {
 		leader := m.c.Leader()
 		time.Sleep(time.Duration(m.random.IntN(100)) * time.Millisecond)
+		full := diskOf(leader).noNewPacks.Swap(false) // a stop, unlike a kill, flushes the store and reports a full disk
 		leader.Stop()
+		diskOf(leader).noNewPacks.Store(full)
 		leader.Start()
 		leader.AwaitVersion(m.version)
 	}
