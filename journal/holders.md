@@ -121,3 +121,17 @@ And these remain:
   might cure that, and weren't tried. A region with eight holders has little more than one part on each stream, so no part waits behind a lost one.
 - A far holder takes twice a near one's CPU, on parts of 14 kB.
 - A slow mirror takes 1 to 2% of a core, mostly in waking.
+
+## Tests that are looser than the mesh's
+
+A second model compared the tests of `schedule` and `fleet` with those that they replaced. It restored several limits, which had hidden three regressions. These still differ:
+
+| Behaviour | The mesh | Now |
+|---|---|---|
+| Relays that move when a holder dies | None | Up to 4 |
+| Three copies from the origin just after an election, or among three uneven relays | Required | Not required |
+| A relay that says "missing" | Passed over | Still asked for other objects |
+| When a starved mirror first asks the origin | 1.5 to 3 s | 3 s |
+| Objects that it asks of the origin beside a ready relay | None | One |
+| A slow relay's rest | 5 minutes | Up to 32 s |
+| Spares that are strong | All | 80% |

@@ -453,14 +453,46 @@ Those that had no page above.
 
 | Bug | State |
 |---|---|
-| [`recover` takes a version that expires meanwhile for damage](v6-recover-asks-about-expired-versions.md) | fixed |
-| [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
-| [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
-| [`--keep-times` forgets expired versions while the first is retained](v6-kept-first-version-hides-history.md) | fixed |
+| [A staged file lands though it is known to be damaged](damaged-staged-file-lands.md) | fixed |
+| [A fix from a working copy publishes what that has staged](fix-publishes-staged-release.md) | fixed |
+| [A write that was given up survived a takedown](given-up-write-survives-takedown.md) | fixed |
+| [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
+| [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | open |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
 | [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | open |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed |
+| [A recovery drops one of two stages with one name, and doesn't say so](recovery-drops-stage-unnamed.md) | fixed |
+| [A recovery loses a stage that its backup has](recovery-loses-backups-stage.md) | fixed |
+| [A refusal names staged paths outside the grant](refusal-names-embargoed-paths.md) | fixed |
+| [Three ways in which SIGHUP left a mirror unusable](reload-mistakes.md) | fixed |
+| [Staging a file again after its takedown is lifted shows it at its old path](restaged-bytes-show-at-old-path.md) | open |
+| [Wrong bytes under a right CRC were served for good](scrub-trusts-the-crc.md) | fixed |
+| [A response completed with bytes that changed after their check](sendfile-sends-unchecked-bytes.md) | fixed |
+| [Spreading a stage discloses the files that were dropped from it](spread-discloses-dropped-files.md) | fixed |
+| [Running a publish to a stage again fails, or doubles its size](stage-reruns.md) | fixed |
+| [Stages give a needless conflict, and three misleading answers](stage-rough-edges.md) | open |
+| [A stage doesn't hold the files that equal its publish's base](stage-with-base-omits-unchanged-files.md) | open |
+| [A fix can still publish a tree's staged changes](staged-changes-guard-has-gaps.md) | open |
+| [A release lacks a staged file that the head once had](staged-file-equal-to-head-is-lost.md) | fixed |
+| [A recovery lets a revoked key's staged changes land](suspended-keys-stage-lands.md) | fixed |
+| [A symlink confirms a guessed path under embargo](symlink-confirms-staged-path.md) | fixed |
+| [A takedown cut no download until earlier erasures had ended](takedown-waits-for-earlier-erasure.md) | fixed |
+| [A staged file lands though it has rotted unseen](unseen-damage-in-a-stage-lands.md) | open |
+| [Four dead ends in restoring](v6-backup-dead-ends.md) | fixed |
+| [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
+| [The first relay to be measured stays a holder among faster ones](v6-first-measured-relay-stays-promising.md) | fixed |
+| [Two relays could wait for each other after a change of plan](v6-holders-wait-for-each-other.md) | fixed |
+| [An install after a recovery leaves apt on the lost index](v6-install-keeps-lost-release.md) | fixed |
+| [`--keep-times` forgets expired versions while the first is retained](v6-kept-first-version-hides-history.md) | fixed |
+| [A relay that has lied is asked again after two minutes](v6-liar-is-back-in-two-minutes.md) | fixed |
+| [Takedowns that a recovery merges stop mirrors, or lapse](v6-merged-takedowns.md) | fixed |
+| [`recover` takes a version that expires meanwhile for damage](v6-recover-asks-about-expired-versions.md) | fixed |
+| [A starved mirror goes on at the origin after its relay has recovered](v6-rescue-outruns-recovered-relay.md) | fixed |
+| [A rotation or a theft discredits the backup](v6-rotation-discredits-backup.md) | fixed |
+| [A second recovery ignores late checkpoints](v6-second-recovery-ignores-late-checkpoints.md) | fixed |
+| [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
+| [A version stayed private after a restart](version-private-after-restart.md) | fixed |
 
 ## Limits, and what was once taken for one
 
