@@ -144,6 +144,21 @@ With 200,000 files. The eight-core runs are medians of 9 changes, and the others
 The freeing alone costs about 1.2 ms more in both settings, which is past the 15% that a figure may slip. The update's median is 19% worse in one and 11% in the other, with ranges that
 overlap or touch. Neither was traced. The scan was meant to undo 0.5.0's doubling, and takes 0.65 to 0.76 of its time, so it is probably still behind 0.4.0, which wasn't run.
 
+With `--stream --files 2000000 --bytes 2GB --index 1kB` there were only two turns each, on a host that grew busy. Memory is within 11% of 0.5.0's. Most times vary more between
+runs than between builds, so they show neither a loss nor its absence. Best against best, the copy, the update and the freeing are 27 to 30% worse, which needs a quiet rerun.
+
+| 2 million files | 0.5.0 | `3618e0e` |
+|---|---|---|
+| The VM's wait for its host, s | 1, 155 | 23, 66 |
+| Import, s | 33.3, 35.3 | 20.2, 29.2 |
+| Copy, s | 11.6, 16.8 | 14.7, 16.0 |
+| Publish, ms | 43, 66 | 76, 48 |
+| Update, ms | 8.3, 13.2 | 15.6, 10.8 |
+| Free; the freeing alone, ms | 50, 71; 1.9, 2.6 | 81, 50; 4.1, 2.4 |
+| Restart, ms: mirror; origin | 60, 92; 92, 118 | 118, 66; 88, 65 |
+| Peak MiB: import; copy | 730, 732; 170, 174 | 734, 735; 174, 173 |
+| Origin; serving mirror | 391, 388; 57, 57 | 402, 410; 63, 62 |
+
 ### Downloads without `sendfile`
 CPU s/GB of `55fab52`. Each run is `serving --size 1GB --runs 1`, so each has new files.
 
