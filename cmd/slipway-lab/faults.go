@@ -58,6 +58,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&o.UpgradeFrom, "upgrade-from", "", "start on this earlier `program`, and upgrade under load before the random faults")
 	flags.BoolVar(&o.Far, "far", false, "put the origin nodes in three regions, 80 to 150 ms apart")
 	flags.IntVar(&o.Farm, "farm", 0, "add this many `builders` that publish at the same moments, and strike leaders while they commit")
+	flags.BoolVar(&o.Stages, "stages", false, "add users of stages, tags, cp and mv, and strike leaders while a stage lands")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
 	flags.Lookup("child").Hidden = true
@@ -75,6 +76,9 @@ func newFaultsCommand() *cobra.Command {
 		}
 		if len(o.drills) == 0 {
 			o.drills = []string{""}
+		}
+		if o.Stages && o.UpgradeFrom != "" {
+			return errors.New("--stages can't be used with --upgrade-from")
 		}
 		if o.Farm > 0 && o.drills[0] != "" {
 			return errors.New("--farm can't be used with --drill")
@@ -166,7 +170,7 @@ func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
-			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), "--farm", fmt.Sprint(o.Farm)}}
+			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages)}}
 	if _, err := child.Output(ctx); err != nil {
 		return judge.Verdict{}, err
 	}

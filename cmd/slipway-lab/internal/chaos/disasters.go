@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -34,6 +34,7 @@ var disasters = []disaster{
 	{"backup", []int{1, 3}, drillRetention, (*drill).recoverFromBackup},
 	{"backup-alone", []int{1, 3}, drillRetention, (*drill).recoverWithoutMirrors},
 	{"backup-expired", []int{1, 3}, shortRetention, (*drill).recoverAfterExpiry},
+	{"backup-folder", []int{1, 3}, drillRetention, (*drill).recoverFromFolder},
 	{"old-disk", []int{1, 3}, drillRetention, (*drill).startOnBackups},
 	{"left-behind", []int{3, 5}, drillRetention, (*drill).leaveNodesBehind},
 	{"origin-down", []int{3}, drillRetention, (*drill).loseOrigin},
@@ -160,7 +161,7 @@ func (d *drill) recoverOnLaggard() error {
 	d.note(nodes[0], history.Wipe, "")
 	d.takenAway = nodes[:1]
 	d.wait(time.Second)
-	f, err := d.recoverOn(nodes[2], math.MaxUint64)
+	f, err := d.recoverOn(nodes[2], history.Everything)
 	if err != nil {
 		return err
 	}
@@ -204,6 +205,32 @@ func (d *drill) recoverFromBackup() error {
 		return err
 	}
 	d.ledger.Revisit(d.ctx, n.URL, owed)
+	return d.grow()
+}
+
+// recoverFromFolder loses every disk, and starts again from what the backup command wrote in two runs.
+func (d *drill) recoverFromFolder() (err error) {
+	dir := filepath.Join(d.Scratch, "backup-folder")
+	for range 2 {
+		if d.backedUp, err = d.cluster.Version(d.ctx, "backup", dir); err != nil {
+			return err
+		}
+		d.publishAWhile()
+	}
+	n := pick(d.lane, d.members)
+	if err := errors.Join(d.cutPower(d.members...), n.restore("")); err != nil {
+		return err
+	}
+	d.note(n, history.Wipe, "")
+	d.takenAway = d.members
+	d.fromBackup = true
+	f, err := d.recoverOn(n, max(d.backedUp, d.newestOffered(d.mirrors...)), "--backup", dir)
+	if err != nil {
+		return err
+	}
+	if err := d.finishRecovery(f); err != nil {
+		return err
+	}
 	return d.grow()
 }
 

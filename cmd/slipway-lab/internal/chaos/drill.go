@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,7 @@ type drill struct {
 
 	takenAway  []*node // the servers that the script has put out of a recovery's reach
 	fromBackup bool    // the recovery starts from an old disk
+	backedUp   uint64  // a version that every backup has
 }
 
 // upToAdvice is how "recover" says to go on without a version that nobody has whole.
@@ -165,6 +167,7 @@ func (d *drill) allMirrors() []*node { return append(slices.Clone(d.mirrors), d.
 // takeBackup copies a node's disk while it is stopped, and returns the newest version known to be on it.
 func (d *drill) takeBackup(n *node) (uint64, error) {
 	version := d.newestOffered(n)
+	d.backedUp = cmp.Or(d.backedUp, version)
 	d.stop(n)
 	d.note(n, history.Stop, "for a backup")
 	if err := errors.Join(n.backUp(), n.Start()); err != nil {
@@ -185,7 +188,10 @@ func (d *drill) newestOffered(nodes ...*node) (newest uint64) {
 // recoverOn runs "recover" on a node that is down, and starts it as the only member. The versions
 // up to kept must survive. It returns the fault, to be recorded with its end.
 func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault, error) {
-	f := history.Fault{Span: history.Span{Start: d.recorder.Now()}, Kind: history.Recover, Server: n.URL, Kept: kept}
+	f := history.Fault{Span: history.Span{Start: d.recorder.Now()}, Kind: history.Recover, Server: n.URL, Kept: kept, Logged: kept}
+	if d.fromBackup {
+		f.Logged = d.backedUp
+	}
 	command := n.Command
 	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
 	output, err := command.Output(d.ctx)

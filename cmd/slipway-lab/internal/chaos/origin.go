@@ -22,6 +22,9 @@ func (l *lane) breakOrigin() {
 	if l.Farm > 0 { // then it is every other episode
 		episodes = append(episodes, slices.Repeat([]func(){l.interruptWave}, len(episodes))...)
 	}
+	if l.Stages { // every third
+		episodes = append(episodes, slices.Repeat([]func(){l.interruptLanding}, len(episodes)/2)...)
+	}
 	for l.awaitCatchUp(l.members...) && l.next(300*time.Millisecond) {
 		pick(l, episodes)()
 		l.awaitPublishing()
@@ -74,11 +77,17 @@ func (l *lane) interruptUpload() {
 	heal()
 }
 
-// interruptWave takes the leader away, most often by a kill, while it commits a wave of the farm's publishes.
-func (l *lane) interruptWave() {
+// interruptWave takes the leader away while it commits a wave of the farm's publishes.
+func (l *lane) interruptWave() { l.interruptCommit(l.load.MidWave, 150*time.Millisecond) }
+
+// interruptLanding takes it away while a stage lands.
+func (l *lane) interruptLanding() { l.interruptCommit(l.load.Landing, 40*time.Millisecond) }
+
+// interruptCommit strikes the leader, most often by a kill, soon after a commit is seen to be under way.
+func (l *lane) interruptCommit(underWay func() bool, soon time.Duration) {
 	leader := l.shuffled(true)[0]
-	l.await(3*time.Second, l.load.MidWave)
-	l.sleep(pick(l, []time.Duration{time.Millisecond, 150 * time.Millisecond}))
+	l.await(3*time.Second, underWay)
+	l.sleep(pick(l, []time.Duration{time.Millisecond, soon}))
 	heal := l.strike(leader, pick(l, []history.FaultKind{history.Kill, pick(l, anyFault)}))
 	l.awaitPublishing()
 	heal()

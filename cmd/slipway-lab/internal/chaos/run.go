@@ -34,6 +34,7 @@ const (
 	folder      = "lab"
 	port, ports = 7000, "7000-7001"
 	mirrors     = 5
+	tagKeepers  = 2 // of the mirrors, with [Options.Stages]
 	retention   = 3 * time.Second
 	settle      = time.Minute
 )
@@ -49,6 +50,7 @@ type Options struct {
 	Drill  string // one of [Drills], in place of random faults
 	Far    bool   // the origin nodes are in three [network.Sites]
 	Farm   int    // builders that publish at the same moments, beside the usual publishers
+	Stages bool   // others use stages, tags, cp and mv
 	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
 	UpgradeFrom string
 	Scratch     string // a private tmpfs
@@ -103,6 +105,9 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	users := r.cluster.CLI
 	users.State = filepath.Join(o.Scratch, "users")
 	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm}
+	if o.Stages {
+		load.Stages, load.TagKeepers = true, urls(r.mirrors[:tagKeepers])
+	}
 	if script != nil {
 		return r.runDrill(ctx, load, script)
 	}
@@ -199,6 +204,9 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 			flags := limits
 			if n == r.mirrors[mirrors-1] { // a leaf, and slow enough to be caught midway
 				flags = slices.Concat(limits, []string{"--no-relay", "--download-limit", "20Mbit"})
+			}
+			if r.Stages && slices.Contains(r.mirrors[:tagKeepers], n) {
+				flags = slices.Concat(flags, []string{"--keep-tags"})
 			}
 			if r.unpinned {
 				flags = slices.Concat(flags, []string{"--unpinned", workload.UnpinnedPath + "=" + folder})

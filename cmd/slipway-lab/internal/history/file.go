@@ -20,6 +20,9 @@ type line struct {
 	Read     *Read     `json:"read,omitempty"`
 	Root     *Root     `json:"root,omitempty"`
 	Takedown *Takedown `json:"takedown,omitempty"`
+	StageAct *StageAct `json:"stage,omitempty"`
+	Probe    *Probe    `json:"probe,omitempty"`
+	Tagging  *Tagging  `json:"tagging,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Hiccup   *Hiccup   `json:"hiccup,omitempty"`
 	Incident *Incident `json:"incident,omitempty"`
@@ -61,6 +64,15 @@ func (r *Recorder) Root(server, text string) { r.write(line{Root: &Root{r.Now(),
 
 // Takedown records a takedown that has ended.
 func (r *Recorder) Takedown(t Takedown) { r.write(line{Takedown: &t}) }
+
+// StageAct records a command about a stage that has ended.
+func (r *Recorder) StageAct(act StageAct) { r.write(line{StageAct: &act}) }
+
+// Probe records the answer to a request by hash.
+func (r *Recorder) Probe(p Probe) { r.write(line{Probe: &p}) }
+
+// Tagging records a command about a tag that has ended.
+func (r *Recorder) Tagging(t Tagging) { r.write(line{Tagging: &t}) }
 
 // Fault records a fault that has ended.
 func (r *Recorder) Fault(f Fault) { r.write(line{Fault: &f}) }
@@ -112,6 +124,9 @@ func Load(path string) (*History, error) {
 		keep(&h.Reads, l.Read)
 		keep(&h.Roots, l.Root)
 		keep(&h.Takedowns, l.Takedown)
+		keep(&h.StageActs, l.StageAct)
+		keep(&h.Probes, l.Probe)
+		keep(&h.Taggings, l.Tagging)
 		keep(&h.Faults, l.Fault)
 		keep(&h.Hiccups, l.Hiccup)
 		keep(&h.Incidents, l.Incident)

@@ -20,6 +20,9 @@ type History struct {
 	Reads     []Read
 	Roots     []Root
 	Takedowns []Takedown
+	StageActs []StageAct
+	Probes    []Probe
+	Taggings  []Tagging
 	Faults    []Fault
 	Hiccups   []Hiccup
 	Incidents []Incident
@@ -73,13 +76,14 @@ const (
 	Corrupt     Outcome = "corrupt"     // 7
 	Unknown     Outcome = "unknown"     // 8
 	TakenDown   Outcome = "taken down"  // 9, 451
+	Preempted   Outcome = "preempted"   // 3 or 4, for a landing
 	Killed      Outcome = "killed"      // by the workload, before it answered
 	Silent      Outcome = "silent"      // no connection, or no response
 	CutOff      Outcome = "cut off"     // a response that ended early
 	Other       Outcome = "other"       // any other exit code, status or error
 )
 
-// Publish is one run of the publish or revert command.
+// Publish is one run of the publish, revert, cp or mv command.
 type Publish struct {
 	Span
 	Client string `json:"client,omitempty"` // the state folder, unless it was a new one
@@ -93,6 +97,12 @@ type Publish struct {
 	Old    Files  `json:"old,omitempty"`
 	Base   uint64 `json:"base,omitempty"`
 	Revert uint64 `json:"revert,omitempty"`
+	// Source is the version that a copy names.
+	Source uint64 `json:"source,omitempty"`
+	// A landing also has the changes of Stage, up to Revision. With WholeStage it named none, and was told which.
+	Stage      string `json:"stage,omitempty"`
+	Revision   uint64 `json:"revision,omitempty"`
+	WholeStage bool   `json:"whole_stage,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
 	Version uint64  `json:"version,omitempty"`
@@ -101,7 +111,7 @@ type Publish struct {
 
 // Decided reports whether the attempt got a verdict, so that no retry follows.
 func (p Publish) Decided() bool {
-	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired
+	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted
 }
 
 // Ask is how a read chose its version.
@@ -122,6 +132,8 @@ type Read struct {
 	Server  string `json:"server,omitempty"`
 	Ask     Ask    `json:"ask"`
 	Version uint64 `json:"version,omitempty"`
+	// Tag is the name that was asked for. Version is then the answer's, if there was one.
+	Tag string `json:"tag,omitempty"`
 	// Files is what came back, even if the read then failed.
 	Files Files `json:"files,omitempty"`
 	// All, unless empty, is a folder ("." for the run's) that Files claims to hold all of.
@@ -197,7 +209,12 @@ type Fault struct {
 	// A recovery must keep the versions up to Kept, and gave out numbers from Fresh on.
 	Kept  uint64 `json:"kept,omitempty"`
 	Fresh uint64 `json:"fresh,omitempty"`
+	// Logged is a version that an origin's disk or a backup in its reach had. Only those have stages.
+	Logged uint64 `json:"logged,omitempty"`
 }
+
+// Everything is what a recovery must keep that may lose nothing.
+const Everything = math.MaxUint64
 
 // Hiccup is a time in which the recorder's machine failed to run it.
 type Hiccup Span

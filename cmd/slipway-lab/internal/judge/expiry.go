@@ -32,7 +32,7 @@ func (t *trial) checkExpiry() {
 
 	for _, p := range t.Publishes {
 		if p.Outcome == history.Expired { // a revert needs the version before it too
-			t.checkAge(p.Tag, max(p.Base, max(p.Revert, 1)-1), p.End, 0)
+			t.checkAge(p.Tag, max(p.Base, p.Source, max(p.Revert, 1)-1), p.End, 0)
 		}
 	}
 	for _, r := range t.Reads {

@@ -35,6 +35,9 @@ const (
 	NoStall      Promise = "no stall"
 	Takedowns    Promise = "takedowns"
 	Unpinned     Promise = "an unpinned index finds its packages"
+	Stages       Promise = "a stage lands whole and once"
+	Embargo      Promise = "embargo"
+	Tags         Promise = "a tag keeps one version"
 	// Sound covers the recorded incidents: crashes, failed checks and the like.
 	Sound Promise = "sound servers"
 )
@@ -57,6 +60,10 @@ type Verdict struct {
 	Reads     int // files and versions that were checked
 	Expired   int // reads that were told so
 	Faults    map[history.FaultKind]int
+	StageActs map[history.StageVerb]int
+	// Withheld counts the refused requests for files under embargo, and Disclosed those that rightly got a staged file.
+	Withheld, Disclosed int
+	Tags                int
 	// LongestGap is the longest time without a decided publish. LongestStall is the
 	// longest in which the faults allowed one, and is zero if they aren't known.
 	LongestGap, LongestStall time.Duration
@@ -69,6 +76,8 @@ type trial struct {
 	verdict  Verdict
 	versions versions
 	faultsOf map[string][]history.Fault
+	// stageLandings has each acknowledged landing by its change, from the start of its first try.
+	stageLandings map[string]history.Publish
 }
 
 // Judge checks a history, whose events it sorts.
@@ -76,7 +85,7 @@ func Judge(h *history.History) Verdict {
 	slices.SortStableFunc(h.Reads, func(a, b history.Read) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(h.Publishes, func(a, b history.Publish) int { return cmp.Compare(a.Start, b.Start) })
 	t := &trial{History: h, faultsOf: map[string][]history.Fault{}}
-	t.verdict = Verdict{Publishes: map[history.Outcome]int{}, Faults: map[history.FaultKind]int{}}
+	t.verdict = Verdict{Publishes: map[history.Outcome]int{}, Faults: map[history.FaultKind]int{}, StageActs: map[history.StageVerb]int{}}
 	for _, f := range h.Faults {
 		t.faultsOf[f.Server] = append(t.faultsOf[f.Server], f)
 		t.verdict.Faults[f.Kind]++
@@ -84,6 +93,7 @@ func Judge(h *history.History) Verdict {
 	for _, incident := range h.Incidents {
 		t.fail(incident.At, Sound, "%s", incident.Text)
 	}
+	t.expandLandings()
 	if h.Drill != "" {
 		t.judgeDrill()
 	} else if t.buildVersions() {
@@ -94,6 +104,8 @@ func Judge(h *history.History) Verdict {
 		t.checkServers()
 		t.checkUnpinned()
 		t.checkTakedowns()
+		t.checkStages()
+		t.checkTags()
 		t.checkExpiry()
 		t.checkTime()
 	}
@@ -137,6 +149,9 @@ func (v Verdict) Summary() string {
 	if v.LongestStall > 0 {
 		text += fmt.Sprintf("longest wait of a publish while the origin had a quorum: %.1f s\nfaults: %s\n", v.LongestStall.Seconds(), tally(v.Faults))
 	}
+	if len(v.StageActs) > 0 {
+		text += fmt.Sprintf("stages: %s; by hash, %d requests refused under embargo and %d answered after it; %d tags\n", tally(v.StageActs), v.Withheld, v.Disclosed, v.Tags)
+	}
 	broken := map[Promise]int{}
 	for _, violation := range v.Violations {
 		broken[violation.Promise]++
@@ -161,6 +176,10 @@ func tally[K ~string](counts map[K]int) string {
 func (v *Verdict) Add(o Verdict) {
 	v.Violations = append(v.Violations, o.Violations...)
 	v.Excused = append(v.Excused, o.Excused...)
+	v.StageActs = sum(v.StageActs, o.StageActs)
+	v.Withheld += o.Withheld
+	v.Disclosed += o.Disclosed
+	v.Tags += o.Tags
 	v.Publishes = sum(v.Publishes, o.Publishes)
 	v.Faults = sum(v.Faults, o.Faults)
 	v.Versions += o.Versions

@@ -18,6 +18,8 @@ func (t *trial) judgeDrill() {
 	t.checkLedger()
 	t.checkClients()
 	t.checkServers()
+	t.checkStages()
+	t.checkTags()
 	t.checkOwedReads()
 	t.publishGaps()
 }
@@ -110,7 +112,7 @@ func (t *trial) checkOwedReads() {
 		if r.Outcome == history.OK || r.Outcome == history.Killed {
 			continue
 		}
-		if r.Final {
+		if r.Final && r.Tag == "" {
 			t.fail(r.End, Retention, "%s no longer gives version %d, which survived: %s", reader(r), r.Version, r.Error)
 		}
 		during := func(f history.Fault) bool {

@@ -126,7 +126,7 @@ func (t *trial) checkServers() {
 			offered.add(r.Server, r.Span, r.Version)
 		}
 	}
-	for _, r := range t.Reads {
+	for i, r := range t.Reads {
 		if r.Server == "" || r.Owed != 0 {
 			continue
 		}
@@ -143,7 +143,9 @@ func (t *trial) checkServers() {
 				t.fail(r.End, NeverBack, "%s offered %d, after %d at %.3f s", r.Server, r.Version, past.highest.version, past.highest.End.Seconds())
 			}
 		case history.NotHeld:
-			if owed {
+			if owed && t.isMirror(r.Server) && t.mayBeTagged(r.Version, r.End) {
+				t.Reads[i].Outcome = history.Expired // which is what it means, and checkExpiry judges
+			} else if owed {
 				t.fail(r.End, Whole, "%s doesn't hold %d, though it gave %d at %.3f s", r.Server, r.Version, served.version, served.End.Seconds())
 			}
 		case history.Unavailable, history.CutOff:

@@ -50,6 +50,11 @@ func (t *trial) checkTime() {
 	for _, wait := range t.publishWaits() {
 		t.verdict.LongestStall = max(t.verdict.LongestStall, t.checkWait(wait.Span, calms, PublishLimit, wait.Tag+" and its retries waited"))
 	}
+	for _, act := range t.StageActs {
+		if act.Verb == history.Add {
+			t.checkWait(act.Span, calms, PublishLimit, "an addition to "+act.Stage+" waited")
+		}
+	}
 	for _, r := range t.Reads {
 		if r.Client == "" || r.Restricted {
 			continue

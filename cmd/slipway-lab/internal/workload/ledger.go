@@ -46,6 +46,9 @@ func StartLedger(ctx context.Context, o Options) (*Ledger, error) {
 	l.publishers.Go(func() { l.add(publishing, l.actor("stateless adder"), true) })
 	l.publishers.Go(func() { l.addAndDelete(publishing, l.actor("deleter")) })
 	l.publishers.Go(func() { l.growCopy(publishing, l.actor("editor")) })
+	if o.Stages {
+		l.startStagers(publishing, ctx)
+	}
 	for _, server := range l.servers() {
 		l.readers.Go(func() { l.watch(ctx, l.actor(server).watcher(server)) })
 	}
@@ -226,8 +229,12 @@ func (l *Ledger) Expired(ctx context.Context, server string, version uint64) boo
 // of the servers once it offers the newest version, and stops.
 func (l *Ledger) Finish(ctx context.Context, servers []string) {
 	l.finish(ctx, func(ctx context.Context) {
+		if l.Stages {
+			l.landStages(ctx)
+		}
 		var auditing sync.WaitGroup
 		for _, server := range servers {
+			auditing.Go(func() { l.actor("tags "+server).auditTags(ctx, server) })
 			auditing.Go(func() { l.auditServer(ctx, server) })
 		}
 		auditing.Wait()

@@ -55,11 +55,8 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 		cli.State = a.scratch("state")
 		defer os.RemoveAll(cli.State)
 	}
-	if kill {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(a.Int64N(int64(killWithin+a.pipeTakes))))
-		defer cancel()
-	}
+	ctx, cancel := a.mortal(ctx, kill)
+	defer cancel()
 	cmd := command(cli, append(args, "-m", p.Tag)...)
 	cmd.Stdin = newPipe(stdin, a.pipeTakes)
 
@@ -73,6 +70,9 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	p.End = a.Recorder.Now()
 	p.Outcome, p.Error = commandOutcome(ctx, err)
 	p.Version = number(output)
+	if p.Stage != "" {
+		readLanding(&p, output)
+	}
 	if p.Version != 0 && p.Outcome == history.Killed {
 		p.Outcome = history.OK
 		p.Error = ""

@@ -212,8 +212,12 @@ func (w *Workload) audit(ctx context.Context, servers []string) {
 		w.Recorder.Incident("the head could not be read in full within %v of the end", w.Settle)
 		return
 	}
+	if w.Stages {
+		a.getStage(ctx, farmStage)
+	}
 	var auditing sync.WaitGroup
 	for _, server := range servers {
+		auditing.Go(func() { w.actor("tags "+server).auditTags(ctx, server) })
 		auditing.Go(func() { w.actor("auditor "+server).auditServer(ctx, server, head, files) })
 		auditing.Go(func() { w.actor("takedowns "+server).auditTakedowns(ctx, server, head) })
 		auditing.Go(func() { w.actor("expiry "+server).auditExpiry(ctx, server, w.longAcked.Load()) })

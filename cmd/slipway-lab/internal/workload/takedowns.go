@@ -28,9 +28,7 @@ func (a *actor) withdraw(ctx context.Context) {
 		if a.publishLasting(ctx, tree{name: content}) == 0 {
 			return
 		}
-		a.mu.Lock()
-		a.withdrawn[name] = content
-		a.mu.Unlock()
+		a.noteWithdrawn(name, content)
 		order, id := a.takeDown(ctx, name, content)
 		a.Recorder.Takedown(order)
 		if id == 0 {
@@ -38,7 +36,14 @@ func (a *actor) withdraw(ctx context.Context) {
 		}
 		a.cat(ctx, a.Acked(), name)
 		a.publishAgain(ctx, name+"-again", content)
+		a.copyErased(ctx, name)
 	}
+}
+
+func (w *Workload) noteWithdrawn(name string, content []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.withdrawn[name] = content
 }
 
 // withdrawAndLift keeps taking a file down and bringing it back under another name. The first
@@ -59,18 +64,26 @@ func (a *actor) withdrawAndLift(ctx context.Context) {
 	}
 }
 
-// restore lifts an order, and returns the version that has the bytes again, or 0.
-func (a *actor) restore(ctx context.Context, id uint64, name string, content []byte) (version uint64) {
+// lift runs the command until it succeeds, and reports whether it did.
+func (a *actor) lift(ctx context.Context, id uint64) bool {
 	for {
 		_, err := command(a.cli, "takedown", "--lift", fmt.Sprint(id)).Output(ctx)
 		if err == nil {
-			break
+			return true
 		}
 		if !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.Incident("order %d was never lifted: %v", id, err)
-			return 0
+			return false
 		}
 	}
+}
+
+// restore lifts an order, and returns the version that has the bytes again, or 0.
+func (a *actor) restore(ctx context.Context, id uint64, name string, content []byte) (version uint64) {
+	if !a.lift(ctx, id) {
+		return 0
+	}
+	a.copyErased(ctx, name)
 	again := path.Join(restoredDir, path.Base(name))
 	if a.IntN(2) == 0 {
 		a.deleteLasting(ctx, name)
@@ -107,13 +120,13 @@ func (a *actor) deleteLasting(ctx context.Context, name string) {
 }
 
 // takeDown runs the command until it succeeds, at once or a second later. The ID is 0 if it never did.
-func (a *actor) takeDown(ctx context.Context, name string, content []byte) (order history.Takedown, id uint64) {
+func (a *actor) takeDown(ctx context.Context, name string, content []byte, flags ...string) (order history.Takedown, id uint64) {
 	if a.IntN(2) == 0 {
 		a.rest(ctx, time.Second)
 	}
 	order = history.Takedown{Span: history.Span{Start: a.Recorder.Now(), End: history.Never}, Digest: history.Digest(content)}
 	for {
-		output, err := command(a.cli, "takedown", a.inFolder(name), "--reason", "a drill", "--json").Output(ctx)
+		output, err := command(a.cli, append([]string{"takedown", a.inFolder(name), "--reason", "a drill", "--json"}, flags...)...).Output(ctx)
 		var report struct {
 			ID      uint64
 			Servers []struct{ Name, State string }
@@ -175,6 +188,9 @@ func (a *actor) auditTakedowns(ctx context.Context, server string, head uint64) 
 	w := a.watcher(server)
 	defer w.http.CloseIdleConnections()
 	for name := range a.Withdrawn() {
+		if path.Dir(name) == stagedDir { // it is in no version
+			continue
+		}
 		for {
 			var read history.Read
 			w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", head, w.inFolder(name)), "")

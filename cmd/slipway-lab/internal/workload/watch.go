@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -97,7 +98,11 @@ func (w *watcher) get(ctx context.Context, read *history.Read, path, byteRange s
 }
 
 // send makes a request, and fills in the read's server, times and outcome. It returns nothing unless that is OK.
-func (w *watcher) send(ctx context.Context, read *history.Read, method, path string, fields http.Header) (body []byte, _ *reply) {
+func (w *watcher) send(ctx context.Context, read *history.Read, method, path string, fields http.Header) ([]byte, *reply) {
+	return w.sendBody(ctx, read, method, path, fields, nil)
+}
+
+func (w *watcher) sendBody(ctx context.Context, read *history.Read, method, path string, fields http.Header, sent []byte) (body []byte, _ *reply) {
 	if read.Server == "" {
 		read.Server = w.server
 		read.Start = w.Recorder.Now()
@@ -108,7 +113,7 @@ func (w *watcher) send(ctx context.Context, read *history.Read, method, path str
 			read.Outcome = history.Killed
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, method, w.server+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, w.server+path, bytes.NewReader(sent))
 	if err != nil {
 		read.Outcome = history.Other
 		read.Error = err.Error()
@@ -257,7 +262,7 @@ func (a *actor) auditExpiry(ctx context.Context, server string, below uint64) {
 		read := history.Read{Ask: history.Named, Version: version}
 		w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(editedPath(0))), "0-7")
 		w.Recorder.Read(read)
-		if read.Outcome == history.Expired || read.Outcome == history.NotHeld {
+		if read.Outcome == history.Expired || read.Outcome == history.NotHeld || a.tags.keep(version) {
 			version++
 		} else if !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.Incident("%s hadn't let version %d expire within %v of the end", server, version, a.Settle)

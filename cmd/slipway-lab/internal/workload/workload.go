@@ -40,6 +40,9 @@ type Options struct {
 	Mounts bool
 	// Farm is how many more builders publish, all at the same moments.
 	Farm int
+	// Stages adds users of stages, tags, cp and mv. It needs the admin's key. TagKeepers are the mirrors that keep tagged versions.
+	Stages     bool
+	TagKeepers []string
 }
 
 // Workload is a run's publishers and clients.
@@ -53,6 +56,8 @@ type Workload struct {
 
 	importBegan atomic.Int64 // on the recorder's clock
 	farm        farm
+	staging     staging
+	tags        tags
 
 	mu        sync.Mutex
 	acked     uint64
@@ -85,6 +90,9 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	w.publishers.Go(func() { w.actor("mover").moveSuites(publishing) })
 	for i := range o.Farm {
 		w.publishers.Go(func() { w.actor(fmt.Sprint("farm-", i)).buildInFarm(publishing, i%2 == 0) })
+	}
+	if o.Stages {
+		w.startStagers(publishing, ctx)
 	}
 	if o.Takedowns {
 		w.publishers.Go(func() { w.actor("withdrawer").withdraw(publishing) })

@@ -1,0 +1,150 @@
+package judge_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
+)
+
+// stage adds a command that succeeded, and returns it for editing until the next is added.
+func (s *story) stage(when float64, verb history.StageVerb, revision uint64, got files) *history.StageAct {
+	s.StageActs = append(s.StageActs, history.StageAct{Span: at(when, when+0.05), Stage: "s", Verb: verb, Revision: revision, Files: got, Outcome: history.OK})
+	return &s.StageActs[len(s.StageActs)-1]
+}
+
+// landStage adds a landing, which is refused if version is 0.
+func (s *story) landStage(when float64, tag string, revision, version uint64) *history.Publish {
+	p := s.publish(at(when, when+0.1), tag, history.Preempted, version, nil, files{"index of " + tag: "i"})
+	p.Stage, p.Revision = "s", revision
+	if version != 0 {
+		p.Outcome = history.OK
+		s.land(tag)
+	}
+	return p
+}
+
+func (s *story) giveByHash(when float64, digest string) {
+	s.Probes = append(s.Probes, history.Probe{Span: at(when, when+0.01), Server: "o1", Digest: digest, Given: true})
+}
+
+// tag makes the tag "t", or with version 0 deletes it.
+func (s *story) tag(when float64, version uint64) {
+	s.Taggings = append(s.Taggings, history.Tagging{Span: at(when, when+0.05), Name: "t", Version: version, Delete: version == 0, Outcome: history.OK})
+}
+
+type forgery struct {
+	name string
+	want judge.Promise // or none
+	edit func(s *story)
+}
+
+func judgeEach(t *testing.T, begin func() *story, forgeries []forgery) {
+	for _, f := range forgeries {
+		t.Run(f.name, func(t *testing.T) {
+			s := begin()
+			f.edit(s)
+			verdict := judge.Judge(&s.History)
+			caught := slices.ContainsFunc(verdict.Violations, func(v judge.Violation) bool { return v.Promise == f.want })
+			if !caught && (f.want != "" || len(verdict.Violations) > 0) {
+				t.Errorf("want %q broken, and got:\n%v", f.want, verdict)
+			}
+		})
+	}
+}
+
+// staged has three revisions, of which two have landed as version 4.
+func staged() *story {
+	s := sound()
+	s.FaultsKnown = false
+	s.stage(3, history.Add, 1, files{"x": "x1"})
+	s.stage(3.1, history.Add, 2, files{"y": "y1"})
+	s.stage(3.2, history.Add, 3, files{"z": "z1"})
+	s.landStage(4, "lab/4.1", 2, 4)
+	return s
+}
+
+func TestStages(t *testing.T) {
+	const ok, named = history.OK, history.Named
+	judgeEach(t, staged, []forgery{
+		{"sound", "", func(s *story) {
+			s.stage(3.5, history.Get, 3, files{"x": "x1", "y": "y1", "z": "z1"})
+			s.stage(5, history.Get, 3, files{"z": "z1"})
+			s.read(5, "c", named, 4, ok, files{"a": "a2", "x": "x1", "y": "y1", "index of lab/4.1": "i"}).All = "."
+			s.giveByHash(5, "y1")
+			s.landStage(6, "lab/5.1", 2, 0)
+		}},
+		{"half landed", judge.OneVersion, func(s *story) { s.read(5, "m", named, 4, ok, files{"y": ""}) }},
+		{"a path before its landing", judge.OneVersion, func(s *story) { s.read(3.5, "m", named, 3, ok, files{"x": "x1"}) }},
+		{"a later revision landed too", judge.RightBytes, func(s *story) { s.read(5, "m", named, 4, ok, files{"z": "z1"}) }},
+		{"a later revision lost", judge.Saved, func(s *story) { s.stage(5, history.Get, 0, nil).Outcome = history.NotFound }},
+		{"a stale read", judge.Saved, func(s *story) { s.stage(3.5, history.Get, 2, files{"x": "x1", "y": "y1"}) }},
+		{"landed and still staged", judge.Stages, func(s *story) { s.stage(5, history.Get, 3, files{"y": "y1", "z": "z1"}) }},
+		{"landed twice", judge.Stages, func(s *story) { s.landStage(5, "lab/5.1", 2, 5) }},
+		{"all of it, less a revision", judge.Stages, func(s *story) { s.Publishes[len(s.Publishes)-1].WholeStage = true }},
+		{"refused for no rival", judge.Stages, func(s *story) { s.landStage(5, "lab/5.1", 3, 0) }},
+		{"a forbidden landing", judge.Stages, func(s *story) { s.stage(5, history.Misland, 3, nil) }},
+		{"one number for two additions", judge.Stages, func(s *story) { s.stage(5, history.Add, 3, files{"w": "w1"}) }},
+		{"a revoked key's file landed", judge.RightBytes, func(s *story) {
+			s.stage(5, history.Add, 4, files{"w": "w1"}).Key = "thief"
+			s.stage(6, history.Drop, 0, nil).Key = "thief"
+			s.landStage(7, "lab/5.1", 5, 5)
+			s.read(8, "m", named, 5, ok, files{"z": "z1", "w": "w1"})
+		}},
+		{"by hash, before it landed", judge.Embargo, func(s *story) { s.giveByHash(3.5, "x1") }},
+		{"by hash, beside what landed", judge.Embargo, func(s *story) { s.giveByHash(5, "z1") }},
+		{"by hash, before it was spread", judge.Embargo, func(s *story) { s.giveByHash(5, "z1"); s.stage(6, history.Spread, 0, nil) }},
+		{"by hash, once it was spread", "", func(s *story) { s.stage(5, history.Spread, 0, nil); s.giveByHash(6, "z1") }},
+	})
+}
+
+func TestTags(t *testing.T) {
+	const ok, named, expired = history.OK, history.Named, history.Expired
+	tagged := func() *story {
+		s := sound()
+		s.FaultsKnown = false
+		s.tag(3, 2)
+		return s
+	}
+	judgeEach(t, tagged, []forgery{
+		{"sound", "", func(s *story) {
+			s.read(30, "o1", named, 2, ok, files{"b": "b1"}).Tag = "t"
+			s.read(30, "m", named, 2, history.NotHeld, nil)
+			s.tag(40, 0)
+			s.read(41, "o1", named, 0, expired, nil).Tag = "t"
+			s.read(51, "o1", named, 2, expired, nil)
+		}},
+		{"made for a second version", judge.Tags, func(s *story) { s.tag(4, 3) }},
+		{"made again", judge.Tags, func(s *story) { s.tag(4, 0); s.tag(5, 2) }},
+		{"read as a second version", judge.Tags, func(s *story) { s.read(4, "m", named, 3, ok, nil).Tag = "t" }},
+		{"expired by name", judge.Tags, func(s *story) { s.read(30, "m", named, 0, expired, nil).Tag = "t" }},
+		{"expired by number", judge.Tags, func(s *story) { s.read(30, "o1", named, 2, expired, nil) }},
+		{"expired with its tag", judge.Tags, func(s *story) { s.tag(40, 0); s.read(41, "o1", named, 2, expired, nil) }},
+		{"let go early by a mirror", judge.Retention, func(s *story) { s.read(5, "m", named, 2, history.NotHeld, nil) }},
+		{"gone at the end", judge.Tags, func(s *story) {
+			r := s.read(30, "m", named, 0, history.NotHeld, nil)
+			r.Tag, r.Final = "t", true
+		}},
+	})
+}
+
+func TestWhatARecoveryMayForget(t *testing.T) {
+	lost := func() *story {
+		s := sound()
+		s.Drill, s.FaultsKnown, s.Reads = "backup", false, nil
+		s.stage(0.5, history.Add, 1, files{"x": "x1"})
+		s.stage(9, history.Get, 0, nil).Outcome = history.NotFound
+		return s
+	}
+	recoverFrom := func(logged uint64) func(*story) {
+		return func(s *story) {
+			s.Faults = append(s.Faults, history.Fault{Span: at(5, 6), Kind: history.Recover, Kept: 3, Logged: logged, Fresh: 1000})
+		}
+	}
+	judgeEach(t, lost, []forgery{
+		{"an addition after the backup", "", recoverFrom(1)},
+		{"one before it", judge.Saved, recoverFrom(3)},
+		{"one that a survivor has", judge.Saved, recoverFrom(history.Everything)},
+	})
+}
