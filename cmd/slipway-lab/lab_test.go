@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -49,9 +48,9 @@ func TestCommands(t *testing.T) {
 	}
 	report := func(t *testing.T, out string) (r fleet.Report) {
 		t.Helper()
-		text, err := os.ReadFile(filepath.Join(dir, out, "report.json"))
-		if err != nil || json.Unmarshal(text, &r) != nil {
-			t.Fatalf("%v: %s", err, text)
+		r, err := fleet.ReadReport(filepath.Join(dir, out))
+		if err != nil {
+			t.Fatal(err)
 		}
 		return r
 	}
@@ -96,6 +95,8 @@ func TestCommands(t *testing.T) {
 		}
 		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
 		shell(t, "slipway-lab faults --drill survivors,backup,backup-expired --parallel 2 --out drills")
+		shell(t, "slipway-lab faults --stages --seed 3 --for 8s --out stages")
+		shell(t, "slipway-lab faults --stages --drill backup-folder --out staged-drill")
 	})
 
 	t.Run("farm", func(t *testing.T) {
@@ -134,6 +135,12 @@ func TestCommands(t *testing.T) {
 		const internet = " --internet --loss 0 --seed 1 --mirrors 5 --files 50 --index 10kB --change small --count 1 --warm-up 0"
 		shell(t, "slipway-lab fleet --sessions 3600 --out internet"+internet)
 		wantFar("internet", 0.075)
+
+		shell(t, "slipway-lab release-day --loss 0 --seed 1 --mirrors 4 --files 50 --index 10kB --builders 3 --release-files 100 --sessions 7200 --warm-up 0 --interval 2s --fixes-after 1 --outage 1s --out day")
+		if day := report(t, "day").Release; day.Builders.Never > 0 || day.HashesRefused == 0 || day.Audited <= 100 {
+			t.Errorf("release day left something unchecked:\n%v", day)
+		}
+
 		if exec.Command("/usr/bin/python3", "-c", "import libtorrent").Run() != nil {
 			t.Skip("the swarm needs python3-libtorrent")
 		}

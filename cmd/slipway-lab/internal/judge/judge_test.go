@@ -90,11 +90,7 @@ func TestJudge(t *testing.T) {
 		s.land("lab/5.1")
 		s.publish(at(3.5, 3.6), "lab/4.2", ok, 4, files{"b": "b1"}, files{"b": ""})
 	}
-	tests := []struct {
-		name string
-		want judge.Promise // or none
-		edit func(s *story)
-	}{
+	tests := []forgery{
 		{"sound", "", func(*story) {}},
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},
@@ -206,17 +202,7 @@ func TestJudge(t *testing.T) {
 			s.read(14, "m", newest, 3, ok, nil)
 		}},
 	}
-	for _, test := range tests {
-		t.Run(test.name, func(t *testing.T) {
-			s := sound()
-			test.edit(s)
-			verdict := judge.Judge(&s.History)
-			broken := slices.ContainsFunc(verdict.Violations, func(v judge.Violation) bool { return v.Promise == test.want })
-			if test.want == "" && len(verdict.Violations) > 0 || test.want != "" && !broken {
-				t.Errorf("want %q broken, and got:\n%v", test.want, verdict)
-			}
-		})
-	}
+	judgeEach(t, sound, tests)
 }
 
 // FuzzJudge checks that any file is either refused or judged.

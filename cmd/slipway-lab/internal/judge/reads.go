@@ -153,7 +153,9 @@ func (t *trial) checkServers() {
 				t.fail(r.End, Whole, "%s, with no fault, failed a read of %d, which it had offered: %s", r.Server, r.Version, r.Error)
 			}
 		case history.Other, history.NotFound:
-			t.fail(r.End, ClearErrors, "%s: %s", r.Server, r.Error)
+			if r.Outcome == history.Other || r.Tag == "" { // see checkTags
+				t.fail(r.End, ClearErrors, "%s: %s", r.Server, r.Error)
+			}
 		}
 	}
 }

@@ -118,6 +118,7 @@ func TestTags(t *testing.T) {
 		{"made for a second version", judge.Tags, func(s *story) { s.tag(4, 3) }},
 		{"made again", judge.Tags, func(s *story) { s.tag(4, 0); s.tag(5, 2) }},
 		{"read as a second version", judge.Tags, func(s *story) { s.read(4, "m", named, 3, ok, nil).Tag = "t" }},
+		{"forgotten", judge.Tags, func(s *story) { s.read(4, "o1", named, 0, history.NotFound, nil).Tag = "t" }},
 		{"expired by name", judge.Tags, func(s *story) { s.read(30, "m", named, 0, expired, nil).Tag = "t" }},
 		{"expired by number", judge.Tags, func(s *story) { s.read(30, "o1", named, 2, expired, nil) }},
 		{"expired with its tag", judge.Tags, func(s *story) { s.tag(40, 0); s.read(41, "o1", named, 2, expired, nil) }},

@@ -43,10 +43,14 @@ func (t *trial) checkTags() {
 		if r.Outcome == history.OK {
 			checkMeaning(r.End, reader(r), r.Tag, r.Version)
 		}
+		_, known := made[r.Tag]
+		if known && r.Outcome == history.NotFound {
+			t.fail(r.End, Tags, "%s has lost %s: %s", reader(r), r.Tag, r.Error)
+		}
 		if r.Outcome != history.Expired {
 			continue
 		}
-		if _, known := made[r.Tag]; known && r.End < deletion(r.Tag).Start {
+		if known && r.End < deletion(r.Tag).Start {
 			t.fail(r.End, Tags, "%s said that %s has expired: %s", reader(r), r.Tag, r.Error)
 		}
 		v := t.versions.get(r.Version)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
@@ -49,7 +50,7 @@ func TestMixedIndexesAreCaught(t *testing.T) {
 }
 
 func TestWhenARunCounts(t *testing.T) {
-	for failure, counts := range map[error]bool{nil: true, errors.New("refused"): true, errMixed: false, errWentBack: false} {
+	for failure, counts := range map[error]bool{nil: true, errors.New("refused"): true, errMixed: false, errWentBack: false, errEarly: false} {
 		if err := newReport(append(make([]Session, 999), Session{Err: failure})).Err(); (err == nil) != counts {
 			t.Errorf("with %v in a thousand: %v", failure, err)
 		}
@@ -108,5 +109,15 @@ func TestABacklogIsBoundedAndMakesNoNewClients(t *testing.T) {
 		if _, err := us.admit(returning); err != nil {
 			t.Errorf("returning %v, after one ended: %v", returning, err)
 		}
+	}
+}
+
+func TestAStagedFileIsCaught(t *testing.T) {
+	version := fstest.MapFS{"release/early.pkg": {}}
+	if err := checkUnreleased(version, "release/early.pkg"); !errors.Is(err, errEarly) {
+		t.Errorf("a file that is there: %v", err)
+	}
+	if err := checkUnreleased(version, "release/absent.pkg"); err != nil {
+		t.Errorf("one that is not: %v", err)
 	}
 }

@@ -32,7 +32,7 @@ func (d *Day) hashPaths() (paths []string) {
 
 // askByHash asks each server for each of those files, all at once, and passes on the answers.
 func (d *Day) askByHash(ctx context.Context, servers []string, answered func(url string, err error)) {
-	client := &http.Client{Transport: &http.Transport{}, Timeout: 5 * time.Second}
+	client := &http.Client{Transport: &http.Transport{}, Timeout: 20 * time.Second}
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
 	for _, path := range d.hashPaths() {

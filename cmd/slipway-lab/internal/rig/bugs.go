@@ -63,6 +63,14 @@ var bugs = map[string][]edit{
 	"ignore-conflicts": {{"manifest/apply.go", "return held.Same(expected) &&", "return true || held.Same(expected) &&"}},
 	// A node gives its own head as the origin's.
 	"read-stale": {{"origin/gateway.go", "g.raft.ReadBarrier(ctx); err != nil", "ctx.Err(); err != nil"}},
+	// A landing ends the revisions after its own, too.
+	"drop-later-revisions": {{"origin/state/stages.go", "stage.Revisions[l.Count:]", "nil"}},
+	// A revoked key's changes land.
+	"land-revoked": {{"origin/state/stages.go", "len(revoked) > 0 {", "len(revoked) > 9 {"}},
+	// An origin node gives any object that it has.
+	"break-embargo": {{"store/private.go", "found.Exists() && !found.Private", "found.Exists()"}},
+	// A tag can be moved.
+	"move-tags": {{"origin/state/tags.go", "earlier, taken := s.checkpoint.Tag(name)", `earlier, taken := s.checkpoint.Tag("")`}},
 	// Followers that have lost their leader wait 6 s before they stand.
 	"elect-slowly": {{"consensus/replica/election.go", "r.drain()\n\t\tr.election.due = r.soon()", "r.drain()\n\t\tr.election.due = r.soon() + 60"}},
 }

@@ -153,3 +153,22 @@ func TestBytesToPeersAreCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseIsSeenWholeAndNotEarly(t *testing.T) {
+	before := standin.State{Seed: 1}
+	release := before.NextRelease(1)
+	for name, test := range map[string]struct {
+		offer
+		right bool
+	}{
+		"landed":            {offer{2, release.After, release}, true},
+		"its file too soon": {offer{2, before, release}, false},
+		"its index alone":   {offer{2, release.After, standin.Change{}}, false},
+	} {
+		mirror := httptest.NewServer(&test.offer)
+		if _, err := check(t.Context(), mirror.Client(), mirror.URL, 2, before); (err == nil) != test.right {
+			t.Errorf("%s: %v", name, err)
+		}
+		mirror.Close()
+	}
+}
