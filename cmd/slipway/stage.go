@@ -192,7 +192,7 @@ func (s stages) open(ctx context.Context, r *session.Reader, at control.StageRev
 	err := s.origin.ReadStage(ctx, at, func(stage control.Stage, changes iter.Seq2[manifest.Change, error]) (err error) {
 		revision = stage.Revision
 		opened, err = r.OpenStaged(ctx, changes, manifest.StampOf(stage.Updated.Unix()), func(ctx context.Context, ids []object.ID, each func(object.Object) error) error {
-			return s.origin.StagedObjects(ctx, stage.StageRevision, ids, each)
+			return s.origin.StagedObjects(ctx, stage, ids, each)
 		})
 		return err
 	})

@@ -60,6 +60,7 @@ func (r StageRevision) String() string {
 // A Stage describes a saved set of changes that is no version yet.
 type Stage struct {
 	StageRevision
+	First     uint64    `json:"first"`   // its oldest revision, which rises when earlier ones land
 	Size      uint64    `json:"size"`    // of the files that its revisions have brought
 	Since     time.Time `json:"since"`   // when the oldest of those was saved
 	Updated   time.Time `json:"updated"` // and the newest
@@ -137,14 +138,15 @@ const (
 // A StagedQuery asks for objects of a stage's files.
 type StagedQuery struct {
 	StageRevision
-	IDs []object.ID `json:"ids"`
+	First uint64      `json:"first,omitempty"` // as it was when the files were listed
+	IDs   []object.ID `json:"ids"`
 }
 
 // StagedObjects calls each once for every object, in order, when it has been verified.
-func (c *Client) StagedObjects(ctx context.Context, at StageRevision, ids []object.ID, each func(object.Object) error) error {
+func (c *Client) StagedObjects(ctx context.Context, listed Stage, ids []object.ID, each func(object.Object) error) error {
 	for left := range slices.Chunk(ids, maxStagedIDs) {
 		ask := func() io.Reader {
-			body, _ := json.Marshal(StagedQuery{at, left}) // it has only text and numbers
+			body, _ := json.Marshal(StagedQuery{listed.StageRevision, listed.First, left}) // it has only text and numbers
 			return bytes.NewReader(body)
 		}
 		err := c.do(ctx, stagedObjectsPath, ask, streamedReply(func(body io.Reader) error {

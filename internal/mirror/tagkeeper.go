@@ -21,8 +21,9 @@ import (
 
 const (
 	tagLeasePrefix = "tag/"
-	// tagShortageWait is how long a mirror fetches no tagged version after one has filled its disk.
-	tagShortageWait = 6 * time.Hour
+	// After a tagged version has filled the disk, a mirror waits shortageFactor times as long as it had
+	// tried, and at least twice as long as last time. So a passing shortage costs little, and a lasting one few downloads.
+	shortageFactor = 10
 )
 
 // A tagKeeper fetches the tagged versions that a mirror has skipped or let expire, newest first.
@@ -46,7 +47,9 @@ func (m *Mirror) keepsTagged(version uint64) bool {
 }
 
 func (k *tagKeeper) run(ctx context.Context) {
+	var shortageWait time.Duration
 	for retry := (backoff{longest: time.Minute}); ctx.Err() == nil; {
+		began := time.Now()
 		err := k.fetchAll(ctx)
 		if ctx.Err() != nil || !k.config.KeepTags {
 			return
@@ -54,11 +57,13 @@ func (k *tagKeeper) run(ctx context.Context) {
 		k.health.report(keepingTags, err)
 		switch {
 		case errors.Is(err, store.ErrFull):
-			delay.For(ctx, tagShortageWait)
+			shortageWait = min(max(time.Second, 2*shortageWait, shortageFactor*time.Since(began)), longestShortageWait)
+			delay.For(ctx, shortageWait)
 		case err != nil:
 			retry.pause(ctx)
 		default:
 			retry.reset()
+			shortageWait = 0
 			delay.For(ctx, time.Second)
 		}
 	}

@@ -386,7 +386,7 @@ func (m *stageModel) checkStage(name string, stage *modelStage, staged map[strin
 	m.expect("reading", err, when(len(stage.revisions) == 0, fail.ErrNotFound))
 	for path, e := range staged {
 		want[path] = [2]object.ID{sumOf(e.from), sumOf(e.to)}
-		err := m.admin.StagedObjects(t.Context(), at, objectsOf(t, e.to), func(object.Object) error { return nil })
+		err := m.admin.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, e.to), func(object.Object) error { return nil })
 		m.expect("reading a file", err, when(m.erased[e.to], fail.ErrTakenDown))
 	}
 	if !maps.Equal(got, want) {

@@ -49,6 +49,9 @@ func (s *stageReader) readObjects(ctx context.Context, from control.Caller, quer
 		return err
 	}
 	return s.withStage(ctx, from, query.StageRevision, func(found state.Stage) error {
+		if query.First != 0 && query.First != found.Revisions[0].Number {
+			return fail.As(fail.ErrConflict, "conflict: some revisions of %s landed while it was being read; read it again", query.StageRevision)
+		}
 		readable, err := s.readableBy(ctx, grant, found)
 		if err != nil {
 			return err

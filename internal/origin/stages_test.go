@@ -103,8 +103,19 @@ func TestAKeyGetsNoStagedObjectOutsideItsGrant(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		at := stageFiles(t, c.Client(c.AdminKey), "s", files{"mine/f": "mine", "other/f": "other"})
 		narrow := c.Client(c.Grant(credential.Publisher, "narrow", "mine"))
-		check(t, narrow.StagedObjects(t.Context(), at, objectsOf(t, "mine"), func(object.Object) error { return nil }))
-		wantError(t, narrow.StagedObjects(t.Context(), at, objectsOf(t, "other"), func(object.Object) error { return nil }), nil)
+		check(t, narrow.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, "mine"), func(object.Object) error { return nil }))
+		wantError(t, narrow.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, "other"), func(object.Object) error { return nil }), nil)
+	})
+}
+
+func TestALandingThatOvertakesAReadIsNoTakedown(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		first := stageFiles(t, client, "s", files{"a": "first"})
+		stageFiles(t, client, "s", files{"b": "second"})
+		listed := testrepo.Must(client.FindStage(t.Context(), "s"))
+		testrepo.Must(landStage(t, client, first))
+		wantError(t, client.StagedObjects(t.Context(), listed, objectsOf(t, "first"), func(object.Object) error { return nil }), fail.ErrConflict)
 	})
 }
 

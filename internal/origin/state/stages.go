@@ -164,6 +164,7 @@ func (s Stage) Size() (size uint64) {
 func (s *State) Describe(stage Stage) control.Stage {
 	described := control.Stage{
 		StageRevision: control.StageRevision{Name: stage.Name, Revision: stage.Last},
+		First:         stage.Revisions[0].Number,
 		Size:          stage.Size(), Since: stage.Revisions[0].Time, Updated: stage.Revisions[len(stage.Revisions)-1].Time, Spreading: stage.Spreading,
 	}
 	for _, r := range stage.Revisions {

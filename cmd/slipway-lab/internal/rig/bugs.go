@@ -32,7 +32,7 @@ var bugs = map[string][]edit{
 	// A client doesn't find the highest version that it has seen.
 	"forget-the-floor": {{"session/floor.go", "os.ReadDir(f.dir)", `os.ReadDir(f.dir + "-lost")`}},
 	// A version gets half of its retention.
-	"expire-early": {{"retention/ledger.go", "sum(l.Now, t.Period)", "sum(l.Now, t.Period/2)"}},
+	"expire-early": {{"retention/ledger.go", "t.Deadline = sum(l.Now, t.Period)", "t.Deadline = sum(l.Now, t.Period/2)"}},
 	// Reads hold a version for as long as they keep coming.
 	"hold-for-ever": {{"retention/ledger.go", "sum(t.Deadline, t.Period)", "sum(t.Deadline, 2000*t.Period)"}},
 	// A mirror counts retention on the wall clock.

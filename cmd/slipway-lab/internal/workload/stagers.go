@@ -76,7 +76,10 @@ func (a *actor) release(ctx context.Context) {
 		if !mishaps[a.IntN(len(mishaps))](ctx, stage) {
 			continue
 		}
-		a.rest(ctx, []time.Duration{10 * time.Millisecond, time.Second, 4 * time.Second}[a.IntN(3)]) // in which its base may expire
+		// Its base may expire meanwhile. With the others gone, the judge would take the pause for a stall.
+		for pauses := []int{0, 10, 40}[a.IntN(3)]; pauses > 0 && a.carryOn(ctx, 100*time.Millisecond); {
+			pauses--
+		}
 		a.getStage(ctx, stage)
 		if a.land(ctx, history.Publish{Change: a.newLastingChange(), Stage: stage}) == history.OK {
 			last = files
