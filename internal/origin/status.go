@@ -34,9 +34,14 @@ func (n *node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 			return 0, fail.As(fail.ErrUnavailable, "%v", err)
 		}
 		head := n.replica.head().Version
-		if n.replica.board.State().Whole < head {
+		signed := view(n.replica, (*state.State).Checkpoint).Position() // a tag comes with no version
+		behind := func() bool {
+			shown := n.replica.board.State()
+			return shown.Whole < head || signed.After(shown.Checkpoint.Position())
+		}
+		if behind() {
 			err := n.replica.reconcile()
-			if n.replica.board.State().Whole < head {
+			if behind() {
 				return 0, fail.As(fail.ErrUnavailable, "this node can't store version %d: %v", head, err)
 			}
 		}
