@@ -428,7 +428,7 @@ func TestADamagedStagedFileLandsOnlyOnceItIsStagedAgain(t *testing.T) {
 		c.Publish(files{"first": "version"})
 		at := stageFiles(t, client, "s", files{"big": big})
 		rot(t, c.Nodes[0], big[:64])
-		wantError(t, client.StagedObjects(t.Context(), at, objectsOf(t, big), func(object.Object) error { return nil }), nil)
+		wantError(t, client.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, big), func(object.Object) error { return nil }), nil)
 
 		if _, err := landStage(t, client, at); err == nil || !strings.Contains(err.Error(), `"big" is damaged`) {
 			t.Fatalf("landing gave %v", err)
