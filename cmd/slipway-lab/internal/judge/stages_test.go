@@ -15,14 +15,13 @@ func (s *story) stage(when float64, verb history.StageVerb, revision uint64, got
 }
 
 // landStage adds a landing, which is refused if version is 0.
-func (s *story) landStage(when float64, tag string, revision, version uint64) *history.Publish {
+func (s *story) landStage(when float64, tag string, revision, version uint64) {
 	p := s.publish(at(when, when+0.1), tag, history.Preempted, version, nil, files{"index of " + tag: "i"})
 	p.Stage, p.Revision = "s", revision
 	if version != 0 {
 		p.Outcome = history.OK
 		s.land(tag)
 	}
-	return p
 }
 
 func (s *story) giveByHash(when float64, digest string) {
