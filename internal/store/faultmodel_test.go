@@ -196,12 +196,7 @@ func (m *faultModel) attempt(t *rapid.T, step func() error) (acknowledged bool) 
 
 // awaitBackground waits for a commit's walks first, since one may start a checkpoint.
 func (m *faultModel) awaitBackground() {
-	m.store.listing.Lock()
-	walks := slices.Clone(m.store.walks)
-	m.store.listing.Unlock()
-	for _, w := range walks {
-		<-w.done
-	}
+	awaitWalks(m.store)
 	m.store.background.Wait()
 }
 

@@ -208,6 +208,7 @@ func wantOnly(t fataler, s *Store, trees ...*tree) {
 // audit recomputes every count and total that the store keeps incrementally.
 func audit(t fataler, s *Store) {
 	t.Helper()
+	awaitWalks(s)
 	entries := map[object.ID]index.Entry{}
 	check(t, s.index.Each(func(item index.Item) error {
 		entries[item.ID] = item.Entry
@@ -250,5 +251,15 @@ func audit(t fataler, s *Store) {
 		if want := totals[p.Number]; p.Live != want.Live || p.Objects != want.Objects || p.Loose != want.Loose || p.Nodes != want.Nodes {
 			t.Fatalf("pack totals are %+v, want %+v", p.packState, want)
 		}
+	}
+}
+
+// awaitWalks waits for the marking of public objects that is under way, and starts none.
+func awaitWalks(s *Store) {
+	s.listing.Lock()
+	walks := slices.Clone(s.walks)
+	s.listing.Unlock()
+	for _, w := range walks {
+		<-w.done
 	}
 }
