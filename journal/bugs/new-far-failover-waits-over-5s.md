@@ -10,3 +10,5 @@ State: open
 Leaving out that wait could fail a publish from a pipe, which can't upload twice.
 
 **Test** None but that run. On seed 2 the judge's search for an order gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
+
+**Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That wasn't traced either, and may have another cause.

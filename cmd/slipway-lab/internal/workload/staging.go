@@ -108,7 +108,8 @@ func (a *actor) getStage(ctx context.Context, stage string) history.StageAct {
 			a.collect(&read, filepath.Join(dir, a.Recorder.Folder), "")
 		}
 		_ = os.RemoveAll(dir)
-		if v.decided() || !a.rest(ctx, 100*time.Millisecond) {
+		overtaken := v.outcome == history.Conflict // by a landing, and told to read again
+		if (v.decided() && !overtaken) || !a.rest(ctx, 100*time.Millisecond) {
 			act := v.of(history.StageAct{Stage: stage, Verb: history.Get, Files: read.Files, Revision: number(v.output)})
 			a.Recorder.StageAct(act)
 			return act
