@@ -97,6 +97,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
+| | [release-day](release-day.md) | What shows only when a release, fixes, clients and faults come together? |
 | | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |
 | | [internet-lab](internet-lab.md) | How is lag measured over long, lossy paths, and how strong is the swarm? |

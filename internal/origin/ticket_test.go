@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/publish"
@@ -85,6 +86,7 @@ func TestAPublishThatOutlivesItsLeaderAsksAboutItMeanwhile(t *testing.T) {
 		leader := c.Leader()
 		c.Isolate(leader)
 		leader.Stop()
+		defer testcluster.Network.ListenAt(config.ControlAddr(leader.Address)).Close() // silent, so that the next leader waits for it
 		var asked atomic.Bool
 		server := http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) })}
 		defer server.Close()
