@@ -403,22 +403,52 @@ func (l slowLibrary) Objects(ctx context.Context, ids []object.ID, wait time.Dur
 	return l.library.Objects(ctx, ids, wait, each)
 }
 
-func TestASyncInOrderBeginsWithTheFirstFiles(t *testing.T) {
+// timedLibrary is a slowLibrary that records when each request came, by its first object.
+type timedLibrary struct {
+	slowLibrary
+	askedAt map[object.ID]time.Time
+}
+
+func (l timedLibrary) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	l.mu.Lock()
+	l.askedAt[ids[0]] = time.Now()
+	l.mu.Unlock()
+	return l.slowLibrary.Objects(ctx, ids, wait, each)
+}
+
+// Requests that are made together reach a source in any order, so this compares their times.
+func TestASyncAsksForFilesInTheTreesOrder(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		l, s := newLibrary(t), openStore(t, t.TempDir())
 		files := map[string][]byte{}
 		const size = 12 << 10
-		for i := range 6 * stepBytes / size {
+		const filesInStep = stepBytes/size + 1 // the last one fills it
+		for i := range 6 * filesInStep {
 			files[fmt.Sprintf("%04d", i)] = fmt.Append(noise(1, size), i)
 		}
 		tree := l.publish(1, files)
 		var want []object.ID
 		check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { want = append(want, blob.ID) }))
-		check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{InOrder: true}))
+		source := timedLibrary{slowLibrary{l}, map[object.ID]time.Time{}}
+		start := time.Now()
+		check(t, Sync(t.Context(), s, poolOf(source), tree, SyncOptions{InOrder: true}))
 		l.checkCopy(s)
-		asked := slices.DeleteFunc(l.asked(), func(id object.ID) bool { return !slices.Contains(want, id) })
-		if first := slices.Index(want, asked[0]); first >= stepBytes/size {
-			t.Errorf("it began with file %d of %d, which is past the first step", first, len(want))
+
+		if at := source.askedAt[want[0]]; !at.Equal(start) {
+			t.Errorf("the first file was asked for after %v", at.Sub(start))
+		}
+		// The pool lets a step's first request pass those of earlier steps, which may be stuck.
+		var firsts, others []time.Duration
+		for i, id := range want {
+			at, begins := source.askedAt[id]
+			if i%filesInStep == 0 {
+				firsts = append(firsts, at.Sub(start))
+			} else if begins {
+				others = append(others, at.Sub(start))
+			}
+		}
+		if !slices.IsSorted(firsts) || !slices.IsSorted(others) || len(others) < len(firsts) {
+			t.Errorf("in the tree's order, the steps were begun after %v, and the other requests made after %v", firsts, others)
 		}
 	})
 }
