@@ -69,10 +69,14 @@ func (f fixture) node(leader string, publish publishFunc) string {
 
 func (f fixture) serve(mux *http.ServeMux) string { return f.serveAs("1", mux) }
 
-func (f fixture) serveAs(name string, mux *http.ServeMux) string {
+func (f fixture) serveAs(name string, mux *http.ServeMux) string { return f.serveFollowing(name, "", mux) }
+
+// serveFollowing starts a node that endorses a leader.
+func (f fixture) serveFollowing(name, leaderID string, mux *http.ServeMux) string {
 	address, l := f.listen()
 	server := &httptest.Server{Listener: l, Config: &http.Server{Handler: mux}}
-	server.TLS = must(must(f.admin.Issue(credential.Origin, name)).ServerTLS(f.admin.CertificatePEM()))
+	secure := must(must(f.admin.Issue(credential.Origin, name)).ServerTLS(f.admin.CertificatePEM()))
+	server.TLS = Endorsing(secure, func() string { return leaderID })
 	server.StartTLS()
 	f.Cleanup(server.Close)
 	return address

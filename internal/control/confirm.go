@@ -63,7 +63,7 @@ func (v votes) count(origins []string) *confirmation {
 // confirmations must not overlap.
 func (c *Client) ConfirmLeader(ctx context.Context) (release func(), err error) {
 	origins := *c.origins.Load()
-	leader, err := c.poll(ctx, false, nil)
+	leader, err := c.poll(ctx, false, "")
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,8 @@ func (c *Client) turnTo(leader *confirmation) {
 }
 
 // poll asks all the origins at once, and returns as soon as half of them agree. So a silent one costs nothing.
-func (c *Client) poll(parent context.Context, believeRecovered bool, endorsed endorsements) (*confirmation, error) {
+// If a node is likely to lead, the others are first asked to endorse it.
+func (c *Client) poll(parent context.Context, believeRecovered bool, likely string) (*confirmation, error) {
 	origins := *c.origins.Load()
 	ctx, done := context.WithTimeout(parent, c.scaled(c.timeout))
 	defer done()
@@ -108,9 +109,11 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, endorsed en
 	var asking sync.WaitGroup
 	for _, node := range origins {
 		asking.Go(func() {
-			ctx := endorsed.onHandshake(ctx, func(vote confirmation) { note(node, vote) })
+			if id := c.idOf(likely); id != "" && node != likely {
+				note(node, search.askIfFollows(ctx, node, id))
+			}
 			for ; ctx.Err() == nil; search.pause(ctx) {
-				note(node, search.askWhoLeads(ctx, node))
+				note(node, search.askWhoLeads(search.attempt(ctx, route{node: node})))
 			}
 		})
 	}
@@ -126,15 +129,14 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, endorsed en
 }
 
 // askWhoLeads returns a node's vote, which is empty if it gives none.
-func (s *leaderSearch) askWhoLeads(ctx context.Context, node string) confirmation {
-	try := s.attempt(ctx, route{node: node})
+func (s *leaderSearch) askWhoLeads(try *attempt) confirmation {
 	var reply Leadership
 	err := try.post(string(Leads), noFields(), &reply)
 	if err == nil {
-		return confirmation{address: node, id: s.client.idOf(node), recovered: reply.Recovered}
+		return confirmation{address: try.node, id: s.client.idOf(try.node), recovered: reply.Recovered}
 	}
 	retry, elsewhere := errors.AsType[*RetryError](err)
-	if !elsewhere || ctx.Err() != nil {
+	if !elsewhere || try.ctx.Err() != nil {
 		return confirmation{}
 	}
 	s.noteFailure(try, err)
@@ -159,17 +161,15 @@ type leaderCheck struct {
 
 // checkLeaderEarly polls in the background, so that the answer comes during the upload.
 func (c *Client) checkLeaderEarly(ctx context.Context, issuer string, ticket Ticket) *leaderCheck {
-	origins := *c.origins.Load()
-	if len(origins) == 1 {
+	if len(*c.origins.Load()) == 1 {
 		return &leaderCheck{client: c}
 	}
-	endorsed := c.openEndorsements(issuer, ticket.Endorsements)
 	early := make(chan *confirmation, 1)
 	go func() {
-		leader, _ := c.poll(ctx, true, endorsed) // require polls again, and reports that
+		leader, _ := c.poll(ctx, true, issuer) // require polls again, and reports that
 		early <- leader
 	}()
-	return &leaderCheck{client: c, early: early, likely: endorsed.predict(issuer, origins)}
+	return &leaderCheck{client: c, early: early, likely: c.predict(issuer, ticket)}
 }
 
 // require returns a [RetryError] if the confirmed leader is another node than the attempt's.
@@ -188,7 +188,7 @@ func (l *leaderCheck) require(try *attempt) (err error) {
 	if c.isAt(l.leader, try.node) {
 		return nil
 	}
-	if l.leader, err = c.poll(try.ctx, true, nil); err != nil {
+	if l.leader, err = c.poll(try.ctx, true, ""); err != nil {
 		return err
 	}
 	if c.isAt(l.leader, try.node) {

@@ -3,75 +3,63 @@ package control
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"net/http/httptrace"
-	"time"
-
-	"github.com/harborline/slipway/internal/credential"
+	"slices"
+	"sync/atomic"
 )
 
-// Asking a far node who leads takes three round trips. So followers keep giving the leader their
-// answer, signed, and the leader shows those with each [Ticket]. A removed node's credential can sign one too,
-// so it counts only once its signer has answered a handshake at a listed address. That takes two round trips, beside the commit.
+// Asking a far node who leads takes three round trips. So a client also puts the question in its TLS
+// handshake, by offering an application protocol that names the leader. A node that follows that leader
+// chooses the protocol, and hangs up. That takes two round trips, beside the commit, and is the node's word as of that moment.
 
-// endorsementLife allows for the difference between two clocks. Past it a client asks the nodes itself.
-const endorsementLife = 10 * time.Second
+// followsProtocol, followed by a leader's ID, is the name of that protocol.
+const followsProtocol = "slipway-follows-"
 
-// An Endorsement is a follower's word on who leads.
-type Endorsement struct {
-	Leader string    `json:"leader"` // its ID
-	From   string    `json:"from"`   // the follower's public HOST:PORT
-	Time   time.Time `json:"time"`
-}
-
-// Sign returns the endorsement as a ticket carries it.
-func (e Endorsement) Sign(key *credential.Credential) (credential.Statement, error) {
-	text, err := json.Marshal(e)
-	return key.Sign(string(text)), err
-}
-
-// endorsements are those of one leader, by their signers' names.
-type endorsements map[string]Endorsement
-
-// openEndorsements returns the recent ones that other nodes have signed for the node at an address.
-func (c *Client) openEndorsements(leader string, statements []credential.Statement) endorsements {
-	id := c.idOf(leader)
-	opened := endorsements{}
-	for _, statement := range statements {
-		signer, err := statement.Verify(c.http.TLSClientConfig)
-		if err != nil {
-			continue
+// Endorsing returns a server's settings with which it endorses the leader whose ID followed gives, unless that is "".
+func Endorsing(secure *tls.Config, followed func() string) *tls.Config {
+	endorsing := secure.Clone()
+	endorsing.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if len(hello.SupportedProtos) == 0 {
+			return secure, nil
 		}
-		var e Endorsement
-		if json.Unmarshal([]byte(statement.Text), &e) != nil {
-			continue
+		leader := followed()
+		if leader == "" || !slices.Contains(hello.SupportedProtos, followsProtocol+leader) {
+			return secure, nil
 		}
-		if e.Leader == id && signer.Name != id && time.Since(e.Time).Abs() < endorsementLife {
-			opened[signer.Name] = e
-		}
+		agreed := secure.Clone()
+		agreed.NextProtos = []string{followsProtocol + leader}
+		return agreed, nil
 	}
-	return opened
+	return endorsing
 }
 
-// predict returns the confirmation that a poll will give if each signer is where it says, or nil.
-func (all endorsements) predict(leader string, origins []string) *confirmation {
-	named := votes{}
-	for _, e := range all {
-		named[leader] = confirmation{id: e.Leader}
-		named[e.From] = confirmation{id: e.Leader}
-	}
-	return named.count(origins)
-}
-
-// onHandshake returns a context whose call casts a node's vote as soon as that node proves to be a signer.
-func (all endorsements) onHandshake(ctx context.Context, cast func(confirmation)) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		conn, secure := got.Conn.(*tls.Conn)
-		if !secure {
-			return
-		}
-		if e, signed := all[credential.Peer(conn.ConnectionState()).Name]; signed && time.Since(e.Time) < endorsementLife {
-			cast(confirmation{id: e.Leader})
+// askIfFollows is [leaderSearch.askWhoLeads] on a new connection, whose handshake may endorse a leader.
+func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) confirmation {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var endorsed atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, err error) {
+		if err == nil && state.NegotiatedProtocol == followsProtocol+leaderID {
+			endorsed.Store(true)
+			cancel()
 		}
 	}})
+	try := s.attempt(ctx, route{node: node})
+	try.http = try.http.Clone()
+	try.http.TLSClientConfig.NextProtos = []string{followsProtocol + leaderID, "http/1.1"}
+	defer try.http.CloseIdleConnections()
+	vote := s.askWhoLeads(try)
+	if endorsed.Load() {
+		return confirmation{id: leaderID}
+	}
+	return vote
+}
+
+// predict returns the confirmation that a poll will give if a ticket is right about its issuer's followers, or nil.
+func (c *Client) predict(issuer string, ticket Ticket) *confirmation {
+	named := votes{}
+	for _, node := range append(ticket.Followers, issuer) {
+		named[node] = confirmation{id: c.idOf(issuer)}
+	}
+	return named.count(*c.origins.Load())
 }

@@ -57,8 +57,8 @@ type Ticket struct {
 	Doubt     *Doubt `json:"doubt,omitempty"`
 	// Unconfirmed says that no quorum was asked, as it is far away. Version may then be behind.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// Endorsements are the followers' latest, each an [Endorsement].
-	Endorsements []credential.Statement `json:"endorsements,omitempty"`
+	// Followers are the addresses of the members that are in touch. It is only the leader's word.
+	Followers []string `json:"followers,omitempty"`
 	// Unfolds says that the origin takes a request's Folding.
 	Unfolds bool `json:"unfolds,omitempty"`
 	// Judges says that the origin takes a request's Intent.

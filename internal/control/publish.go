@@ -31,7 +31,7 @@ func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
 	return c.BeginWith(ctx, Opening{Name: name})
 }
 
-// BeginWith opens a publish. Unless they have endorsed the leader, the other nodes are asked to confirm it while ctx lasts.
+// BeginWith opens a publish. The other nodes are asked to confirm it while ctx lasts.
 func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error) {
 	ticket, leader, err := c.begin(ctx, opening)
 	if err != nil {

@@ -90,7 +90,6 @@ type node struct {
 	leadership  *leadership
 	housekeeper *housekeeper
 	orders      *orderWatcher
-	endorser    *endorser
 
 	public    *serve.Server
 	toPeers   *serve.Server // the other nodes' own reader, which the public can't crowd
@@ -137,7 +136,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	noteIfRestored(objects, raft)
 
 	group, ctx := errgroup.WithContext(ctx)
-	n := newNode(ctx, c, host, key, r, raft)
+	n := newNode(ctx, c, host, r, raft)
 	defer n.background.Wait()
 
 	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
@@ -160,7 +159,6 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.succession.watchDisk,
 		n.fence.watch,
 		n.orders.run,
-		n.endorser.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
 		r.enforceTakedowns,
@@ -179,7 +177,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 }
 
 // newNode connects a node's parts. running ends when the node stops.
-func newNode(running context.Context, c Config, host Host, key *credential.Credential, r *replica, raft *consensus.Node) *node {
+func newNode(running context.Context, c Config, host Host, r *replica, raft *consensus.Node) *node {
 	members := peer.NewMembership(raft, r.peers)
 	n := &node{config: c, log: r.log, raft: raft, members: members, peers: r.peers, replica: r}
 	compressors := &sync.Pool{New: func() any { return new(object.Compressor) }}
@@ -223,8 +221,6 @@ func newNode(running context.Context, c Config, host Host, key *credential.Crede
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
-	n.endorser = &endorser{address: c.Address(), key: key, now: host.Now, members: members, replica: r, mayVote: n.gate(standing.Vote)}
-	n.publishes.endorser = n.endorser
 
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),

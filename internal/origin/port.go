@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/control/gate"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/standing"
 )
 
 // serveControl serves the TLS port, and returns once no call is using the store.
@@ -51,10 +52,19 @@ func (n *node) serveControl(ctx context.Context, listener net.Listener, secure *
 	defer func() { _ = calls.Acquire(context.Background(), allCalls) }() // which can't fail
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(port, secure)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tls.NewListener(port, control.Endorsing(secure, n.followed))); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// followed returns the name of the other node that this one takes for the leader, or "".
+func (n *node) followed() string {
+	leader, remote := n.members.RemoteLeader()
+	if !remote || n.standing.Check(standing.Vote) != nil {
+		return ""
+	}
+	return NodeName(leader.ID)
 }
 
 // classify says whose share of the port a call may use, by what this node knows now.

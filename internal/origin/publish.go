@@ -29,7 +29,6 @@ type publishService struct {
 	spoolDir    string
 	gateway     *gateway
 	fence       *fence
-	endorser    *endorser
 	succession  *succession
 	activity    *activity
 	replica     *replica
@@ -79,7 +78,11 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
-	ticket.Endorsements = s.endorser.latest()
+	for _, m := range s.members.Status().Members {
+		if m.ID != s.members.Self && m.Reachable {
+			ticket.Followers = append(ticket.Followers, peer.ToPublic(m.Member).Address)
+		}
+	}
 	s.replica.mu.RLock()
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state

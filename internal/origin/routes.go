@@ -71,7 +71,6 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	ShownCall.Handle(calls, n.serveShown)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
-	endorseCall.Handle(calls, n.endorser.serve)
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))

@@ -56,8 +56,8 @@ func TestOnlyAFarQuorumGoesUnaskedForATicket(t *testing.T) {
 		testrepo.Must(change{Request: request{Name: "used"}, Files: files{"f": "one"}}.Send(t.Context(), client))
 		want := func(unconfirmed bool, opening control.Opening) {
 			t.Helper()
-			if ticket := testrepo.Must(client.BeginWith(t.Context(), opening)); ticket.Unconfirmed != unconfirmed || len(ticket.Endorsements) != 2 {
-				t.Errorf("unconfirmed is %v, with %d endorsements", ticket.Unconfirmed, len(ticket.Endorsements))
+			if ticket := testrepo.Must(client.BeginWith(t.Context(), opening)); ticket.Unconfirmed != unconfirmed || len(ticket.Followers) != 2 {
+				t.Errorf("unconfirmed is %v, with %d followers", ticket.Unconfirmed, len(ticket.Followers))
 			}
 		}
 		time.Sleep(time.Second)
