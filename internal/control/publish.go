@@ -119,7 +119,9 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		reply = receiveChanges(&outcome, request.Effects)
 	}
 	check := c.leaderCheck(request.ID)
+	var last *attempt
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		last = try
 		if request.DryRun || !request.Sent.IsZero() || !c.isAt(check.likely, try.node) {
 			if err := check.require(try); err != nil {
 				return err
@@ -159,15 +161,36 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		}
 		return err
 	})
+	_, decided := errors.AsType[Decided](err)
+	if _, doubt := c.inDoubt.Load(request.ID); doubt && err != nil && !decided && !errors.Is(err, ErrIncomplete) {
+		outcome, err = c.resolveDoubt(ctx, request.ID, last, err)
+	}
 	if err == nil {
 		err = check.checkOutcome(outcome)
 	}
-	if _, decided := errors.AsType[Decided](err); err == nil || decided {
+	if err == nil || decided {
 		c.inDoubt.Delete(request.ID)
-	} else if _, doubt := c.inDoubt.Load(request.ID); doubt && !errors.Is(err, ErrIncomplete) {
-		err = fail.As(fail.ErrUnknownOutcome, "the publish may or may not have been saved: %v", err)
 	}
 	return outcome, err
+}
+
+// resolveDoubt ends a request of which one copy went unanswered, and a later one has failed. If a node was there
+// to refuse that, it is given a moment to settle the request, so that the failure is certain.
+func (c *Client) resolveDoubt(ctx context.Context, request string, last *attempt, failure error) (Outcome, error) {
+	unknown := fail.As(fail.ErrUnknownOutcome, "the publish may or may not have been saved: %v", failure)
+	if last == nil || !last.answered {
+		return Outcome{}, unknown
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.scaled(firstReplyTimeout))
+	defer cancel()
+	outcome, landed, err := c.Settle(ctx, request)
+	switch {
+	case err != nil:
+		return Outcome{}, unknown
+	case landed:
+		return outcome, nil
+	}
+	return Outcome{}, failure
 }
 
 // A sourceError came from the changes, not from the connection.

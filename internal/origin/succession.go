@@ -81,6 +81,13 @@ func (s *succession) onUploadError(ctx context.Context, upload string, err error
 	if s.stepDown(ctx, err, roomFor(received)) {
 		return s.gateway.redirect(err)
 	}
+	needed := s.members.Majority()
+	if !s.isFull() {
+		needed--
+	}
+	if !s.members.SoleVoter() && !s.poll(ctx, reviewTimeout, needed, roomFor(0)) { // as a leader with room would say
+		return fail.As(fail.ErrUnavailable, "too few origin nodes can store it; node %d: %v", s.members.Self, err)
+	}
 	return err
 }
 
