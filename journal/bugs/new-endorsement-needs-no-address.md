@@ -16,4 +16,9 @@ If the listed nodes name another leader, it goes there under the same id. Node n
 
 **Cost** [40 ms across regions, and the handshakes' CPU](../group-commit.md#confirming-the-leader). A publisher that can reach only the leader exits 8, and its publish may have landed.
 
-**What remains** A leader's last endorsements are good for 10 s after its removal, if its program is changed to show them.
+**What remained** A leader's last endorsements were good for 10 s after its removal, or longer if a clock was wrong. With its program changed to show them, it had a publish taken for saved in eight tries of eight,
+though the signer would have named another leader: the handshake proved who was at the address, and not whom it followed. So the signed endorsements are deleted. The follower now names its leader
+in that same handshake, by ALPN, which needs no clock and no further round trip. Having `member remove` wait 10 s would have rested on the publisher's clock.
+The first test is now `TestAnEndorsementCountsOnlyFromAListedNodeThatFollowsTheLeaderNow`.
+
+A leader is confirmed when a publish begins. One that lies while it is still a member is outside the design.
