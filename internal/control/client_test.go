@@ -69,7 +69,9 @@ func (f fixture) node(leader string, publish publishFunc) string {
 
 func (f fixture) serve(mux *http.ServeMux) string { return f.serveAs("1", mux) }
 
-func (f fixture) serveAs(name string, mux *http.ServeMux) string { return f.serveFollowing(name, "", mux) }
+func (f fixture) serveAs(name string, mux *http.ServeMux) string {
+	return f.serveFollowing(name, "", mux)
+}
 
 // serveFollowing starts a node that endorses a leader.
 func (f fixture) serveFollowing(name, leaderID string, mux *http.ServeMux) string {

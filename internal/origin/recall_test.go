@@ -7,7 +7,9 @@ package origin_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/testbug"
@@ -40,5 +42,20 @@ func TestAForgottenIDThatChangedNothingGivesItsVersion(t *testing.T) {
 		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests)
 		_, fault := job.Send(t.Context(), client)
 		testbug.Known(t, "099-read-only-disk-and-old-id", fault)
+	})
+}
+
+func TestARequestThatIsKeptOpenLandsHoweverManyOvertakeIt(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.Grant(credential.Publisher, "slow"))
+		kept, left := begin(t, client), begin(t, client)
+		go client.KeepOpen(t.Context(), kept)
+		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests/3)
+		time.Sleep(10 * time.Second)
+		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests*3/4)
+		_, err := change{Request: request{ID: left}, Files: files{"f": "one"}}.Send(t.Context(), client)
+		wantError(t, err, control.ErrForgotten)
+		_, err = change{Request: request{ID: kept}, Files: files{"f": "one"}}.Send(t.Context(), client)
+		check(t, err)
 	})
 }

@@ -27,6 +27,7 @@ func (n *node) routes() http.Handler {
 	control.HandleLeafHints(mux, n.uploads.hintLeaves)
 	control.HandlePublish(mux, n.publishes.publish)
 	control.Settle.Handle(mux, n.uploads.settle)
+	control.Renew.Handle(mux, n.gateway.renew)
 	control.ListStages.Handle(mux, n.publishes.listStages)
 	control.HandleReadStage(mux, n.publishes.readStage)
 	control.HandleStagedObjects(mux, newStageReader(n.publishes).readObjects)

@@ -23,7 +23,7 @@ func settleMany(ctx context.Context, c *cluster, keyFile string, count int) {
 	for caller := range callers {
 		settling.Go(func() {
 			for i := 0; i <= count/callers && ctx.Err() == nil; i++ {
-				_, _, _ = client.Settle(ctx, fmt.Sprintf("999999.%d-%d", caller, i))
+				_, _, _ = client.Settle(ctx, fmt.Sprintf("999999.%d-%d-%d", count, caller, i))
 			}
 		})
 	}

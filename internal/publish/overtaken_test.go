@@ -2,9 +2,12 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testcluster"
 )
 
 // A busyOrigin has forgotten the first request by the time that it is sent.
@@ -43,4 +46,36 @@ func TestAnUploadWithAnIDThatOutlastsTheOriginsMemoryLandsOnce(t *testing.T) {
 			t.Errorf("got %+v, %v", outcome, err)
 		}
 	}
+}
+
+// A renewedOrigin forgets every request that is not being kept open.
+type renewedOrigin struct {
+	Origin
+	kept chan keptRequest
+}
+
+type keptRequest struct {
+	id    string
+	until context.Context
+}
+
+func (o renewedOrigin) KeepOpen(ctx context.Context, request string) {
+	o.kept <- keptRequest{request, ctx}
+}
+
+func (o renewedOrigin) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
+	select {
+	case kept := <-o.kept:
+		if kept.id == request.ID && kept.until.Err() == nil {
+			return o.Origin.Publish(ctx, request, changes)
+		}
+	case <-time.After(testcluster.Timeout):
+	}
+	return control.Outcome{}, errors.New("the request was left to be forgotten")
+}
+
+func TestAPublisherKeepsItsRequestOpen(t *testing.T) {
+	t.Parallel()
+	_, err := newRig(t).user(t).tar(makeTar(t, "f=1"), func(p *Publisher) { p.Origin = renewedOrigin{p.Origin, make(chan keptRequest, maxAttempts)} })
+	check(t, err)
 }

@@ -52,6 +52,7 @@ const maxAttempts = 10
 type Origin interface {
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
+	KeepOpen(ctx context.Context, request string)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
@@ -304,6 +305,9 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 		var err error
 		ticket, err = p.Origin.BeginWith(attempt, control.Opening{Name: p.Request.Name, Quick: p.reversal == nil})
 		answered <- err
+		if err == nil {
+			p.Origin.KeepOpen(attempt, ticket.ID)
+		}
 	}()
 	return sync.OnceValues(func() (control.Ticket, error) {
 		failure, _, err := receive(ctx, answered)

@@ -46,6 +46,7 @@ type Command struct {
 	Drop      *control.StageDrop     `json:"drop,omitempty"`
 	Tag       *control.Tagging       `json:"tag,omitempty"`
 	LateTag   *checkpoint.Tag        `json:"late_tag,omitempty"`
+	Renew     string                 `json:"renew,omitempty"` // a request id
 	// DateList asks for the date of a mirror list that is made at this time.
 	DateList time.Time `json:"date_list,omitzero"`
 

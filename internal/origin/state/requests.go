@@ -32,11 +32,13 @@ const (
 
 // requests remembers what became of the latest requests. Nothing that it
 // forgets can land again: an id says how many requests had been decided when
-// it was issued, and a name leaves a trace in Spent.
+// it was issued, a renewal how many by then, and a name leaves a trace in Spent.
 type requests struct {
 	Records   []*record `json:"records"` // oldest first
 	Forgotten uint64    `json:"forgotten"`
 	Spent     []byte    `json:"spent,omitempty"`
+	// Renewed has the count at each slow request's last renewal, by the digest of its id.
+	Renewed map[string]uint64 `json:"renewed,omitempty"`
 
 	byDigest map[string]*record
 }
@@ -114,8 +116,8 @@ func (q *requests) find(publisher, id, name string) (r *record, byName bool, err
 			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, MaxRequests)
 		}
 	}
-	issued, err := issuedAt(id)
-	if err == nil && issued < q.Forgotten {
+	since, err := q.openAt(publisher, id)
+	if err == nil && since < q.Forgotten {
 		err = fail.As(control.ErrForgotten, "the request is over %d requests old, so the origin no longer knows whether it landed", MaxRequests)
 	}
 	return nil, false, err

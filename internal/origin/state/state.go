@@ -216,6 +216,8 @@ func (s *State) execute(c Command) Result {
 		s.takeLateTag(*c.LateTag)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
+	case c.Renew != "":
+		s.renew(c.By, c.Renew)
 	case c.Tick != nil:
 		s.tick(*c.Tick)
 	case c.Found != "":

@@ -1,0 +1,27 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// renew serves [control.Renew]. It costs a log entry only for an id that many others have overtaken.
+func (g *gateway) renew(ctx context.Context, from control.Caller, request string) (control.None, error) {
+	leader, _, err := g.admit(ctx, from, credential.Publisher)
+	if err != nil {
+		return control.None{}, err
+	}
+	if err := state.CheckRequestID(request); err != nil {
+		return control.None{}, err
+	}
+	if !view(g.replica, func(s *state.State) bool { return s.NeedsRenewal(from.Identity, request) }) {
+		return control.None{}, nil
+	}
+	if err := leader.fruitless.of(from.Identity).Wait(ctx); err != nil {
+		return control.None{}, err
+	}
+	return control.None{}, g.propose(state.Command{By: from.Identity, Renew: request}).Err
+}
