@@ -12,10 +12,19 @@ import (
 // with everything beneath an added or removed directory. It loads only the
 // nodes that differ.
 func Diff(ctx context.Context, nodes Loader, from, to object.ID) iter.Seq2[Change, error] {
+	return diff(ctx, nodes, from, to, func(c Change) bool { return !c.Old.Same(c.New) })
+}
+
+// DiffStamps is [Diff] that also yields entries with only a new stamp, and every directory above a change.
+func DiffStamps(ctx context.Context, nodes Loader, from, to object.ID) iter.Seq2[Change, error] {
+	return diff(ctx, nodes, from, to, func(Change) bool { return true })
+}
+
+func diff(ctx context.Context, nodes Loader, from, to object.ID, wanted func(Change) bool) iter.Seq2[Change, error] {
 	return sequence(func(emit func(Change) error) error {
 		d := differ{nodes: nodes, opened: func(object.ID) error { return nil }}
 		d.differs = func(c Change) error {
-			if !c.Old.Same(c.New) {
+			if wanted(c) {
 				if err := emit(c); err != nil {
 					return err
 				}

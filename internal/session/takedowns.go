@@ -74,9 +74,28 @@ func (t *takedowns) RoundTrip(request *http.Request) (*http.Response, error) {
 // SavedTakedowns returns the newest note of orders that this client has seen, or nil.
 func (r *Reader) SavedTakedowns() []byte { return r.takedowns.known.Load().Note }
 
-// takedowns returns the orders, first fetching any that a server has spoken of.
+// Takedowns returns the orders, first fetching any that a server has spoken of.
+// It needs no session, so it works while the servers are behind the floor.
+func (r *Reader) Takedowns(ctx context.Context) trust.Takedowns { return r.orders(ctx, r.known) }
+
+// AskForTakedowns is [Reader.Takedowns] for a caller that may have heard from no server lately.
+func (r *Reader) AskForTakedowns(ctx context.Context) trust.Takedowns {
+	r.hear(ctx, r.known())
+	return r.Takedowns(ctx)
+}
+
+// hear gets a reply from some server. The transport notes what any reply says.
+func (r *Reader) hear(ctx context.Context, set serverSet) {
+	ask := func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, false) }
+	_, _, _ = first(ctx, set.waves(), ask)
+}
+
 func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
-	t := s.reader.takedowns
+	return s.reader.orders(ctx, func() serverSet { return s.servers })
+}
+
+func (r *Reader) orders(ctx context.Context, servers func() serverSet) trust.Takedowns {
+	t := r.takedowns
 	if t.heard.Load() <= t.known.Load().Serial {
 		return t.known.Load().Takedowns
 	}
@@ -84,7 +103,7 @@ func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 	defer t.fetching.Unlock()
 	claimed := t.heard.Load()
 	if claimed > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
-		if err := s.fetchTakedowns(ctx); err != nil && ctx.Err() == nil {
+		if err := r.fetchTakedowns(ctx, servers()); err != nil && ctx.Err() == nil {
 			t.failedAt = time.Now()
 			t.heard.CompareAndSwap(claimed, 0)
 		}
@@ -97,12 +116,11 @@ func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
 //
 // Once a server has said that it has none, the others get only hedgeDelay more. So a
 // false claim holds reads up little, and the client gives nothing that server wouldn't.
-func (s *Session) fetchTakedowns(ctx context.Context) error {
-	r := s.reader
+func (r *Reader) fetchTakedowns(ctx context.Context, set serverSet) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var denied atomic.Bool
-	orders, _, err := first(asking, s.servers.wavesFrom(2), func(ctx context.Context, c server) (orders trust.SignedTakedowns, err error) {
+	orders, _, err := first(asking, set.wavesFrom(2), func(ctx context.Context, c server) (orders trust.SignedTakedowns, err error) {
 		note, err := c.Takedowns(ctx)
 		if err == nil {
 			orders, err = verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
@@ -142,8 +160,7 @@ func (s *Session) Listen(ctx context.Context) {
 	defer answered()
 	s.reader.inBackground(func(ctx context.Context) {
 		defer answered()
-		ask := func(ctx context.Context, c server) (offer, error) { return s.reader.askHead(ctx, c, false) }
-		_, _, _ = first(ctx, s.servers.waves(), ask) // the transport notes what any reply says
+		s.reader.hear(ctx, s.servers)
 	})
 	<-waiting.Done()
 	t.listened = time.Now()
@@ -165,7 +182,7 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 	if t.known.Load().Check(file.Sum) == nil {
 		return nil
 	}
-	if err := s.fetchTakedowns(ctx); err != nil && !errors.Is(err, errNoNewerOrders) {
+	if err := s.reader.fetchTakedowns(ctx, s.servers); err != nil && !errors.Is(err, errNoNewerOrders) {
 		return fail.As(fail.ErrUnavailable, "no server can say whether takedown %d has been lifted: %v", order.ID, err)
 	}
 	return t.known.Load().Check(file.Sum)

@@ -39,10 +39,20 @@ func (s *Session) List(ctx context.Context, dir manifest.Item) iter.Seq2[manifes
 
 // DiffTrees yields, in tree order, the changes between any two directory nodes.
 func (s *Session) DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error] {
-	pending := []pendingNode{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}
-	return withPrefetch(ctx, s, true, pending, func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
+	return withPrefetch(ctx, s, true, bothTops(from, to), func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
 		return manifest.Diff(ctx, nodes, from, to)
 	})
+}
+
+// DiffStamps is DiffTrees with the further changes of [manifest.DiffStamps].
+func (s *Session) DiffStamps(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error] {
+	return withPrefetch(ctx, s, true, bothTops(from, to), func(nodes manifest.Loader) iter.Seq2[manifest.Change, error] {
+		return manifest.DiffStamps(ctx, nodes, from, to)
+	})
+}
+
+func bothTops(from, to object.ID) []pendingNode {
+	return []pendingNode{{id: from, height: topHeight, older: true}, {id: to, height: topHeight}}
 }
 
 // Walk yields everything beneath path, in tree order. Symlinks in path are

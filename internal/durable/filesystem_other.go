@@ -1,0 +1,8 @@
+//go:build !linux
+
+package durable
+
+import "golang.org/x/sys/unix"
+
+// SyncFileSystem makes every write to every file system durable.
+func SyncFileSystem(int) error { return unix.Sync() }

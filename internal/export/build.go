@@ -1,0 +1,296 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// syncEachUpTo is the most paths that are synced one by one. Syncing the whole file system
+// is quicker for more, but waits for what every other program has written too.
+const syncEachUpTo = 500
+
+type buildOptions struct {
+	tree    tree   // the work tree
+	resumed bool   // an earlier build of it was cut short
+	sound   uint64 // see [state.Sound]
+	old     *adoption
+}
+
+// A builder gives the work tree the last word of the log on each path that it lacks.
+// That takes no notice of what the path held, so it can be repeated after a crash.
+type builder struct {
+	buildOptions
+	*Export
+	work *cursor
+	// source is the newest whole tree, if there is one, and has the log up to sourceSeq.
+	source    *cursor
+	sourceSeq uint64
+	equal     equalFiles
+	paths     int
+}
+
+// build brings the work tree to the head of the log, durably.
+func (e *Export) build(ctx context.Context, s *session.Session, o buildOptions) (err error) {
+	b := &builder{buildOptions: o, Export: e, equal: newEqualFiles(e.log.dir)}
+	defer b.equal.Close()
+	if b.work, err = openCursor(e.pathOf(o.tree)); err != nil {
+		return err
+	}
+	defer b.work.close()
+	if t, ok := e.find(func(t tree) bool { return t.role != work }); ok {
+		if b.source, err = openCursor(e.pathOf(t)); err != nil {
+			return err
+		}
+		defer b.source.close()
+		b.sourceSeq = t.seq
+	}
+	changes, err := e.log.net(o.tree.seq, e.state.Head.Seq)
+	if err != nil {
+		return err
+	}
+	defer changes.Close()
+
+	e.placed.Store(0)
+	if err := b.each(ctx, changes, b.prepare); err != nil {
+		return err
+	}
+	if err := b.fetch(ctx, s); err != nil {
+		// Every file that is there is right, so the next attempt needn't read them.
+		if durable.SyncFileSystem(b.work.open[0]) == nil {
+			_ = e.change(func(s *state) { s.Sound = s.Head.Seq })
+		}
+		return err
+	}
+	if err := b.each(ctx, changes, b.finish); err != nil {
+		return err
+	}
+	if b.paths > syncEachUpTo {
+		return durable.SyncFileSystem(b.work.open[0])
+	}
+	return nil
+}
+
+// each takes a step for the top folder, and then for each change.
+func (b *builder) each(ctx context.Context, changes pathSet, step func(context.Context, logged) error) error {
+	top := manifest.Item{Path: ".", Entry: manifest.Entry{Kind: manifest.Dir, Stamp: b.state.Head.Stamp}}
+	if err := step(ctx, logged{Item: top}); err != nil {
+		return err
+	}
+	for change, err := range changes.all {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if b.state.Orders.withholds(change.Entry) {
+			change.Entry = manifest.Entry{}
+		}
+		if err := step(ctx, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepare leaves a path right, or empty if it needs a file that isn't at hand.
+func (b *builder) prepare(ctx context.Context, want logged) error {
+	b.paths++
+	b.placed.Add(1)
+	here, err := b.work.at(want.Path)
+	if err != nil {
+		return err
+	}
+	switch {
+	case want.Kind == manifest.File:
+		return b.prepareFile(ctx, here, want)
+	case want.Kind == manifest.Dir && here.isDir():
+		return b.removePartials(here)
+	}
+	if err := here.clear(); err != nil {
+		return err
+	}
+	switch want.Kind {
+	case manifest.Dir:
+		return here.failure("make", unix.Mkdirat(here.dirfd, here.name, 0o755))
+	case manifest.Symlink:
+		if err := unix.Symlinkat(want.Target, here.dirfd, here.name); err != nil {
+			return here.failure("make", err)
+		}
+		return here.setTime(want.Stamp)
+	}
+	return nil
+}
+
+func (b *builder) prepareFile(ctx context.Context, here *place, want logged) error {
+	if want.seq <= b.sourceSeq {
+		original, err := b.source.at(want.Path)
+		if err != nil {
+			return err
+		}
+		if original.looksLike(want.Entry) {
+			if err := here.linkTo(original); !errors.Is(err, unix.EMLINK) {
+				return err
+			}
+		}
+	}
+	present := here.looksLike(want.Entry)
+	if present && want.seq > b.sound { // a power cut can leave the size and time right
+		sum, err := here.sum(ctx)
+		if err != nil {
+			return err
+		}
+		present = sum == want.Sum
+	}
+	if present {
+		b.old.note(here, want.Entry)
+	} else {
+		err := here.clear()
+		if err == nil && b.old != nil {
+			present, err = b.old.lend(ctx, here, want.Entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !present {
+		b.placed.Add(^uint64(0)) // it counts when it arrives
+	}
+	return b.equal.add(want.Item, present)
+}
+
+// removePartials removes from a folder the temporary files that a killed download left.
+func (b *builder) removePartials(here *place) error {
+	if !b.resumed {
+		return nil
+	}
+	folder, err := here.open()
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	for {
+		names, err := folder.Readdirnames(1024)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if session.IsPartial(name) {
+				if err := b.removePartial(int(folder.Fd()), here.path, name); err != nil {
+					return here.failure("clean", err)
+				}
+			}
+		}
+	}
+}
+
+func (b *builder) removePartial(dirfd int, dir, name string) error {
+	if dir == "." {
+		dir = ""
+	}
+	if b.source != nil {
+		if published, err := b.source.at(manifest.Join(dir, name)); err != nil || published.exists() {
+			return err
+		}
+	}
+	if err := unix.Unlinkat(dirfd, name, 0); !errors.Is(err, unix.EISDIR) {
+		return err
+	}
+	return nil
+}
+
+// fetch downloads one of each set of equal files that the tree lacks, and links the others to it.
+func (b *builder) fetch(ctx context.Context, s *session.Session) error {
+	if b.state.Head.Compared > b.sourceSeq && b.sourceSeq > 0 {
+		if err := b.offerOlderFiles(ctx); err != nil {
+			return err
+		}
+	}
+	downloads := newPathSet(b.log.dir)
+	defer downloads.Close()
+	for file, err := range b.equal.all {
+		if err == nil && file.original == "" && !file.present {
+			err = downloads.add(logged{Item: file.Item})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	count := session.Hooks{Done: func(manifest.Item, *unix.Stat_t) error { b.placed.Add(1); return nil }}
+	if err := s.Download(ctx, b.pathOf(b.tree), downloads.present, count); err != nil {
+		return err
+	}
+
+	originals, err := openCursor(b.pathOf(b.tree))
+	if err != nil {
+		return err
+	}
+	defer originals.close()
+	for file, err := range b.equal.all {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if file.original == "" || file.older {
+			continue
+		}
+		original, err := originals.at(file.original)
+		if err != nil {
+			return err
+		}
+		here, err := b.work.at(file.Path)
+		if err != nil {
+			return err
+		}
+		if err := here.linkTo(original); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offerOlderFiles lets new files be links to those that the tree had already. A
+// version's own files have its stamp, but those that were excluded until now may have any.
+func (b *builder) offerOlderFiles(ctx context.Context) error {
+	listing, err := b.log.net(0, b.state.Head.Seq)
+	if err != nil {
+		return err
+	}
+	defer listing.Close()
+	return b.each(ctx, listing, func(_ context.Context, file logged) error {
+		if file.Kind != manifest.File || file.seq > b.sourceSeq {
+			return nil
+		}
+		here, err := b.work.at(file.Path)
+		if err != nil || !here.looksLike(file.Entry) {
+			return err
+		}
+		return b.equal.addOlder(file.Item)
+	})
+}
+
+// finish dates a folder, now that nothing more is written in it, and syncs the paths of a small build.
+func (b *builder) finish(_ context.Context, want logged) error {
+	sync := b.paths <= syncEachUpTo
+	if want.Kind != manifest.Dir && (want.Kind != manifest.File || !sync) {
+		return nil
+	}
+	here, err := b.work.at(want.Path)
+	if err != nil {
+		return err
+	}
+	if want.Kind == manifest.Dir {
+		if err := here.setTime(want.Stamp); err != nil {
+			return err
+		}
+	}
+	if !sync {
+		return nil
+	}
+	return here.sync()
+}

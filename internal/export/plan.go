@@ -1,0 +1,167 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/session"
+)
+
+// plan brings the log to a session's version. That costs what has changed, while the
+// exclusions are the same and a server has the last version. Otherwise it compares everything.
+func (e *Export) plan(ctx context.Context, s *session.Session) error {
+	last := e.state.Head
+	next := last
+	next.Version = s.Root().Version
+	next.Exclude = nil
+	for _, pattern := range e.opts.Exclude {
+		next.Exclude = append(next.Exclude, []byte(pattern))
+	}
+	sameView := last.Seq > 0 && slices.EqualFunc(last.Exclude, next.Exclude, bytes.Equal) && len(e.state.Orders.Restore) == 0
+	if sameView && next.Version == last.Version {
+		return nil
+	}
+
+	prefix := string(e.state.Prefix)
+	top, err := s.Tree().Lookup(ctx, prefix)
+	if err != nil {
+		return err
+	} else if top.Kind != manifest.Dir {
+		return fail.As(fail.ErrNotFound, "%q is a %s in version %d, not a folder", prefix, top.Kind, next.Version)
+	}
+	next.Tree = top.Tree
+	next.Stamp = top.Stamp
+	if prefix == "" {
+		next.Stamp = s.Root().Stamp
+	}
+	if sameView && next.Tree == last.Tree {
+		return e.change(func(s *state) { s.Head = next })
+	}
+
+	next.Seq++
+	if sameView {
+		err := e.appendToLog(next, s.DiffStamps(ctx, last.Tree, next.Tree))
+		if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); !ok || incomplete.Refusals == 0 {
+			return err
+		}
+	}
+	listing, err := e.log.net(0, last.Seq)
+	if err != nil {
+		return err
+	}
+	defer listing.Close()
+	next.Compared = next.Seq
+	return e.appendToLog(next, align(asChanges(listing.present), s.DiffStamps(ctx, object.ID{}, next.Tree)))
+}
+
+// appendToLog makes the entry that leads to a new head. A change's Old is as it was logged if the
+// head has Compared set, and otherwise as it was published.
+func (e *Export) appendToLog(next head, changes iter.Seq2[manifest.Change, error]) error {
+	compared := next.Compared == next.Seq
+	filter := pathlist.Filter{Rules: e.rules}
+	orders := e.state.Orders
+	var unsafeLinks examples
+	if next.Seq == 1 {
+		next.Needed = 1
+	}
+	err := e.log.write(e.log.entryPath(next.Seq), func(add func(manifest.Item) error) error {
+		for c, err := range changes {
+			if err != nil {
+				return err
+			}
+			was := c.Old
+			if !compared {
+				if was, _, err = exported(&filter, c.Path, c.Old); err != nil {
+					return err
+				}
+			}
+			now, unsafe, err := exported(&filter, c.Path, c.New)
+			if err != nil {
+				return err
+			}
+			if unsafe {
+				unsafeLinks.add(c.Path)
+			}
+			orders.Recheck = orders.Recheck || orders.publishesAnew(now)
+			same := was.Same(now) && (now.Kind == manifest.Dir || was.Stamp == now.Stamp) && !slices.Contains(orders.Restore, now.Sum)
+			if !same {
+				next.Needed = next.Seq
+			} else if now.Kind != manifest.Dir {
+				continue
+			}
+			if err := add(manifest.Item{Path: c.Path, Entry: now}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if unsafeLinks.count > 0 {
+		e.logger.Warn("left out symlinks that could lead out of the tree", "count", unsafeLinks.count, "first", unsafeLinks.first)
+	}
+	orders.Restore = nil
+	return e.change(func(s *state) {
+		s.Head = next
+		s.Orders = orders
+	})
+}
+
+// exported returns what the trees hold for a published entry, which is absent if it is excluded or unsafe.
+func exported(filter *pathlist.Filter, path string, entry manifest.Entry) (_ manifest.Entry, unsafe bool, _ error) {
+	if entry.Kind == manifest.Absent {
+		return manifest.Entry{}, false, nil
+	}
+	if excluded, err := filter.Excludes(path, entry.Kind == manifest.Dir); excluded || err != nil {
+		return manifest.Entry{}, false, err
+	}
+	if entry.Kind == manifest.Symlink && !staysInside(path, entry.Target) {
+		return manifest.Entry{}, true, nil
+	}
+	if entry.Kind == manifest.Dir {
+		entry.Tree, entry.Size, entry.Count = object.ID{}, 0, 0
+	}
+	return entry, false, nil
+}
+
+// staysInside reports whether a symlink is sure to lead nowhere outside the tree, where a
+// web server would follow it. A ".." after a name is not, since the name may be a symlink.
+func staysInside(path, target string) bool {
+	depth := strings.Count(path, "/")
+	for name := range strings.SplitSeq(target, "/") {
+		switch name {
+		case "", ".":
+		case "..":
+			if depth == 0 {
+				return false
+			}
+			depth--
+		default:
+			depth = 0
+		}
+	}
+	return !strings.HasPrefix(target, "/")
+}
+
+// examples counts paths, and keeps the first few for a message.
+type examples struct {
+	count int
+	first []string
+}
+
+func (x *examples) add(path string) {
+	x.count++
+	if len(x.first) < 10 {
+		x.first = append(x.first, path)
+	}
+}

@@ -1,0 +1,163 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// listenEvery is how often a server is asked for orders during long work.
+const listenEvery = 5 * time.Second
+
+var errNewOrders = errors.New("there are new takedown orders")
+
+// obeyed is what an export has done about takedown orders.
+type obeyed struct {
+	Serial uint64 `json:"serial"`
+	// Withheld has the files that no tree holds, though the log lists them, each with its order's stamp.
+	Withheld map[object.ID]int64 `json:"withheld,omitempty"`
+	// Recheck means that the log has gained one of them since, which may be because of a lift.
+	Recheck bool `json:"recheck,omitempty"`
+	// Restore has those that were withheld and no longer are, until the log lists them again.
+	Restore []object.ID `json:"restore,omitempty"`
+	// Swept is the serial of the orders that the adopted folder has been searched for.
+	Swept uint64 `json:"swept,omitempty"`
+}
+
+func (o obeyed) withholds(entry manifest.Entry) bool {
+	_, withheld := o.Withheld[entry.Sum]
+	return withheld && entry.Kind == manifest.File
+}
+
+func (o obeyed) publishesAnew(entry manifest.Entry) bool {
+	return o.withholds(entry) && entry.Stamp > o.Withheld[entry.Sum]
+}
+
+// comply removes from every tree each file that the orders withdraw. As on a server,
+// that goes for a lifted order too, until the bytes are published anew.
+func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
+	if err := e.emptyTrash(); err != nil {
+		return err
+	}
+	last := e.state.Orders
+	if orders.Serial < last.Serial || (orders.Serial == last.Serial && !last.Recheck) {
+		return nil
+	}
+	latest := map[object.ID]trust.Order{}
+	next := obeyed{Serial: orders.Serial, Withheld: map[object.ID]int64{}, Swept: last.Swept}
+	for _, order := range orders.Orders {
+		latest[order.File] = order
+		next.Withheld[order.File] = order.Stamp
+	}
+	var suspects []manifest.Item
+	err := e.log.scan(0, e.state.Head.Seq, func(l logged) error {
+		if order, named := latest[l.Sum]; named && l.Kind == manifest.File {
+			suspects = append(suspects, l.Item)
+			if order.Lifted && l.Stamp > order.Stamp {
+				delete(next.Withheld, l.Sum)
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	suspects = slices.DeleteFunc(suspects, func(file manifest.Item) bool { return !next.withholds(file.Entry) })
+	p := purge{withheld: next.Withheld, sums: map[inode]object.ID{}}
+	for _, t := range slices.Backward(e.trees) {
+		err = errors.Join(err, p.fromTree(ctx, e.pathOf(t), suspects))
+	}
+	e.report(p)
+	if err != nil {
+		return err
+	}
+	next.Restore = slices.DeleteFunc(slices.AppendSeq(slices.Clone(last.Restore), maps.Keys(last.Withheld)), func(sum object.ID) bool {
+		_, still := next.Withheld[sum]
+		return still
+	})
+	return e.change(func(s *state) { s.Orders = next })
+}
+
+func (e *Export) report(p purge) {
+	if p.removed.count > 0 {
+		e.logger.Warn("removed files that have been taken down", "links", p.removed.count, "first", slices.Compact(p.removed.first))
+	}
+}
+
+// A purge removes withheld files. It goes by their bytes, since trees have different files at one path.
+type purge struct {
+	withheld map[object.ID]int64
+	sums     map[inode]object.ID // of the files with several links that it has read
+	removed  examples
+}
+
+func (p *purge) fromTree(ctx context.Context, dir string, suspects []manifest.Item) (failures error) {
+	tree, err := openCursor(dir)
+	if err != nil {
+		return err
+	}
+	defer tree.close()
+	for _, file := range suspects {
+		here, err := tree.at(file.Path)
+		if err == nil && here.hasSize(file.Entry) {
+			err = p.check(ctx, here)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// check removes a file durably, if it is withheld.
+func (p *purge) check(ctx context.Context, file *place) (err error) {
+	sum, known := p.sums[file.inode()]
+	if !known {
+		if sum, err = file.sum(ctx); err != nil {
+			return err
+		}
+	}
+	if file.stat.Nlink > 1 {
+		p.sums[file.inode()] = sum
+	}
+	if _, withheld := p.withheld[sum]; !withheld {
+		return nil
+	}
+	if err := file.clear(); err != nil {
+		return err
+	}
+	p.removed.add(file.path)
+	return file.failure("sync the folder of", unix.Fsync(file.dirfd))
+}
+
+// untilNewOrders runs long work, and ends it with errNewOrders if there are orders after a serial.
+func (e *Export) untilNewOrders(ctx context.Context, serial uint64, work func(context.Context) error) error {
+	working, stop := context.WithCancelCause(ctx)
+	var listening sync.WaitGroup
+	listening.Go(func() {
+		for delay.For(working, listenEvery) {
+			if e.reader.AskForTakedowns(working).Serial > serial {
+				stop(errNewOrders)
+			}
+		}
+	})
+	err := work(working)
+	stop(nil)
+	listening.Wait()
+	if (err == nil || errors.Is(err, fail.ErrTakenDown)) && e.reader.Takedowns(ctx).Serial > serial {
+		return errNewOrders
+	}
+	if errors.Is(context.Cause(working), errNewOrders) {
+		return errNewOrders
+	}
+	return err
+}

@@ -1,0 +1,16 @@
+package session
+
+import (
+	"context"
+	"math"
+
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// AwaitNewer waits until the session's server says that it has a newer version or newer
+// takedown orders, for [wire.MaxWait] at most. That is only a hint that a pin is worth making.
+func (s *Session) AwaitNewer(ctx context.Context) (news bool) {
+	watch := wire.Watch{After: math.MaxInt64, Whole: s.root.Version + 1, Takedowns: s.reader.takedowns.known.Load().Serial + 1}
+	a, err := s.holder.Watch(ctx, watch)
+	return err == nil && (a.Whole >= watch.Whole || a.Takedowns >= watch.Takedowns)
+}
