@@ -29,6 +29,8 @@ type Client struct {
 	ids           sync.Map              // see idOf
 	leaderChecks  sync.Map              // by the id of a request that has begun
 
+	onSilence atomic.Pointer[func()]
+
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
 }
 
@@ -87,6 +89,9 @@ func NewClientWith(origins []string, transport *http.Transport, timeout time.Dur
 
 // SetOrigins sets the nodes to ask when the leader next has to be found.
 func (c *Client) SetOrigins(origins []string) { c.origins.Store(&origins) }
+
+// OnSilence sets a function that is called whenever the leader stops answering a call. It must not block.
+func (c *Client) OnSilence(f func()) { c.onSilence.Store(&f) }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

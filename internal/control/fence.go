@@ -35,35 +35,43 @@ const (
 	// askTimeout is what a leader gets for its first reply. So a recovered origin
 	// is heard over any link on which a publish would reach it at the first try.
 	askTimeout = firstReplyTimeout
-	// recentAskTimeout keeps the wait from adding to that for an election.
-	recentAskTimeout = 500 * time.Millisecond
+	// RecentAskTimeout keeps the wait from adding to that for an election.
+	RecentAskTimeout = 500 * time.Millisecond
 )
 
 // Ask returns the newest key list that the servers have and the leader lacks, or
 // nil. The chain supplies the root key.
 func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
-	timeout := askTimeout
 	if d.Recent {
-		timeout = recentAskTimeout
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, RecentAskTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	client := wire.Guard{Origins: slices.Concat(d.Members, d.Absent), Trusted: d.Absent}.Client()
-	defer client.CloseIdleConnections()
-	urls := slices.Concat(d.Absent, d.Mirrors)
-	notes := make([][]byte, len(urls))
-	var asking sync.WaitGroup
-	for i, url := range urls {
-		asking.Go(func() { notes[i] = wire.NewClient(url, client).LastKeyList(ctx, chain, d.KeySeq) })
-	}
-	asking.Wait()
-
 	seq := d.KeySeq
-	for _, note := range notes {
+	for note := range d.Answers(ctx, chain) {
 		if list, err := chain.OpenKeyList(note); err == nil && list.Seq > seq {
 			seq = list.Seq
 			newest = note
 		}
 	}
 	return newest
+}
+
+// Answers gives the servers their full time, and sends each one's newest key list, or nil, as it comes.
+func (d Doubt) Answers(ctx context.Context, chain *trust.Chain) <-chan []byte {
+	urls := slices.Concat(d.Absent, d.Mirrors)
+	notes := make(chan []byte, len(urls))
+	go func() {
+		defer close(notes)
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		client := wire.Guard{Origins: slices.Concat(d.Members, d.Absent), Trusted: d.Absent}.Client()
+		defer client.CloseIdleConnections()
+		var asking sync.WaitGroup
+		for _, url := range urls {
+			asking.Go(func() { notes <- wire.NewClient(url, client).LastKeyList(ctx, chain, d.KeySeq) })
+		}
+		asking.Wait()
+	}()
+	return notes
 }

@@ -89,6 +89,9 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			break
 		}
 		c.leader.CompareAndSwap(node, nil)
+		if notify := c.onSilence.Load(); notify != nil && try.timedOut {
+			(*notify)()
+		}
 		s.noteFailure(try, err)
 		// Work that a node ends again and again with a refusal, and no other node to try, is no progress.
 		if try.answered && retry.Leader == "" && !retry.Proposed {

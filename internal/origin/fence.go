@@ -242,11 +242,27 @@ func (f *fence) missesMember() bool {
 // doubt tells a publisher whom to ask, since it may reach servers that this
 // node can't. It is nil while every member is in touch.
 func (f *fence) doubt() *control.Doubt {
-	origins, mirrors := f.serversToAsk()
-	if len(origins) == 0 {
+	doubt := f.askAbout()
+	if len(doubt.Absent) == 0 {
 		return nil
 	}
 	last := f.allInTouch.Load()
-	recent := last != nil && time.Since(*last) < recentAbsence
-	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs(), Recent: recent}
+	doubt.Recent = last != nil && time.Since(*last) < recentAbsence
+	return doubt
+}
+
+// standby tells a publisher whom to ask if this node falls silent, so that the wait passes during the election.
+func (f *fence) standby() *control.Doubt {
+	self, known := f.members.Lookup(f.members.Self)
+	if !known || f.members.SoleVoter() {
+		return nil
+	}
+	doubt := f.askAbout()
+	doubt.Absent = append(doubt.Absent, "http://"+peer.ToPublic(self).Address)
+	return doubt
+}
+
+func (f *fence) askAbout() *control.Doubt {
+	origins, mirrors := f.serversToAsk()
+	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs()}
 }

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,6 +96,33 @@ func TestAPublishThatOutlivesItsLeaderAsksAboutItMeanwhile(t *testing.T) {
 		wantError(t, err, control.ErrIncomplete)
 		if !asked.Load() {
 			t.Error("the absent member has yet to be asked")
+		}
+	})
+}
+
+// The election is slow, so the new leader's doubt is no longer recent.
+func TestTheWaitForASilentLeaderPassesDuringTheElection(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
+		leader, voter := c.Leader(), follower(c)
+		leader.Stop()
+		voter.Stop()
+		defer testcluster.Network.ListenAt(leader.Address).Close()
+		defer testcluster.Network.ListenAt(config.ControlAddr(leader.Address)).Close()
+		time.Sleep(time.Second) // for the client to see its connection close
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(4 * time.Second)
+			voter.Start()
+		})
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		begun := time.Now()
+		testrepo.Must(origin.Publish(t.Context(), request{ID: id}, nil))
+		if waited := time.Since(begun); waited > time.Second {
+			t.Errorf("it waited %v more", waited)
 		}
 	})
 }

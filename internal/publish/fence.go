@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,10 +38,22 @@ type fenced struct {
 	mu     sync.Mutex
 	newest trust.KeyList
 	proof  []byte // its note; nil while it is the first
-	// askedAt is when the servers were last given their full time to show a list after askedSeq.
-	askedAt  time.Time
-	askedSeq uint64
-	answered chan struct{} // closed once they have, or that time is up
+	last   *inquiry
+}
+
+// An inquiry gives some servers their full time to show a later key list.
+type inquiry struct {
+	control.Doubt
+	began time.Time
+	ended chan struct{} // closed once they have answered, or that time is up
+}
+
+// covers reports whether another inquiry would only repeat this one.
+func (q *inquiry) covers(doubt control.Doubt) bool {
+	if q == nil || q.KeySeq != doubt.KeySeq || time.Since(q.began) >= askAgainAfter {
+		return false
+	}
+	return !slices.ContainsFunc(doubt.Absent, func(url string) bool { return !slices.Contains(q.Absent, url) })
 }
 
 func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
@@ -49,36 +62,50 @@ func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, e
 
 func (f *fenced) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
 	ticket, err := f.Origin.BeginWith(ctx, opening)
-	if err == nil && ticket.Doubt != nil {
-		// This runs beside the upload, and may outlast it and its context.
-		f.ask(context.WithoutCancel(ctx), *ticket.Doubt)
+	if err != nil {
+		return ticket, err
 	}
-	return ticket, err
+	ctx = context.WithoutCancel(ctx) // inquiries run beside the upload, and may outlast it
+	if ticket.Standby != nil {
+		f.OnSilence(func() { f.inquire(ctx, *ticket.Standby) })
+	}
+	if ticket.Doubt != nil {
+		f.heed(ctx, *ticket.Doubt)
+	}
+	return ticket, nil
 }
 
-// ask gives the servers their full time once, however often a publish begins, so that its waits don't add up.
-// A recent doubt has the next request wait only briefly, and a later one for the rest of that time.
-func (f *fenced) ask(ctx context.Context, doubt control.Doubt) {
+// heed has the next request wait for the servers. If the doubt is recent, that is only briefly.
+func (f *fenced) heed(ctx context.Context, doubt control.Doubt) {
+	q := f.inquire(ctx, doubt)
+	var enough <-chan time.Time
+	if doubt.Recent {
+		enough = time.After(control.RecentAskTimeout - time.Since(q.began))
+	}
+	f.asking.Go(func() {
+		select {
+		case <-q.ended:
+		case <-enough:
+		}
+	})
+}
+
+// inquire gives the servers their full time once, however often a publish begins, so that its waits don't add up.
+func (f *fenced) inquire(ctx context.Context, doubt control.Doubt) *inquiry {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if doubt.KeySeq != f.askedSeq || time.Since(f.askedAt) >= askAgainAfter {
-		f.askedAt = time.Now()
-		f.askedSeq = doubt.KeySeq
-		answered := make(chan struct{})
-		f.answered = answered
-		full := doubt
-		full.Recent = false
-		go func() {
-			defer close(answered)
-			f.learn(full.Ask(ctx, f.chain))
-		}()
-		if doubt.Recent {
-			f.asking.Go(func() { f.learn(doubt.Ask(ctx, f.chain)) })
+	if f.last.covers(doubt) {
+		return f.last
+	}
+	q := &inquiry{Doubt: doubt, began: time.Now(), ended: make(chan struct{})}
+	f.last = q
+	go func() {
+		defer close(q.ended)
+		for note := range q.Answers(ctx, f.chain) {
+			f.learn(note)
 		}
-	}
-	if answered := f.answered; !doubt.Recent {
-		f.asking.Go(func() { <-answered })
-	}
+	}()
+	return q
 }
 
 func (f *fenced) learn(note []byte) {

@@ -98,3 +98,22 @@ func TestADoubtThatStopsBeingRecentWaitsOnlyForTheRestOfTheFullTime(t *testing.T
 		t.Errorf("the member was asked %d more times", again)
 	}
 }
+
+func TestAMemberThatGoesAbsentLaterIsAskedToo(t *testing.T) {
+	var asked atomic.Int32
+	leader := new(doubtingOrigin)
+	origin := Fenced(leader, testrepo.Must(testrepo.New(t).Config.Chain()))
+	for range 2 {
+		absent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			asked.Add(1)
+			http.NotFound(w, r)
+		}))
+		defer absent.Close()
+		leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{absent.URL}}
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
+		_, _ = origin.Publish(t.Context(), control.Request{}, nil)
+	}
+	if asked.Load() != 2 {
+		t.Errorf("%d of two were asked", asked.Load())
+	}
+}

@@ -53,6 +53,7 @@ type Origin interface {
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
 	KeepOpen(ctx context.Context, request string)
+	OnSilence(func())
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
