@@ -32,6 +32,7 @@ func newFarmCommand() *cobra.Command {
 	flags.IntVar(&o.Behind, "behind", 100, "how many publishes a follower misses before the failover")
 	flags.BoolVar(&o.Afar, "afar", false, "put the publishers 150 ms from the leader, not beside it")
 	flags.Float64Var(&o.LossPercent, "loss-percent", 0, "lose this `share` of the packets between regions, each way")
+	flags.Var(&o.Uplink, "uplink", "limit what the publishers send, such as to 1Mbit")
 	flags.StringVar(&o.Congestion, "congestion", "", "every host's congestion control (default: the machine's)")
 	flags.StringVar(&o.Packages, "packages", "", "a `folder` of real packages, without which the import row is left out")
 	flags.StringVar(&o.Disk, "disk", "", "keep the data in this `folder`, not in memory")

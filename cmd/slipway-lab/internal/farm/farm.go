@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
+	"github.com/harborline/slipway/internal/units"
 )
 
 // Options sizes the rows.
@@ -33,9 +34,10 @@ type Options struct {
 	Disk     string        // a folder for all data
 	Out      string        // a folder for logs, or ""
 
-	Afar        bool    // the publishers are at the site farthest from the leader
-	LossPercent float64 // of the packets between sites, each way
-	Congestion  string  // every host's congestion control, or "" for the machine's
+	Afar        bool       // the publishers are at the site farthest from the leader
+	LossPercent float64    // of the packets between sites, each way
+	Uplink      units.Rate // of the publishers, or 0 for no limit
+	Congestion  string     // every host's congestion control, or "" for the machine's
 }
 
 // The sites, as the publishers see them.
@@ -84,6 +86,11 @@ func Run(ctx context.Context, hub *network.Hub, o Options, names []string, out i
 	if err != nil {
 		return err
 	}
+	if o.Uplink > 0 {
+		if err := hosts[network.SiteCount].LimitUplink(ctx, o.Uplink); err != nil {
+			return err
+		}
+	}
 	sites.SetLoss(o.LossPercent / 100)
 	for _, r := range rows {
 		byDefault := len(names) == 0 && (r.name != "import" || o.Packages != "")
@@ -98,7 +105,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options, names []string, out i
 		if err != nil {
 			return fmt.Errorf("%s, with seed %d: %w", r.name, o.Seed, err)
 		}
-		fmt.Fprintf(out, "%-13s %s; %d publishes checked, %d run again\n", r.name, result, len(f.acked), f.reruns())
+		fmt.Fprintf(out, "%-14s %s; %d publishes checked, %d run again\n", r.name, result, len(f.acked), f.reruns())
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ import (
 
 const (
 	smallFile   = 20_000
+	fixFile     = 1_000_000
+	stagedFile  = 3_000_000
 	routineFile = 10_000_000
 	// patience is how long a publish, or a node that is behind, may take before the run fails.
 	patience = 5 * time.Minute

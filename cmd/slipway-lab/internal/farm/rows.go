@@ -29,7 +29,10 @@ var rows = []row{
 	{"region-down", "the same, with the nearer follower cut off", false, (*farm).regionDown},
 	{"staged", "as many add to one stage, and an indexer lands it", false, (*farm).staged},
 	{"small", "a lone publish of 20 kB, from beside the leader", false, (*farm).small},
+	{"fix", "the same with 1 MB", false, (*farm).fix},
 	{"routine", "the same with 10 MB", false, (*farm).routine},
+	{"leader-lost", "10 MB, from when the leader is killed", false, (*farm).leaderLost},
+	{"among-builders", "10 MB, while builders keep adding 3 MB to a stage", false, (*farm).amongBuilders},
 	{"side-by-side", "10 MB, with no delay between the nodes", true, (*farm).routine},
 	{"silent", "a lone publish of 20 kB, with the farther follower frozen", false, (*farm).silent},
 	{"beside-large", "small publishes while one of very many paths is under way", false, (*farm).besideLarge},
@@ -48,7 +51,7 @@ func Rows() (names []string) {
 // Describe gives each row a line.
 func Describe() (text string) {
 	for _, r := range rows {
-		text += fmt.Sprintf("  %-13s %s\n", r.name, r.about)
+		text += fmt.Sprintf("  %-14s %s\n", r.name, r.about)
 	}
 	return text
 }
@@ -109,6 +112,21 @@ func (f *farm) small(ctx context.Context) (string, error) {
 func (f *farm) routine(ctx context.Context) (string, error) {
 	times, err := f.build(ctx, 1, routineFile, upTo(f.Count))
 	return times.String(), err
+}
+
+func (f *farm) fix(ctx context.Context) (string, error) {
+	times, err := f.build(ctx, 1, fixFile, upTo(f.Count))
+	return times.String(), err
+}
+
+func (f *farm) leaderLost(ctx context.Context) (string, error) {
+	f.nodes[home].Kill()
+	first, err := f.publish(ctx, "builder-0", routineFile)
+	if err != nil {
+		return "", err
+	}
+	later, err := f.routine(ctx)
+	return fmt.Sprintf("%v with the election; then %s", first, later), errors.Join(err, f.nodes[home].Start())
 }
 
 func (f *farm) silent(ctx context.Context) (string, error) {

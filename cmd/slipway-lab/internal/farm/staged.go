@@ -1,10 +1,13 @@
 package farm
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,4 +53,33 @@ func (f *farm) staged(ctx context.Context) (string, error) {
 	}
 	f.acked[before].reruns += reruns
 	return fmt.Sprintf("%v to one version, of which the builders took %v", sample.Of(time.Since(start)), built), nil
+}
+
+// amongBuilders times publishes while the steady builders keep adding to a stage.
+// The stage never lands, so only the publishes are read back.
+func (f *farm) amongBuilders(ctx context.Context) (string, error) {
+	start := time.Now()
+	builders, building := errgroup.WithContext(ctx)
+	var ended atomic.Bool
+	var added atomic.Int64
+	for i := range f.Steady {
+		builders.Go(func() error {
+			cli := f.cluster.CLI
+			cli.State = filepath.Join(f.dir, "states", fmt.Sprint("stager-", i))
+			for !ended.Load() {
+				archive, _ := f.archive(stagedFile, fmt.Sprintf("staged/%d.pkg", f.serial.Add(1)))
+				cmd := cli.Command("publish", "--tar", "-", "--stage", "farm")
+				cmd.Stdin = bytes.NewReader(archive)
+				if _, err := cmd.Output(building); err != nil {
+					return err
+				}
+				added.Add(stagedFile)
+			}
+			return nil
+		})
+	}
+	times, err := f.routine(ctx)
+	ended.Store(true)
+	err = errors.Join(err, builders.Wait())
+	return fmt.Sprintf("%s; the builders added %.1f MB a second", times, float64(added.Load())/1e6/time.Since(start).Seconds()), err
 }
