@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -139,12 +138,33 @@ func TestARecoveryThatKeepsDamagedFilesKeepsIDs(t *testing.T) {
 	d.wantJob("2", "job out")
 }
 
-func TestKnownAnIDThatNoCheckpointHasDoesNotLandAgain(t *testing.T) {
+func TestAnIDThatNoCheckpointHasDoesNotLandAgain(t *testing.T) {
+	const refused = "end its --id in @1000000001"
 	d := newDisaster(t)
-	d.sh("mkdir out; echo first >out/pkg; " + namedJob + "job out")
-	d.awaitLatest(d.mirror, 2)
+	wantRefused := func(args string) {
+		t.Helper()
+		if out := d.sh(namedJob+"%s 2>&1 || echo exit $?", args); !strings.Contains(out, refused) || !strings.HasSuffix(out, "exit 1") {
+			t.Errorf("--id %s said %q", args, out)
+		}
+	}
+	d.sh("mkdir out idle; echo first >out/pkg; echo kept >idle/kept; " + namedJob + "idle idle; " + namedJob + "job out; slipway revert 3")
+	d.awaitLatest(d.mirror, 4)
 	d.loseDisk()
-	d.recover(true, "no checkpoint gave: 1.", "--mirror "+d.withoutCheckpoint("http://"+d.mirror))
-	d.wantServed("first", "1000000001/pkg")
-	testbug.Known(t, "046-id-lands-twice-after-recover", unless(d.sh("echo second >out/pkg; "+namedJob+"job out 2>/dev/null"), "2"))
+	d.recover(true, "End each new job's id in @1000000001.", "--mirror "+d.withoutCheckpoint("http://"+d.mirror))
+	d.wantServed("404", "1000000001/pkg")
+	wantRefused("job out")
+	wantRefused("job out --dry-run")
+	d.sh("echo second >out/pkg")
+	wantRefused("job out")
+	d.wantJob("1000000001", "idle idle") // which changes nothing
+	d.wantJob("1000000002", "new@1000000001 out")
+	d.wantJob("1000000002", "new@1000000001 out")
+	d.sh("slipway revert 1000000002")
+
+	d.awaitLatest(d.mirror, 1000000003)
+	d.loseDisk()
+	d.recover(true, "content of version 1000000003", "--mirror http://"+d.mirror)
+	d.wantServed("404", "2000000001/pkg")
+	wantRefused("job out")
+	d.wantJob("1000000002", "new@1000000001 out")
 }

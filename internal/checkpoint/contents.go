@@ -202,6 +202,16 @@ type Recovery struct {
 	Stamp int64
 	// HeedsFrom is the first of the retired key lists whose checkpoints count if they turn up after it, or 0 if none does.
 	HeedsFrom uint64
+	// LostIDs says that it kept versions whose ids no log or checkpoint gave.
+	LostIDs bool
+}
+
+func (r Recovery) encode() []byte {
+	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom)
+	if r.LostIDs {
+		return append(value, 1)
+	}
+	return append(value, 0)
 }
 
 // RecoveredAt returns the stamp of the first version of a version's epoch.
@@ -257,7 +267,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:
-			all.Recoveries = append(all.Recoveries, Recovery{asNumber(r.key[1:]), int64(in.number()), in.number()})
+			all.Recoveries = append(all.Recoveries, Recovery{asNumber(r.key[1:]), int64(in.number()), in.number(), in.number() != 0})
 		}
 		if in.err != nil {
 			return Contents{}, fmt.Errorf("the checkpoint's section %q: %w", r.key[0], in.err)

@@ -66,7 +66,7 @@ func (d *Draft) Add(all Contents) {
 	d.SetStages(all.Stages)
 	d.SetTakedowns(all.Takedowns)
 	for _, r := range all.Recoveries {
-		d.set(recoveries.numbered(r.Epoch), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom))
+		d.set(recoveries.numbered(r.Epoch), r.encode())
 	}
 }
 

@@ -68,11 +68,26 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	d.unsentNodes = nil
 	d.refusal = nil
 	d.result, err = d.judge.Apply(ctx, on, stamp)
-	if _, refused := errors.AsType[commit.Refusal](err); !refused {
+	if _, refused := errors.AsType[commit.Refusal](err); refused {
+		d.refusal = describeRefusal(err)
+		return nil
+	}
+	if err != nil {
 		return err
 	}
-	d.refusal = describeRefusal(err)
+	d.refuseLostName(stamp)
 	return nil
+}
+
+// refuseLostName keeps a job from making a version if a recovery may have lost its id.
+func (d *draft) refuseLostName(now int64) {
+	if d.Name == "" || !d.makesVersion() {
+		return
+	}
+	if err := view(d.replica, func(s *state.State) error { return s.CheckNewName(d.Name, now) }); err != nil {
+		d.result = commit.Result{}
+		d.refusal = describeRefusal(err)
+	}
 }
 
 // describeRefusal returns a refusal as the log has it.

@@ -35,6 +35,8 @@ type Report struct {
 	Exports []string `json:"exports,omitempty"`
 	// IDsUnknown counts the versions whose --id, if they had one, would land again.
 	IDsUnknown uint64 `json:"ids_unknown,omitempty"`
+	// IDsGuarded says that some of them are recent, so that the origin refuses unknown ids for a week.
+	IDsGuarded bool `json:"ids_guarded,omitempty"`
 	// Behind names what mirrors never have, if the origin went on after the last log or backup. Lost is what nobody had whole.
 	Behind []string `json:"behind,omitempty"`
 	Lost   []string `json:"lost,omitempty"`
@@ -71,7 +73,7 @@ type Report struct {
 func (r *run) describe(p plan.Plan, head uint64) Report {
 	report := Report{
 		Version: head, From: p.Content.Version, Seen: p.Seen, Unreadable: p.Unreadable, Renumbered: p.Renumbered,
-		Damaged: p.Damaged, Forked: p.Forked, IDsUnknown: p.IDsUnknown, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
+		Damaged: p.Damaged, Forked: p.Forked, IDsUnknown: p.IDsUnknown, IDsGuarded: p.Checkpoint.LostIDs, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
 	}
 	if p.Withdrawn < p.Forked {
 		report.Parted = p.Withdrawn
@@ -177,6 +179,8 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
 	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
+	text.addIf(r.IDsGuarded, "So for a week a publish with an unknown --id is refused if it would change anything.")
+	text.addIf(r.IDsGuarded && r.Version > 0, "End each new job's id in @%d.", r.Version)
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
 	text.addIf(len(r.SetAsideStages) > 0, "These stages of another log or backup were set aside: %s. Stage again any of their changes that are neither published nor in a kept stage, unless they were dropped.", strings.Join(r.SetAsideStages, ", "))

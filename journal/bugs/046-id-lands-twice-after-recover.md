@@ -1,6 +1,6 @@
 # 46. After `recover`, an `--id` lands twice
 
-State: partly fixed (where no log, checkpoint or root of 0.5.0 has the id)
+State: fixed, except for a lost id that runs again over a week later, or that is older than a checkpoint's 10,000
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -24,6 +24,22 @@ and the revert, nothing at hand shows the change either. See [the options](../re
 ## In 0.6.0
 
 In 0.5.0 any `--up-to` was taken for a theft and dropped every id, though `recover` itself advises that flag. Now it only gives versions up, and a theft is `--stolen`, under which such ids are refused.
-Ids come from the checkpoint, so a job gets its version whatever bytes it makes, and whichever versions the mirrors skipped. The comparing of changes is deleted. So where no source has the id, as with only mirrors of 0.4.0, or of 0.5.0 once the origin is upgraded,
-the job lands again even if it undoes a revert, and `recover` counts those versions. `e2e/keptid_test.go` has the tests, with `TestKnownAnIDThatNoCheckpointHasDoesNotLandAgain` as an expected failure.
-That is a step back from 0.5.0, which refused such a job if it made the same bytes. Of the tests named above, those with a mirror that drops the ids went with the mechanism.
+Ids come from the checkpoint, so a job gets its version whatever bytes it makes, and whichever versions the mirrors skipped. The comparing of changes is deleted.
+
+For a time that left nothing where no source has the id, as with only mirrors of 0.4.0, or of 0.5.0 once the origin is upgraded: the job landed again, and could undo a revert. 0.5.0 had refused it if it made the same bytes.
+
+**Fix** A recovery that keeps versions which no log or checkpoint reaches says so in its checkpoint, which passes that on to a later recovery. For a week the origin then refuses an unknown id that would
+make a version, whatever its bytes, unless it ends in `@` and that recovery's version, as in 0.5.0 (`origin/state/lostids.go`).
+
+| Option | Verdict |
+|---|---|
+| A question, `--without ids` | The admin often has no better source, and the rerun would still land. |
+| Refuse for good | Every script would keep an ending for ever, which is [a bug that we had](new-new-id-refused-for-good-after-recover.md). |
+| Refuse whenever any id is unknown | A checkpoint has the last 10,000, so every recovery of an old repository from mirrors would stop its jobs for a week. |
+| Refuse only the publishers of those versions | Mirrors skip versions and let them expire, so the names are seldom all known. |
+| **Refuse for a week, where no checkpoint reaches** | Chosen. It is one comparison, and covers a rerun with other bytes, which 0.5.0 let through. |
+
+**Cost** For that week every new job with an `--id` must be given the ending. An old job that is given it lands. After the week a rerun with the same bytes lands, which 0.5.0 refused.
+
+**Test** `TestAnIDThatNoCheckpointHasDoesNotLandAgain`, which was an expected failure, and `TestUnknownIDsAreRefusedForAWeekIfRecentOnesWereLost`. Seen to fail without the fix.
+Of the tests named above, those with a mirror that drops the ids went with the old mechanism.

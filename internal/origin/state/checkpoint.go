@@ -26,6 +26,8 @@ type Restart struct {
 	Versions []checkpoint.Version `json:"versions,omitempty"`
 	// IDsFrom is the version from which no id has been lost.
 	IDsFrom uint64 `json:"ids_from,omitempty"`
+	// LostIDs is this recovery's [checkpoint.Recovery.LostIDs]. See lostids.go.
+	LostIDs bool `json:"lost_ids,omitempty"`
 	// Recoveries are the earlier ones.
 	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
 	// Cluster is the new one. The first leader corrects it.
@@ -47,7 +49,8 @@ func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
 	s.Late.KeySeq, s.Late.Since = r.HeedsFrom, s.Head().Stamp
-	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom})
+	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs})
+	s.LostIDs = lastToLoseIDs(r.Recoveries)
 	return s.signFirst(r)
 }
 

@@ -49,6 +49,7 @@ type stored struct {
 	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
 	Late     late               `json:"late,omitzero"`
 	Staged   Stages             `json:"stages,omitzero"`
+	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
 	// HaltedAt is the checkpoint that stopped publishing, if one did.
 	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
 	// ListDate is the last that was given to a mirror list under the current key.

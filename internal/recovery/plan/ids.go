@@ -15,10 +15,16 @@ func (d *decision) mergeIDs() {
 	p := &d.plan
 	p.Descent = d.descentFrom(d.log.wholeHistory())
 	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
+	knownOrAged := slices.Clone(known) // a checkpoint lets go of old ids, which no better mirror would have either
 	ids := idSet{}
 	for _, w := range slices.Backward(d.witnesses()) {
 		descent := d.descentFrom(w.Versions)
-		known = append(known, span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)})
+		listed := span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)}
+		known = append(known, listed)
+		if w.Seq > 0 {
+			listed.first = 1
+		}
+		knownOrAged = append(knownOrAged, listed)
 		for _, id := range w.IDs {
 			fate := descent.Of(id.Version)
 			id.Doubtful = id.Doubtful || fate == state.Unknown || !w.believed // a false one would pass for a publish that has landed
@@ -29,7 +35,9 @@ func (d *decision) mergeIDs() {
 	}
 	p.IDs = ids.oldestFirst()
 	for _, key := range d.chain.Latest().Keys {
-		p.IDsUnknown += span{key.First, min(key.Last, p.Content.Version)}.countOutside(known)
+		versions := span{key.First, min(key.Last, p.Content.Version)}
+		p.IDsUnknown += versions.countOutside(known)
+		p.Checkpoint.LostIDs = p.Checkpoint.LostIDs || versions.countOutside(knownOrAged) > 0
 	}
 }
 

@@ -181,6 +181,30 @@ func TestAnIDCountsAsLandedOnlyIfTheHeadDescendsFromIt(t *testing.T) {
 	})
 }
 
+func TestUnknownIDsAreRefusedForAWeekIfRecentOnesWereLost(t *testing.T) {
+	a, _ := twoHistories()
+	none := a[0].empty()
+	aged := func(s *scene) { s.Accounts[0].IDsFrom = 4 }
+	rows{
+		"a checkpoint":                  {onBackup(none).withMirror(a[5], 5), "lands"},
+		"a checkpoint without old ids":  {onBackup(none).withMirror(a[5], 5).edit(aged), "lands"},
+		"no checkpoint":                 {onBackup(none).withOldMirror(a[5], 5), "refused"},
+		"no checkpoint beyond the log":  {onBackup(a[4]).withOldMirror(a[5], 5), "refused"},
+		"a checkpoint that is behind":   {onBackup(none).withMirror(a[4], 4).withOldMirror(a[5], 5), "refused"},
+		"a log that reaches the mirror": {onBackup(a[5]).withOldMirror(a[5], 5), "lands"},
+	}.check(t, func(_ plan.Plan, after origin) string {
+		now := after.Head().Stamp
+		end := now + int64(state.LostIDsWindow.Seconds())
+		if err := errors.Join(after.CheckNewName("", now), after.CheckNewName("job@1000000001", now), after.CheckNewName("job", end)); err != nil {
+			return err.Error()
+		}
+		if after.CheckNewName("job", end-1) != nil {
+			return "refused"
+		}
+		return "lands"
+	})
+}
+
 func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 	backup := newOrigin(true).publish()
 	builder, leaked := backup.grant(credential.Publisher), backup.grant(credential.Publisher)

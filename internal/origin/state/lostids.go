@@ -1,0 +1,46 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// A recovery may keep versions whose ids no source gave. Nothing then tells a new job from one that
+// runs again, and would undo whatever has followed it. So for a while an unknown id may change
+// nothing, unless it ends in that recovery's first version, as none from before it can.
+
+// LostIDsWindow is that while.
+const LostIDsWindow = 7 * 24 * time.Hour
+
+// lostIDs is the last such recovery, or zero.
+type lostIDs struct {
+	Epoch uint64 `json:"epoch"`
+	Since int64  `json:"since"` // its stamp
+}
+
+func lastToLoseIDs(recoveries []checkpoint.Recovery) (last lostIDs) {
+	for _, r := range recoveries {
+		if r.LostIDs && r.Epoch > last.Epoch {
+			last = lostIDs{r.Epoch, r.Stamp}
+		}
+	}
+	return last
+}
+
+// CheckNewName reports why a name that has no outcome yet can't make a version at Unix time now.
+func (s *State) CheckNewName(name string, now int64) error {
+	if name == "" || s.LostIDs.Epoch == 0 {
+		return nil
+	}
+	until := time.Unix(s.LostIDs.Since, 0).Add(LostIDsWindow).UTC()
+	ending := fmt.Sprint("@", s.LostIDs.Epoch*trust.EpochSize+1)
+	if now >= until.Unix() || strings.HasSuffix(name, ending) {
+		return nil
+	}
+	return fmt.Errorf("nothing was published, because a recovery lost ids, and this job may have landed before: "+
+		"if it hasn't, end its --id in %s, as every new id must until %s", ending, until.Format(time.RFC3339))
+}
