@@ -187,6 +187,50 @@ func TestAFileThatIsPutBackAfterAPowerCutIsNotTakenAwayAgain(t *testing.T) {
 	}
 }
 
+// linkedCopy has had a checkout cut off after the first of two steps, whose files were one inode.
+func linkedCopy(t *testing.T, first func(live *user)) (idle *user) {
+	idle, live := twoCopies(t)
+	live.write("x", "old")
+	live.write("y", "old")
+	live.mustPublish()
+	check(t, idle.checkout(steady()))
+	check(t, errors.Join(os.Remove(idle.at("y")), os.Link(idle.at("x"), idle.at("y"))))
+	idle.mustPublish()
+	live.write("w", "")
+	first(live)
+	live.write("y", "new")
+	live.mustPublish()
+	return idle
+}
+
+func TestAHardLinkThatAKilledCheckoutHadNotReachedIsNoLocalEdit(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first     func(*user)
+		downloads int
+	}{
+		"replaced": {func(u *user) { u.write("x", "new") }, 2},
+		"removed":  {func(u *user) { check(u.t, os.Remove(u.at("x"))) }, 1},
+	} {
+		for _, putBack := range []bool{false, true} {
+			u := linkedCopy(t, c.first)
+			if err := u.checkout(&flakyVersion{stopAfter: c.downloads}); !errors.Is(err, errInterrupted) {
+				t.Fatal(err)
+			}
+			u.loseStepLog()
+			if putBack {
+				u.write("y", "old")
+				u.wantConflict(u.checkout(steady()))
+				continue
+			}
+			check(t, u.checkout(steady()))
+			if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
+				t.Errorf("with the other link %s, the copy differs at %q", name, differences(got, u.head()))
+			}
+		}
+	}
+}
+
 // cancelling is a context that ends a checkout once that has saved its plan, before any removal.
 type cancelling struct {
 	context.Context

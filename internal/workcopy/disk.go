@@ -28,6 +28,13 @@ func fingerprintOf(st *unix.Stat_t) fingerprint {
 	return fingerprint{uint64(st.Ctim.Nano()), uint64(st.Mtim.Nano()), st.Ino, uint64(st.Size)}
 }
 
+func (f fingerprint) inode() uint64 { return f[2] }
+
+// sameButForLinks ignores the change time, which also moves when a file gains or loses a name.
+func (f fingerprint) sameButForLinks(other fingerprint) bool {
+	return [3]uint64(f[1:]) == [3]uint64(other[1:])
+}
+
 // A file system's clock moves in ticks, and two writes in one tick leave one
 // change time. These are upper bounds on a tick.
 const (

@@ -90,6 +90,13 @@ func findUndone(root *folder, rec record, steps, local, removedSet, placedSet *E
 	entries := rec.cursor()
 	defer func() { err = errors.Join(err, removed.err, placed.err, entries.close()) }()
 
+	var unlinked map[uint64]bool
+	if !sealed {
+		if unlinked, err = findUnlinked(steps, local); err != nil {
+			return err
+		}
+	}
+
 	missingDir := "" // the last new directory that the disk lacks; a record has no entry without its parents
 	for pair, err := range align(steps, local) {
 		if err != nil {
@@ -120,7 +127,8 @@ func findUndone(root *folder, rec record, steps, local, removedSet, placedSet *E
 		}
 		wasPlaced := placed.seek(step.Path)
 		deleted := wasPlaced && onDisk.Kind == manifest.Absent
-		mayBeUnlogged := !sealed && pair.right != nil && step.rewritten(*pair.right)
+		mayBeUnlogged := !sealed && pair.right != nil && step.rewritten(*pair.right) &&
+			(!unlinked[step.seen.inode()] || !step.seen.sameButForLinks(pair.right.seen))
 		restored := onDisk.Same(step.Old) && (wasPlaced || removed.seek(step.Path) || mayBeUnlogged)
 		if deleted || restored {
 			if err := into.Add(manifest.Change{Path: step.Path, New: unknownFile}); err != nil {
@@ -135,6 +143,31 @@ func findUndone(root *folder, rec record, steps, local, removedSet, placedSet *E
 // It goes by the change time alone, since some disks number their inodes anew at each mount.
 func (e Edit) rewritten(found Edit) bool {
 	return !e.Old.Same(e.New) && e.seen[0] != 0 && found.seen[0] != e.seen[0]
+}
+
+// findUnlinked returns the inodes that have left one step's path, and are still at another's with a new
+// change time. Taking a hard link away gives the others that, so it doesn't show that anybody wrote to them.
+func findUnlinked(steps, local *Edits) (map[uint64]bool, error) {
+	unlinked := map[uint64]bool{}
+	for pair, err := range align(steps, local) {
+		if err != nil {
+			return nil, err
+		}
+		if step, found := pair.left, pair.right; step != nil && found != nil && step.rewritten(*found) && step.seen.sameButForLinks(found.seen) {
+			unlinked[step.seen.inode()] = false
+		}
+	}
+	for pair, err := range align(steps, local) {
+		if err != nil {
+			return nil, err
+		}
+		if step, found := pair.left, pair.right; step != nil && found != nil && !found.New.Same(step.Old) {
+			if _, elsewhere := unlinked[step.seen.inode()]; elsewhere {
+				unlinked[step.seen.inode()] = true
+			}
+		}
+	}
+	return unlinked, nil
 }
 
 // markIfEmpty marks a folder that has been made again. One that holds something shows through that,
