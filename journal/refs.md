@@ -55,7 +55,7 @@ The model's first check forbade that too, and now excuses just the objects that 
 | Rewrite every pack, at the scrub's pace | Not built. The bytes would stay for a day. |
 | Let no entry count a file while its order is in force | Not built. After a lift, a tree that was sealed without the file could be committed. |
 | Compare uploads with the file's bytes | Not built. It needs fingerprints of what must be erased. |
-| Erase as before, and stay `pending` while anything can't be accounted for | Chosen. An abandoned upload of any file holds the report back for up to an hour. |
+| Erase as before, and stay `pending` while anything can't be accounted for | Chosen. An abandoned upload of any file held the report back for up to an hour, until [idle ones were ended](bugs/065-taken-down-bytes-stay-on-disk.md) after 30 s. |
 
 **Wrong guesses.**
 

@@ -15,7 +15,7 @@ import (
 
 const (
 	compliancePoll = 250 * time.Millisecond
-	// uploadPatience lets a small publish that is under way land. An abandoned upload lasts an hour.
+	// uploadPatience lets a small publish that is under way land. One that has just been abandoned lasts 30 s.
 	uploadPatience = 2 * time.Second
 )
 

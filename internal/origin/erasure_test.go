@@ -110,6 +110,25 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 	})
 }
 
+func TestATakedownEndsAnIdleUpload(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 48 * time.Hour}, func(t *testing.T, c *cluster) {
+		abandoned, client, node := noise(2, 900_000), c.Client(c.AdminKey), c.Nodes[0]
+		c.Publish(files{"bad": noise(1, 1000)})
+		records, _, err := change{Files: files{"other": abandoned}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
+		time.Sleep(time.Minute + time.Second)
+		if !packsHave(node, abandoned[:64]) {
+			t.Fatal("the upload ended before any order")
+		}
+		takeDownBad(t, c)
+		wantReport(t, c, control.Complied)
+		if packsHave(node, abandoned[:64]) {
+			t.Error("the upload is still in a pack")
+		}
+	})
+}
+
 func TestRotInAnAbandonedUploadHoldsUpNoErasure(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Retention: 20 * time.Minute}, func(t *testing.T, c *cluster) {
 		bad, abandoned, client, node := noise(1, 1000), noise(2, 900_000), c.Client(c.AdminKey), c.Nodes[0]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -22,7 +23,8 @@ type housekeeper struct {
 func (h *housekeeper) run(ctx context.Context) {
 	interval := min(max(h.retention/16, 250*time.Millisecond), 5*time.Second)
 	warn := warnOnce(h.replica.log, "housekeeping failed")
-	every(ctx, interval, func() {
+	for ctx.Err() == nil {
+		erased := h.replica.board.State().Erased
 		err := h.replica.leases.Rotate(time.Now())
 		h.replica.discloseSpreading() // again, in case one has been repaired
 		err = errors.Join(err, h.replica.store.MarkDisclosed())
@@ -35,7 +37,12 @@ func (h *housekeeper) run(ctx context.Context) {
 			}
 		}
 		warn(ctx, err)
-	})
+
+		waiting, cancel := context.WithTimeout(ctx, interval)
+		// After an erasure, only leases can hold its takedown up.
+		_, _ = h.replica.board.Wait(waiting, func(s *bulletin.State) bool { return s.Erased > erased })
+		cancel()
+	}
 }
 
 // compactLog stops lagging followers being sent the entries and snapshots that name expired trees.

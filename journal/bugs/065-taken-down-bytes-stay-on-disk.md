@@ -16,8 +16,9 @@ the server says that it has not complied: it may be the only copy.
 
 **Test** `TestCopiesThatWereFreedEarlierAreErased`, `TestDamageToAnAbandonedUploadGoesAtOnce`, `TestATakedownLeavesAVersionWithARottenFileOnOffer`,
 `TestABadSectorHoldsUpNoTakedown` and `TestNoLeaseKeepsAWithdrawnFileForAPublishThatWasRefused`, seen to fail without their fixes. The three cases passed, with their variants.
-lone-damage-blocks-takedown now fails its last check. The bytes and the damage go at once, but the node [stays `pending`](../refs.md#complied) until the abandoned upload has lapsed. With a lease of a minute, it then complies.
-The second and third tests cover it: damage under an open lease goes, and damage in the same pack holds up no erasure.
+For a time lone-damage-blocks-takedown failed its last check: the node [stayed `pending`](../refs.md#complied) for the hour that the abandoned upload lasted. Now, while a takedown is pending,
+an upload ends once it has been idle for 30 s, as it does on a follower. The case passes, and `TestATakedownEndsAnIdleUpload` was seen to fail without that. A publisher that
+pauses for longer just then, as in a slow `--check`, uploads again.
 
 **Cost** Each order reads the dead space, up to a tenth of the store. A server without the file's chunk list rewrites every pack that has dead space, which may
 be most of them.

@@ -210,13 +210,14 @@ func (t *Table) Evict(upload string) {
 func (t *Table) Rotate(now time.Time) error {
 	next := "work-" + rand.Text()
 	err := t.store.Lease(next)
+	takedownWaits := !t.store.Complied()
 
 	t.mu.Lock()
 	if err == nil {
 		t.current = next
 		t.usage[next] = newUsage()
 	}
-	needed, moved := t.expireJobs(now)
+	needed, moved := t.expireJobs(now, takedownWaits)
 	t.expireUsage(needed, now)
 	clear(t.refused)
 	t.mu.Unlock()
@@ -234,7 +235,10 @@ func (t *Table) Rotate(now time.Time) error {
 
 // expireJobs forgets the jobs that are over. It returns the leases that the rest
 // need, and the objects that must move to the current one. It needs mu.
-func (t *Table) expireJobs(now time.Time) (needed map[string]bool, moved []object.ID) {
+//
+// Any upload may hold a piece of a file that has been taken down. So while a takedown waits, an idle one
+// soon ends: if its publisher comes back, that costs only the upload.
+func (t *Table) expireJobs(now time.Time, takedownWaits bool) (needed map[string]bool, moved []object.ID) {
 	needed = map[string]bool{t.current: true}
 	diskFull := len(t.refused) > 0
 	var mostRefused uint64
@@ -246,7 +250,7 @@ func (t *Table) expireJobs(now time.Time) (needed map[string]bool, moved []objec
 		idle := now.Sub(j.lastUsed)
 		old := now.Sub(j.began) > t.idleTimeout
 		timeout := t.idleTimeout
-		if !j.own || len(t.jobs) > manyJobs {
+		if !j.own || takedownWaits || len(t.jobs) > manyJobs {
 			timeout = min(timeout, followerTimeout)
 		}
 		switch {
