@@ -17,3 +17,10 @@ A peer that knows of no version doesn't count. One that is in doubt itself does,
 can still go back while the origin is down and no peer that answers knows better.
 
 **Cost.** A mirror that is rebooted while it is hours behind gives 503 for unpinned URLs for those hours. One that can reach nobody needs `trust_own_disk`.
+
+## An upgrade from 0.3.0
+
+0.3.0 wrote no mark, so its mirror starts in doubt when it is upgraded, whether it stopped or crashed. With the origin down and no peer known, it withholds `/latest`.
+A model's test of upgrades called that a fault. We left it: that folder is bit for bit a backup that 0.3.0 made, and a restore is a likely time for an upgrade.
+To trust it once would let `/latest` go back for exactly those mirrors. Numbered URLs and Slipway's clients work meanwhile, and `--trust-own-disk` ends it, which was checked on the test's data.
+0.4.0 and 0.5.0 write the mark. The changelog says to upgrade such a mirror while the origin is up.
