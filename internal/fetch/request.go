@@ -107,11 +107,11 @@ func (r *request) receive(want *schedule.Want, record object.Record) error {
 // verify checks a record. The object is valid until release is called.
 func verify(record object.Record) (o object.Object, release func(), err error) {
 	if record.Codec == object.Raw {
-		o, err = record.Verify()
+		o, err = record.VerifyToStore(nil)
 		return o, func() {}, err
 	}
 	plain := object.BorrowBuffer()
-	o, err = record.VerifyInto(plain[:])
+	o, err = record.VerifyToStore(plain[:])
 	return o, plain.Return, err
 }
 

@@ -33,6 +33,7 @@ func (c *Compressor) Compress(o Object) Object {
 	if len(c.frame) <= o.Size-o.Size/16 {
 		o.Codec = Zstd
 		o.Data = c.frame
+		o.CRC = 0
 	}
 	return o
 }

@@ -19,6 +19,8 @@ const MaxSize = 512 << 10
 type Object struct {
 	Record
 	Plain []byte
+	// CRC, unless 0, is the record's [Record.Checksum] from before its hash was checked. See [Record.VerifyToStore].
+	CRC uint32
 }
 
 // Getter returns verified objects.
@@ -28,7 +30,7 @@ type Getter interface {
 
 // New hashes plain and returns it as an object. It keeps plain without copying.
 func New(plain []byte) Object {
-	return Object{Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, plain}
+	return Object{Record: Record{ID: Sum(plain), Codec: Raw, Size: len(plain), Data: plain}, Plain: plain}
 }
 
 // Clone returns the object with Data in memory of its own. Plain moves with it
@@ -55,7 +57,19 @@ func (r Record) VerifyInto(buf []byte) (Object, error) {
 	if Sum(plain) != r.ID {
 		return Object{}, r.mismatch()
 	}
-	return Object{r, plain}, nil
+	return Object{Record: r, Plain: plain}, nil
+}
+
+// VerifyToStore is [Record.VerifyInto] that first makes the CRC under which a store will keep the record.
+// In that order, a bit that flips at any moment fails one of the two checks, so readers may go by the CRC alone.
+func (r Record) VerifyToStore(buf []byte) (Object, error) {
+	crc := r.Checksum()
+	o, err := r.VerifyInto(buf)
+	if err != nil {
+		return Object{}, err
+	}
+	o.CRC = crc
+	return o, nil
 }
 
 // Decode returns the plain bytes as [Record.VerifyInto] does, but doesn't hash them. It is for a

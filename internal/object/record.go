@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
@@ -56,6 +57,14 @@ func (r Record) AppendHeader(dst []byte) []byte {
 
 // Append appends the whole record.
 func (r Record) Append(dst []byte) []byte { return append(r.AppendHeader(dst), r.Data...) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of what [Record.Append] appends.
+func (r Record) Checksum() uint32 {
+	header := r.AppendHeader(make([]byte, 0, MaxHeaderSize))
+	return crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, r.Data)
+}
 
 // ReadRecord reads one record into new memory. It returns [io.EOF] only between
 // records, and [io.ErrUnexpectedEOF] inside one.

@@ -125,7 +125,7 @@ func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Rec
 				return err
 			}
 		}
-		verified, err := record.VerifyInto(plain[:])
+		verified, err := record.VerifyToStore(plain[:])
 		if err != nil {
 			return err
 		}

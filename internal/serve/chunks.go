@@ -3,10 +3,12 @@ package serve
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/serve/copies"
 )
 
 // readInto returns a verified object, in buf's memory as far as it fits, since
@@ -80,24 +82,25 @@ func (s *sender) nextChunks(chunks []manifest.Chunk, file manifest.Entry, part e
 
 // loadChunks returns the bytes of the first chunk, and perhaps of some that follow.
 func (s *sender) loadChunks(chunks []manifest.Chunk, buf []byte) (piece, error) {
-	copies := s.server.copies
-	if data, at := copies.Read(chunks, buf); data != nil {
+	cache := s.server.copies
+	if data, at := cache.Read(chunks, buf); data != nil {
 		return piece{data, at}, nil
 	}
-	ticket, admitted := copies.Admit(len(buf))
+	ticket, admitted := cache.Admit(len(buf))
 	first, err := s.loadChunk(chunks[0], buf)
 	if err != nil || first.at.Pack != nil || !admitted {
 		return first, err
 	}
-	if err := s.checkHash(chunks[0].ID, first.data); err != nil {
+	checked, err := s.checkHash(chunks[0], first.data)
+	if err != nil {
 		return piece{}, err
 	}
-	plain, count := s.appendCompressed(append(buf[:0], first.data...), chunks[1:])
-	return piece{plain, copies.Add(ticket, chunks[:1+count], plain)}, nil
+	plain, more := s.appendCompressed(append(buf[:0], first.data...), chunks[1:])
+	return piece{plain, cache.Add(ticket, slices.Insert(more, 0, checked), plain)}, nil
 }
 
 // appendCompressed appends the bytes of chunks for as long as they fit, are stored compressed and have no copy.
-func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []byte, count int) {
+func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []byte, appended []copies.Checked) {
 	scratch := object.BorrowBuffer()
 	defer scratch.Return()
 	for _, chunk := range chunks {
@@ -105,22 +108,27 @@ func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []by
 			break
 		}
 		p, err := s.loadChunk(chunk, scratch[:])
-		if err != nil || p.at.Pack != nil || s.checkHash(chunk.ID, p.data) != nil {
+		if err != nil || p.at.Pack != nil {
 			break // its own turn will meet the error again
 		}
+		checked, err := s.checkHash(chunk, p.data)
+		if err != nil {
+			break
+		}
 		plain = append(plain, p.data...)
-		count++
+		appended = append(appended, checked)
 	}
-	return plain, count
+	return plain, appended
 }
 
-// checkHash is for bytes that are to be copied, since no scrub or repair reaches a copy.
-func (s *sender) checkHash(id object.ID, plain []byte) error {
-	if object.Sum(plain) == id {
-		return nil
+// checkHash is for bytes that are to be copied.
+func (s *sender) checkHash(chunk manifest.Chunk, plain []byte) (copies.Checked, error) {
+	checked, ok := copies.Check(chunk, plain)
+	if !ok {
+		_, _ = s.server.Store.Get(s.ctx, chunk.ID) // which has the store note the damage
+		return copies.Checked{}, fail.As(fail.ErrCorrupt, "object %s fails its hash", chunk.ID)
 	}
-	_, _ = s.server.Store.Get(s.ctx, id) // which has the store note the damage
-	return fail.As(fail.ErrCorrupt, "object %s fails its hash", id)
+	return checked, nil
 }
 
 func (s *sender) loadChunk(chunk manifest.Chunk, buf []byte) (piece, error) {

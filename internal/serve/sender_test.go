@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/trust"
@@ -92,12 +93,14 @@ func TestAnyChunksMayLackAPlainCopy(t *testing.T) {
 	s := newSite(t)
 	content := indexText(30000)
 	s.publish(files{"f": content})
-	random, copies := rand.New(rand.NewPCG(1, 2)), s.server.copies
+	random, cache := rand.New(rand.NewPCG(1, 2)), s.server.copies
 	for range 100 {
-		copies.Clear()
+		cache.Clear()
 		for _, chunk := range s.chunks("f") {
-			if ticket, _ := copies.Admit(0); random.IntN(3) > 0 {
-				copies.Add(ticket, []manifest.Chunk{chunk}, []byte(content[chunk.Offset:][:chunk.Size]))
+			if ticket, _ := cache.Admit(0); random.IntN(3) > 0 {
+				plain := []byte(content[chunk.Offset:][:chunk.Size])
+				checked, _ := copies.Check(chunk, plain)
+				cache.Add(ticket, []copies.Checked{checked}, plain)
 			}
 		}
 		from := random.IntN(len(content))
@@ -146,8 +149,9 @@ func (s *site) publishWithWrongChunk(content string) (right object.Object) {
 	must(manifest.BuildFile(strings.NewReader(content), func(o object.Object) error {
 		if chunks++; chunks == 3 {
 			right = object.New(slices.Clone(o.Plain))
-			o = object.New(append([]byte{^o.Plain[0]}, o.Plain[1:]...))
+			o = object.New(append([]byte{^o.Plain[0]}, o.Plain[1:]...)).Compress()
 			o.ID = right.ID
+			o.CRC = o.Checksum() // as an earlier release could have stored it
 		}
 		return s.put(o)
 	}))

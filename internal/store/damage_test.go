@@ -227,7 +227,7 @@ func TestRebuildIgnoresFramesInsideFiles(t *testing.T) {
 	forged := honest.Record
 	forged.Data = []byte("forged")
 	var frame pack.Frames
-	frame.Add(forged)
+	frame.Add(forged, forged.Checksum())
 	outerStart := s.packs.get(1).Size
 	frame.Bind(pack.Place{Pack: 1, Offset: uint32(outerStart) + uint32(len(object.New(frame.Bytes).AppendHeader(nil)))})
 	check(t, errors.Join(s.Put(object.New(frame.Bytes)), s.Close(), fs.RemoveAll("/data/store/index")))

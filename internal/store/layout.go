@@ -190,17 +190,22 @@ func (df *defragmenter) defragment(chunks []manifest.Chunk) error {
 		return err
 	}
 	return df.rearrange(func() error {
-		buf := object.BorrowBuffer()
+		buf, plain := object.BorrowBuffer(), object.BorrowBuffer()
 		defer buf.Return()
+		defer plain.Return()
 		for _, id := range firstUses(chunks) {
 			if !df.entries.Needed(id) {
 				continue // its version has expired, or it has been taken down
 			}
-			record, item, err := df.reader.read(id, buf[:], nil)
+			var o object.Object
+			_, item, err := df.reader.read(id, buf[:], func(r object.Record) (err error) {
+				o, err = r.VerifyToStore(plain[:])
+				return err
+			})
 			if err != nil {
 				return err
 			}
-			if err := df.writer.move(pack.Item{Record: record, Place: item.Place}); err != nil {
+			if err := df.writer.move(pack.Item{Record: o.Record, Place: item.Place, CRC: o.CRC}); err != nil {
 				return err
 			}
 		}

@@ -140,7 +140,7 @@ func (pw *packWriter) move(item pack.Item) error {
 	return pw.space.withReserve(func() error {
 		frame := batchPool.Get().(*batch)
 		defer frame.recycle()
-		frame.add(item.Record, found)
+		frame.add(item.Record, item.CRC, found)
 		l.Lock()
 		defer l.Unlock()
 		return pw.append(l, frame, func(old index.Item, stored index.Entry) {

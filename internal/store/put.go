@@ -60,8 +60,8 @@ type batchEntry struct {
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
 
-func (p *batch) add(r object.Record, found index.Found) {
-	p.objects = append(p.objects, batchEntry{found, p.Add(r), uint32(r.Size)})
+func (p *batch) add(r object.Record, crc uint32, found index.Found) {
+	p.objects = append(p.objects, batchEntry{found, p.Add(r, crc), uint32(r.Size)})
 }
 
 func (p *batch) size() int {
@@ -123,6 +123,13 @@ func (w *Writer) add(o object.Object) error {
 	if err != nil || readable(found.Entry) {
 		return err
 	}
+	if o.CRC == 0 { // as when this process has made or compressed it
+		plain := object.BorrowBuffer()
+		defer plain.Return()
+		if o, err = o.VerifyToStore(plain[:]); err != nil {
+			return err
+		}
+	}
 	pending := &w.content
 	if w.store.lanes.inBulk() && manifest.LooksLikeNode(o.Plain) {
 		pending = &w.nodes
@@ -130,7 +137,7 @@ func (w *Writer) add(o object.Object) error {
 	if *pending == nil {
 		*pending = batchPool.Get().(*batch)
 	}
-	(*pending).add(o.Record, found)
+	(*pending).add(o.Record, o.CRC, found)
 	return nil
 }
 

@@ -16,6 +16,7 @@ func TestTheScrubFindsWrongBytesUnderARightCRC(t *testing.T) {
 	s := open(t, disk)
 	wrong := object.New(noise(1, 1000))
 	wrong.ID = object.Sum(noise(2, 1000))
+	wrong.CRC = wrong.Checksum() // as an earlier release could have stored it
 	check(t, s.Put(wrong))
 	check(t, s.scrub(t.Context(), unthrottled))
 	if damaged, _ := s.Damaged(); !slices.Contains(damaged, wrong.ID) {

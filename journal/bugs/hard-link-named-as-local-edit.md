@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model's review of [the fix for a lost step log](new-undo-after-interrupted-checkout-dropped.md), which brought it. No release has it.
+**Found by** a model. It came with [the fix for a lost step log](new-undo-after-interrupted-checkout-dropped.md). No release has it.
 
 **How it showed** Two files of a working copy were one inode. A checkout replaced the first and was killed. The next one exited 3, and named the second, which nobody had touched.
 

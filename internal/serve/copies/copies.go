@@ -133,8 +133,21 @@ func (c *Cache) Admit(size int) (Ticket, bool) {
 	return Ticket{c.clears}, c.writes.Tokens() >= float64(size)
 }
 
+// A Checked chunk has passed its hash.
+type Checked struct {
+	manifest.Chunk
+	checksum uint32
+}
+
+// Check hashes a chunk's bytes, since no scrub or repair reaches a copy. It makes their
+// checksum first, so that a bit that flips at any moment fails one of the two.
+func Check(chunk manifest.Chunk, plain []byte) (_ Checked, ok bool) {
+	checked := Checked{chunk, disk.Checksum(plain)}
+	return checked, object.Sum(plain) == chunk.ID
+}
+
 // Add copies consecutive chunks, and says where their bytes now lie. The extent is zero if it didn't.
-func (c *Cache) Add(t Ticket, chunks []manifest.Chunk, plain []byte) store.Extent {
+func (c *Cache) Add(t Ticket, chunks []Checked, plain []byte) store.Extent {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	if t.clears != c.clears || !c.writes.AllowN(time.Now(), len(plain)) {
@@ -147,8 +160,7 @@ func (c *Cache) Add(t Ticket, chunks []manifest.Chunk, plain []byte) store.Exten
 	}
 	at := store.Extent{Pack: s.file, Offset: s.size}
 	for _, chunk := range chunks {
-		e := entry{s, s.size, chunk.Size, disk.Checksum(plain[:chunk.Size])}
-		plain = plain[chunk.Size:]
+		e := entry{s, s.size, chunk.Size, chunk.checksum}
 		s.size += int64(chunk.Size)
 		s.ids = append(s.ids, chunk.ID)
 		c.mu.Lock()

@@ -29,7 +29,16 @@ func run(numbers ...byte) (chunks []manifest.Chunk, plain []byte) {
 func add(c *Cache, numbers ...byte) store.Extent {
 	chunks, plain := run(numbers...)
 	ticket, _ := c.Admit(len(plain))
-	return c.Add(ticket, chunks, plain)
+	return c.Add(ticket, checkAll(chunks, plain), plain)
+}
+
+// checkAll takes the chunks as they are, since their IDs are made up.
+func checkAll(chunks []manifest.Chunk, plain []byte) (all []Checked) {
+	for i, chunk := range chunks {
+		checked, _ := Check(chunk, plain[i*chunkSize:][:chunkSize])
+		all = append(all, checked)
+	}
+	return all
 }
 
 // withCache gives a test a cache for 32 chunks, on a simulated clock.
@@ -101,9 +110,24 @@ func TestWhatWasReadBeforeAClearIsNotAddedAfterIt(t *testing.T) {
 		ticket, _ := c.Admit(chunkSize)
 		c.Clear()
 		chunks, plain := run(1)
-		c.Add(ticket, chunks, plain)
+		c.Add(ticket, checkAll(chunks, plain), plain)
 		if left, _ := os.ReadDir(c.dir); c.Has(object.ID{1}) || len(c.segments)+len(left) > 0 {
 			t.Error("a copy is left")
+		}
+	})
+}
+
+func TestACopyThatWasSpoiltAfterItsHashIsNotGiven(t *testing.T) {
+	withCache(t, func(t *testing.T, c *Cache, _ *atomic.Int64) {
+		chunks, plain := run(1)
+		checked := checkAll(chunks, plain)
+		plain[5] ^= 1
+		ticket, _ := c.Admit(len(plain))
+		if c.Add(ticket, checked, plain).Pack == nil {
+			t.Fatal("no copy was made")
+		}
+		if got, _ := c.Read(chunks, plain); got != nil {
+			t.Error("it was given")
 		}
 	})
 }

@@ -51,11 +51,12 @@ type Frames struct {
 	ends  []uint32
 }
 
-// Add appends a record's frame, and returns its length.
-func (f *Frames) Add(r object.Record) uint32 {
+// Add appends a record's frame, and returns its length. crc is the record's [object.Record.Checksum]
+// from when it was last proved right. One that was made here would vouch for any bit that has flipped since.
+func (f *Frames) Add(r object.Record, crc uint32) uint32 {
 	start := len(f.Bytes)
 	f.Bytes = r.Append(f.Bytes)
-	f.Bytes = binary.LittleEndian.AppendUint32(f.Bytes, disk.Checksum(f.Bytes[start:]))
+	f.Bytes = binary.LittleEndian.AppendUint32(f.Bytes, crc)
 	f.ends = append(f.ends, uint32(len(f.Bytes)))
 	return uint32(len(f.Bytes) - start)
 }
@@ -118,6 +119,7 @@ type Item struct {
 	object.Record
 	Place
 	Length uint32
+	CRC    uint32 // for [Frames.Add]
 }
 
 // Scan calls each for the good frames between two offsets of a pack, stepping
@@ -147,6 +149,7 @@ func Scan(file io.ReaderAt, number uint32, from, to int64, each func(Item) error
 		} else {
 			item.Record = record
 			item.Length = uint32(length)
+			item.CRC = binary.LittleEndian.Uint32(w.unread[length-disk.ChecksumSize:]) ^ item.mask()
 			if err := each(item); err != nil {
 				return false, err
 			}

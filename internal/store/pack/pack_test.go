@@ -10,7 +10,8 @@ import (
 
 func appendFrame(file, plain []byte) []byte {
 	var frame Frames
-	frame.Add(object.New(plain).Record)
+	record := object.New(plain).Record
+	frame.Add(record, record.Checksum())
 	frame.Bind(Place{7, uint32(len(file))})
 	return append(file, frame.Bytes...)
 }

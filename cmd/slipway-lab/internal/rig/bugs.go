@@ -52,7 +52,7 @@ var bugs = map[string][]edit{
 		{"object/object.go", "Sum(plain) != r.ID", "false"},
 	},
 	// A mirror rebuilds wrong bytes from a patch, under the right name.
-	"trust-the-patch": {{"patch/follower.go", "return w.Put(compressor.Compress(o))", "o.Plain[0] ^= 1\nreturn w.Put(compressor.Compress(o))"}},
+	"trust-the-patch": {{"patch/follower.go", "return w.Put(compressor.Compress(o))", "o.Plain[0] ^= 1\no = compressor.Compress(o)\no.CRC = o.Checksum()\nreturn w.Put(o)"}},
 	// A server neither refuses nor erases what is taken down.
 	"ignore-takedowns": {{"bulletin/takedowns.go", "		s.Takedowns = orders\n", "		s.Takedowns.Serial = orders.Serial\n"}},
 	// An unpinned connection always reads the newest version.
