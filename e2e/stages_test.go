@@ -154,9 +154,9 @@ func TestStagesHaveConflictsGrantsAndIDs(t *testing.T) {
 	s.want("1\nA new\nD old", "mv tree/old tree/new; slipway publish tree --stage w --id w; slipway stage show w")
 	s.sh("slipway stage drop w")
 	s.want("2", "slipway publish tree --stage w --id w")
-	s.wantExit(3, "wait in stage w", "slipway publish tree")
+	s.wantExit(3, "to stage w", "slipway publish tree")
 	s.sh("slipway stage drop w; slipway publish --stage same --copy old=new --delete old --base 1")
-	s.want("2\nnew\nx\ny", "slipway publish tree; slipway ls")
+	s.want("2\nnew\nx\ny", "slipway publish tree --allow-staged .; slipway ls")
 	s.want("2", "slipway publish --from-stage same")
 
 	s.sh("slipway revoke b")

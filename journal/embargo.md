@@ -38,6 +38,16 @@ Mirrors mark nothing. Each origin node walks what is new in each version, and af
 - *A marked node stays marked.* An object that is lost and repaired comes back private. So sealing, which follows every such repair, makes its parents private again.
 - *A restart recounts, and that discloses again.* Not if the index had been saved between a commit and its marking. The store's model found that in about one case in a hundred.
 
+## Publishers who know the hashes
+
+A publisher could ask whether the origin had a hash, and then [publish it within its own grant](bugs/staged-file-published-by-hash.md).
+
+| Option | Verdict |
+|---|---|
+| Hide the objects of the stages' files that lie outside the grant | Weighed. Each publish would list every stage, and an upload on its way to a stage, or a dropped one, would still show. |
+| Challenge the publisher for some bytes of each object | Weighed. It needs a new call, and saves only uploads of private bytes that two keys share. |
+| **A key with prefixes may use only what is public, what it has sent, and what it may read in a stage** | Chosen. The proofs are in memory, and followers note the batches that pass them. Forgetting costs only an upload. |
+
 ## What still shows
 
-A publisher can ask whether the origin has a hash, and publish it within its grant. A public request that waits for an object returns sooner if the node has it, though with nothing.
+A public request that waits for an object returns sooner if the node has it, though with nothing.

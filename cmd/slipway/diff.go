@@ -79,6 +79,8 @@ func printChange(l *lister, c manifest.Change) error {
 		kind = "deleted"
 	} else if c.Old.Kind == manifest.Absent {
 		kind = "added"
+	} else if c.Old.Same(c.New) { // only in a stage
+		kind = "kept"
 	}
 	return l.row(
 		func() any {

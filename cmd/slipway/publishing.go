@@ -36,6 +36,7 @@ type requestOptions struct {
 	request      control.Request
 	allowKeys    []string
 	allowPrivate []string
+	allowStaged  []string
 }
 
 // addRequestFlags adds those that need no source.
@@ -55,6 +56,7 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&o.allowKeys, "allow-key", nil, "publish the file at this `path` of the source even if it holds a Slipway key (repeatable)")
 	flags.StringArrayVar(&o.allowPrivate, "allow-private", nil, "publish the folders at and beneath this `path` of the source even if they are closed to others (repeatable)")
+	flags.StringArrayVar(&o.allowStaged, "allow-staged", nil, "publish the changes at and beneath this `path` of the tree even if it has staged some there (repeatable)")
 }
 
 // publish runs work with a publisher that reports to the user.
@@ -79,6 +81,9 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 		p.AllowKeys = append(p.AllowKeys, path.Clean(name))
 	}
 	if p.AllowPrivate, err = cleanArgs("--allow-private", o.allowPrivate); err != nil {
+		return err
+	}
+	if p.AllowStaged, err = cleanArgs("--allow-staged", o.allowStaged); err != nil {
 		return err
 	}
 	p.Preview = func(changes iter.Seq2[manifest.Change, error]) error {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -210,13 +212,17 @@ func (s spreader) Spread(ctx context.Context, at control.StageRevision) error {
 	if _, err := control.SpreadStage.Do(ctx, s.origin, at); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	goal := admin.Goal{Stage: at, Fraction: s.fraction, Observe: func(status admin.Status) {
 		if view, known := status.Stage(at.Name); known {
 			s.progress.Spreading(view.String())
+		} else if _, err := s.origin.FindStage(ctx, at.Name); errors.Is(err, fail.ErrNotFound) {
+			stop(publish.ErrStageEnded)
 		}
 	}}
 	_, err := admin.AwaitFleet(ctx, s.repo, goal, timeout())
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (s spreader) Drop(ctx context.Context, at control.StageRevision) error {

@@ -30,6 +30,8 @@ type Intent struct {
 	Spellings []Spelling `json:"spellings,omitempty"`
 	// Dates stand in for the content of a dry run's files, by their SHA-256.
 	Dates map[object.ID]IndexDate `json:"dates,omitempty"`
+	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
+	SpreadOnly bool `json:"spread_only,omitempty"`
 }
 
 // A Spelling is a path as a list had it, and one for which that would be a common mistake.

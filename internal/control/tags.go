@@ -40,7 +40,7 @@ func (c *Client) Tag(ctx context.Context, ticket Ticket, t Tagging) (version uin
 		sent = true
 		return try.post(string(Tag), bytes.NewReader(body), &version)
 	})
-	if sent && errors.Is(err, fail.ErrUnavailable) {
+	if _, decided := errors.AsType[Decided](err); sent && !decided && errors.Is(err, fail.ErrUnavailable) {
 		return 0, fail.As(fail.ErrUnknownOutcome, "the change to the tag may or may not have been saved: %v", err)
 	}
 	return version, err

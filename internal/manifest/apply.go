@@ -374,7 +374,7 @@ func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, c C
 		a.conflicts.Add(path)
 		return held, nil
 	}
-	a.result.count(held, after)
+	a.result.Count(held, after)
 	if after.Kind == Absent && held.Kind != Dir && a.Deleted != nil {
 		if err := a.Deleted(Item{path, held}); err != nil {
 			return Entry{}, err
@@ -442,7 +442,8 @@ func (a *applier) stillHolds(held, expected Entry) bool {
 	return held.Same(expected) && (a.Base == nil || (held.Stamp == expected.Stamp && held.subtree() == expected.subtree()))
 }
 
-func (r *Result) count(before, after Entry) {
+// Count adds one path's change to the totals.
+func (r *Result) Count(before, after Entry) {
 	switch {
 	case before.Kind == Absent:
 		r.Added++

@@ -38,3 +38,20 @@ func MergeChanges(first, second iter.Seq2[Change, error], choose func(first, sec
 		return catchUp("")
 	})
 }
+
+// ChangesWithout yields the changes of first to the paths that second doesn't have. Both are in tree order.
+func ChangesWithout(first, second iter.Seq2[Change, error]) iter.Seq2[Change, error] {
+	merged := MergeChanges(first, second, func(first, second Change) Change {
+		if second.Path != "" {
+			return Change{}
+		}
+		return first
+	})
+	return func(yield func(Change, error) bool) {
+		for c, err := range merged {
+			if (c.Path != "" || err != nil) && !yield(c, err) {
+				return
+			}
+		}
+	}
+}

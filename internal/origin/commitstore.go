@@ -29,6 +29,9 @@ func (s commitStore) NewWriter(ctx context.Context) commit.Writer {
 }
 
 func (s commitStore) Holds(file manifest.Entry) (bool, error) {
+	if ref, hasContent := file.Ref(); hasContent && !s.replica.store.IsPublic(ref.ID) {
+		return false, nil
+	}
 	if file.Tree.IsZero() {
 		return s.replica.store.Has(file.Sum)
 	}

@@ -163,6 +163,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		r.patches.Run,
 		r.enforceTakedowns,
 		r.repair,
+		n.publishes.stageChecker.readAhead,
+		n.publishes.possession.forgetEnded,
 	}
 	for _, loop := range loops {
 		group.Go(func() error {
@@ -201,14 +203,16 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
-		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases,
+		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases, possession: newPossession(r),
 		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
 	}
 	n.publishes = &publishService{
 		config: c, spoolDir: host.Dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
 		replica: r, members: members, replicator: replicator, checker: checker, compressors: compressors,
 		calls: perPublisher{limit: publishesAtOnce}, turns: perPublisher{limit: publishesAtOnce},
+		possession: n.uploads.possession, stageChecker: newStageChecker(r, n.activity, host.Dir),
 	}
+	n.uploads.stages = newStageReader(n.publishes)
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}

@@ -138,7 +138,7 @@ func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr er
 	if !small {
 		return false, nil
 	}
-	if err := p.checker.CheckFiles(ctx, p.changes(ctx)); err != nil {
+	if err := p.checkFiles(ctx, p.changes(ctx)); err != nil {
 		return false, err
 	}
 	p.draft.unsentContent = content
@@ -184,7 +184,7 @@ func (p *publication) prepareLarge(ctx context.Context) error {
 		local.Go(func() error {
 			defer p.activity.begin()()
 			p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
-			return p.checker.CheckFiles(localCtx, p.uploaded(localCtx))
+			return p.checkFiles(localCtx, p.uploaded(localCtx))
 		})
 	}
 	local.Go(func() error {

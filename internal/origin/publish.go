@@ -25,19 +25,21 @@ import (
 // The publishService answers the first and the last call of a publish. Those
 // between them are the [uploadService]'s.
 type publishService struct {
-	config      Config
-	spoolDir    string
-	gateway     *gateway
-	fence       *fence
-	succession  *succession
-	activity    *activity
-	replica     *replica
-	members     *peer.Membership
-	replicator  *replication.Leader
-	checker     *filecheck.Checker
-	compressors *sync.Pool // of *object.Compressor
-	calls       perPublisher
-	turns       perPublisher // awaited or in use, so that one key can't fill the sequencer's queue
+	config       Config
+	spoolDir     string
+	gateway      *gateway
+	fence        *fence
+	succession   *succession
+	activity     *activity
+	replica      *replica
+	members      *peer.Membership
+	replicator   *replication.Leader
+	checker      *filecheck.Checker
+	stageChecker *stageChecker
+	possession   *possession
+	compressors  *sync.Pool // of *object.Compressor
+	calls        perPublisher
+	turns        perPublisher // awaited or in use, so that one key can't fill the sequencer's queue
 }
 
 // leads serves [control.Leads], with what a publisher needs to confirm its leader.

@@ -16,15 +16,17 @@ const maxRebuildWork = uint64(4 * time.Second)
 // rebuild serves [control.Rebuild]. It applies a patch that the publisher has uploaded
 // in place of some objects, and stores the result as if that had been uploaded.
 func (s *uploadService) rebuild(ctx context.Context, from control.Caller, order control.RebuildOrder) (control.None, error) {
-	return control.None{}, s.upload(ctx, from, order.Request, s.applyPatch(ctx, from, order.Patch))
+	return control.None{}, s.receive(ctx, from, order.Request, func(usable object.Getter) iter.Seq2[object.Record, error] {
+		return s.applyPatch(ctx, from, usable, order.Patch)
+	})
 }
 
 // applyPatch yields the objects that a patch makes.
-func (s *uploadService) applyPatch(ctx context.Context, from control.Caller, tree object.ID) iter.Seq2[object.Record, error] {
+func (s *uploadService) applyPatch(ctx context.Context, from control.Caller, usable object.Getter, tree object.ID) iter.Seq2[object.Record, error] {
 	return func(yield func(object.Record, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		patch, err := delta.OpenTree(ctx, s.store, tree)
+		patch, err := delta.OpenTree(ctx, usable, tree)
 		if err != nil {
 			yield(object.Record{}, err)
 			return
@@ -38,7 +40,7 @@ func (s *uploadService) applyPatch(ctx context.Context, from control.Caller, tre
 		}
 		go func() {
 			defer close(records)
-			err = delta.Apply(ctx, patch, delta.ApplyOptions{Bases: s.store, Put: put, MaxWork: maxRebuildWork, Workers: delta.ApplyWorkers()})
+			err = delta.Apply(ctx, patch, delta.ApplyOptions{Bases: usable, Put: put, MaxWork: maxRebuildWork, Workers: delta.ApplyWorkers()})
 		}()
 		wanted := true
 		for record := range records {

@@ -30,7 +30,7 @@ func (n *node) routes() http.Handler {
 	control.Renew.Handle(mux, n.gateway.renew)
 	control.ListStages.Handle(mux, n.publishes.listStages)
 	control.HandleReadStage(mux, n.publishes.readStage)
-	control.HandleStagedObjects(mux, newStageReader(n.publishes).readObjects)
+	control.HandleStagedObjects(mux, n.uploads.stages.readObjects)
 	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
 	control.DropStage.Handle(mux, n.publishes.dropStage)
 	control.Tag.Handle(mux, n.gateway.tag)
@@ -72,6 +72,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	ShownCall.Handle(calls, n.serveShown)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
+	checkStageCall.Handle(calls, n.publishes.stageChecker.serve)
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))
@@ -101,6 +102,9 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 func (n *node) prefetch(ctx context.Context, from control.Caller, request replication.Request) (control.None, error) {
 	defer n.activity.begin()()
 	defer n.activity.reportTo(from)()
+	if request.Tree.IsZero() {
+		n.uploads.possession.noteForwarded(view(n.replica, (*state.State).GrantsInForce), request.Upload, request.Objects)
+	}
 	return control.None{}, n.follower.Prefetch(ctx, request)
 }
 

@@ -184,7 +184,7 @@ func (m *stageModel) add() {
 			edits[path] = []edit{{held, content}}
 			conflict = conflict || (held != "" && !ch.Overwrite)
 		}
-		if (m.head[path] != content && m.head[path] != held) || (content != "" && m.head[path] == content) {
+		if (m.head[path] != content && m.head[path] != held) || (m.head[path] == content && (content != "" || held == "")) {
 			edits[path] = append(edits[path], edit{content, content})
 		}
 	}

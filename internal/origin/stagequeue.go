@@ -231,7 +231,11 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
-	revision, err := g.stageObjects().Write(a.ctx, stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Asked: a.changes, HasBase: a.Base != 0}, w.Put)
+	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree}
+	if a.Intent == nil || !a.Intent.SpreadOnly {
+		effect.Asked = a.changes
+	}
+	revision, err := g.stageObjects().Write(a.ctx, effect, w.Put)
 	if err := cmp.Or(w.Close(), err); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -57,7 +58,7 @@ func (s *stageReader) readObjects(ctx context.Context, from control.Caller, quer
 			return err
 		}
 		for _, id := range query.IDs {
-			if _, may := slices.BinarySearch(readable, maphash.Comparable(s.seed, id)); !may {
+			if !s.isIn(readable, id) {
 				return fail.As(fail.ErrTakenDown, "a file of %s has been taken down, or this key may not read it", query.StageRevision)
 			}
 		}
@@ -74,6 +75,28 @@ func (s *stageReader) readObjects(ctx context.Context, from control.Caller, quer
 		}
 		return nil
 	})
+}
+
+// mayRead returns a test of whether some stage has an object in a file that a grant covers. A stage that can't be read has none.
+func (s *stageReader) mayRead(ctx context.Context, grant control.Grant) func(object.ID) bool {
+	sets := sync.OnceValue(func() (sets [][]uint64) {
+		for _, open := range s.replica.stages().Open {
+			if found, release, err := s.replica.acquireStage(control.StageRevision{Name: open.Name}); err == nil {
+				readable, _ := s.readableBy(ctx, grant, found)
+				sets = append(sets, readable)
+				release()
+			}
+		}
+		return sets
+	})
+	return func(id object.ID) bool {
+		return slices.ContainsFunc(sets(), func(readable []uint64) bool { return s.isIn(readable, id) })
+	}
+}
+
+func (s *stageReader) isIn(readable []uint64, id object.ID) bool {
+	_, found := slices.BinarySearch(readable, maphash.Comparable(s.seed, id))
+	return found
 }
 
 func (s *stageReader) readableBy(ctx context.Context, grant control.Grant, found state.Stage) ([]uint64, error) {

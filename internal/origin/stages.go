@@ -11,9 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
-	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -94,7 +92,7 @@ func (p *publication) checkStagedFiles(ctx context.Context) error {
 	defer p.activity.begin()()
 	p.leader.uploads.prehashers.byName.Remove(p.upload) // which stops it
 	orders := p.replica.takedowns()
-	return p.checker.CheckFiles(ctx, func(yield func(manifest.Change, error) bool) {
+	return p.checkFiles(ctx, func(yield func(manifest.Change, error) bool) {
 		for c, err := range p.uploaded(ctx) {
 			if takenDown := orders.Check(c.New.Sum); takenDown != nil {
 				err = fmt.Errorf("%q can't be staged: its bytes were %w", c.Path, takenDown)
@@ -139,29 +137,7 @@ func (p *publication) openLanding(ctx context.Context) error {
 	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
 		return err
 	}
-	return p.checkStagedSound(ctx)
-}
-
-// checkStagedSound keeps a file that is known to be damaged out of the head, where it would stop every mirror. Its seal doesn't show that.
-func (p *publication) checkStagedSound(ctx context.Context) error {
-	objects := p.replica.store
-	if damaged, _ := objects.Damaged(); len(damaged) == 0 {
-		return nil
-	}
-	defer p.activity.begin()()
-	for c, err := range p.staged(ctx) {
-		if err != nil {
-			return err
-		}
-		if ref, hasContent := c.New.Ref(); !hasContent || objects.Withdrawn(ref) || !commit.MayRead(p.grant, c) {
-			continue // the rules refuse the last two
-		}
-		ids, err := filecheck.Uploaded{Store: objects}.Objects(ctx, c.New)
-		if err != nil || slices.ContainsFunc(ids, func(id object.ID) bool { return !objects.Holds(id) }) {
-			return cmp.Or(ctx.Err(), awaitRepair(fmt.Errorf("the staged file %q is damaged; if no other node has it, stage it again", c.Path)))
-		}
-	}
-	return nil
+	return p.checkSoundOnMajority(ctx, found)
 }
 
 // checkStageRepeat is [publication.checkRepeat] for what the two requests had to do with stages. It reports whether that is all to check.

@@ -6,8 +6,12 @@ import (
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
 )
+
+// errTagsTooEarly holds for every copy of a call so far, since a cluster's version never falls.
+var errTagsTooEarly = control.Decided{Err: fail.As(fail.ErrUnavailable, "the origin has no tags until every member runs release 0.6.0 or later")}
 
 // tag serves [control.Tag].
 func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Tagging) (version uint64, _ error) {
@@ -18,7 +22,7 @@ func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Taggin
 		return 0, err
 	}
 	if g.replica.clusterVersion() < state.Version6 {
-		return 0, &control.RetryError{Reason: "tags need every origin node to run release 0.6.0 or later"}
+		return 0, errTagsTooEarly
 	}
 	result := g.propose(state.Command{By: from.Identity, Tag: &t})
 	return result.Outcome.Version, result.Err

@@ -37,26 +37,28 @@ type uploadService struct {
 	succession  *succession
 	store       *store.Store
 	leases      *lease.Table
+	possession  *possession
+	stages      *stageReader
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
 	hints       perPublisher // which are of use only if they overtake the uploads
 }
 
 // admit lets one call of an upload in, and keeps the objects that it stores or finds until end is called.
-func (s *uploadService) admit(ctx context.Context, from control.Caller, request string) (leader *leaderState, end func(), err error) {
-	leader, _, err = s.gateway.admit(ctx, from, credential.Publisher)
+func (s *uploadService) admit(ctx context.Context, from control.Caller, request string) (leader *leaderState, grant control.Grant, end func(), err error) {
+	leader, grant, err = s.gateway.admit(ctx, from, credential.Publisher)
 	if err != nil {
-		return nil, nil, err
+		return nil, grant, nil, err
 	}
 	if err := state.CheckRequestID(request); err != nil {
-		return nil, nil, err
+		return nil, grant, nil, err
 	}
 	release, err := s.calls.acquire(ctx, from.Identity)
 	if err != nil {
-		return nil, nil, err
+		return nil, grant, nil, err
 	}
 	pause := s.leases.Use(lease.UploadName(from.Identity, request))
-	return leader, func() {
+	return leader, grant, func() {
 		pause()
 		release()
 	}, nil
@@ -64,7 +66,7 @@ func (s *uploadService) admit(ctx context.Context, from control.Caller, request 
 
 // has serves [control.Client.Missing]. The lease keeps what it finds, so the answer stays true.
 func (s *uploadService) has(ctx context.Context, from control.Caller, request string, read func() ([]object.ID, error)) ([]bool, error) {
-	_, end, err := s.admit(ctx, from, request)
+	_, grant, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
@@ -83,23 +85,29 @@ func (s *uploadService) has(ctx context.Context, from control.Caller, request st
 		}
 		from.Progress.Add(1)
 	}
+	s.possession.hide(grant, name, ids, held, s.stages.mayRead(ctx, grant))
 	return held, nil
 }
 
 // upload serves [control.Client.Upload].
 func (s *uploadService) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
-	leader, end, err := s.admit(ctx, from, request)
+	return s.receive(ctx, from, request, func(object.Getter) iter.Seq2[object.Record, error] { return records })
+}
+
+// receive stores the records that a call brings, or makes from the objects that it may use.
+func (s *uploadService) receive(ctx context.Context, from control.Caller, request string, records func(usable object.Getter) iter.Seq2[object.Record, error]) error {
+	leader, grant, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return err
 	}
 	defer end()
 	name := lease.UploadName(from.Identity, request)
-	err = s.storeRecords(name, records, leader.uploads.forwarders.get(name))
+	err = s.storeRecords(grant, name, records(usableObjects{s.possession, grant, name}), leader.uploads.forwarders.get(name))
 	return s.succession.onUploadError(ctx, name, err)
 }
 
 // storeRecords verifies and stores records, and has them forwarded to the followers a few at a time.
-func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
+func (s *uploadService) storeRecords(grant control.Grant, upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
 	plain := object.BorrowBuffer()
 	defer plain.Return()
 	w := s.store.NewWriter()
@@ -111,6 +119,7 @@ func (s *uploadService) storeRecords(upload string, records iter.Seq2[object.Rec
 		if err := w.Flush(); err != nil {
 			return err
 		}
+		s.possession.note(grant, upload, batch.IDs...)
 		forwarder.Forward(batch, last)
 		return nil
 	}
@@ -168,7 +177,7 @@ func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, req
 
 // settle serves [control.Settle].
 func (s *uploadService) settle(ctx context.Context, from control.Caller, request string) (control.Settlement, error) {
-	leader, end, err := s.admit(ctx, from, request)
+	leader, _, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return control.Settlement{}, err
 	}

@@ -51,8 +51,8 @@ func (p *Publisher) refuseUnlisted(ctx context.Context, tree *treeSource, d *dra
 		return err
 	}
 	return p.withScope(ctx, version, func(head manifest.Tree) error {
-		return lookUpAll(ctx, head, whole.Without(d.edits), func(c manifest.Change) error {
-			if c.Old.Same(c.New) {
+		return lookUpAll(ctx, head, whole.Without(d.edits), func(c manifest.Change, held manifest.Entry) error {
+			if held.Same(c.New) {
 				return nil
 			}
 			return fmt.Errorf("nothing was published, because --check saw a change to %q, which the list leaves out; list it, or exclude it", c.Path)

@@ -56,6 +56,10 @@ func (p *Publisher) open(ctx context.Context, version uint64) (*session.Session,
 
 // withScope calls use with a version's folder for the prefix. Version 0 is empty.
 func (p *Publisher) withScope(ctx context.Context, version uint64, use func(manifest.Tree) error) error {
+	return p.withFolder(ctx, version, string(p.Request.Scope), use)
+}
+
+func (p *Publisher) withFolder(ctx context.Context, version uint64, path string, use func(manifest.Tree) error) error {
 	if version == 0 {
 		return use(manifest.Tree{})
 	}
@@ -64,7 +68,7 @@ func (p *Publisher) withScope(ctx context.Context, version uint64, use func(mani
 		return err
 	}
 	defer s.Close()
-	top, err := s.Tree().Folder(ctx, string(p.Request.Scope))
+	top, err := s.Tree().Folder(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -105,15 +109,16 @@ const (
 	lookupWindow  = 4096
 )
 
-// lookUpAll visits each change in turn, with Old set to what the tree holds.
-func lookUpAll(ctx context.Context, tree manifest.Tree, all changes, visit func(manifest.Change) error) error {
+// lookUpAll visits each change in turn, with what the tree holds at its path.
+func lookUpAll(ctx context.Context, tree manifest.Tree, all changes, visit func(c manifest.Change, held manifest.Entry) error) error {
 	window := make([]manifest.Change, 0, lookupWindow)
 	flush := func() error {
-		if err := lookUpOld(ctx, tree, window); err != nil {
+		found := slices.Clone(window)
+		if err := lookUpOld(ctx, tree, found); err != nil {
 			return err
 		}
-		for _, c := range window {
-			if err := visit(c); err != nil {
+		for i, c := range window {
+			if err := visit(c, found[i].Old); err != nil {
 				return err
 			}
 		}

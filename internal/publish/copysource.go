@@ -55,7 +55,7 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 	if err := s.refuseUnknownDeletions(ctx, d, ticket.Version); err != nil {
 		return err
 	}
-	if err := s.refuseStaged(ctx, s.outbox.Copy, d); err != nil {
+	if err := s.guardStaged(ctx, s.outbox.Staged(s.copyAt(s.tree.name)), d, ticket.Version); err != nil {
 		return err
 	}
 	// A recovery may have lost what the record takes as published.
@@ -145,8 +145,8 @@ func (p *Publisher) sharesFiles(ctx context.Context, version uint64, edits *work
 	}
 	found := errors.New("found")
 	err := p.withScope(ctx, version, func(scope manifest.Tree) error {
-		return lookUpAll(ctx, scope, edits.Changes(""), func(c manifest.Change) error {
-			if c.New.Kind == manifest.File && c.Old.Same(c.New) {
+		return lookUpAll(ctx, scope, edits.Changes(""), func(c manifest.Change, held manifest.Entry) error {
+			if c.New.Kind == manifest.File && held.Same(c.New) {
 				return found
 			}
 			return nil

@@ -59,7 +59,9 @@ func (p *Publisher) refuseDeletingAgain(ctx context.Context, tree *treeSource, d
 	back := workcopy.NewEdits(p.StateDir)
 	defer back.Close()
 	err := p.withScope(ctx, version, func(scope manifest.Tree) error {
-		return lookUpAll(ctx, scope, tree.unknown.Shared(tree.deleted), back.Add)
+		return lookUpAll(ctx, scope, tree.unknown.Shared(tree.deleted), func(c manifest.Change, held manifest.Entry) error {
+			return back.Add(manifest.Change{Path: c.Path, Old: held})
+		})
 	})
 	if err != nil {
 		return err

@@ -48,15 +48,13 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 				return err
 			}
 		}
-		if err := p.noteStage(wc); err != nil {
-			return err
-		}
 		if wc.Recorded() && p.Request.Stage == "" {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
 		place = wc.Place
 	}
 	p.Prefix = &place.Prefix
+	o.staged = place.Staged(p.copyAt(tree))
 	o.tree = p.newTreeSource(tree, place.Tree, only, func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) })
 	defer o.tree.close()
 	defer o.dropRecordEdits()
@@ -66,7 +64,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 // An overlay is both the source and the outbox of [Publisher.Overlay].
 type overlay struct {
 	*receiptOutbox
-	tree *treeSource
+	tree   *treeSource
+	staged workcopy.Staged
 	// These are nil for a tree with no record.
 	copy        *copyOutbox
 	recordEdits *workcopy.Edits
@@ -98,10 +97,8 @@ func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 	if err := o.compareList(ctx, o.tree, d, ticket.Version); err != nil {
 		return err
 	}
-	if o.copy != nil {
-		if err := o.refuseStaged(ctx, o.copy.Copy, d); err != nil {
-			return err
-		}
+	if err := o.guardStaged(ctx, o.staged, d, ticket.Version); err != nil {
+		return err
 	}
 	return o.refuseRollback(ctx, d, ticket.Version)
 }

@@ -59,7 +59,6 @@ type Origin interface {
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
-	ReadStage(ctx context.Context, at control.StageRevision, read control.StageReader) error
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }
 
@@ -90,6 +89,8 @@ type Publisher struct {
 	AllowKeys []string
 	// AllowPrivate names folders of the source that may be published though they are closed to others.
 	AllowPrivate workcopy.PrivateFolders
+	// AllowStaged names paths of the source at and beneath which changes may be published though the tree has staged some.
+	AllowStaged []string
 	// Check, if set, must pass once the source has been read.
 	Check Command
 

@@ -2,66 +2,63 @@ package publish
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// A working copy's record doesn't take the changes that it stages, so its next publish finds them again.
-// To send them along with a fix would end their embargo, and hold the fix up behind them.
+// A tree still has the changes that it has staged, so its next publish finds them again. To send them along
+// with a fix would end their embargo, and hold the fix up behind them. That goes for a file that has been
+// edited since, which may hold both, and for a stage that was dropped: a release that is called off stays secret.
 
-// noteStage precedes the request, which may be saved even if this run never hears so.
-func (p *Publisher) noteStage(wc *workcopy.Copy) error {
-	if p.Request.Stage == "" || !wc.Recorded() {
-		return nil
-	}
-	names, err := wc.StagedTo()
-	if err != nil || slices.Contains(names, p.Request.Stage) {
+// guardStaged refuses the paths that the tree has sent to a stage which this request neither adds to nor lands, until a version has
+// what it sent. Then it notes this request's own. That precedes the request, which may be saved even if this run never hears so.
+func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
+	err := staged.Sift(ctx, []string{p.Request.Stage, p.Request.FromStage.Name}, func(list workcopy.StagedList, waiting *workcopy.Edits) error {
+		if err := p.findWaiting(ctx, list, version, waiting); err != nil {
+			return err
+		}
+		return p.refuseWaiting(ctx, d.edits.Shared(waiting), list.Stage, version)
+	})
+	if err != nil || p.Request.Stage == "" || p.Request.DryRun {
 		return err
 	}
-	return wc.SetStagedTo(append(names, p.Request.Stage))
+	return staged.Add(ctx, p.Request.Stage, d.edits)
 }
 
-// refuseStaged refuses the changes that wait in a stage which this request neither adds to nor lands. It forgets the stages that have ended.
-func (p *Publisher) refuseStaged(ctx context.Context, wc *workcopy.Copy, d *draft) error {
-	names, err := wc.StagedTo()
+func (p *Publisher) allowsStaged(path string) bool {
+	return slices.ContainsFunc(p.AllowStaged, func(allowed string) bool { return manifest.Within(path, allowed) })
+}
+
+// findWaiting collects the changes of a list that a version lacks, but for those that the user now lets go.
+func (p *Publisher) findWaiting(ctx context.Context, list workcopy.StagedList, version uint64, into *workcopy.Edits) error {
+	return p.withFolder(ctx, version, list.Prefix, func(folder manifest.Tree) error {
+		return lookUpAll(ctx, folder, list.Changes, func(c manifest.Change, published manifest.Entry) error {
+			if published.Same(c.New) || (p.allowsStaged(c.Path) && !p.Request.DryRun) {
+				return nil
+			}
+			return into.Add(c)
+		})
+	})
+}
+
+// refuseWaiting names the request's changes to paths that wait in a stage, unless a version has them already.
+func (p *Publisher) refuseWaiting(ctx context.Context, shared changes, stage string, version uint64) error {
+	unpublished := workcopy.NewEdits(p.StateDir)
+	defer unpublished.Close()
+	err := p.withScope(ctx, version, func(scope manifest.Tree) error {
+		return lookUpAll(ctx, scope, shared, func(c manifest.Change, published manifest.Entry) error {
+			if published.Same(c.New) || p.allowsStaged(c.Path) {
+				return nil
+			}
+			return unpublished.Add(c)
+		})
+	})
 	if err != nil {
 		return err
 	}
-	var open []string
-	for _, name := range names {
-		if name != p.Request.Stage && name != p.Request.FromStage.Name {
-			err := p.refuseStagedIn(ctx, name, d)
-			if errors.Is(err, fail.ErrNotFound) {
-				continue
-			}
-			if err != nil {
-				return err
-			}
-		}
-		open = append(open, name)
-	}
-	if len(open) == len(names) {
-		return nil
-	}
-	return wc.SetStagedTo(open)
-}
-
-func (p *Publisher) refuseStagedIn(ctx context.Context, name string, d *draft) error {
-	return p.Origin.ReadStage(ctx, control.StageRevision{Name: name}, func(_ control.Stage, staged changes) error {
-		shared := manifest.MergeChanges(d.edits.Changes(string(p.Request.Scope)), staged, func(own, staged manifest.Change) manifest.Change {
-			// A new path is secret whatever it now holds. One that is public already may get a fix of its own.
-			if own.Path == staged.Path && own.New.Kind != manifest.Dir && (own.New.Same(staged.New) || own.Old.Kind == manifest.Absent) {
-				return own
-			}
-			return manifest.Change{}
-		})
-		return workcopy.Refuse(shared, func(c manifest.Change) bool { return c.Path != "" },
-			"nothing was published, because this tree's changes to these paths wait in stage %s; leave them out with --exclude or --paths-from, "+
-				"or land them with --from-stage, or drop the stage", name)
-	})
+	return workcopy.Refuse(unpublished.Changes(""), anyChange,
+		"nothing was published, because this tree has sent changes to these paths to stage %s, and the head lacks them; leave them out with --exclude or --paths-from, "+
+			"or land them with --from-stage, or to publish them as they are now give --allow-staged PATH", stage)
 }

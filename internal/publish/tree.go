@@ -44,9 +44,6 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if err := wc.ResumedDeletions(s.tree.deleted); err != nil {
 		return err
 	}
-	if err := p.noteStage(wc); err != nil {
-		return err
-	}
 	from := source{s.read, s.compare}
 	if p.Request.Stage != "" { // which may never land, so the record stays as it is
 		if wc.Recorded() && p.Request.Overwrite {

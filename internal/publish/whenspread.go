@@ -23,9 +23,12 @@ func (p *Publisher) hintAtStages(ticket control.Ticket) {
 		"to let it spread first, stop it and add --when-spread 0.9")
 }
 
+// ErrStageEnded is for a stage that went while it was spreading.
+var ErrStageEnded = fail.As(fail.ErrConflict, "the stage has ended")
+
 // Stages is what a [WhenSpread] does with its stage.
 type Stages interface {
-	// Spread returns once enough mirrors hold the stage.
+	// Spread returns once enough mirrors hold the stage, or fails with [ErrStageEnded].
 	Spread(context.Context, control.StageRevision) error
 	Drop(context.Context, control.StageRevision) error
 }
@@ -52,13 +55,16 @@ func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all c
 	if stage == nil {
 		return w.Origin.Publish(ctx, request, all)
 	}
-	// A publish that changes nothing has made no stage.
-	if err := w.Stages.Spread(ctx, *stage); err != nil && !errors.Is(err, fail.ErrNotFound) {
+	switch err := w.Stages.Spread(ctx, *stage); {
+	case errors.Is(err, fail.ErrNotFound): // a publish that changes nothing has made no stage
+	case errors.Is(err, ErrStageEnded):
+		return control.Outcome{}, fmt.Errorf("nothing was published, because someone has dropped or landed stage %s; run this again to start afresh: %w", stage.Name, err)
+	case err != nil:
 		return control.Outcome{}, fmt.Errorf("nothing was published yet, and stage %s remains; run this again to go on: %w", stage.Name, err)
 	}
 	outcome, err := w.Origin.Publish(ctx, request, all)
 	if err != nil || w.Stages.Drop(ctx, *stage) != nil {
-		w.Logger.Warn("a stage remains; if it is of no more use, run slipway stage drop", "stage", stage.Name)
+		w.Logger.Warn("a stage may remain; if it is of no more use, run slipway stage drop", "stage", stage.Name)
 	}
 	return outcome, err
 }
@@ -87,6 +93,7 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	// These count when the request itself is sent.
 	request.Expect, request.Intact, request.KeepTimes = nil, false, false
 	intent.Depends = nil
+	intent.SpreadOnly = true
 	request.Intent = &intent
 	outcome, err := w.Origin.Publish(ctx, request, all)
 	return outcome.Staged, err

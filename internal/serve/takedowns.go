@@ -39,11 +39,17 @@ func (s *Server) checkTakedown(ctx context.Context, root trust.SignedRoot, path 
 	if errors.Is(outcome, fail.ErrNotFound) {
 		return orders.Explain(file.Sum, s.tree(root).OwnStamp(ctx, path, file), outcome)
 	}
-	// After a lift the store may have only part of the file, and a reply would break off.
-	if _, lifted := orders.Latest(file.Sum); lifted && !file.Tree.IsZero() && !s.Store.Sealed(file.Tree) {
+	if _, lifted := orders.Latest(file.Sum); lifted && !s.isBack(file) {
 		return orders.Explain(file.Sum, s.tree(root).OwnStamp(ctx, path, file), outcome)
 	}
 	return outcome
+}
+
+// isBack reports whether an erased file may be served again. The store may have only
+// part of it, so that a reply would break off, or have it only for a stage or an upload.
+func (s *Server) isBack(file manifest.Entry) bool {
+	ref, hasContent := file.Ref()
+	return !hasContent || ((!ref.Node || s.Store.Sealed(ref.ID)) && !s.isPrivate(ref.ID))
 }
 
 // bans is the objects that the orders of one serial name, while in force.

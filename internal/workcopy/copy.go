@@ -57,7 +57,6 @@ const (
 	outcomeName   = "resumed.json"
 	deletedName   = "resumed-deletions" // followed by .REQUEST.LIST
 	sparedName    = "spared.json"
-	stagedToName  = "staged-to.json"
 )
 
 // Options say which working copy to open.

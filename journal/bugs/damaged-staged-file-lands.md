@@ -12,4 +12,4 @@ State: fixed
 
 **Test** `TestADamagedStagedFileLandsOnlyOnceItIsStagedAgain`, seen to fail without the fix.
 
-**Left** Damage that no read or scrub has found still lands. Uploading the file again heals it.
+**Later** [Damage that nothing had found](unseen-damage-in-a-stage-lands.md) still landed.

@@ -15,4 +15,4 @@ To leave them out silently could publish an index without its packages.
 
 **Cost** Such a copy reads the stage's list at each publish, and once more after the stage has ended.
 
-**Left** A tree with no record has no guard, and nor has one whose stage was dropped. A public file that is edited again after it was staged counts as a fix.
+**Later** [The guard had gaps](staged-changes-guard-has-gaps.md), and was replaced.

@@ -12,5 +12,3 @@ Deleting a staged file warned that there was no such path, and could be refused 
 **Fix** They look at the tree to which the changes apply. So does the rule against copying a file over a folder.
 
 **Test** `TestALandingsOwnChangesMeetTheStages`, seen to fail without the fix.
-
-**Left** A path that both change is counted twice in the version's totals.

@@ -15,4 +15,4 @@ as that publish would if it were made then.
 
 **Cost** Such a publish makes a revision even if it changes nothing, and `stage show` lists those files as added.
 
-**Left** [A publish with a base](stage-with-base-omits-unchanged-files.md) claims no such file.
+**Later** [A publish with a base](stage-with-base-omits-unchanged-files.md) claimed no such file.

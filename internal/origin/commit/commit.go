@@ -62,7 +62,7 @@ type Store interface {
 	Files() Files
 	// NewWriter returns a place for one new tree's nodes.
 	NewWriter(ctx context.Context) Writer
-	// Holds reports whether all of a file's content is there, and Withdrawn whether a takedown has ever erased it.
+	// Holds reports whether all of a file's content is there and public, and Withdrawn whether a takedown has ever erased it.
 	Holds(file manifest.Entry) (bool, error)
 	Withdrawn(file manifest.Entry) bool
 	// NeverFilled reports whether no version has had anything in a folder.
@@ -211,10 +211,7 @@ func (t *trial) run(ctx context.Context) error {
 			return err
 		}
 	}
-	t.result.Added += staged.Added
-	t.result.Changed += staged.Changed
-	t.result.Deleted += staged.Deleted
-	return nil
+	return t.countStaged(ctx, staged)
 }
 
 // build merges the request's own changes into a tree, and shows each step to the rules.

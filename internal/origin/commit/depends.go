@@ -26,14 +26,13 @@ func scopeAsExpected(t *trial) rule {
 		if err != nil {
 			return err
 		}
-		for c, err := range manifest.Diff(ctx, t.nodes, *t.Expect, folder) {
+		for c, err := range t.unexpected(ctx, folder) {
 			if errors.Is(err, errDamaged) { // the expected folder may have expired
 				return moved("/" + string(t.Scope))
 			}
 			if err != nil {
 				return err
 			}
-			c.Path = manifest.Join(string(t.Scope), c.Path)
 			matters, err := t.mattersToSource(ctx, c)
 			if err != nil {
 				return err
@@ -44,6 +43,23 @@ func scopeAsExpected(t *trial) rule {
 		}
 		return nil
 	}}
+}
+
+// unexpected yields the changes from the folder that the publisher expects. In a stage it leaves out the paths that
+// the request names too, as they may be its own earlier revision's. If they hold anything else, that is a conflict.
+func (t *trial) unexpected(ctx context.Context, folder object.ID) Changes {
+	moves := func(yield func(manifest.Change, error) bool) {
+		for c, err := range manifest.Diff(ctx, t.nodes, *t.Expect, folder) {
+			c.Path = manifest.Join(string(t.Scope), c.Path)
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+	if t.Stage == "" {
+		return moves
+	}
+	return manifest.ChangesWithout(moves, t.Changes(ctx))
 }
 
 // mattersToSource reports whether someone else's change is to a path that the source speaks for.

@@ -42,6 +42,26 @@ func (t *trial) applyStaged(ctx context.Context) (result manifest.Result, err er
 	return result, err
 }
 
+// countStaged adds a stage's changes to the result's totals, in which no path counts twice.
+func (t *trial) countStaged(ctx context.Context, staged manifest.Result) error {
+	totals := &t.result.Result
+	switch t.withStaged.Root {
+	case t.before.Root:
+		return nil
+	case t.after.Root:
+		*totals = staged
+		return nil
+	}
+	*totals = manifest.Result{Root: totals.Root}
+	for c, err := range manifest.Diff(ctx, t.nodes, t.before.Root, t.after.Root) {
+		if err != nil {
+			return err
+		}
+		totals.Count(c.Old, c.New)
+	}
+	return nil
+}
+
 // checkStaged judges a staged change whether or not it takes effect.
 func (t *trial) checkStaged(c manifest.Change) error {
 	if err := CheckControls(t.Grant, c); err != nil {

@@ -41,8 +41,8 @@ const (
 	maxMidstates = 1 << 17
 )
 
-// filesAtOnce, with runsAhead, holds about 100 MiB at most for one publish.
-func filesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
+// FilesAtOnce is how many files are read side by side. With runsAhead it holds about 100 MiB at most for one publish.
+func FilesAtOnce() int { return min(16, runtime.GOMAXPROCS(0)) }
 
 // A Checker proves that chunked files have the SHA-256 that their entries claim.
 // A file of one object is named by that hash, and sealing checks its size.
@@ -77,7 +77,7 @@ func (c *Checker) knows(through object.ID) bool {
 // [control.ErrIncomplete] if the store lacks part of one, or has it damaged.
 func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Change, error]) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(filesAtOnce())
+	group.SetLimit(FilesAtOnce())
 	for change, err := range changes {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return cmp.Or(group.Wait(), err)

@@ -62,7 +62,7 @@ func (p *Prehasher) Hint(leaves []control.Leaf) {
 		}
 	}
 	for range p.ready {
-		if p.workers >= filesAtOnce() || !p.checker.prehashing.TryAcquire(1) {
+		if p.workers >= FilesAtOnce() || !p.checker.prehashing.TryAcquire(1) {
 			break
 		}
 		p.workers++

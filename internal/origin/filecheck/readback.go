@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -32,6 +35,22 @@ func (r Uploaded) readBack(ctx context.Context, file manifest.Entry) error {
 		read(chunk.ID)
 	}
 	return damage
+}
+
+// ReadFiles reads some files back, so many at once, for the store to note any damage in them.
+func (r Uploaded) ReadFiles(ctx context.Context, files iter.Seq2[manifest.Entry, error], atOnce int) error {
+	var reading errgroup.Group
+	reading.SetLimit(atOnce)
+	for file, err := range files {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return cmp.Or(reading.Wait(), err)
+		}
+		reading.Go(func() error {
+			_ = r.readBack(ctx, file)
+			return ctx.Err()
+		})
+	}
+	return reading.Wait()
 }
 
 // Objects lists a file's chunks and the nodes of its chunk list.

@@ -62,12 +62,14 @@ type pathHistory struct {
 
 func (h pathHistory) isUndone() bool { return h.changed && h.sum.Old.Same(h.sum.New) }
 
+// flush makes of a claim what its publish would be if it came now. So it replaces nothing without
+// a conflict, and puts a deleted path back only if its publisher took that for new.
 func (h pathHistory) flush(yield func(manifest.Change, error) bool) (more bool) {
 	if h.sum.Path == "" || h.isUndone() {
 		return true
 	}
-	if !h.changed {
-		h.sum.Old = manifest.Entry{} // so it replaces nothing without a conflict
+	if !h.changed && h.sum.Old.Stamp == 0 {
+		h.sum.Old = manifest.Entry{}
 	}
 	return yield(h.sum, nil)
 }
@@ -123,15 +125,17 @@ func (r *fileReader) Read(p []byte) (int, error) {
 type Effect struct {
 	Head          commit.Head
 	Before, After object.ID
-	Asked         func(context.Context) commit.Changes
-	// HasBase is set if the request has one. What it names just as its base has it is then no wish of its own.
-	HasBase bool
+	// Asked is nil for a request that claims nothing.
+	Asked func(context.Context) commit.Changes
+	// Base is the tree of the request's base, or nil.
+	Base *object.ID
 }
 
-// changes yields those that a revision must hold: the difference that its request made, and then the request's
-// claims. A claim is a change from an entry to itself, at a path that the request named, and that the stage had already
-// changed. Its publisher is told that the entry is saved, and the revision that it rests on may yet be dropped.
-// A request with no base also claims the files and symlinks that the head has already, since a version may yet remove those.
+// changes yields those that a revision must hold: the difference that its request made, and then the request's claims.
+//
+// A claim is a change from an entry to itself, at a path that the request named, and that the head or the stage had that way already.
+// Its publisher is told that the path is saved, though a version may yet change it, or the revision that it rests on be dropped.
+// Its Old has a stamp only if the publisher knew the path to exist: see [pathHistory.flush].
 //
 // Unless withAll is set, it leaves out the claims whose entries are in the difference too.
 func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool) commit.Changes {
@@ -141,23 +145,64 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 				return
 			}
 		}
-		if e.Before == e.Head.Tree && e.HasBase {
+		if e.Asked == nil {
 			return
 		}
-		for c, err := range e.Asked(ctx) {
-			find := func(tree object.ID) (entry manifest.Entry) {
-				if err == nil {
-					entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, c.Path)
-				}
-				return entry
+		for asked, err := range withoutFilledFolders(e.Asked(ctx)) {
+			var claim manifest.Change
+			if err == nil {
+				claim, err = e.claim(ctx, nodes, asked, withAll)
 			}
-			published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
-			restsOnStage := !published.Same(before) && !published.Same(after)
-			restsOnHead := !e.HasBase && published.Same(after) && (after.Kind == manifest.File || after.Kind == manifest.Symlink)
-			claimed := (restsOnStage || restsOnHead) && (withAll || before.Same(after))
-			if (claimed || err != nil) && !yield(manifest.Change{Path: c.Path, Old: after, New: after}, err) {
+			if (claim.Path != "" || err != nil) && !yield(claim, err) {
 				return
 			}
+		}
+	}
+}
+
+// claim returns the zero change if the request needs none for the path.
+func (e Effect) claim(ctx context.Context, nodes manifest.Loader, asked manifest.Change, withAll bool) (none manifest.Change, err error) {
+	find := func(tree object.ID) (entry manifest.Entry) {
+		if err == nil {
+			entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, asked.Path)
+		}
+		return entry
+	}
+	published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
+	restsOnStage := !published.Same(before) && !published.Same(after)
+	takesOut := after.Kind == manifest.Absent && before.Kind != manifest.Absent // of the stage, which then says nothing of the path
+	restsOnHead := published.Same(after) && after.Same(asked.New) && !takesOut
+	if !restsOnStage && !restsOnHead || !withAll && !before.Same(after) {
+		return none, err
+	}
+	seen := asked.Old
+	if e.Base != nil {
+		seen = find(*e.Base)
+	}
+	claim := manifest.Change{Path: asked.Path, Old: after, New: after}
+	if seen.Kind == manifest.Absent {
+		claim.Old.Stamp = 0
+	}
+	return claim, err
+}
+
+// withoutFilledFolders leaves out the folders that have changes beneath them, which speak for them.
+func withoutFilledFolders(changes commit.Changes) commit.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		var folder manifest.Change
+		for c, err := range changes {
+			if folder.Path != "" && !manifest.Within(c.Path, folder.Path) && !yield(folder, nil) {
+				return
+			}
+			folder = manifest.Change{}
+			if err == nil && c.New.Kind == manifest.Dir {
+				folder = c
+			} else if !yield(c, err) {
+				return
+			}
+		}
+		if folder.Path != "" {
+			yield(folder, nil)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 
 	"github.com/harborline/slipway/internal/control"
@@ -100,7 +101,7 @@ func stamped(changes commit.Changes, head commit.Head) commit.Changes {
 		for c, err := range changes {
 			for _, e := range []*manifest.Entry{&c.Old, &c.New} {
 				if e.Kind == manifest.Dir {
-					*e = manifest.Entry{Kind: manifest.Dir}
+					*e = manifest.Entry{Kind: manifest.Dir, Stamp: e.Stamp}
 				}
 			}
 			if c.New.Kind == manifest.File {
@@ -126,6 +127,24 @@ func checkLifted(path string, order trust.Order, head commit.Head) error {
 		return commit.Refusal{Err: fail.As(fail.ErrTakenDown, "%q was taken down, and can be staged again only after the next version; publish it, or any other change", path)}
 	}
 	return nil
+}
+
+// Contents returns the trees of the files that each of a stage's revisions brings, and the size of all.
+func (o Objects) Contents(ctx context.Context, stage state.Stage) (trees []object.ID, size uint64, _ error) {
+	for _, r := range stage.Revisions {
+		folder, err := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}.Find(ctx, contentDir+"/"+nameOf(r.Number))
+		if err != nil {
+			return nil, 0, err
+		}
+		trees = append(trees, folder.Tree)
+		size += folder.Size
+	}
+	return trees, size, nil
+}
+
+// Files yields the entries of one of those trees.
+func (o Objects) Files(ctx context.Context, content object.ID) iter.Seq2[manifest.Entry, error] {
+	return manifest.Tree{Nodes: o.nodes()}.List(ctx, manifest.Entry{Kind: manifest.Dir, Tree: content}, "")
 }
 
 // Extend returns the trees of a stage with more revisions, which are numbered from its last on.

@@ -1,0 +1,28 @@
+package mirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testcluster"
+)
+
+func TestATagIsFetchedSoonAfterAPassingShortage(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Retention: time.Minute}, func(t *testing.T, origin *testcluster.Cluster) {
+		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
+		tagged, admin := noise(1, 15e6), f.Client(f.AdminKey)
+		f.Publish(map[string]string{"iso": string(tagged)})
+		must(admin.Tag(t.Context(), must(admin.Begin(t.Context())), control.Tagging{Name: "old", Version: 1}))
+		f.Publish(map[string]string{"iso": string(noise(2, 30e6))})
+
+		m := f.keyed("mirror")
+		m.settings.KeepTags, m.settings.DiskLimit = true, 40e6
+		m.start(t).await(2)
+		eventually(t, "the tag not to fit", func() bool { return len(m.health.status().Problems) > 0 })
+		m.await(f.Publish(map[string]string{"iso": "small"}))
+		time.Sleep(10 * time.Minute)
+		m.expect("/v/old/iso", 200, tagged)
+	})
+}
