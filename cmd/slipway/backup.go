@@ -23,7 +23,7 @@ func newBackupCommand() *cobra.Command {
 		Short: "Bring a backup of the running origin up to date",
 		Long: `Copy into DIR whatever it lacks of the origin's retained versions, permanent
 record, grants, takedowns and recent ids, and print the newest version. It needs
-admin.key, and writes no key. It may be killed and run again.
+admin.key or an auditor's, and writes no key. It may be killed and run again.
 
 No file in DIR changes once it is written, except backup.json, which is written
 last. Check it with "slipway verify --data DIR", and start an origin from it

@@ -4,36 +4,51 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/units"
 )
 
 func init() { register(newGrantCommand) }
 
 func newGrantCommand() *cobra.Command {
-	var prefixes []string
+	var limits admin.Limits
+	var ttl units.Duration
 	var file string
 	cmd := &cobra.Command{
-		Use:   "grant publisher|mirror NAME -o FILE",
-		Short: "Make a key for a publisher or a mirror",
+		Use:   "grant publisher|mirror|registrar|auditor NAME -o FILE",
+		Short: "Make a key for a publisher, a mirror, a registrar or an auditor",
+		Long: `Make a key, and put it into force.
+
+A registrar may only grant and revoke mirrors. An auditor may only read the
+permanent record and take backups, which have every stage. Both may list keys.`,
 		Example: `  slipway grant publisher arm-builder --prefix packages/arm64 -o arm-builder.key
+  slipway grant publisher job-4711 --add-only --ttl 1h -o job.key
   slipway grant mirror uni-oslo -o uni-oslo.key`,
 		Args:      cobra.ExactArgs(2),
-		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror)},
-		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), string(credential.Registrar), string(credential.Auditor)},
+		RunE: permitted(control.MayGrantMirrors, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			role := args[0]
 			name := args[1]
-			if err := a.Grant(cmd.Context(), credential.Role(role), name, prefixes, file); err != nil {
+			if cmd.Flags().Changed("ttl") {
+				limits.TTL = new(time.Duration(ttl))
+			}
+			if err := a.Grant(cmd.Context(), credential.Role(role), name, limits, file); err != nil {
 				return err
 			}
 			return printResult(cmd, map[string]string{"role": role, "name": name, "file": file}, fmt.Sprintf("granted %s %s: its key is in %s", role, name, file))
 		}),
 	}
-	cmd.Flags().StringArrayVar(&prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: the whole tree)")
+	cmd.Flags().StringArrayVar(&limits.Prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: the whole tree)")
+	cmd.Flags().BoolVar(&limits.AddOnly, "add-only", false, "let a publisher add paths, but not change or delete any")
+	cmd.Flags().Var(&ttl, "ttl", "have the key expire after this long")
+	cmd.Flags().Lookup("ttl").DefValue = "never"
 	cmd.Flags().StringVarP(&file, "output", "o", "", "the new `file` for the key")
 	_ = cmd.MarkFlagRequired("output")
 	cmd.AddCommand(newResumeCommand())
@@ -45,8 +60,9 @@ func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume NAME...|--all",
 		Short: "Put the keys that a recovery suspended into force again",
-		Long: `A recovery suspends the publishers' keys, since it may have missed a revocation.
-"slipway grants" lists them. This puts them into force again.
+		Long: `A recovery suspends every key but the mirrors' lasting ones, since it may have
+missed a revocation. "slipway grants" lists them. This puts them into force
+again, with the limits that they had.
 
 --all does so only if the recovery heard every mirror, and one had a checkpoint
 as late as all else that it found. Otherwise check the list, and name the keys.`,
@@ -74,13 +90,18 @@ as late as all else that it found. Otherwise check the list, and name the keys.`
 
 // asAdmin gives a command the origin, under --repo and the admin's --key.
 func asAdmin(run func(*cobra.Command, *admin.Admin, []string) error) func(*cobra.Command, []string) error {
+	return permitted(control.MayAdminister, run)
+}
+
+// permitted is asAdmin for any key with a permission.
+func permitted(need control.Permission, run func(*cobra.Command, *admin.Admin, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		repo, repoErr := repoPath()
 		key, keyErr := keyPath()
 		if err := errors.Join(repoErr, keyErr); err != nil {
 			return err
 		}
-		a, err := admin.Open(repo, key, timeout())
+		a, err := admin.OpenFor(need, repo, key, timeout())
 		if err != nil {
 			return err
 		}

@@ -15,9 +15,9 @@ func init() { register(newGrantsCommand) }
 func newGrantsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "grants",
-		Short: "List the publishers' and mirrors' keys that are in force or suspended",
+		Short: "List the keys that are in force or suspended",
 		Args:  cobra.NoArgs,
-		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
+		RunE: permitted(control.MayListKeys, func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
 			grants, err := a.Grants(cmd.Context())
 			if err != nil {
 				return err
@@ -54,6 +54,9 @@ func describeGrant(l *lister, grant grantRow) string {
 	text := fmt.Sprintf("%-9s  %s", grant.Role, grant.Name)
 	if grant.Suspended {
 		text += "  (suspended)"
+	}
+	if limits := grant.Limits(); limits != "" {
+		text += "  (" + limits + ")"
 	}
 	if grant.Role == credential.Publisher && len(grant.Prefixes) == 0 {
 		return text + "  (the whole tree)"

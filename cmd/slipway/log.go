@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
@@ -40,7 +41,7 @@ func newLogCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("all", "mirror")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if record.all {
-			return asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error { return record.show(cmd, a, limit) })(cmd, args)
+			return permitted(control.MayAudit, func(cmd *cobra.Command, a *admin.Admin, _ []string) error { return record.show(cmd, a, limit) })(cmd, args)
 		}
 		if record.path != "" || record.publisher != "" {
 			return fail.As(fail.ErrUsage, "--path and --publisher search the permanent record: add --all")

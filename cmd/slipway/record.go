@@ -21,7 +21,7 @@ type recordFlags struct {
 
 func addRecordFlags(cmd *cobra.Command) *recordFlags {
 	f := new(recordFlags)
-	cmd.Flags().BoolVar(&f.all, "all", false, "read the origin's permanent record of publishes and admin acts (needs admin.key)")
+	cmd.Flags().BoolVar(&f.all, "all", false, "read the origin's permanent record of publishes and admin acts (needs admin.key or an auditor's)")
 	cmd.Flags().StringVar(&f.path, "path", "", "with --all: only what touched this file or `folder`")
 	cmd.Flags().StringVar(&f.publisher, "publisher", "", "with --all: only the acts of the key with this `name`, and its grants")
 	refuseRepeats(cmd, "path", "publisher")

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
@@ -59,10 +60,16 @@ func (a *Admin) noteOrders(ctx context.Context) {
 	})
 }
 
-func (a *Admin) noteRevoked(key string) {
+// noteRevoked notes nothing for a registrar, since a recovery looks only beside the admin's key.
+func (a *Admin) noteRevoked(keys ...string) {
+	if len(keys) == 0 || a.key.Role != credential.Admin {
+		return
+	}
 	a.note(func(notes *Notes) error {
-		if !slices.Contains(notes.Revoked, key) {
-			notes.Revoked = append(notes.Revoked, key)
+		for _, key := range keys {
+			if !slices.Contains(notes.Revoked, key) {
+				notes.Revoked = append(notes.Revoked, key)
+			}
 		}
 		return nil
 	})

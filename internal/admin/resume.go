@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -45,6 +46,8 @@ func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ err
 		case isNotedAsRevoked(notes, s.Key):
 			slog.Warn("the admin's notes say that this key was revoked, so it stays so", "name", s.Name)
 			_, err = control.RevokeKey.Do(ctx, a.origin, s.Grant)
+		case s.IsDue(time.Now()) && (len(names) == 0 || slices.Contains(names, s.Name)):
+			slog.Warn("this key has expired by this machine's clock, though not by the origin's, so it stays suspended", "name", s.Name)
 		case slices.Contains(names, s.Name), len(names) == 0 && s.Resumable:
 			_, err = control.AddGrant.Do(ctx, a.origin, s.Grant)
 			done.Resumed = append(done.Resumed, s.Name)
@@ -63,7 +66,7 @@ func isNotedAsRevoked(all []Notes, key string) bool {
 	return slices.ContainsFunc(all, func(notes Notes) bool { return slices.ContainsFunc(notes.Revoked, same) })
 }
 
-// allGrants returns the keys that haven't been revoked. It reads the suspended ones first, since one may be resumed meanwhile.
+// allGrants returns the keys that haven't ended. It reads the suspended ones first, since one may be resumed meanwhile.
 func (a *Admin) allGrants(ctx context.Context) (suspended []control.Suspension, inForce []control.Grant, err error) {
 	if suspended, err = a.Suspended(ctx); err != nil {
 		return nil, nil, err

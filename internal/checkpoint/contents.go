@@ -125,41 +125,6 @@ func HashKey(key string) KeyHash {
 
 func (h KeyHash) String() string { return keyHashPrefix + hex.EncodeToString(h[:]) }
 
-// A GrantState says whether a key may act.
-type GrantState uint64
-
-// The states of a grant.
-const (
-	InForce   GrantState = iota
-	Suspended            // by a recovery, until the admin resumes it
-	Revoked              // for good
-)
-
-// A Grant lets one key act in a role.
-type Grant struct {
-	Key      KeyHash
-	State    GrantState
-	Name     string
-	Role     string
-	Prefixes []string // none: the whole tree
-}
-
-func (g Grant) encode() []byte {
-	data := appendBytes(appendBytes(binary.AppendUvarint(nil, uint64(g.State)), g.Name), g.Role)
-	data = binary.AppendUvarint(data, uint64(len(g.Prefixes)))
-	for _, prefix := range g.Prefixes {
-		data = appendBytes(data, prefix)
-	}
-	return data
-}
-
-func readGrant(key string, in *reader) Grant {
-	g := Grant{State: GrantState(in.number()), Name: string(in.bytes()), Role: string(in.bytes())}
-	copy(g.Key[:], key)
-	in.list(func() { g.Prefixes = append(g.Prefixes, string(in.bytes())) })
-	return g
-}
-
 // A Cluster is the origin's nodes.
 type Cluster struct {
 	Name    string   `json:"name"`
@@ -278,7 +243,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	return all, nil
 }
 
-// Covers reports whether c has every key, revocation and takedown in force that another has.
+// Covers reports whether c has every key, key's end and takedown in force that another has.
 func (c *Checkpoint) Covers(other *Checkpoint) bool {
 	own, err := c.Contents()
 	its, itsErr := other.Contents()
@@ -290,7 +255,7 @@ func (c *Checkpoint) Covers(other *Checkpoint) bool {
 		states[g.Key] = g.State
 	}
 	for _, g := range its.Grants {
-		if state, known := states[g.Key]; !known || (g.State == Revoked && state != Revoked) {
+		if state, known := states[g.Key]; !known || g.State.Outlasts(state) {
 			return false
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -54,6 +53,7 @@ type Ticket struct {
 	Root      []byte `json:"root,omitempty"` // the head's signed note
 	Publisher string `json:"publisher"`
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
+	AddOnly   bool   `json:"add_only,omitempty"`
 	Doubt     *Doubt `json:"doubt,omitempty"`
 	// Standby is the doubt that there will be if the issuer falls silent.
 	Standby *Doubt `json:"standby,omitempty"`
@@ -152,14 +152,6 @@ type Outcome struct {
 type Settlement struct {
 	Landed  bool    `json:"landed"`
 	Outcome Outcome `json:"outcome,omitzero"`
-}
-
-// A Grant lets one key act as a publisher or a mirror.
-type Grant struct {
-	Name     string          `json:"name"`
-	Role     credential.Role `json:"role"`
-	Key      string          `json:"key"`
-	Prefixes []Path          `json:"prefixes,omitempty"` // none: the whole tree
 }
 
 // Keys is what the holder of the root key needs to write the next key list.

@@ -38,6 +38,7 @@ const (
 	Reverted  Action = "revert"
 	Granted   Action = "grant"
 	Revoked   Action = "revoke"
+	Expired   Action = "expire"
 	TookDown  Action = "takedown"
 	Lifted    Action = "lift"
 	Rotated   Action = "rotate"

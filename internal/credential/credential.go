@@ -1,8 +1,8 @@
 // Package credential says who is at each end of a connection to the origin.
 //
 // A credential is an Ed25519 key and an X.509 certificate that gives its role
-// and name. The admin's credential is the certificate authority and issues all
-// the others directly. No check depends on a clock or a host name. A
+// and name. The admin's credential is the certificate authority and issues the
+// others. A registrar's may issue mirrors' too. No check depends on a clock or a host name. A
 // certificate proves identity only: whether that identity is still granted, and
 // to which paths, is in the origin's replicated state.
 package credential
@@ -33,7 +33,14 @@ const (
 	Origin    Role = "origin"
 	Publisher Role = "publisher"
 	Mirror    Role = "mirror"
+	Registrar Role = "registrar"
+	Auditor   Role = "auditor"
 )
+
+// IsGranted reports whether keys in a role need a grant.
+func (r Role) IsGranted() bool {
+	return r == Publisher || r == Mirror || r == Registrar || r == Auditor
+}
 
 // MaxName is the longest name, in bytes.
 const MaxName = 64
@@ -53,6 +60,20 @@ type Credential struct {
 	Identity
 	certificate *x509.Certificate
 	secret      ed25519.PrivateKey
+	registrar   *x509.Certificate // that issued it, or nil if the admin did
+}
+
+// chain returns its certificate, and its registrar's if it has one.
+func (c *Credential) chain() []*x509.Certificate {
+	if c.registrar == nil {
+		return []*x509.Certificate{c.certificate}
+	}
+	return []*x509.Certificate{c.certificate, c.registrar}
+}
+
+// mayIssue reports whether a key in one role can make keys for another.
+func mayIssue(issuer, role Role) bool {
+	return issuer == Admin || (issuer == Registrar && role == Mirror)
 }
 
 // String keeps the secret out of logs.
@@ -61,10 +82,10 @@ func (c *Credential) String() string { return fmt.Sprintf("%s %q", c.Role, c.Nam
 // NewAuthority makes a repository's admin credential.
 func NewAuthority() (*Credential, error) { return issue(nil, Admin, string(Admin)) }
 
-// Issue makes a credential with a new key. Only the admin's credential can.
+// Issue makes a credential with a new key. The admin can make any, and a registrar a mirror's.
 func (c *Credential) Issue(role Role, name string) (*Credential, error) {
-	if c.Role != Admin {
-		return nil, fail.As(fail.ErrUsage, "the key of %s can't issue credentials: use admin.key", c)
+	if !mayIssue(c.Role, role) {
+		return nil, fail.As(fail.ErrUsage, "the key of %s can't issue credentials for the role %q: use admin.key", c, role)
 	}
 	if role == Admin {
 		return nil, errors.New("a repository has one admin credential")
@@ -72,7 +93,14 @@ func (c *Credential) Issue(role Role, name string) (*Credential, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	return issue(c, role, name)
+	issued, err := issue(c, role, name)
+	if err != nil {
+		return nil, err
+	}
+	if c.Role == Registrar {
+		issued.registrar = c.certificate
+	}
+	return issued, nil
 }
 
 // CheckName reports whether a credential may bear this name.
@@ -97,10 +125,12 @@ func issue(authority *Credential, role Role, name string) (*Credential, error) {
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		BasicConstraintsValid: true,
 	}
-	if authority == nil {
+	if mayIssue(role, Mirror) {
 		template.IsCA = true
-		template.MaxPathLenZero = true
+		template.MaxPathLenZero = role == Registrar
 		template.KeyUsage |= x509.KeyUsageCertSign
+	}
+	if authority == nil {
 		authority = &Credential{certificate: template, secret: secret}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, public, authority.secret)
@@ -122,7 +152,7 @@ func assemble(der []byte, secret ed25519.PrivateKey) (*Credential, error) {
 	if !secret.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
 		return nil, errors.New("the key doesn't belong to the certificate")
 	}
-	return &Credential{identity, certificate, secret}, nil
+	return &Credential{Identity: identity, certificate: certificate, secret: secret}, nil
 }
 
 func identify(certificate *x509.Certificate) (Identity, error) {
@@ -132,7 +162,7 @@ func identify(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("the certificate is not a %s", format)
 	}
 	role := Role(subject.OrganizationalUnit[0])
-	if !slices.Contains([]Role{Admin, Origin, Publisher, Mirror}, role) {
+	if role != Admin && role != Origin && !role.IsGranted() {
 		return Identity{}, fmt.Errorf("unknown role %.32q", role)
 	}
 	return Identity{role, subject.CommonName, hex.EncodeToString(public)}, nil

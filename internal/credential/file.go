@@ -20,20 +20,26 @@ const (
 
 // CertificatePEM returns the public half. The admin's is the authority that
 // repo.toml names.
-func (c *Credential) CertificatePEM() string {
-	return string(pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: c.certificate.Raw}))
+func (c *Credential) CertificatePEM() string { return encodePEM(certificateBlock, c.certificate.Raw) }
+
+func encodePEM(kind string, content []byte) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content}))
 }
 
-// Encode returns the certificate and the secret key as PEM.
+// Encode returns the certificate, the secret key and any registrar's certificate as PEM.
 func (c *Credential) Encode() string {
 	der, _ := x509.MarshalPKCS8PrivateKey(c.secret) // fails only for unknown types of key
-	return c.CertificatePEM() + string(pem.EncodeToMemory(&pem.Block{Type: secretBlock, Bytes: der}))
+	text := c.CertificatePEM() + encodePEM(secretBlock, der)
+	if c.registrar != nil {
+		text += encodePEM(certificateBlock, c.registrar.Raw)
+	}
+	return text
 }
 
 // Parse reads what [Credential.Encode] wrote.
 func Parse(text string) (*Credential, error) {
 	certificate, rest := pem.Decode([]byte(text))
-	key, _ := pem.Decode(rest)
+	key, rest := pem.Decode(rest)
 	if key == nil || certificate.Type != certificateBlock || key.Type != secretBlock {
 		return nil, errors.New("not a credential: expected a certificate and its private key")
 	}
@@ -42,7 +48,16 @@ func Parse(text string) (*Credential, error) {
 	if !ok {
 		return nil, errors.New("the private key is damaged, or not an Ed25519 key")
 	}
-	return assemble(certificate.Bytes, secret)
+	c, err := assemble(certificate.Bytes, secret)
+	if err != nil {
+		return nil, err
+	}
+	if registrar, _ := pem.Decode(rest); registrar != nil && registrar.Type == certificateBlock {
+		if c.registrar, err = x509.ParseCertificate(registrar.Bytes); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
 }
 
 // Save writes the credential durably, for its owner's eyes only.

@@ -65,7 +65,7 @@ func withBlock(authority, kind, content string) string {
 	if slices.Contains(blocks(authority, kind), content) {
 		return authority
 	}
-	return strings.TrimSpace(authority) + "\n" + string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: []byte(content)}))
+	return strings.TrimSpace(authority) + "\n" + encodePEM(kind, []byte(content))
 }
 
 func blocks(authority, kind string) (contents []string) {
@@ -100,18 +100,22 @@ func (c *Credential) tlsConfig(authority string, admit func(Identity) error) (*t
 	if err != nil {
 		return nil, fail.As(fail.ErrUsage, "the repository's authority: %w", err)
 	}
-	if c.certificate.CheckSignatureFrom(issuer) != nil {
+	if !isIssuedUnder(issuer, c.chain()) {
 		return nil, fmt.Errorf("the key of %s was %w", c, ErrStranger)
+	}
+	own := tls.Certificate{PrivateKey: c.secret, Leaf: c.certificate}
+	for _, certificate := range c.chain() {
+		own.Certificate = append(own.Certificate, certificate.Raw)
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.secret, Leaf: c.certificate}},
+		Certificates: []tls.Certificate{own},
 		// The stock checks go by clock and host name. VerifyConnection replaces
 		// them at both ends, and runs on resumed connections too.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || state.PeerCertificates[0].CheckSignatureFrom(issuer) != nil {
+			if !isIssuedUnder(issuer, state.PeerCertificates) {
 				return fmt.Errorf("the other end's certificate was %w", ErrStranger)
 			}
 			peer, err := identify(state.PeerCertificates[0])
@@ -121,6 +125,19 @@ func (c *Credential) tlsConfig(authority string, admit func(Identity) error) (*t
 			return admit(peer)
 		},
 	}, nil
+}
+
+// isIssuedUnder reports whether the authority signed a chain's first certificate, or a registrar's that could and did.
+func isIssuedUnder(authority *x509.Certificate, chain []*x509.Certificate) bool {
+	if len(chain) > 0 && chain[0].CheckSignatureFrom(authority) == nil {
+		return true
+	}
+	if len(chain) != 2 || chain[1].CheckSignatureFrom(authority) != nil || chain[0].CheckSignatureFrom(chain[1]) != nil {
+		return false
+	}
+	holder, holderErr := identify(chain[0])
+	issuer, issuerErr := identify(chain[1])
+	return holderErr == nil && issuerErr == nil && mayIssue(issuer.Role, holder.Role)
 }
 
 // Peer returns who is at the other end of a connection that was made with

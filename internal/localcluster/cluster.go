@@ -268,7 +268,7 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 		url := "http://" + o.mirrorAddress(i)
 		key := filepath.Join(o.Dir, name+".key")
 		if _, err = os.Stat(key); errors.Is(err, fs.ErrNotExist) {
-			err = a.Grant(ctx, credential.Mirror, name, nil, key)
+			err = a.Grant(ctx, credential.Mirror, name, admin.Limits{}, key)
 		} else {
 			err = a.GrantAgain(ctx, key)
 		}

@@ -11,13 +11,12 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// The adminService answers the calls that need the admin's credential.
+// The adminService answers the calls that need the admin's credential, a registrar's or an auditor's.
 type adminService struct {
 	publishes  *publishService
 	config     Config
@@ -37,12 +36,12 @@ type adminService struct {
 // handleCommand serves a call that is one command for the log.
 func handleCommand[In any](s *adminService, mux *http.ServeMux, call control.Call[In, control.None], build func(In) state.Command) {
 	call.Handle(mux, func(ctx context.Context, from control.Caller, in In) (control.None, error) {
-		return control.None{}, s.execute(ctx, from, build(in))
+		return control.None{}, s.execute(ctx, from, control.MayAdminister, build(in))
 	})
 }
 
-func (s *adminService) execute(ctx context.Context, from control.Caller, command state.Command) error {
-	leader, _, err := s.gateway.admit(ctx, from, credential.Admin)
+func (s *adminService) execute(ctx context.Context, from control.Caller, need control.Permission, command state.Command) error {
+	leader, _, err := s.gateway.admit(ctx, from, need)
 	if err != nil {
 		return err
 	}
@@ -64,9 +63,20 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, command
 	return nil
 }
 
+// addGrant serves [control.AddGrant] and [control.AddLimitedGrant].
+func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
+		return control.None{}, err
+	}
+	if g.IsLimited() && s.replica.clusterVersion() < state.Version6 { // such a node would take it for a full key
+		return control.None{}, control.ErrLimitsTooEarly
+	}
+	return control.None{}, s.execute(ctx, from, control.MayGrantMirrors, state.Command{Grant: &g})
+}
+
 // revokeKey serves [control.RevokeKey]. The log's command has only the name, as in release 0.4.0.
 func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant control.Grant) (control.None, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
 	s.revoking.Lock()
@@ -75,7 +85,7 @@ func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant
 	if slices.ContainsFunc(grants, func(g control.Grant) bool { return g.Name == meant.Name && g.Key != meant.Key }) {
 		return control.None{}, fail.As(fail.ErrConflict, "%q has been granted a new key meanwhile: to revoke that one, run this again", meant.Name)
 	}
-	return control.None{}, s.execute(ctx, from, state.Command{Revoke: meant.Name})
+	return control.None{}, s.execute(ctx, from, control.MayGrantMirrors, state.Command{Revoke: meant.Name})
 }
 
 // refuseUnknownOrder refuses the lift of an order that was never given, or has been replaced.
@@ -102,7 +112,7 @@ const rotationPause = time.Second
 // readKeys holds the head still for the rotation that follows, which a stream
 // of publishes would otherwise overtake every time.
 func (s *adminService) readKeys(ctx context.Context, from control.Caller, q control.KeysQuery) (control.Keys, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return control.Keys{}, err
 	}
 	unlock, err := s.gateway.sequencer.Hold(ctx)
@@ -127,7 +137,7 @@ func (s *adminService) members() (members []control.Member) {
 }
 
 func (s *adminService) readCluster(ctx context.Context, from control.Caller, _ control.None) (control.Cluster, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return control.Cluster{}, err
 	}
 	return control.Cluster{Name: s.config.Cluster, Members: s.members(), Removed: s.raft.Status().Former, Retention: time.Duration(s.config.Retention)}, nil
@@ -155,7 +165,7 @@ func (s *adminService) removeMember(ctx context.Context, from control.Caller, m 
 }
 
 func (s *adminService) changeMembers(ctx context.Context, from control.Caller, change func([]control.Member) error) (control.None, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return control.None{}, err
 	}
 	// Mirrors must hear of the last change before this one takes away the nodes that they know.
@@ -173,7 +183,7 @@ func (s *adminService) changeMembers(ctx context.Context, from control.Caller, c
 }
 
 func (s *adminService) searchRecord(ctx context.Context, from control.Caller, q control.RecordQuery) (control.RecordPage, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAudit); err != nil {
 		return control.RecordPage{}, err
 	}
 	defer s.activity.reportTo(from)()
@@ -182,22 +192,29 @@ func (s *adminService) searchRecord(ctx context.Context, from control.Caller, q 
 }
 
 func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayListKeys); err != nil {
 		return nil, err
 	}
 	return view(s.replica, (*state.State).GrantsInForce), nil
 }
 
 func (s *adminService) readSuspended(ctx context.Context, from control.Caller, _ control.None) ([]control.Suspension, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayListKeys); err != nil {
 		return nil, err
 	}
 	return view(s.replica, (*state.State).Suspensions), nil
 }
 
+func (s *adminService) readExpired(ctx context.Context, from control.Caller, name string) ([]string, error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayListKeys); err != nil {
+		return nil, err
+	}
+	return view(s.replica, func(s *state.State) []string { return s.ExpiredKeys(name) }), nil
+}
+
 // vouch is the one admin call that is for this node, and not for the leader.
 func (s *adminService) vouch(_ context.Context, from control.Caller, _ control.None) (control.None, error) {
-	if _, err := s.replica.authorize(from.Identity, credential.Admin); err != nil {
+	if _, err := s.replica.authorize(from.Identity, control.MayAdminister); err != nil {
 		return control.None{}, err
 	}
 	if err := s.raft.Vouch(); err != nil {

@@ -83,7 +83,7 @@ func TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew(t *testing.T) {
 			a, err := admin.Open(c.RepoFile, c.AdminKey, 20*time.Second)
 			check(t, err)
 			defer a.Close()
-			return a.Grant(t.Context(), credential.Mirror, "m", nil, filepath.Join(c.Dir, "m.key"))
+			return a.Grant(t.Context(), credential.Mirror, "m", admin.Limits{}, filepath.Join(c.Dir, "m.key"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,7 +139,7 @@ func TestAKeyThatAGrantReplacedStaysRevokedThroughASecondRecovery(t *testing.T) 
 			node.Start()
 		}
 		recoverBackup()
-		check(t, c.Admin.Grant(ctx, credential.Publisher, "builder", nil, filepath.Join(c.Dir, "new.key")))
+		check(t, c.Admin.Grant(ctx, credential.Publisher, "builder", admin.Limits{}, filepath.Join(c.Dir, "new.key")))
 		recoverBackup()
 		if done, err := c.Admin.Resume(ctx, nil); err != nil || fmt.Sprint(done) != "{[] []}" {
 			t.Errorf("%+v, %v", done, err)

@@ -17,8 +17,10 @@ func (n *node) backupRoutes(port, calls *http.ServeMux) {
 	control.ReadInventory.Handle(calls, n.admin.readInventory)
 	control.ReadRoots.Handle(calls, n.admin.readRoots)
 	port.HandleFunc(control.BackupPrefix+"/", func(w http.ResponseWriter, r *http.Request) {
-		if credential.Peer(*r.TLS).Role != credential.Admin {
-			http.Error(w, "for the admin only", http.StatusForbidden)
+		// Any node answers, though it may not have heard of a key's end. So its clock counts too.
+		grant, err := n.replica.authorize(credential.Peer(*r.TLS), control.MayAudit)
+		if err != nil || grant.IsDue(n.gateway.clock.now(reading{})) {
+			http.Error(w, "for the admin and auditors only", http.StatusForbidden)
 			return
 		}
 		http.StripPrefix(control.BackupPrefix, n.toBackups).ServeHTTP(w, r)
@@ -26,7 +28,7 @@ func (n *node) backupRoutes(port, calls *http.ServeMux) {
 }
 
 func (s *adminService) readInventory(ctx context.Context, from control.Caller, _ control.None) (inventory control.Inventory, err error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAudit); err != nil {
 		return inventory, err
 	}
 	var unmirrored state.Unmirrored
@@ -49,7 +51,7 @@ func (s *adminService) readInventory(ctx context.Context, from control.Caller, _
 }
 
 func (s *adminService) readRoots(ctx context.Context, from control.Caller, versions []uint64) (notes [][]byte, _ error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAudit); err != nil {
 		return nil, err
 	}
 	if len(versions) > control.MaxRoots {

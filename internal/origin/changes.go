@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -139,7 +138,7 @@ func (p *publication) whileGranted(changes func(context.Context) changeSeq) func
 		return func(yield func(manifest.Change, error) bool) {
 			for c, err := range changes(ctx) {
 				if err == nil {
-					_, err = p.replica.authorize(p.by, credential.Publisher)
+					_, err = p.replica.authorize(p.by, control.MayAdd)
 				}
 				if !yield(c, err) || err != nil {
 					return

@@ -83,7 +83,8 @@ func (e *expirer) run(ctx context.Context) {
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
 		warn(ctx, e.archiver.archive(ctx, e.tickEvery())) // the tick goes ahead anyway: on a full disk, only it can make room
-		if len(view(e.replica, (*state.State).Roots)) < 2 || e.replica.haltReason() != "" {
+		needsTime := view(e.replica, func(s *state.State) bool { return len(s.Roots()) > 1 || s.HasCountdowns() })
+		if !needsTime || e.replica.haltReason() != "" {
 			continue
 		}
 		tick.Holds = e.holds.take()

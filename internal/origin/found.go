@@ -4,13 +4,12 @@ import (
 	"context"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // found serves [control.Found]. Any node takes the word, and only the leader reports success.
 func (s *adminService) found(ctx context.Context, from control.Caller, _ control.None) (control.None, error) {
-	if _, err := s.replica.authorize(from.Identity, credential.Admin); err != nil {
+	if _, err := s.replica.authorize(from.Identity, control.MayAdminister); err != nil {
 		return control.None{}, err
 	}
 	// Only init's configs have the online key. A store with a version has outlived its log.
@@ -18,6 +17,6 @@ func (s *adminService) found(ctx context.Context, from control.Caller, _ control
 	if mayBeNew && !view(s.replica, (*state.State).Founded) {
 		s.raft.Found()
 	}
-	_, err := s.gateway.admitConfirmed(ctx, from, credential.Admin)
+	_, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister)
 	return control.None{}, err
 }

@@ -38,6 +38,7 @@ type gateway struct {
 	leader    atomic.Pointer[leaderState] // nil unless this node leads
 	sequencer *sequencer.Sequencer        // through which publishes come
 	requests  keylock.Set[requestKey]
+	expiring  keylock.Set[struct{}] // so that many callers cost one entry
 }
 
 // checkLeads fails unless this node leads.
@@ -48,8 +49,8 @@ func (g *gateway) checkLeads() error {
 	return g.standing.Check(standing.Lead)
 }
 
-// admit lets a caller act in a role, if this node leads and the caller has a grant for it.
-func (g *gateway) admit(ctx context.Context, from control.Caller, role credential.Role) (*leaderState, control.Grant, error) {
+// admit lets a caller do something, if this node leads and the caller has a grant for it.
+func (g *gateway) admit(ctx context.Context, from control.Caller, need control.Permission) (*leaderState, control.Grant, error) {
 	leader := g.leader.Load()
 	if leader == nil {
 		return nil, control.Grant{}, g.redirect(errNotLeader)
@@ -59,22 +60,28 @@ func (g *gateway) admit(ctx context.Context, from control.Caller, role credentia
 	}
 	from.WaitsOnlyDuring(leader.ctx)
 	from.SendsOnlyWhile(func() error {
-		_, err := g.replica.authorize(from.Identity, role)
+		_, err := g.replica.authorize(from.Identity, need)
 		return err
 	})
-	grant, err := g.replica.authorize(from.Identity, role)
+	grant, err := g.replica.authorize(from.Identity, need)
 	if err != nil { // a deposed leader may not have heard of the grant
 		if err := g.confirm(ctx); err != nil {
 			return nil, grant, err
 		}
-		grant, err = g.replica.authorize(from.Identity, role)
+		grant, err = g.replica.authorize(from.Identity, need)
+	}
+	if err == nil && grant.TTL != 0 && grant.IsDue(g.clock.now(reading{})) {
+		if err := g.expireDueKeys(ctx); err != nil {
+			return nil, grant, err
+		}
+		grant, err = g.replica.authorize(from.Identity, need)
 	}
 	return leader, grant, err
 }
 
 // admitConfirmed is admit for a call that reads the state, and must not find it stale.
-func (g *gateway) admitConfirmed(ctx context.Context, from control.Caller, role credential.Role) (control.Grant, error) {
-	leader, _, err := g.admit(ctx, from, role)
+func (g *gateway) admitConfirmed(ctx context.Context, from control.Caller, need control.Permission) (control.Grant, error) {
+	leader, _, err := g.admit(ctx, from, need)
 	if err != nil {
 		return control.Grant{}, err
 	}
@@ -83,7 +90,7 @@ func (g *gateway) admitConfirmed(ctx context.Context, from control.Caller, role 
 	if err := g.confirm(ctx); err != nil {
 		return control.Grant{}, err
 	}
-	return g.replica.authorize(from.Identity, role)
+	return g.replica.authorize(from.Identity, need)
 }
 
 // confirm returns once the state holds all that was committed before the call. It is Raft's ReadIndex.

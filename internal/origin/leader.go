@@ -111,6 +111,7 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
 	duties.Go(func() { l.keepClusterCurrent(ctx) })
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
+	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })

@@ -83,7 +83,7 @@ func (n *node) classify(r *http.Request) gate.Class {
 	if caller.Role == credential.Admin {
 		return gate.Admin
 	}
-	if _, err := n.replica.authorize(caller, caller.Role); err != nil {
+	if _, err := n.replica.authorize(caller, control.MayConnect); err != nil {
 		return gate.Stranger
 	}
 	if caller.Role == credential.Mirror {
@@ -101,7 +101,7 @@ func (n *node) orProxy(calls http.Handler) http.Handler {
 			return
 		}
 		caller := credential.Peer(*r.TLS)
-		if _, err := n.replica.authorize(caller, caller.Role); err != nil {
+		if _, err := n.replica.authorize(caller, control.MayConnect); err != nil {
 			// This node's grants may be out of date, so it has no final word.
 			control.Reply(w, nil, &control.RetryError{Reason: err.Error()})
 			return

@@ -60,8 +60,13 @@ func (s *publishService) leads(context.Context, control.Caller, control.None) (c
 
 // begin serves [control.BeginNamed]. It gives the publisher a request ID and the head.
 func (s *publishService) begin(ctx context.Context, from control.Caller, opening control.Opening) (control.Ticket, error) {
+	if from.Role == credential.Registrar { // which, like the admin, first makes sure that no recovery has left this node behind
+		grant, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors)
+		ticket, _ := s.newTicket(from, grant, control.Opening{}) // it won't publish
+		return ticket, err
+	}
 	if opening.Quick && s.replicator.QuorumIsFar() && s.succession.quorumHasRoom() {
-		_, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+		_, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 		if err != nil {
 			return control.Ticket{}, err
 		}
@@ -71,7 +76,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 			return ticket, nil
 		}
 	}
-	grant, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher)
+	grant, err := s.gateway.admitConfirmed(ctx, from, control.MayAdd)
 	if err != nil {
 		return control.Ticket{}, err
 	}
@@ -79,7 +84,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 }
 
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
-	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
+	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Standby = s.fence.standby()
 	for _, m := range s.members.Status().Members {
 		if m.ID != s.members.Self && m.Reachable {
@@ -102,7 +107,7 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 func (s *publishService) publish(ctx context.Context, from control.Caller, request control.Request, body io.Reader) (control.Outcome, error) {
 	sent := reading{request.Sent, time.Now()}
 	s.fence.observe(request.KeyList)
-	leader, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+	leader, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return control.Outcome{}, err
 	}

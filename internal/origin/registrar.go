@@ -81,7 +81,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	if r.gateway.leader.Load() != nil && from.Role == credential.Mirror && !revoked {
 		r.late.consider(report.URL, shown)
 	}
-	leader, grant, err := r.gateway.admit(ctx, from, credential.Mirror)
+	leader, grant, err := r.gateway.admit(ctx, from, control.MayCheckIn)
 	if err != nil {
 		return fleet.Advice{}, err
 	}

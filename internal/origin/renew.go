@@ -4,13 +4,12 @@ import (
 	"context"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // renew serves [control.Renew]. It costs a log entry only for an id that many others have overtaken.
 func (g *gateway) renew(ctx context.Context, from control.Caller, request string) (control.None, error) {
-	leader, _, err := g.admit(ctx, from, credential.Publisher)
+	leader, _, err := g.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return control.None{}, err
 	}

@@ -133,10 +133,10 @@ func (r *replica) grantedMirrors() map[string]bool {
 	return view(r, func(s *state.State) map[string]bool { return s.Granted(credential.Mirror) })
 }
 
-func (r *replica) authorize(caller credential.Identity, role credential.Role) (control.Grant, error) {
+func (r *replica) authorize(caller credential.Identity, need control.Permission) (control.Grant, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.state.Authorize(caller, role)
+	return r.state.Authorize(caller, need)
 }
 
 func (r *replica) root(version uint64) (root trust.SignedRoot, retained bool) {

@@ -36,7 +36,9 @@ func (n *node) routes() http.Handler {
 	control.Tag.Handle(mux, n.gateway.tag)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
 
-	handleCommand(n.admin, mux, control.AddGrant, func(g control.Grant) state.Command { return state.Command{Grant: &g} })
+	control.AddGrant.Handle(mux, n.admin.addGrant)
+	control.AddLimitedGrant.Handle(mux, n.admin.addGrant)
+	control.ReadExpired.Handle(mux, n.admin.readExpired)
 	handleCommand(n.admin, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })
 	control.RevokeKey.Handle(mux, n.admin.revokeKey)
 	handleCommand(n.admin, mux, control.Rotate, func(r control.Rotation) state.Command { return state.Command{Rotate: &r} })

@@ -216,7 +216,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 		return commit.Refusal{Err: err}
 	}
 	// A preview's entries get the head's own stamp, so that the next takedown covers them.
-	on := commit.Head{Tree: g.preview.Root.Tree, Count: g.preview.Root.Count, Stamp: g.head.Stamp - 1, Takedowns: g.head.Takedowns}
+	on := commit.Head{Tree: g.preview.Root.Tree, Count: g.preview.Root.Count, Stamp: g.head.Stamp - 1, Takedowns: g.head.Takedowns, Published: g.head.Tree}
 	result, err := a.draft.judge.Apply(a.ctx, on, g.head.Stamp)
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -45,7 +44,7 @@ func newStageReader(s *publishService) *stageReader {
 
 // readObjects serves [control.Client.StagedObjects].
 func (s *stageReader) readObjects(ctx context.Context, from control.Caller, query control.StagedQuery, send func(object.Record) error) error {
-	_, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+	_, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -183,7 +182,7 @@ func (p *publication) checkStagedAlready(ctx context.Context, earlier control.St
 
 // listStages serves [control.ListStages].
 func (s *publishService) listStages(ctx context.Context, from control.Caller, _ control.None) ([]control.Stage, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdd); err != nil {
 		return nil, err
 	}
 	return view(s.replica, func(current *state.State) []control.Stage {
@@ -197,7 +196,7 @@ func (s *publishService) listStages(ctx context.Context, from control.Caller, _ 
 
 // readStage serves [control.Client.ReadStage].
 func (s *publishService) readStage(ctx context.Context, from control.Caller, at control.StageRevision, reply control.StageReader) error {
-	grant, err := s.gateway.admitConfirmed(ctx, from, credential.Publisher)
+	grant, err := s.gateway.admitConfirmed(ctx, from, control.MayAdd)
 	if err != nil {
 		return err
 	}
@@ -279,7 +278,7 @@ func (s *publishService) dropStage(ctx context.Context, from control.Caller, dro
 
 // controlStage calls change under the stage's lock, if the caller's grant covers all of its changes.
 func (s *publishService) controlStage(ctx context.Context, from control.Caller, name string, change func(*leaderState, state.Stage) error) error {
-	leader, grant, err := s.gateway.admit(ctx, from, credential.Publisher)
+	leader, grant, err := s.gateway.admit(ctx, from, control.MayRunStages)
 	if err != nil {
 		return err
 	}

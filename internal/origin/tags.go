@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -15,7 +14,7 @@ var errTagsTooEarly = control.Decided{Err: fail.As(fail.ErrUnavailable, "the ori
 
 // tag serves [control.Tag].
 func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Tagging) (version uint64, _ error) {
-	if _, _, err := g.admit(ctx, from, credential.Publisher); err != nil {
+	if _, _, err := g.admit(ctx, from, control.MayTag); err != nil {
 		return 0, err
 	}
 	if err := checkpoint.CheckTagName(t.Name); err != nil {

@@ -23,7 +23,7 @@ import (
 
 // takeDown draws up an order and commits it.
 func (s *adminService) takeDown(ctx context.Context, from control.Caller, request control.Takedown) (trust.Order, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, credential.Admin); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return trust.Order{}, err
 	}
 	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > trust.MaxReason {
@@ -135,7 +135,7 @@ func (s *adminService) findFile(ctx context.Context, path string, version uint64
 
 // readTakedowns reports the orders, and who has complied with them.
 func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _ control.None) (control.Compliance, error) {
-	leader, _, err := s.gateway.admit(ctx, from, credential.Admin)
+	leader, _, err := s.gateway.admit(ctx, from, control.MayAdminister)
 	if err != nil {
 		return control.Compliance{}, err
 	}

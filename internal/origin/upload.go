@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/replication"
@@ -46,7 +45,7 @@ type uploadService struct {
 
 // admit lets one call of an upload in, and keeps the objects that it stores or finds until end is called.
 func (s *uploadService) admit(ctx context.Context, from control.Caller, request string) (leader *leaderState, grant control.Grant, end func(), err error) {
-	leader, grant, err = s.gateway.admit(ctx, from, credential.Publisher)
+	leader, grant, err = s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return nil, grant, nil, err
 	}
@@ -154,7 +153,7 @@ func (s *uploadService) storeRecords(grant control.Grant, upload string, records
 
 // hintLeaves serves [control.Client.HintLeaves].
 func (s *uploadService) hintLeaves(ctx context.Context, from control.Caller, request string, read func() ([]control.Leaf, error)) error {
-	leader, _, err := s.gateway.admit(ctx, from, credential.Publisher)
+	leader, _, err := s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,9 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	if err != nil || ticket.NameUsed {
 		return nil, err
 	}
+	if ticket.AddOnly { // or it would leave a stage that it can neither spread nor drop
+		return nil, control.Grant{Name: ticket.Publisher, AddOnly: true}.Check(control.MayRunStages)
+	}
 	digest, err := digestChanges(fmt.Sprintf("%q %v", ticket.Publisher, request.Folding)+request.Intent.Copies.Digest(), all)
 	if err != nil {
 		return nil, err

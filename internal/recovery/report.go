@@ -108,7 +108,7 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	for _, g := range p.Grants {
 		keys[g.State]++
 	}
-	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]
+	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]+keys[checkpoint.Expired]
 	report.ByName = report.Suspended - len(p.Resumable)
 	report.KeysBehind = p.GrantsBehind
 

@@ -112,8 +112,14 @@ func (c *Cluster) Client(keyFile string) *control.Client {
 // Grant makes a credential, and returns its file.
 func (c *Cluster) Grant(role credential.Role, name string, prefixes ...string) string {
 	c.t.Helper()
+	return c.GrantWith(role, name, admin.Limits{Prefixes: prefixes})
+}
+
+// GrantWith is [Cluster.Grant] with any limits.
+func (c *Cluster) GrantWith(role credential.Role, name string, limits admin.Limits) string {
+	c.t.Helper()
 	file := filepath.Join(c.t.TempDir(), name+".key")
-	c.must(c.Admin.Grant(c.t.Context(), role, name, prefixes, file))
+	c.must(c.Admin.Grant(c.t.Context(), role, name, limits, file))
 	return file
 }
 

@@ -47,6 +47,8 @@ type Head struct {
 	Stamp     int64  // no entry has a later one
 	Links     Links
 	Takedowns trust.Takedowns
+	// Published is set for a stage's preview. It is the tree that the stage's changes were laid over.
+	Published object.ID
 }
 
 // Same reports whether a result on one head holds on the other.

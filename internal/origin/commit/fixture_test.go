@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -128,7 +129,7 @@ func (m *memory) diff(from, to object.ID) string {
 // is an ignore file that the source has and doesn't send.
 func (m *memory) request(base Head, text, flags string) Request {
 	x := new(control.Exclusions)
-	r := Request{Request: control.Request{AllowMassDelete: true, Intent: &control.Intent{Exclusions: x}}}
+	r := Request{Request: control.Request{AllowMassDelete: true, Intent: &control.Intent{Exclusions: x}}, Grant: control.Grant{Role: credential.Publisher}}
 	var sent []string
 	for word := range strings.FieldsSeq(text) {
 		word, unsent := strings.CutPrefix(word, "!")
@@ -140,7 +141,7 @@ func (m *memory) request(base Head, text, flags string) Request {
 		}
 	}
 	r.Changes = sequence(m.parse(strings.Join(sent, " ")))
-	switches := map[string]*bool{"overwrite": &r.Overwrite, "sync": &r.Sync, "intact": &r.Intact, "older": &r.AllowOlderIndex}
+	switches := map[string]*bool{"overwrite": &r.Overwrite, "sync": &r.Sync, "intact": &r.Intact, "older": &r.AllowOlderIndex, "addonly": &r.Grant.AddOnly}
 	lists := map[string]*[]control.Path{"delete": &r.Intent.Delete, "unlink": &r.Intent.Unlink, "depends": &r.Intent.Depends, "grant": &r.Grant.Prefixes, "changed": &x.Changed}
 	for flag := range strings.FieldsSeq(flags) {
 		switch name, value, _ := strings.Cut(flag, "="); name {

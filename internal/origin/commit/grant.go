@@ -18,11 +18,28 @@ func withinGrant(t *trial) rule {
 		return refuse(control.ErrDenied, "publisher %q may not change %q: it is held to %q", t.Grant.Name, c.Path, t.Grant.Prefixes)
 	}
 	return rule{
+		first: func(context.Context) error {
+			if err := t.checkPermitted(); err != nil {
+				return Refusal{err}
+			}
+			return nil
+		},
 		asked: func(ctx context.Context, c manifest.Change) error {
 			return check(ctx, manifest.Change{Path: c.Path, New: c.New})
 		},
 		changed: check,
 	}
+}
+
+// checkPermitted refuses a kind of request that the grant doesn't allow, whatever its changes.
+func (r Request) checkPermitted() error {
+	switch {
+	case r.Revert != 0 || r.Undoes != "":
+		return r.Grant.Check(control.MayRevert)
+	case r.Staged != nil:
+		return r.Grant.Check(control.MayRunStages)
+	}
+	return nil
 }
 
 // permits reports whether a change lies within a grant's prefixes. The folders

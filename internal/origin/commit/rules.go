@@ -10,6 +10,7 @@ import (
 // they run in this order, and the first refusal counts.
 var rules = []func(*trial) rule{
 	withinGrant,
+	onlyAdds,
 	nothingTakenDown,
 	copiesAsMeant,
 	scopeAsExpected,

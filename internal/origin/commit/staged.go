@@ -76,6 +76,9 @@ func (t *trial) checkStaged(c manifest.Change) error {
 
 // CheckControls refuses a grant that is too narrow to spread, land or drop a stage which has a change.
 func CheckControls(g control.Grant, c manifest.Change) error {
+	if err := g.Check(control.MayRunStages); err != nil {
+		return Refusal{err}
+	}
 	if permits(g, c) {
 		return nil
 	}

@@ -265,5 +265,5 @@ func matches(act control.Act, q control.RecordQuery) bool {
 	case act.Action == control.Granted:
 		return strings.HasSuffix(act.Subject, " "+q.Name)
 	}
-	return act.Action == control.Revoked && act.Subject == q.Name
+	return (act.Action == control.Revoked || act.Action == control.Expired) && act.Subject == q.Name
 }

@@ -138,10 +138,10 @@ func TestAGrantFromACheckpointActsLikeAnyOther(t *testing.T) {
 	f := newFixture(t)
 	other := credential.Identity{Role: credential.Publisher, Name: "other", Key: "k2"}
 	hashed := checkpoint.Grant{Key: checkpoint.HashKey(other.Key), State: checkpoint.Suspended, Name: other.Name, Role: "publisher", Prefixes: []string{"pool"}}
-	f.restoreGrant(hashed)
+	f.restoreGrant(hashed, time.Time{})
 	f.fails(f.change(other, ""), nil)
 	f.must(Command{By: admin, Grant: &f.SuspendedGrants()[0]})
-	if g, err := f.Authorize(other, credential.Publisher); err != nil || !slices.Equal(g.Prefixes, []control.Path{"pool"}) {
+	if g, err := f.Authorize(other, control.MayAdd); err != nil || !slices.Equal(g.Prefixes, []control.Path{"pool"}) {
 		t.Fatalf("after it was resumed: %+v, %v", g, err)
 	}
 	f.fails(f.change(credential.Identity{Role: other.Role, Name: other.Name, Key: "k3"}, ""), control.ErrDenied)
@@ -149,6 +149,6 @@ func TestAGrantFromACheckpointActsLikeAnyOther(t *testing.T) {
 	f.must(Command{By: admin, Revoke: other.Name})
 	f.must(grantTo(other)) // a delayed copy of the first grant
 	hashed.State = checkpoint.InForce
-	f.restoreGrant(hashed)
+	f.restoreGrant(hashed, time.Time{})
 	f.fails(f.change(other, ""), control.ErrDenied)
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// A Command is one entry of the log. Exactly one of its actions is set.
+// A Command is one entry of the log. At most one of its actions is set.
 type Command struct {
 	Format ClusterVersion `json:"format"`
 	// By is who asked. Its authority is checked when the command is applied.
 	By credential.Identity `json:"by,omitzero"`
 
-	// Time is when, by the leader's clock. It is only for the record.
+	// Time is when, by the leader's clock. It is for the record, and for the keys that expire.
 	Time time.Time `json:"time,omitzero"`
 
 	Found   string            `json:"found,omitempty"` // the first online key's secret

@@ -3,45 +3,64 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/units"
 )
 
-// A grant outlives its revocation, so that a delayed copy of it can't revive the key.
+// A grant outlives its end, so that a delayed copy of it can't revive the key.
 type grant struct {
 	control.Grant
 	Revoked bool `json:"revoked,omitempty"`
+	Expired bool `json:"expired,omitempty"`
 }
 
-// Authorize returns the grant under which a credential may act in a role. The
-// admin may act in any, everywhere.
-func (s *State) Authorize(by credential.Identity, role credential.Role) (control.Grant, error) {
-	if by.Role == credential.Admin {
-		return control.Grant{Name: by.Name, Role: role, Key: by.Key}, nil
+func (g grant) state() checkpoint.GrantState {
+	switch {
+	case g.Revoked:
+		return checkpoint.Revoked
+	case g.Expired:
+		return checkpoint.Expired
 	}
-	if err := s.checkSuspended(by); err != nil && by.Role == role {
+	return checkpoint.InForce
+}
+
+func (g grant) inForce() bool { return g.state() == checkpoint.InForce }
+
+// Authorize returns the grant under which a credential may do something.
+func (s *State) Authorize(by credential.Identity, p control.Permission) (control.Grant, error) {
+	if by.Role == credential.Admin {
+		return control.Grant{Name: by.Name, Role: by.Role, Key: by.Key}, nil
+	}
+	if err := cmp.Or(control.CheckRole(by, p), s.checkSuspended(by)); err != nil {
 		return control.Grant{}, err
 	}
-	g, known := s.findGrant(by.Key)
+	g, known := s.grantOf(by)
 	switch {
-	case by.Role != role:
-		return control.Grant{}, fail.As(control.ErrDenied, "this needs the key of a role %q, and %q has the role %q", role, by.Name, by.Role)
-	case !known || g.Name != by.Name || g.Role != role:
-		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q", role, by.Name)
+	case !known:
+		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q", by.Role, by.Name)
 	case g.Revoked:
-		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has been revoked", role, by.Name)
+		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has been revoked", by.Role, by.Name)
+	case g.Expired:
+		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has expired: it was granted for %s", by.Role, by.Name, units.Duration(g.Lifetime()))
 	}
-	return g.Grant, nil
+	return g.Grant, g.Check(p)
 }
 
 // Revoked reports whether a key is known to have been revoked.
 func (s *State) Revoked(who credential.Identity) bool {
-	g, _ := s.findGrant(who.Key)
-	return g.Revoked
+	g, known := s.grantOf(who)
+	return known && g.Revoked
+}
+
+func (s *State) grantOf(who credential.Identity) (_ grant, known bool) {
+	g, known := s.findGrant(who.Key)
+	return g, known && g.Name == who.Name && g.Role == who.Role
 }
 
 // findGrant looks a key up as it is and, for a grant that came from a checkpoint, by its hash.
@@ -57,7 +76,7 @@ func (s *State) findGrant(key string) (grant, bool) {
 func (s *State) Granted(role credential.Role) map[string]bool {
 	names := map[string]bool{}
 	for _, g := range s.Grants {
-		if g.Role == role && !g.Revoked {
+		if g.Role == role && g.inForce() {
 			names[g.Name] = true
 		}
 	}
@@ -69,11 +88,8 @@ func (s *State) Granted(role credential.Role) map[string]bool {
 	return names
 }
 
-func (s *State) grant(by credential.Identity, g control.Grant) error {
-	if _, err := s.Authorize(by, credential.Admin); err != nil {
-		return err
-	}
-	if err := CheckGrant(g); err != nil {
+func (s *State) grant(by credential.Identity, g control.Grant, now time.Time) error {
+	if err := cmp.Or(s.checkMayGrant(by, g), CheckGrant(g)); err != nil {
 		return err
 	}
 	if _, repeated := s.findGrant(g.Key); repeated {
@@ -82,28 +98,54 @@ func (s *State) grant(by credential.Identity, g control.Grant) error {
 	if s.checkpoint.Signed().Size > checkpoint.MaxSize/2 {
 		return fail.As(fail.ErrUsage, "the checkpoint has no room for more grants")
 	}
-	if g.Name == by.Name {
+	if g.Name == string(credential.Admin) {
 		return fail.As(fail.ErrUsage, "the name %q is the admin's", g.Name)
 	}
 	for _, other := range s.Grants {
-		if other.Name == g.Name && !other.Revoked {
+		if other.Name == g.Name && other.inForce() {
 			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
 		}
+	}
+	g, err := s.withLimits(g, now)
+	if err != nil {
+		return err
 	}
 	s.endSuspension(g.Name)
 	delete(s.Grants, checkpoint.HashKey(g.Key).String()) // if the same key was suspended under its hash
 	s.Grants[g.Key] = grant{Grant: g}
+	s.startCountdown(g, now)
 	s.unsigned.grants = true
 	return nil
 }
 
+// withLimits gives a new key its end. A suspended one keeps the limits that it had, whatever was asked.
+func (s *State) withLimits(g control.Grant, now time.Time) (control.Grant, error) {
+	earlier, suspended := s.findSuspended(g.Key)
+	if !suspended {
+		g.Expires = time.Time{}
+		if g.TTL != 0 {
+			g.Expires = now.Add(g.Lifetime())
+		}
+		return g, nil
+	}
+	g.AddOnly, g.TTL, g.Expires = earlier.AddOnly, earlier.TTL, earlier.Expires
+	if granted := g.Expires.Add(-g.Lifetime()); now.Before(granted.Add(-time.Minute)) {
+		return g, fail.As(fail.ErrConflict, "the key of %q may have expired: it was granted at %s, but the origin's clock shows %s; set the clock, or grant a new key",
+			g.Name, granted.Format(time.RFC3339), now.Format(time.RFC3339))
+	}
+	return g, nil
+}
+
 // CheckGrant refuses a grant that is wrong as written.
 func CheckGrant(g control.Grant) error {
-	if g.Role != credential.Publisher && g.Role != credential.Mirror {
-		return fail.As(fail.ErrUsage, "a grant is for a publisher or a mirror, not %.40q", g.Role)
+	if !g.Role.IsGranted() {
+		return fail.As(fail.ErrUsage, "a grant is for a publisher, a mirror, a registrar or an auditor, not %.40q", g.Role)
 	}
-	if g.Role == credential.Mirror && len(g.Prefixes) > 0 {
+	if g.Role != credential.Publisher && len(g.Prefixes) > 0 {
 		return fail.As(fail.ErrUsage, "only a publisher has prefixes")
+	}
+	if g.Role != credential.Publisher && g.AddOnly {
+		return fail.As(fail.ErrUsage, "only a publisher can be add-only")
 	}
 	for _, prefix := range g.Prefixes {
 		if err := manifest.CheckPath(string(prefix)); err != nil {
@@ -114,7 +156,7 @@ func CheckGrant(g control.Grant) error {
 }
 
 func (s *State) revoke(by credential.Identity, name string) error {
-	if _, err := s.Authorize(by, credential.Admin); err != nil {
+	if err := s.checkMayManage(by, name); err != nil {
 		return err
 	}
 	s.endSuspension(name)
@@ -139,11 +181,7 @@ func (s *State) revoke(by credential.Identity, name string) error {
 // allGrants returns every grant as a checkpoint has it.
 func (s *State) allGrants() (all []checkpoint.Grant) {
 	for _, g := range s.Grants {
-		state := checkpoint.InForce
-		if g.Revoked {
-			state = checkpoint.Revoked
-		}
-		all = append(all, toCheckpoint(g.Grant, state))
+		all = append(all, toCheckpoint(g.Grant, g.state()))
 	}
 	for _, g := range s.Suspended {
 		all = append(all, toCheckpoint(g, checkpoint.Suspended))
@@ -152,15 +190,15 @@ func (s *State) allGrants() (all []checkpoint.Grant) {
 	return all
 }
 
-// restoreGrant gives a key the state that it has in a checkpoint, unless it has been revoked.
-func (s *State) restoreGrant(from checkpoint.Grant) {
+// restoreGrant gives a key the state that it has in a checkpoint, unless its own is more final.
+func (s *State) restoreGrant(from checkpoint.Grant, now time.Time) {
 	restored := fromCheckpoint(from)
 	sameKey := func(g control.Grant) bool { return checkpoint.HashKey(g.Key) == from.Key }
 	for key, g := range s.Grants {
 		if g.Name != from.Name || !sameKey(g.Grant) {
 			continue
 		}
-		if g.Revoked {
+		if g.state().Outlasts(from.State) {
 			return
 		}
 		restored = g.Grant
@@ -171,8 +209,12 @@ func (s *State) restoreGrant(from checkpoint.Grant) {
 		s.Suspended = slices.Delete(s.Suspended, i, i+1)
 	}
 	s.unsigned.grants = true
+	if !from.State.HasEnded() {
+		s.startCountdown(restored, now)
+	}
 	if from.State != checkpoint.Suspended {
-		s.Grants[restored.Key] = grant{Grant: restored, Revoked: from.State != checkpoint.InForce}
+		expired := from.State == checkpoint.Expired
+		s.Grants[restored.Key] = grant{Grant: restored, Expired: expired, Revoked: from.State.HasEnded() && !expired}
 		return
 	}
 	s.Suspended = append(s.Suspended, restored)
@@ -180,7 +222,10 @@ func (s *State) restoreGrant(from checkpoint.Grant) {
 }
 
 func toCheckpoint(g control.Grant, state checkpoint.GrantState) checkpoint.Grant {
-	hashed := checkpoint.Grant{Key: checkpoint.HashKey(g.Key), State: state, Name: g.Name, Role: string(g.Role)}
+	hashed := checkpoint.Grant{Key: checkpoint.HashKey(g.Key), State: state, Name: g.Name, Role: string(g.Role), AddOnly: g.AddOnly}
+	if g.TTL != 0 {
+		hashed.TTL, hashed.Expires = g.TTL, g.Expires.Unix()
+	}
 	for _, prefix := range g.Prefixes {
 		hashed.Prefixes = append(hashed.Prefixes, string(prefix))
 	}
@@ -188,7 +233,10 @@ func toCheckpoint(g control.Grant, state checkpoint.GrantState) checkpoint.Grant
 }
 
 func fromCheckpoint(g checkpoint.Grant) control.Grant {
-	restored := control.Grant{Key: g.Key.String(), Name: g.Name, Role: credential.Role(g.Role)}
+	restored := control.Grant{Key: g.Key.String(), Name: g.Name, Role: credential.Role(g.Role), AddOnly: g.AddOnly}
+	if g.TTL != 0 {
+		restored.TTL, restored.Expires = g.TTL, time.Unix(g.Expires, 0).UTC()
+	}
 	for _, prefix := range g.Prefixes {
 		restored.Prefixes = append(restored.Prefixes, control.Path(prefix))
 	}

@@ -94,7 +94,7 @@ func (s *State) found(secret string) error {
 
 // rotate closes the old key at the head, in the same step that retires it.
 func (s *State) rotate(by credential.Identity, r control.Rotation) error {
-	if _, err := s.Authorize(by, credential.Admin); err != nil || holds(s.chain, r.List) {
+	if _, err := s.Authorize(by, control.MayAdminister); err != nil || holds(s.chain, r.List) {
 		return err
 	}
 	head := s.Head().Version

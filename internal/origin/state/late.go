@@ -14,9 +14,9 @@ import (
 
 // No source can prove to a recovery that its checkpoint is the newest. So one that turns up
 // afterwards still counts, but only in the ways that can't let a publisher in or a file out:
-//   - Its revocations and takedowns take effect. Its lifts don't.
-//   - Of keys that the origin doesn't know, a mirror's comes into force and a publisher's is
-//     suspended. Either is of use only with a certificate that the admin issued.
+//   - Its revocations, expiries and takedowns take effect. Its lifts don't.
+//   - Of keys that the origin doesn't know, a mirror's lasting one comes into force and any other is
+//     suspended. Either is of use only with a certificate that the admin or a registrar issued.
 //   - The names of its tags are taken.
 //
 // Whoever has the retired key could thus revoke any key and erase any file. So this holds only
@@ -99,10 +99,10 @@ func (s *State) lateGrants(found []checkpoint.Grant) []LateGrant {
 	for _, g := range found {
 		own, known := states[g.Key]
 		switch {
-		case g.State == checkpoint.Revoked && own != checkpoint.Revoked:
-			revoked = append(revoked, LateGrant{fromCheckpoint(g), checkpoint.Revoked})
+		case g.State.Outlasts(own):
+			revoked = append(revoked, LateGrant{fromCheckpoint(g), g.State})
 		case known:
-		case g.Role == string(credential.Mirror):
+		case SurvivesRecovery(g):
 			unknown = append(unknown, LateGrant{fromCheckpoint(g), g.State})
 		default:
 			unknown = append(unknown, LateGrant{fromCheckpoint(g), checkpoint.Suspended})
@@ -111,18 +111,19 @@ func (s *State) lateGrants(found []checkpoint.Grant) []LateGrant {
 	return append(revoked, unknown...)
 }
 
-// takeLateGrant leaves alone a key that the admin has granted meanwhile, unless it is to be revoked.
-func (s *State) takeLateGrant(g LateGrant) {
+// takeLateGrant leaves alone a key that the admin has granted meanwhile, unless it is to end.
+func (s *State) takeLateGrant(g LateGrant, now time.Time) {
 	restored := toCheckpoint(g.Grant, g.State)
 	all := s.allGrants()
-	if g.State != checkpoint.Revoked && slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Key == restored.Key }) {
+	if !g.State.HasEnded() && slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Key == restored.Key }) {
 		return
 	}
 	// A name has one key. The admin has given this one another, or has revoked it, since the recovery.
-	if slices.Contains(s.Late.Names, g.Name) || slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Name == g.Name && own.State != checkpoint.Revoked }) {
+	replaced := slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Name == g.Name && !own.State.HasEnded() })
+	if slices.Contains(s.Late.Names, g.Name) || (replaced && !g.State.HasEnded()) {
 		restored.State = checkpoint.Revoked
 	}
-	s.restoreGrant(restored)
+	s.restoreGrant(restored, now)
 }
 
 func identify(orders []trust.Order) []LateOrder {
@@ -137,14 +138,13 @@ func identify(orders []trust.Order) []LateOrder {
 }
 
 func (s *State) describeLateGrant(act *control.Act, g control.Grant) {
-	revoked := func(own checkpoint.Grant) bool {
-		return own.Key == checkpoint.HashKey(g.Key) && own.State == checkpoint.Revoked
+	for _, own := range s.allGrants() {
+		if own.Key == checkpoint.HashKey(g.Key) && own.State.HasEnded() {
+			act.Action, act.Subject = endAction(own.State), g.Name
+			return
+		}
 	}
-	if slices.ContainsFunc(s.allGrants(), revoked) {
-		act.Action, act.Subject = control.Revoked, g.Name
-		return
-	}
-	act.Action, act.Subject, act.Paths = control.Granted, string(g.Role)+" "+g.Name, g.Prefixes
+	describeGrant(act, g)
 }
 
 func (c Command) isLate() bool {

@@ -84,7 +84,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 
 // MayPublish reports why a credential cannot publish now.
 func (s *State) MayPublish(by credential.Identity) error {
-	if _, err := s.Authorize(by, credential.Publisher); err != nil {
+	if _, err := s.Authorize(by, control.MayAdd); err != nil {
 		return err
 	}
 	if s.Halt != "" {

@@ -73,9 +73,7 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	case c.LateGrant != nil && !reflect.DeepEqual(beforeLate, s.allGrants()):
 		s.describeLateGrant(&entry.Act, c.LateGrant.Grant)
 	case s.countGrants(c) > grants:
-		entry.Action = control.Granted
-		entry.Subject = fmt.Sprint(c.Grant.Role, " ", c.Grant.Name)
-		entry.Paths = c.Grant.Prefixes
+		describeGrant(&entry.Act, s.Grants[c.Grant.Key].Grant)
 	case s.countGrants(c) < grants:
 		entry.Action = control.Revoked
 		entry.Subject = c.Revoke
@@ -153,20 +151,32 @@ func (s *State) recordFoundOrders(recorded []trust.Order, now time.Time) {
 	}
 }
 
+func describeGrant(act *control.Act, g control.Grant) {
+	act.Action, act.Subject, act.Paths = control.Granted, fmt.Sprint(g.Role, " ", g.Name), g.Prefixes
+	act.Message = control.Path(g.Limits())
+}
+
+func endAction(end checkpoint.GrantState) control.Action {
+	if end == checkpoint.Expired {
+		return control.Expired
+	}
+	return control.Revoked
+}
+
 // countGrants returns a number that rises with each grant and falls with each
 // revocation, if the command is one of those.
 func (s *State) countGrants(c Command) int {
 	if c.Grant == nil && c.Revoke == "" {
 		return 0
 	}
-	return 2*len(s.GrantsInForce()) + len(s.Suspended)
+	return 2*len(s.GrantsInForce()) + len(s.Suspended) + len(s.ExpiredKeys(c.Revoke))
 }
 
-// GrantsInForce returns those that have not been revoked, by name.
+// GrantsInForce returns those that have not ended, by name.
 func (s *State) GrantsInForce() []control.Grant {
 	grants := []control.Grant{}
 	for g := range maps.Values(s.Grants) {
-		if !g.Revoked {
+		if g.inForce() {
 			grants = append(grants, g.Grant)
 		}
 	}

@@ -95,7 +95,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 	s.Halt = ""
 	s.restoreUnmirrored(r.Unmirrored)
 	s.restoreVersions(r)
-	s.restoreGrants(r.Grants, r.Resumable)
+	s.restoreGrants(r.Grants, r.Resumable, now)
 	s.recordFoundGrants(r.Recorded.Grants, r.Grants, now)
 	s.recordFoundOrders(r.Recorded.Orders, now)
 
@@ -108,6 +108,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.restoreRequests(r)
+	s.expireKeys(0, time.Unix(max(now.Unix(), draft.Stamp), 0).UTC()) // the versions may show that the clock is behind
 	return nil
 }
 

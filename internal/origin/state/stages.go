@@ -238,7 +238,7 @@ func (s *State) spreadStage(by credential.Identity, at control.StageRevision) er
 }
 
 func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
-	if _, err := s.Authorize(by, credential.Publisher); err != nil {
+	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
 		return err
 	}
 	stage := s.Staged.Find(d.Name)

@@ -6,7 +6,7 @@
 //   - A version's number is above every earlier one's, and its stamp no earlier.
 //     Roots and checkpoints are signed only here, so only once committed.
 //   - A request is decided once, however often it is sent.
-//   - A command that is refused changes nothing but the record of its request.
+//   - A command that is refused changes nothing but the record of its request, and the keys that its date ends.
 package state
 
 import (
@@ -58,6 +58,8 @@ type stored struct {
 	Suspended []control.Grant `json:"suspended,omitempty"`
 	// Resumable names those of them that are [control.Suspension.Resumable].
 	Resumable []string `json:"resumable,omitempty"`
+	// Countdowns are those of the keys that have yet to expire. See expiry.go.
+	Countdowns []countdown `json:"countdowns,omitempty"`
 }
 
 type snapshot struct {
@@ -172,15 +174,16 @@ type Result struct {
 var ErrStale = errors.New("the head has moved")
 
 // Apply executes a committed command, and signs the checkpoint that follows from it.
-func (s *State) Apply(c Command) Result { return s.apply(c, s.execute) }
+func (s *State) Apply(c Command) Result { return s.apply(0, c, s.execute) }
 
 // ApplyAt is [State.Apply] for the entry at a log index, and records its acts.
 func (s *State) ApplyAt(index uint64, c Command) Result {
-	return s.apply(c, func(c Command) Result { return s.executeAndRecord(index, c) })
+	return s.apply(index, c, func(c Command) Result { return s.executeAndRecord(index, c) })
 }
 
-func (s *State) apply(c Command, execute func(Command) Result) (result Result) {
+func (s *State) apply(index uint64, c Command, execute func(Command) Result) (result Result) {
 	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
+	s.expireKeys(index, c.Time)
 	if c.Group == nil {
 		result = execute(c)
 	}
@@ -202,7 +205,7 @@ func (s *State) execute(c Command) Result {
 	case c.isLate() && s.Late.KeySeq == 0:
 		err = errNotHeeded
 	case c.LateGrant != nil:
-		s.takeLateGrant(*c.LateGrant)
+		s.takeLateGrant(*c.LateGrant, c.Time)
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish)
 	case c.Staging != nil:
@@ -224,7 +227,7 @@ func (s *State) execute(c Command) Result {
 	case c.Found != "":
 		err = s.found(c.Found)
 	case c.Grant != nil:
-		err = s.grant(c.By, *c.Grant)
+		err = s.grant(c.By, *c.Grant, c.Time)
 	case c.Revoke != "":
 		err = s.revoke(c.By, c.Revoke)
 	case c.Rotate != nil:
@@ -290,6 +293,7 @@ func NextListDate(last, now time.Time) time.Time {
 func (s *State) tick(t Tick) {
 	if t.Since == s.Ticks {
 		s.Ledger.Advance(t.Elapsed)
+		s.countDown(t.Elapsed)
 		s.Ticks++
 	}
 	for _, version := range t.Holds {

@@ -12,12 +12,18 @@ import (
 )
 
 // No source can show that it has seen the last revocation. So a recovery takes every
-// publisher's grant out of force, and the admin grants the same keys again.
+// grant but a mirror's lasting one out of force, and the admin grants the same keys again.
 // A suspended key is absent from Grants.
 
-func (s *State) restoreGrants(grants []checkpoint.Grant, resumable []string) {
+// SurvivesRecovery reports whether a key may stay in force without the admin's word. A mirror can give only
+// what verifies. But only a clock could say that a key with an end hasn't reached it.
+func SurvivesRecovery(g checkpoint.Grant) bool {
+	return g.Role == string(credential.Mirror) && g.TTL == 0
+}
+
+func (s *State) restoreGrants(grants []checkpoint.Grant, resumable []string, now time.Time) {
 	for _, g := range grants {
-		s.restoreGrant(g)
+		s.restoreGrant(g, now)
 	}
 	s.Resumable = resumable
 }
@@ -31,11 +37,12 @@ func (s *State) recordFoundGrants(recorded, found []checkpoint.Grant, now time.T
 	for _, g := range found {
 		before, known := states[g.Key]
 		if !known {
-			act := control.Act{Time: now, By: recoverer, Action: control.Granted, Subject: g.Role + " " + g.Name, Paths: fromCheckpoint(g).Prefixes}
+			act := control.Act{Time: now, By: recoverer}
+			describeGrant(&act, fromCheckpoint(g))
 			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
 		}
-		if g.State == checkpoint.Revoked && before != checkpoint.Revoked {
-			act := control.Act{Time: now, By: recoverer, Action: control.Revoked, Subject: g.Name}
+		if g.State.Outlasts(before) {
+			act := control.Act{Time: now, By: recoverer, Action: endAction(g.State), Subject: g.Name}
 			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
 		}
 	}
@@ -53,12 +60,18 @@ func (s *State) Suspensions() []control.Suspension {
 // SuspendedGrants returns the grants that await the admin's word after a recovery, by name.
 func (s *State) SuspendedGrants() []control.Grant { return append([]control.Grant{}, s.Suspended...) }
 
+func (s *State) findSuspended(key string) (control.Grant, bool) {
+	for _, g := range s.Suspended {
+		if checkpoint.HashKey(g.Key) == checkpoint.HashKey(key) {
+			return g, true
+		}
+	}
+	return control.Grant{}, false
+}
+
 // checkSuspended refuses a suspended key. A publisher is told to wait.
 func (s *State) checkSuspended(by credential.Identity) error {
-	sameKey := func(g control.Grant) bool {
-		return g.Name == by.Name && checkpoint.HashKey(g.Key) == checkpoint.HashKey(by.Key)
-	}
-	if !slices.ContainsFunc(s.Suspended, sameKey) {
+	if g, suspended := s.findSuspended(by.Key); !suspended || g.Name != by.Name {
 		return nil
 	}
 	reason := fmt.Sprintf(`the key of %s %q is suspended since the origin was recovered, until the admin runs "slipway grant resume"`, by.Role, by.Name)

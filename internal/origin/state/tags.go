@@ -18,7 +18,7 @@ import (
 //     store, and so to repairs, takedowns, backups and nodes that catch up.
 
 func (s *State) tag(by credential.Identity, t control.Tagging) Result {
-	grant, err := s.Authorize(by, credential.Publisher)
+	grant, err := s.Authorize(by, control.MayTag)
 	switch {
 	case err != nil:
 	case len(grant.Prefixes) > 0:

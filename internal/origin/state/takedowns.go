@@ -48,7 +48,7 @@ func (s *State) takeDown(by credential.Identity, t Takedown) error {
 }
 
 func (s *State) addOrder(by credential.Identity, t Takedown) error {
-	if _, err := s.Authorize(by, credential.Admin); err != nil {
+	if _, err := s.Authorize(by, control.MayAdminister); err != nil {
 		return err
 	}
 	latest, found := s.takedowns.Latest(t.Order.File)
@@ -72,7 +72,7 @@ func (s *State) addOrder(by credential.Identity, t Takedown) error {
 }
 
 func (s *State) lift(by credential.Identity, id uint64) error {
-	if _, err := s.Authorize(by, credential.Admin); err != nil {
+	if _, err := s.Authorize(by, control.MayAdminister); err != nil {
 		return err
 	}
 	if id > uint64(len(s.takedowns.Orders)) {

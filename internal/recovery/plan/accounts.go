@@ -60,7 +60,7 @@ func (d *decision) lateNews(displaced []Account) (news []Account) {
 		}
 		var late Account
 		late.Takedowns.Orders = slices.DeleteFunc(slices.Clone(a.orders()), func(o trust.Order) bool { return o.Lifted || ordered[o.File] })
-		late.Grants = slices.DeleteFunc(slices.Clone(a.Grants), func(g checkpoint.Grant) bool { return g.State != checkpoint.Revoked })
+		late.Grants = slices.DeleteFunc(slices.Clone(a.Grants), func(g checkpoint.Grant) bool { return !g.State.HasEnded() })
 		news = append(news, late)
 	}
 	return news

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// mergeGrants gathers every key that a witness knows. A revocation is final, so any believed witness's stands.
-// A mirror's key stays in force, since a mirror can give only what verifies. A publisher's waits for the admin.
+// mergeGrants gathers every key that a witness knows. A revocation or an expiry is final, so any believed
+// witness's stands. Any other key waits for the admin, unless it is one that [state.SurvivesRecovery].
 func (d *decision) mergeGrants() {
 	witnesses := d.witnesses()
 	// The log goes before the checkpoints that aren't later.
@@ -18,12 +18,12 @@ func (d *decision) mergeGrants() {
 	}
 	witnesses = slices.Insert(witnesses, at, witness{d.log.Account, true})
 
-	revoked, maybeRevoked := map[checkpoint.KeyHash]bool{}, map[checkpoint.KeyHash]bool{}
+	ended, maybeEnded := map[checkpoint.KeyHash]checkpoint.GrantState{}, map[checkpoint.KeyHash]bool{}
 	for _, w := range witnesses {
 		for _, g := range w.Grants {
-			if g.State == checkpoint.Revoked {
-				revoked[g.Key] = revoked[g.Key] || w.believed
-				maybeRevoked[g.Key] = true
+			maybeEnded[g.Key] = maybeEnded[g.Key] || g.State.HasEnded()
+			if w.believed && g.State.Outlasts(ended[g.Key]) {
+				ended[g.Key] = g.State
 			}
 		}
 	}
@@ -38,17 +38,19 @@ func (d *decision) mergeGrants() {
 			}
 			met[g.Key] = true
 			switch {
-			case revoked[g.Key] || named[g.Name]: // a name's later key has replaced this one
+			case ended[g.Key].HasEnded():
+				g.State = ended[g.Key]
+			case named[g.Name]: // a name's later key has replaced this one
 				g.State = checkpoint.Revoked
-			case !w.believed || maybeRevoked[g.Key] || g.State != checkpoint.InForce:
+			case !w.believed || maybeEnded[g.Key] || g.State != checkpoint.InForce:
 				g.State = checkpoint.Suspended
-			case g.Role != string(credential.Mirror):
+			case !state.SurvivesRecovery(g):
 				g.State = checkpoint.Suspended
 				if current {
 					p.Resumable = append(p.Resumable, g.Name)
 				}
 			}
-			named[g.Name] = named[g.Name] || g.State != checkpoint.Revoked
+			named[g.Name] = named[g.Name] || !g.State.HasEnded()
 			p.Grants = append(p.Grants, g)
 		}
 	}
@@ -68,12 +70,14 @@ func (d *decision) grantsLookCurrent() bool {
 	})
 }
 
-// isBehind reports whether another account is later, or knows of a takedown or revocation that this one lacks.
+// isBehind reports whether another account is later, or knows of a takedown or a key's end that this one lacks.
 func (a Account) isBehind(other Account) bool {
-	unrevoked := map[checkpoint.KeyHash]bool{}
+	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
 	for _, g := range a.Grants {
-		unrevoked[g.Key] = g.State != checkpoint.Revoked
+		states[g.Key] = g.State
 	}
-	return other.After(a.Position) || len(other.orders()) > len(a.orders()) ||
-		slices.ContainsFunc(other.Grants, func(g checkpoint.Grant) bool { return g.State == checkpoint.Revoked && unrevoked[g.Key] })
+	return other.After(a.Position) || len(other.orders()) > len(a.orders()) || slices.ContainsFunc(other.Grants, func(g checkpoint.Grant) bool {
+		own, known := states[g.Key]
+		return known && g.State.Outlasts(own)
+	})
 }

@@ -249,7 +249,7 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 	}.check(t, func(_ plan.Plan, after origin) string {
 		var words []string
 		for _, key := range []credential.Identity{builder, leaked, volunteer} {
-			_, refusal := after.Authorize(key, key.Role)
+			_, refusal := after.Authorize(key, control.MayConnect)
 			switch {
 			case refusal == nil:
 				words = append(words, "in-force")

@@ -263,6 +263,6 @@ func (o origin) fateOf(id string) state.Fate {
 }
 
 func (o origin) admits(key credential.Identity) bool {
-	_, err := o.Authorize(key, key.Role)
+	_, err := o.Authorize(key, control.MayConnect)
 	return err == nil
 }

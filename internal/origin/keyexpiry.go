@@ -1,0 +1,45 @@
+package origin
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// expireDueKeys has the log end the keys whose time is up. Only the log's word counts, so no
+// caller is told of an expiry that another leader, or this one's clock, could take back.
+func (g *gateway) expireDueKeys(ctx context.Context) error {
+	isDue := func() bool {
+		now := g.clock.now(reading{})
+		return view(g.replica, func(s *state.State) bool { return s.HasDueKeys(now) })
+	}
+	if !isDue() {
+		return nil
+	}
+	unlock, err := g.expiring.Lock(ctx, struct{}{})
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if !isDue() {
+		return nil
+	}
+	return g.propose(state.Command{}).Err // its date is all that is needed
+}
+
+// keepExpiringKeys ends keys on time even if nobody calls, and has the register forget such mirrors, until ctx ends.
+func (g *gateway) keepExpiringKeys(ctx context.Context, register *fleet.Register) {
+	warn := warnOnce(g.replica.log, "can't record that a key has expired")
+	granted := g.replica.grantedMirrors()
+	every(ctx, announceEvery, func() {
+		warn(ctx, g.expireDueKeys(ctx))
+		before := granted
+		granted = g.replica.grantedMirrors()
+		for name := range before {
+			if !granted[name] {
+				register.Forget(name)
+			}
+		}
+	})
+}

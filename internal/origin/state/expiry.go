@@ -1,0 +1,88 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+)
+
+// A key with a TTL expires at the first command that is dated at or after its end, or once the leaders
+// have counted that much running time. So no clock can lengthen its life by more than two ticks and any downtime.
+//
+// Expiry is then a state of the grant, like revocation, and no clock is asked again. Unlike
+// revocation, it casts no doubt on what the key has staged.
+
+// expirer stands for the admin in the record of an expiry.
+const expirer = "origin"
+
+// A countdown is the time that a key has left.
+type countdown struct {
+	Key     string        `json:"key"` // its hash
+	Expires time.Time     `json:"expires"`
+	Left    time.Duration `json:"left"`
+	// Running is unset until the first tick, which measures some time from before the grant.
+	Running bool `json:"running,omitempty"`
+}
+
+func (c countdown) isDue(now time.Time) bool { return c.Left <= 0 || !now.Before(c.Expires) }
+
+// startCountdown leaves alone one that the key has already.
+func (s *State) startCountdown(g control.Grant, now time.Time) {
+	key := checkpoint.HashKey(g.Key).String()
+	if g.TTL == 0 || slices.ContainsFunc(s.Countdowns, func(c countdown) bool { return c.Key == key }) {
+		return
+	}
+	s.Countdowns = append(s.Countdowns, countdown{Key: key, Expires: g.Expires, Left: min(g.Lifetime(), g.Expires.Sub(now))})
+}
+
+func (s *State) countDown(elapsed time.Duration) {
+	for i := range s.Countdowns {
+		c := &s.Countdowns[i]
+		if c.Running {
+			c.Left -= elapsed
+		}
+		c.Running = true
+	}
+}
+
+// HasCountdowns reports whether any key has yet to expire.
+func (s *State) HasCountdowns() bool { return len(s.Countdowns) > 0 }
+
+// HasDueKeys reports whether a command with this date would have a key expire.
+func (s *State) HasDueKeys(now time.Time) bool {
+	return slices.ContainsFunc(s.Countdowns, func(c countdown) bool { return c.isDue(now) })
+}
+
+// expireKeys ends the keys that are due, and records that under a log index.
+func (s *State) expireKeys(index uint64, now time.Time) {
+	if !s.HasDueKeys(now) {
+		return
+	}
+	due := map[string]bool{}
+	s.Countdowns = slices.DeleteFunc(s.Countdowns, func(c countdown) bool {
+		due[c.Key] = c.isDue(now)
+		return due[c.Key]
+	})
+	for _, g := range s.allGrants() {
+		if !due[g.Key.String()] || g.State.HasEnded() {
+			continue
+		}
+		g.State = checkpoint.Expired
+		s.restoreGrant(g, now)
+		act := control.Act{Time: now, By: expirer, Action: control.Expired, Subject: g.Name}
+		s.Record.Pending = append(s.Record.Pending, Entry{Index: index, Act: act})
+	}
+}
+
+// ExpiredKeys returns those of a name that have not been revoked as well.
+func (s *State) ExpiredKeys(name string) (keys []string) {
+	for _, g := range s.Grants {
+		if g.Name == name && g.state() == checkpoint.Expired {
+			keys = append(keys, g.Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
