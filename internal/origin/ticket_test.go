@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -123,6 +125,34 @@ func TestTheWaitForASilentLeaderPassesDuringTheElection(t *testing.T) {
 		testrepo.Must(origin.Publish(t.Context(), request{ID: id}, nil))
 		if waited := time.Since(begun); waited > time.Second {
 			t.Errorf("it waited %v more", waited)
+		}
+	})
+}
+
+func TestPublishesWaitSideBySideForALostLeadersCopies(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		c.Isolate(leader)
+		leader.Stop()
+		defer testcluster.Network.ListenAt(config.ControlAddr(leader.Address)).Close()
+		time.Sleep(10 * time.Second)
+		client := c.Client(c.AdminKey)
+		began := time.Now()
+		var builders sync.WaitGroup
+		for i := range 40 {
+			id := begin(t, client)
+			_, changes, err := change{Files: files{fmt.Sprint("g", i): fmt.Sprint("only the old leader had ", i)}}.Build()
+			check(t, err)
+			builders.Go(func() {
+				if _, err := client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)); !errors.Is(err, control.ErrIncomplete) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+		builders.Wait()
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("they took %v", took)
 		}
 	})
 }

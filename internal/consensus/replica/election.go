@@ -33,7 +33,8 @@ type grant struct {
 // soon returns a random one of the next few ticks.
 func (r *Replica) soon() int64 { return r.now + 1 + r.random.Int64N(retryTicks) }
 
-// noteContact restarts the timer if m came from the leader or won this node's vote.
+// noteContact restarts the timer if m came from the leader or won this node's vote. It is called when m
+// arrives: the gate may hold it until its sender is long gone.
 func (r *Replica) noteContact(m *pb.Message) {
 	if m.GetTerm() != r.hard.Term {
 		return
@@ -154,6 +155,7 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 		r.election.due = min(r.election.due, r.now+retryTicks) // it is split: try again before the rival does
 	}
 	r.step(m)
+	r.noteContact(m)
 }
 
 func candidateEnd(m *pb.Message) LogEnd { return LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()} }

@@ -137,3 +137,19 @@ func TestSlownessDoesNotDeposeTheLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestAFetchThatEndsLateIsNoWordFromTheLeader(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[1].stuckFetch = true
+		w.commit(second) // so the other follower has the objects
+		w.wait(tick)
+		w.isolate(n[0])
+		w.wait(silenceTicks * tick * 2 / 3)
+		n[1].stuckFetch = false
+		w.wait(silenceTicks*tick/3 + 3*tick)
+		if n[1].replica.leader == n[0].ID {
+			violated("it still follows a silent leader")
+		}
+	})
+}

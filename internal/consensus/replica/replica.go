@@ -165,9 +165,11 @@ func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
 	case pb.MsgApp, pb.MsgSnap:
 		if r.diskError() == nil {
 			r.offer(from, m)
+			r.noteContact(m)
 		}
 	case pb.MsgHeartbeat:
 		r.step(m)
+		r.noteContact(m)
 	case pb.MsgVote, pb.MsgPreVote:
 		r.considerCandidate(m)
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
@@ -187,7 +189,6 @@ func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
 func (r *Replica) step(m *pb.Message) {
 	_ = r.raft.Step(m) // it refuses only replies from nodes that are not members
 	r.drain()
-	r.noteContact(m)
 }
 
 // drain takes raft's output and queues the work in it. It never calls back into
