@@ -217,6 +217,7 @@ func (p *publication) fetchMissing(ctx context.Context) bool {
 	if d.build(ctx, p.gateway.sequencer.Committed(), p.now()) != nil {
 		return false
 	}
+	p.yieldSlot() // or a farm would wait for a silent leader eight at a time
 	return d.makesVersion() && p.replica.fetcher.InterruptedUpload(ctx, p.members, d.tree(), d.result.NewBytes) == nil
 }
 
