@@ -98,16 +98,16 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	}
 	header := history.Header{Seed: o.Seed, Folder: folder, Origins: urls(r.members), Spares: []string{r.spare.URL}, Mirrors: urls(r.mirrors),
 		Drill: o.Drill, FaultsKnown: o.Drill == ""}
+	if o.Stages {
+		header.TagKeepers = urls(r.mirrors[:tagKeepers])
+	}
 	if r.recorder, err = history.Create(filepath.Join(o.Out, HistoryFile), header); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
 	users := r.cluster.CLI
 	users.State = filepath.Join(o.Scratch, "users")
-	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm}
-	if o.Stages {
-		load.Stages, load.TagKeepers = true, urls(r.mirrors[:tagKeepers])
-	}
+	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm, Stages: o.Stages}
 	if script != nil {
 		return r.runDrill(ctx, load, script)
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -38,10 +39,17 @@ type Header struct {
 	Origins []string `json:"origins"` // URLs, which name servers throughout
 	Spares  []string `json:"spares,omitempty"`
 	Mirrors []string `json:"mirrors"`
+	// TagKeepers are the mirrors that keep tagged versions.
+	TagKeepers []string `json:"tag_keepers,omitempty"`
 	// Drill names the disaster of a run that never changes a file, and may span a recovery.
 	Drill string `json:"drill,omitempty"`
 	// FaultsKnown says that whatever isn't recorded as a Fault didn't happen.
 	FaultsKnown bool `json:"faults_known"`
+}
+
+// KeepsTags reports whether a server holds tagged versions beyond their retention.
+func (h Header) KeepsTags(server string) bool {
+	return !slices.Contains(h.Mirrors, server) || slices.Contains(h.TagKeepers, server)
 }
 
 // Span runs from before a request was sent until after its answer came.

@@ -143,7 +143,7 @@ func (t *trial) checkServers() {
 				t.fail(r.End, NeverBack, "%s offered %d, after %d at %.3f s", r.Server, r.Version, past.highest.version, past.highest.End.Seconds())
 			}
 		case history.NotHeld:
-			if owed && t.isMirror(r.Server) && t.mayBeTagged(r.Version, r.End) {
+			if owed && t.isMirror(r.Server) && t.mayBeTagged(r.Version, r.End) && !t.tooSoonInDrill(r) {
 				t.Reads[i].Outcome = history.Expired // which is what it means, and checkExpiry judges
 			} else if owed {
 				t.fail(r.End, Whole, "%s doesn't hold %d, though it gave %d at %.3f s", r.Server, r.Version, served.version, served.End.Seconds())

@@ -106,6 +106,22 @@ func TestTags(t *testing.T) {
 		s.tag(3, 2)
 		return s
 	}
+	giveAndDrop := func(server string) func(*story) {
+		return func(s *story) {
+			s.read(4, server, named, 2, ok, nil).Tag = "t"
+			s.read(30, server, named, 0, history.NotHeld, nil).Tag = "t"
+			if server == "m" {
+				s.read(31, server, named, 2, history.NotHeld, nil)
+			}
+		}
+	}
+	forgetAt := func(when float64) func(*story) {
+		return func(s *story) {
+			s.Drill, s.Reads = "backup", nil
+			s.Faults = append(s.Faults, history.Fault{Span: at(5, 6), Kind: history.Recover, Kept: 3, Fresh: 1000})
+			s.read(when, "o1", named, 0, history.NotFound, nil).Tag = "t"
+		}
+	}
 	judgeEach(t, tagged, []forgery{
 		{"sound", "", func(s *story) {
 			s.read(30, "o1", named, 2, ok, files{"b": "b1"}).Tag = "t"
@@ -122,6 +138,26 @@ func TestTags(t *testing.T) {
 		{"expired by number", judge.Tags, func(s *story) { s.read(30, "o1", named, 2, expired, nil) }},
 		{"expired with its tag", judge.Tags, func(s *story) { s.tag(40, 0); s.read(41, "o1", named, 2, expired, nil) }},
 		{"let go early by a mirror", judge.Retention, func(s *story) { s.read(5, "m", named, 2, history.NotHeld, nil) }},
+		{"not held, though its tag was refused", judge.Whole, func(s *story) {
+			s.Taggings[0].Outcome = history.Conflict
+			s.read(30, "m", named, 2, history.NotHeld, nil)
+		}},
+		{"let go in time by a mirror", "", giveAndDrop("m")},
+		{"dropped by a mirror that keeps tags", judge.Tags, func(s *story) { s.TagKeepers = s.Mirrors; giveAndDrop("m")(s) }},
+		{"lost with that mirror's disk", "", func(s *story) {
+			s.TagKeepers = s.Mirrors
+			s.fault(at(10, 11), history.Wipe, "m")
+			giveAndDrop("m")(s)
+		}},
+		{"dropped by an origin node", judge.Tags, giveAndDrop("o1")},
+		{"let go in time in a drill", "", func(s *story) { s.Drill, s.Reads = "backup", nil; giveAndDrop("m")(s) }},
+		{"let go early in a drill", judge.Whole, func(s *story) {
+			s.Drill, s.Reads = "backup", nil
+			s.read(4, "m", named, 2, ok, nil)
+			s.read(5, "m", named, 2, history.NotHeld, nil)
+		}},
+		{"forgotten by a recovery", "", forgetAt(7)},
+		{"forgotten before the disaster", judge.Tags, forgetAt(4)},
 		{"gone at the end", judge.Tags, func(s *story) {
 			r := s.read(30, "m", named, 0, history.NotHeld, nil)
 			r.Tag, r.Final = "t", true

@@ -44,7 +44,7 @@ func (t *trial) checkTags() {
 			checkMeaning(r.End, reader(r), r.Tag, r.Version)
 		}
 		_, known := made[r.Tag]
-		if known && r.Outcome == history.NotFound {
+		if r.Tag != "" && r.Outcome == history.NotFound && (known || !t.originLostBy(r.End)) {
 			t.fail(r.End, Tags, "%s has lost %s: %s", reader(r), r.Tag, r.Error)
 		}
 		if r.Outcome != history.Expired {
@@ -64,6 +64,36 @@ func (t *trial) checkTags() {
 		}
 	}
 	t.checkTagsKept(made, deleted)
+	for name, tag := range made {
+		t.checkTagHeld(tag, deletion(name).Start)
+	}
+}
+
+// originLostBy reports whether the disaster that a recovery follows had begun by a time.
+func (t *trial) originLostBy(at time.Duration) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		lostDisk := (f.Kind == history.Wipe || f.Kind == history.RollBack) && !t.isMirror(f.Server)
+		return f.Start <= at && (lostDisk || f.Kind == history.Recover)
+	})
+}
+
+// checkTagHeld wants a server that keeps tags, and has answered for one, to hold its version until it is deleted.
+func (t *trial) checkTagHeld(tag history.Tagging, deletedAt time.Duration) {
+	given := sightingsOf{}
+	for _, r := range t.Reads {
+		if r.Tag == tag.Name && r.Outcome == history.OK && r.Server != "" && t.KeepsTags(r.Server) {
+			given.add(r.Server, r.Span, tag.Version)
+		}
+	}
+	for _, r := range t.Reads {
+		asked := r.Tag == tag.Name || (r.Ask == history.Named && r.Version == tag.Version)
+		if !asked || r.End >= deletedAt || (r.Outcome != history.NotHeld && r.Outcome != history.Expired) {
+			continue
+		}
+		if last, gave := given.of(r.Server).before(r.Start).each[tag.Version]; gave && !t.forgot(r, last) {
+			t.fail(r.End, Tags, "%s has dropped %s, which it gave at %.3f s: %s", r.Server, tag.Name, last.End.Seconds(), r.Error)
+		}
+	}
 }
 
 // checkTagsKept wants the audit to have read each tag that was never deleted, wherever it tried.
@@ -76,7 +106,26 @@ func (t *trial) checkTagsKept(made map[string]history.Tagging, deleted map[strin
 	}
 }
 
-// mayBeTagged reports whether anyone had begun to tag a version by a time.
+// mayBeTagged reports whether anyone had begun to tag a version by a time, unless all who ever tried were refused.
 func (t *trial) mayBeTagged(version uint64, at time.Duration) bool {
-	return slices.ContainsFunc(t.Taggings, func(act history.Tagging) bool { return act.Version == version && act.Start <= at })
+	var begun, taken bool
+	for _, act := range t.Taggings {
+		if act.Version == version {
+			begun = begun || act.Start <= at
+			taken = taken || (act.Outcome != history.Conflict && act.Outcome != history.Expired)
+		}
+	}
+	return begun && taken
+}
+
+// tooSoonInDrill stands in for checkExpiry, which needs an unbroken line of roots.
+// A version is superseded only after the publish that made it began.
+func (t *trial) tooSoonInDrill(r history.Read) bool {
+	if t.Drill == "" || len(t.Roots) == 0 {
+		return false
+	}
+	retention := history.ParseNote(t.Roots[0].Text).Retention
+	return slices.ContainsFunc(t.Publishes, func(p history.Publish) bool {
+		return p.Outcome == history.OK && p.Version == r.Version && r.End < t.firstTry(&p).Start+retention
+	})
 }

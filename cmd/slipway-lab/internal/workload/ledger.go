@@ -217,7 +217,7 @@ func (l *Ledger) Revisit(ctx context.Context, server string, versions []uint64) 
 // Expired reports whether a server has let a version go. A mirror may instead have skipped it.
 // The next version stands in for one that has a tag.
 func (l *Ledger) Expired(ctx context.Context, server string, version uint64) bool {
-	for l.tags.keep(version) {
+	for l.keptByTag(server, version) {
 		version++
 	}
 	w := l.actor("historian").watcher(server)

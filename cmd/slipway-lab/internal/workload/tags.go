@@ -27,8 +27,9 @@ func (t *tags) live() []history.Tagging {
 	return slices.DeleteFunc(slices.Clone(t.made), func(tag history.Tagging) bool { return slices.Contains(t.deleted, tag.Name) })
 }
 
-func (t *tags) keep(version uint64) bool {
-	return slices.ContainsFunc(t.live(), func(tag history.Tagging) bool { return tag.Version == version })
+// keptByTag reports whether a server is not to let a version expire.
+func (w *Workload) keptByTag(server string, version uint64) bool {
+	return w.Recorder.KeepsTags(server) && slices.ContainsFunc(w.tags.live(), func(tag history.Tagging) bool { return tag.Version == version })
 }
 
 // tagVersions tags the newest version, or an earlier one that may be expiring.
@@ -101,7 +102,7 @@ func (w *watcher) tagged(ctx context.Context, tag string) history.Read {
 
 // auditTags gives a server that keeps tagged versions some time to give each.
 func (a *actor) auditTags(ctx context.Context, server string) {
-	if slices.Contains(a.Recorder.Mirrors, server) && !slices.Contains(a.TagKeepers, server) {
+	if !a.Recorder.KeepsTags(server) {
 		return
 	}
 	w := a.watcher(server)

@@ -262,7 +262,7 @@ func (a *actor) auditExpiry(ctx context.Context, server string, below uint64) {
 		read := history.Read{Ask: history.Named, Version: version}
 		w.get(ctx, &read, fmt.Sprintf("/v/%d/%s", version, w.inFolder(editedPath(0))), "0-7")
 		w.Recorder.Read(read)
-		if read.Outcome == history.Expired || read.Outcome == history.NotHeld || a.tags.keep(version) {
+		if read.Outcome == history.Expired || read.Outcome == history.NotHeld || a.keptByTag(server, version) {
 			version++
 		} else if !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.Incident("%s hadn't let version %d expire within %v of the end", server, version, a.Settle)

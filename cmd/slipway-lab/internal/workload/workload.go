@@ -40,9 +40,8 @@ type Options struct {
 	Mounts bool
 	// Farm is how many more builders publish, all at the same moments.
 	Farm int
-	// Stages adds users of stages, tags, cp and mv. It needs the admin's key. TagKeepers are the mirrors that keep tagged versions.
-	Stages     bool
-	TagKeepers []string
+	// Stages adds users of stages, tags, cp and mv. It needs the admin's key.
+	Stages bool
 }
 
 // Workload is a run's publishers and clients.
