@@ -250,7 +250,10 @@ func TestAnIDFromWhereAForkMayHaveBegunIsNotCalledLanded(t *testing.T) {
 			t.Fatalf("the job gave %v: %s", err, out)
 		}
 	}
-	if got := d.sh("slipway publish --tar job.tar --id again --state builder2 2>/dev/null"); got != "1000000002" {
+	if out, err := d.try("slipway publish --tar job.tar --id again --state builder2"); err == nil || !strings.Contains(out, "in @1000000001") {
+		t.Fatalf("an id that the mirror may have lost gave %v: %s", err, out)
+	}
+	if got := d.sh("slipway publish --tar job.tar --id again@1000000001 --state builder2 2>/dev/null"); got != "1000000002" {
 		t.Errorf("the job printed %q", got)
 	}
 }
