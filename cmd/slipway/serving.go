@@ -12,6 +12,11 @@ import (
 // addServingFlags adds the flags that mirrors and origin nodes share.
 func addServingFlags(flags *pflag.FlagSet) {
 	flags.StringArray("unpinned", nil, "also serve a folder of the newest version at a URL with no version, as `URLPATH=TREEPATH`; reads there can mix versions")
+	addPortFlags(flags)
+}
+
+// addPortFlags adds those that a cache has too.
+func addPortFlags(flags *pflag.FlagSet) {
 	flags.StringArray("trusted-proxy", nil, "believe X-Forwarded-For from this `address` or range, as well as from loopback")
 	flags.String("access-log", "", "append a line for each request to this `file`, or - for standard output")
 }

@@ -78,6 +78,7 @@ func (f folders) Load(ctx context.Context, id object.ID) (*manifest.Node, error)
 }
 
 func (f folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
+	f.want(id)
 	key := keyOf(id, keptNode)
 	if node, ok := f.cache.get(key); ok {
 		return manifest.Packed(node).Search(name), nil
@@ -101,13 +102,15 @@ func (f folders) Search(ctx context.Context, id object.ID, name string) (step ma
 // miss runs a read of the store. They are few at a time, or a slow disk would
 // have every connection holding memory and a thread.
 func (s *Server) miss(ctx context.Context, read func(scratch []byte) error) error {
-	if err := s.limits.misses.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.limits.misses.Release(1)
-	scratch := object.BorrowBuffer()
-	defer scratch.Return()
-	return read(scratch[:])
+	return Fetching(ctx, s.Store.Await, func() error {
+		if err := s.limits.misses.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.limits.misses.Release(1)
+		scratch := object.BorrowBuffer()
+		defer scratch.Return()
+		return read(scratch[:])
+	})
 }
 
 func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
@@ -172,18 +175,13 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 	if err != nil || c.file.Kind != manifest.File {
 		return c, err
 	}
+	if err := s.Board.State().Takedowns.Check(c.file.Sum); err != nil {
+		return c, err // before a cache would fetch it
+	}
 	c.modified = max(c.file.Stamp, s.Board.State().Checkpoint.RecoveredAt(root.Version))
-	key := keyOf(c.file.Sum, keptFile)
-	kept, ok := s.cache.get(key)
+	kept, ok := s.cache.get(keyOf(c.file.Sum, keptFile))
 	if !ok {
-		err := s.miss(ctx, func(scratch []byte) error {
-			read, err := s.readContent(ctx, c.file, scratch)
-			if err == nil {
-				kept = s.cache.put(key, read)
-			}
-			return err
-		})
-		if err != nil {
+		if kept, err = s.keepContent(ctx, c.file); err != nil {
 			return c, err
 		}
 	}
@@ -203,7 +201,29 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 			c.plain = nil
 		}
 	}
+	if c.small && c.file.Size > 0 {
+		s.want(c.file.Sum)
+	}
 	return c, nil
+}
+
+// keepContent reads a file's first chunk, and returns what it puts in the cache.
+func (s *Server) keepContent(ctx context.Context, file manifest.Entry) (kept []byte, err error) {
+	var first manifest.Chunk
+	for first, err = range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
+		break
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = s.miss(ctx, func(scratch []byte) error {
+		read, err := s.readContent(ctx, file, first, scratch)
+		if err == nil {
+			kept = s.cache.put(keyOf(file.Sum, keptFile), read)
+		}
+		return err
+	})
+	return kept, err
 }
 
 func (s *Server) close(c *content) {
@@ -213,16 +233,12 @@ func (s *Server) close(c *content) {
 }
 
 // readContent returns what the cache keeps of a file, in scratch's memory.
-func (s *Server) readContent(ctx context.Context, file manifest.Entry, scratch []byte) ([]byte, error) {
+func (s *Server) readContent(ctx context.Context, file manifest.Entry, chunk manifest.Chunk, scratch []byte) (_ []byte, err error) {
 	var first object.Object
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
-		if err != nil {
-			return nil, err
-		}
+	if file.Size > 0 {
 		if first, err = s.chunk(ctx, chunk, scratch); err != nil {
 			return nil, err
 		}
-		break
 	}
 	var traits byte
 	if strings.HasPrefix(http.DetectContentType(first.Plain), "text/") {

@@ -38,7 +38,7 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 	var piece bytes.Buffer
 	var crc uint32
 	_, _ = out.WriteString(gzipHeader) // an error sticks
-	for chunk, err := range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
+	for chunk, err := range s.chunksToSend(ctx, file) {
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,11 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 				piece.Write(kept)
 			} else {
 				if o.Plain == nil {
-					if o, err = s.chunk(ctx, chunk, buffer[:]); err != nil {
+					err := Fetching(ctx, s.Store.Await, func() (err error) {
+						o, err = s.chunk(ctx, chunk, buffer[:])
+						return err
+					})
+					if err != nil {
 						return err
 					}
 				}

@@ -13,8 +13,8 @@ import (
 
 var jsonType = []string{"application/json"}
 
-func (s *Server) root(w *reply, _ *http.Request, number string) error {
-	root, release, err := s.acquireNamed(number)
+func (s *Server) root(w *reply, r *http.Request, number string) error {
+	root, release, err := s.acquireNamed(r.Context(), number)
 	if err != nil {
 		return err
 	}

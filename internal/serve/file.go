@@ -73,6 +73,9 @@ func (b *fileBody) writeSpan(out *body, part extent) error {
 	}
 	s := &sender{server: b.server, ctx: b.ctx, reply: b.reply, body: out, cursor: b.server.Store.NewCursor(part.to - part.from)}
 	s.direct = b.reply.conn != nil && b.reply.conn.CanWriteFrom()
+	if b.server.Fetcher != nil {
+		return s.sendAsFetched(b.file, part)
+	}
 	return s.sendChunks(b.file, part)
 }
 

@@ -52,6 +52,7 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 		defer release()
 		l.Tree = cmp.Or(l.Tree, root.Tree)
 	}
+	s.fetchPaths(r.Context(), l)
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		p := &proof{batch: batch{server: s, ctx: r.Context(), reply: w, out: out}, known: make(map[object.ID]bool, len(l.Have))}
@@ -70,6 +71,9 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 func (s *Server) acquireLookedUp(ctx context.Context, version uint64) (root trust.SignedRoot, release func(), err error) {
 	if version == 0 {
 		return s.acquireLatest(ctx, false)
+	}
+	if err := s.fetchVersion(ctx, version); err != nil {
+		return root, nil, err
 	}
 	root, release, err = s.Store.AcquireWhole(version)
 	if err == nil {
@@ -110,6 +114,7 @@ func (p *proof) resolve(l wire.Lookup) {
 			p.send(file.Tree)
 		}
 	}
+	content = p.server.wantFirst(content, maxLookupContent)
 	full := p.bytes + maxLookupContent
 	for _, ref := range content {
 		if p.bytes < full {

@@ -23,6 +23,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 	if order, banned := s.orderAgainst(id); banned {
 		return order.Err()
 	}
+	s.want(id)
 	h := w.Header()
 	h["Content-Type"] = octetStream
 	h["Cache-Control"] = forever
@@ -35,7 +36,7 @@ func (s *Server) object(w *reply, r *http.Request, hex string) error {
 				return piece{}, err
 			}
 			p, err := sender.plain(id, buf)
-			if errors.Is(err, fail.ErrNotFound) {
+			if errors.Is(err, fail.ErrNotFound) && s.Fetcher == nil {
 				return p, errNoSuchObject
 			}
 			h.Set("Content-Length", strconv.Itoa(len(p.data)))
@@ -67,7 +68,7 @@ func (s *Server) objects(w *reply, r *http.Request, _ string) error {
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		b := &batch{server: s, ctx: r.Context(), reply: w, out: out}
-		if parking.wait == 0 {
+		if parking.wait == 0 || s.Fetcher != nil {
 			return b.sendAll(ids)
 		}
 		return b.relay(ids, parking)
@@ -101,7 +102,10 @@ func (b *batch) write(rec object.Record) error {
 
 // sendAll answers for each id in turn, with Missing if need be.
 func (b *batch) sendAll(ids []object.ID) error {
-	for _, id := range ids {
+	for i, id := range ids {
+		if i%wantedAtOnce == 0 {
+			b.server.want(ids[i:min(i+wantedAtOnce, len(ids))]...)
+		}
 		held, err := b.sendIfHeld(id)
 		if err == nil && !held {
 			err = b.write(object.Record{ID: id, Codec: object.Missing})

@@ -44,6 +44,9 @@ func (s *Server) parts(w *reply, r *http.Request, hex string) error {
 	if s.rationed(query, []object.ID{id}, float64(span.To-span.From)/float64(span.Of)) {
 		return refuseParts(w, query)
 	}
+	if span.From == 0 {
+		s.want(id)
+	}
 	w.speakProtocol()
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		setLength := func(length int) { w.Header().Set("Content-Length", strconv.Itoa(length)) }

@@ -181,6 +181,8 @@ func (s *Server) refuse(w *reply, r *http.Request, err error) {
 	reason := "the server could not read its store"
 	if _, ok := errors.AsType[unavailable](err); ok {
 		reason = err.Error()
+	} else if _, ok := errors.AsType[FetchError](err); ok {
+		reason = err.Error()
 	} else if r.Context().Err() == nil {
 		s.metrics.logFault.Do(func() { s.Logger.Warn("read failed", "path", r.URL.Path, "err", err) })
 	}

@@ -25,7 +25,9 @@ type sender struct {
 	ctx    context.Context
 	reply  *reply
 	body   *body
-	cursor *store.Cursor
+	cursor store.Cursor
+	// fetchFailed spares a cache's response a long wait for each further object that it lacks.
+	fetchFailed bool
 	// direct says that bytes may go to the socket with no buffer of the response's own.
 	direct bool
 }
@@ -64,7 +66,11 @@ func (s *sender) send(load loader) error {
 
 // sendSome loads a piece of which some has been sent, and writes as much more as that one load allows.
 func (s *sender) sendSome(load loader, sent int) (n, left int, err error) {
-	left, write, err := s.prepare(load, sent)
+	var write func() (int, error)
+	err = Fetching(s.ctx, s.await, func() (err error) {
+		left, write, err = s.prepare(load, sent)
+		return err
+	})
 	if err != nil {
 		return 0, 0, err
 	}

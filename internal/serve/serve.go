@@ -1,4 +1,4 @@
-// Package serve is the HTTP reader that mirrors and origin nodes share: pinned
+// Package serve is the HTTP reader that mirrors, origin nodes and caches share: pinned
 // files and listings for stock tools, package wire's protocol for Slipway's own
 // programs, the status pages and the metrics. docs/http-api.md is the reference.
 //
@@ -44,7 +44,7 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// Node is the mirror or origin node that a Server speaks for.
+// Node is the mirror, origin node or cache that a Server speaks for.
 type Node interface {
 	// Ready says why the node must not offer versions now, which gives a 503.
 	// Objects and signed documents, which receivers verify, are served anyway.
@@ -62,7 +62,7 @@ type Node interface {
 type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
-	NewCursor(size uint64) *store.Cursor
+	NewCursor(size uint64) store.Cursor
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
 	Contained(file object.ID) bool
@@ -82,6 +82,8 @@ type Config struct {
 	Store Store
 	Board *bulletin.Board
 	Node  Node
+	// Fetcher is set on a cache, whose Store has only what has been asked for.
+	Fetcher Fetcher
 	// Informed, if set, is closed once the node has asked for the takedowns that were
 	// ordered while it was stopped. Requests for objects and patches wait for that.
 	Informed <-chan struct{}

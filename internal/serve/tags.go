@@ -26,7 +26,7 @@ func (s *Server) onlyTagged(version uint64) bool {
 // acquireInPath is acquireNamed for a number or a tag.
 func (s *Server) acquireInPath(ctx context.Context, name string) (root trust.SignedRoot, release func(), err error) {
 	if _, err := strconv.ParseUint(name, 10, 64); err == nil || checkpoint.CheckTagName(name) != nil {
-		return s.acquireNamed(name)
+		return s.acquireNamed(ctx, name)
 	}
 	tag, _, err := s.findTag(ctx, name)
 	if err != nil {
@@ -34,6 +34,9 @@ func (s *Server) acquireInPath(ctx context.Context, name string) (root trust.Sig
 	}
 	if tag.Deleted {
 		return root, nil, refusal{http.StatusGone, fmt.Sprintf("the tag %s, of version %d, has been deleted", name, tag.Number)}
+	}
+	if err := s.fetchVersion(ctx, tag.Number); err != nil {
+		return root, nil, err
 	}
 	if root, release, err = s.acquire(tag.Number); err != nil {
 		return root, nil, err
@@ -56,7 +59,7 @@ func (s *Server) findTag(ctx context.Context, name string) (checkpoint.Tag, *che
 		return tag, signed, nil
 	}
 	if _, err := s.Node.Latest(ctx, true); err != nil {
-		if s.Node.Status().Role != "mirror" {
+		if s.Node.Status().Role == "origin" {
 			return checkpoint.Tag{}, nil, unavailable{err}
 		}
 		return checkpoint.Tag{}, nil, refusal{http.StatusConflict, fmt.Sprintf("this server knows no tag %.80q; another may", name)}

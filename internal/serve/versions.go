@@ -70,9 +70,12 @@ func (s *Server) acquireHeld(version uint64) (root trust.SignedRoot, release fun
 
 // acquireNamed is acquire for a version that a client named, which extends its
 // retention.
-func (s *Server) acquireNamed(number string) (root trust.SignedRoot, release func(), err error) {
+func (s *Server) acquireNamed(ctx context.Context, number string) (root trust.SignedRoot, release func(), err error) {
 	version, err := parseNumber(number)
 	if err != nil {
+		return root, nil, err
+	}
+	if err := s.fetchVersion(ctx, version); err != nil {
 		return root, nil, err
 	}
 	root, release, err = s.acquire(version)

@@ -20,10 +20,16 @@ type Extent struct {
 }
 
 // A Cursor reads the objects of one response, one at a time, such as a file's chunks in order.
+type Cursor interface {
+	// Locate is [Store.Record], and also says where the data was read.
+	Locate(id object.ID, buf []byte) (object.Record, Extent, error)
+}
+
+// packCursor is a store's [Cursor].
 //
 // In a file, it first looks for each chunk right after the last, which needs no index. And it asks
 // the disk for megabytes at a time, so that the head doesn't go to and fro between responses.
-type Cursor struct {
+type packCursor struct {
 	reader    *objectReader
 	withdrawn *withdrawals // when it began; after a takedown only the index says what may be read
 	left      uint64       // plain bytes of the file
@@ -34,12 +40,11 @@ type Cursor struct {
 
 // NewCursor returns a cursor for about that many bytes of a file, in a tree that the caller holds.
 // With 0 it is for any objects.
-func (rd *objectReader) NewCursor(bytes uint64) *Cursor {
-	return &Cursor{reader: rd, withdrawn: rd.entries.withdrawn.Load(), left: bytes}
+func (rd *objectReader) NewCursor(bytes uint64) Cursor {
+	return &packCursor{reader: rd, withdrawn: rd.entries.withdrawn.Load(), left: bytes}
 }
 
-// Locate is [Store.Record], and also says where the data was read.
-func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error) {
+func (c *packCursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error) {
 	rd := c.reader
 	for {
 		r, item, err := c.read(id, buf)
@@ -53,7 +58,7 @@ func (c *Cursor) Locate(id object.ID, buf []byte) (object.Record, Extent, error)
 	}
 }
 
-func (c *Cursor) read(id object.ID, buf []byte) (object.Record, index.Item, error) {
+func (c *packCursor) read(id object.ID, buf []byte) (object.Record, index.Item, error) {
 	rd := c.reader
 	if c.left > 0 && c.withdrawn == rd.entries.withdrawn.Load() {
 		if item, ok := c.advance(id); ok {
@@ -67,7 +72,7 @@ func (c *Cursor) read(id object.ID, buf []byte) (object.Record, index.Item, erro
 }
 
 // advance finds a chunk's frame, and has the disk read on from there.
-func (c *Cursor) advance(id object.ID) (item index.Item, ok bool) {
+func (c *packCursor) advance(id object.ID) (item index.Item, ok bool) {
 	if p := c.reader.entries.packs.get(c.last.Pack); p != nil {
 		item = index.Item{ID: id, Entry: index.Entry{Place: c.last.End()}}
 		if item.Length, ok = pack.LengthAt(p.file, item.Offset, id); ok {
@@ -91,7 +96,7 @@ func (c *Cursor) advance(id object.ID) (item index.Item, ok bool) {
 }
 
 // readAhead moves to a frame. Unless the disk has been asked for that, it asks for up to so many bytes from there.
-func (c *Cursor) readAhead(item index.Item, bytes uint64) {
+func (c *packCursor) readAhead(item index.Item, bytes uint64) {
 	c.last = item
 	length := int64(min(bytes, c.left+disk.Sector, pieceSize)) // with room for the frames' headers
 	p := c.reader.entries.packs.get(item.Pack)

@@ -141,6 +141,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 		r.Length += r.recorder.Now()
 	}
 
+	finishCache := r.startCache(ctx)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.lane(ctx, "origin").breakOrigin() })
 	lanes.Go(func() { r.lane(ctx, "admin").rotateKeys() })
@@ -153,6 +154,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	lanes.Wait()
 	servers := slices.Concat(r.members, r.mirrors)
 	r.load.Finish(ctx, urls(servers))
+	finishCache()
 	r.inspect(ctx, servers)
 	return ctx.Err()
 }

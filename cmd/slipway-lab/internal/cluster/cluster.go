@@ -91,6 +91,11 @@ func (c *Cluster) AddMirror(ctx context.Context, name, addr string, place proces
 	return c.add(name, addr, place, key, args...), nil
 }
 
+// AddCache returns a cache, ready to start.
+func (c *Cluster) AddCache(name, addr string, flags ...string) *Server {
+	return c.add(name, addr, nil, "", append([]string{"cache", "--listen", addr}, flags...)...)
+}
+
 // PlanOrigin returns another origin node, and its config file, which is for "init"
 // or "member add" to write.
 func (c *Cluster) PlanOrigin(addr string) (_ *Server, config string) {

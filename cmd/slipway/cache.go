@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/cache"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/mirror"
+)
+
+func init() { register(newCacheCommand) }
+
+// missTimeout is below what apt and dnf wait, so that they hear the 503 and try their next server.
+const missTimeout = 10 * time.Second
+
+func newCacheCommand() *cobra.Command {
+	var c cache.Config
+	var listen mirror.Address
+	cmd := &cobra.Command{
+		Use:   "cache --data DIR --listen ADDR --size SIZE",
+		Short: "Serve the repository from a small disk, fetching what is asked for",
+		Long: `Serve what a mirror serves, from a disk that is smaller than the tree. Files are
+fetched and verified when they are first asked for, and those used most are kept.
+
+A cache needs no key, and no client is sent to it: name it with --mirror.
+What it can't get within --timeout, by default 10s, is answered with 503.`,
+		Example: `  slipway cache --data /var/cache/slipway --listen :8080 --size 50GB`,
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&c.Data, "data", "", "the `folder` for the cache")
+	flags.Var(&listen, "listen", "where to serve, such as :8080")
+	flags.Var(&c.Size, "size", "the most disk to use, such as 50GB")
+	flags.StringArrayVar(&c.Sources, "source", nil, "fetch only from the server at this `URL`; repeat it for more, in order")
+	addPortFlags(flags)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if c.Data == "" || listen == "" {
+			return fail.As(fail.ErrUsage, "give --data DIR, --listen ADDR and --size, such as 50GB")
+		}
+		if err := applyServingFlags(flags, &c.Settings); err != nil {
+			return err
+		}
+		path, err := repoPath()
+		if err != nil {
+			return err
+		}
+		if c.Repo, err = config.LoadRepo(path); err != nil {
+			return err
+		}
+		c.Logger = newLogger()
+		c.Timeout = missTimeout
+		if cmd.Flags().Changed("timeout") {
+			c.Timeout = timeout()
+		}
+		opened, err := cache.Open(c)
+		if err != nil {
+			return err
+		}
+		relaxTimers()
+		listener, err := net.Listen("tcp", string(listen))
+		if err == nil {
+			err = opened.Serve(cmd.Context(), listener)
+		}
+		return errors.Join(err, opened.Close())
+	}
+	return cmd
+}
