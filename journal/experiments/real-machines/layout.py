@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""layout.py HOST-PATTERN DIVISOR: deal the Internet fleet out to numbered hosts.
+
+Writes hosts.txt (name, role, site, cores) and mirrors.txt. With a divisor of 1 there are 600 mirrors on 256 hosts.
+"""
+import sys
+
+pattern, divisor = sys.argv[1], int(sys.argv[2])
+regions = ["eu", "us", "asia"]
+hosts, mirrors = [], []
+
+
+def host(role, site, cores):
+    hosts.append((pattern.format(len(hosts)), role, site, cores))
+    return hosts[-1][0]
+
+
+for _ in range(3):
+    host("near", "origin", 4)
+host("publisher", "origin", 8)
+for region in regions:
+    host("far", region, 4)
+for region in regions:
+    for _ in range(2):
+        host("clients", region, 4)
+# role, cores, mirrors on a host, Mbit/s, relays in five, hosts in each region
+for role, cores, each, mbit, relays, counts in [
+    ("gigabit", 2, 1, 1000, 5, (54, 42, 24)),
+    ("gigabit", 2, 2, 1000, 0, (7, 5, 3)),
+    ("hundred", 3, 3, 100, 4, (40, 32, 18)),
+    ("ten", 1, 10, 10, 0, (7, 5, 3)),
+    ("one", 1, 10, 1, 0, (1, 1, 1)),
+]:
+    for region, count in zip(regions, counts):
+        for _ in range(round(count / divisor)):
+            name = host(role, region, cores)
+            for port in range(8080, 8080 + each):
+                kind = "relay" if len(mirrors) % 5 < relays else "leaf"
+                mirrors.append(f"http://{name}:{port} {mbit} {mbit / 2:g} {kind} {region}")
+
+with open("hosts.txt", "w") as f:
+    f.writelines(" ".join(map(str, h)) + "\n" for h in hosts)
+with open("mirrors.txt", "w") as f:
+    f.writelines(m + "\n" for m in mirrors)
