@@ -122,6 +122,15 @@ func TestTags(t *testing.T) {
 			s.read(when, "o1", named, 0, history.NotFound, nil).Tag = "t"
 		}
 	}
+	unknownAt := func(when float64) func(*story) {
+		return func(s *story) {
+			s.Drill, s.Reads, s.TagKeepers = "backup", nil, s.Mirrors
+			s.Faults = append(s.Faults, history.Fault{Span: at(5, 6), Kind: history.Recover, Kept: history.Everything, Fresh: 1000})
+			s.read(4, "m", named, 2, ok, nil).Tag = "t"
+			r := s.read(when, "m", named, 0, history.NotHeld, nil)
+			r.Tag, r.Error = "t", `this server knows no tag "t"`
+		}
+	}
 	judgeEach(t, tagged, []forgery{
 		{"sound", "", func(s *story) {
 			s.read(30, "o1", named, 2, ok, files{"b": "b1"}).Tag = "t"
@@ -156,6 +165,8 @@ func TestTags(t *testing.T) {
 			s.read(4, "m", named, 2, ok, nil)
 			s.read(5, "m", named, 2, history.NotHeld, nil)
 		}},
+		{"unknown to a keeper after a recovery", "", unknownAt(7)},
+		{"unknown to it before", judge.Tags, unknownAt(4.5)},
 		{"forgotten by a recovery", "", forgetAt(7)},
 		{"forgotten before the disaster", judge.Tags, forgetAt(4)},
 		{"gone at the end", judge.Tags, func(s *story) {

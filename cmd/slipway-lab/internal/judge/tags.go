@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
@@ -89,6 +90,9 @@ func (t *trial) checkTagHeld(tag history.Tagging, deletedAt time.Duration) {
 		asked := r.Tag == tag.Name || (r.Ask == history.Named && r.Version == tag.Version)
 		if !asked || r.End >= deletedAt || (r.Outcome != history.NotHeld && r.Outcome != history.Expired) {
 			continue
+		}
+		if strings.Contains(r.Error, "knows no tag") && t.originLostBy(r.End) {
+			continue // a recovery retires the key of a mirror's checkpoint, and the next one takes a moment to come
 		}
 		if last, gave := given.of(r.Server).before(r.Start).each[tag.Version]; gave && !t.forgot(r, last) {
 			t.fail(r.End, Tags, "%s has dropped %s, which it gave at %.3f s: %s", r.Server, tag.Name, last.End.Seconds(), r.Error)
