@@ -91,8 +91,8 @@ func (t *trial) checkTagHeld(tag history.Tagging, deletedAt time.Duration) {
 		if !asked || r.End >= deletedAt || (r.Outcome != history.NotHeld && r.Outcome != history.Expired) {
 			continue
 		}
-		if strings.Contains(r.Error, "knows no tag") && t.originLostBy(r.End) {
-			continue // a recovery retires the key of a mirror's checkpoint, and the next one takes a moment to come
+		if strings.Contains(r.Error, "knows no tag") && (t.originLostBy(r.End) || t.faulted("", history.Span{End: r.End}, history.Rotate)) {
+			continue // the key of a mirror's checkpoint has retired, and the next one takes a moment to come
 		}
 		if last, gave := given.of(r.Server).before(r.Start).each[tag.Version]; gave && !t.forgot(r, last) {
 			t.fail(r.End, Tags, "%s has dropped %s, which it gave at %.3f s: %s", r.Server, tag.Name, last.End.Seconds(), r.Error)
