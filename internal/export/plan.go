@@ -49,7 +49,7 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 
 	next.Seq++
 	if sameView {
-		err := e.appendToLog(next, s.DiffStamps(ctx, last.Tree, next.Tree))
+		err := e.appendToLog(ctx, s, next, s.DiffStamps(ctx, last.Tree, next.Tree))
 		if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); !ok || incomplete.Refusals == 0 {
 			return err
 		}
@@ -60,12 +60,12 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	}
 	defer listing.Close()
 	next.Compared = next.Seq
-	return e.appendToLog(next, align(asChanges(listing.present), s.DiffStamps(ctx, object.ID{}, next.Tree)))
+	return e.appendToLog(ctx, s, next, align(asChanges(listing.present), s.DiffStamps(ctx, object.ID{}, next.Tree)))
 }
 
 // appendToLog makes the entry that leads to a new head. A change's Old is as it was logged if the
 // head has Compared set, and otherwise as it was published.
-func (e *Export) appendToLog(next head, changes iter.Seq2[manifest.Change, error]) error {
+func (e *Export) appendToLog(ctx context.Context, s *session.Session, next head, changes iter.Seq2[manifest.Change, error]) error {
 	compared := next.Compared == next.Seq
 	filter := pathlist.Filter{Rules: e.rules}
 	orders := e.state.Orders
@@ -91,7 +91,13 @@ func (e *Export) appendToLog(next head, changes iter.Seq2[manifest.Change, error
 			if unsafe {
 				unsafeLinks.add(c.Path)
 			}
-			orders.Recheck = orders.Recheck || orders.publishesAnew(now)
+			if orders.publishesAnew(now) {
+				orders.Recheck = true
+				// This fetches any lift, or the tree would lack a file that readers may have.
+				if err := s.CheckOrders(ctx, now); err != nil && !errors.Is(err, fail.ErrTakenDown) {
+					return err
+				}
+			}
 			same := was.Same(now) && (now.Kind == manifest.Dir || was.Stamp == now.Stamp) && !slices.Contains(orders.Restore, now.Sum)
 			if !same {
 				next.Needed = next.Seq
