@@ -72,6 +72,7 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
 	}
 	addMirrorFlags(cmd.Flags(), new(mirror.Config))
 	addServingFlags(cmd.Flags())
+	cmd.Flags().StringArray("source", nil, "fetch only from the server at this `URL`, and never talk to the origin (repeatable)")
 	cmd.Flags().StringVar(&configFile, "config", "", "read settings from this TOML `file`")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say how much disk a copy needs, and change nothing")
 	return cmd
@@ -93,6 +94,7 @@ func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
 	flags.BoolVar(&c.TrustOwnDisk, "trust-own-disk", c.TrustOwnDisk, "after a reboot, give /latest and unpinned URLs without asking anyone; on a restored disk they then go back")
 	flags.BoolVar(&c.KeepTags, "keep-tags", c.KeepTags, "hold the tagged versions too, which takes more disk")
+	flags.StringVar(&c.OnSwitch, "on-switch", c.OnSwitch, "run this shell `command` after each new version or takedown, with $SLIPWAY_VERSION set")
 	flags.BoolVar(&c.Once, "once", c.Once, "sync, print the version and exit, without serving")
 }
 
@@ -113,7 +115,7 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 	})
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
 	c.Key = cmp.Or(shared.key, c.Key, os.Getenv("SLIPWAY_KEY"))
-	return c, errors.Join(err, applyServingFlags(given, &c.Settings))
+	return c, errors.Join(err, parseRepeated(given, "source", &c.Source), applyServingFlags(given, &c.Settings))
 }
 
 // reloadOn has each signal give the mirror its settings anew.
@@ -141,7 +143,7 @@ func syncOnce(cmd *cobra.Command, m *mirror.Mirror) error {
 	stop := progress.Show(cmd.ErrOrStderr(), func() string {
 		p := m.Progress()
 		if p == nil {
-			return "asking the origin"
+			return "asking for the newest version"
 		}
 		return fmt.Sprintf("version %d: %v left, at %v", p.Target, units.Bytes(p.BytesLeft), units.Rate(p.BytesPerSecond))
 	})
@@ -160,7 +162,7 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	m, err := mirror.Open(mirror.Config{Repo: settings.Repo, Data: scratch}, newLogger())
+	m, err := mirror.Open(mirror.Config{Repo: settings.Repo, Source: settings.Source, Data: scratch}, newLogger())
 	if err != nil {
 		return err
 	}

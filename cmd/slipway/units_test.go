@@ -39,6 +39,23 @@ func TestTheUnitsRestartACrashButNotAMistakeInTheConfig(t *testing.T) {
 	}
 }
 
+func TestTheMirrorsTemplateDiffersOnlyInItsFolders(t *testing.T) {
+	unit, errUnit := os.ReadFile("../../packaging/systemd/slipway-mirror.service")
+	template, err := os.ReadFile("../../packaging/systemd/slipway-mirror@.service")
+	if errUnit != nil || err != nil {
+		t.Fatal(errUnit, err)
+	}
+	want := strings.NewReplacer(
+		"=Slipway mirror\n", "=Slipway mirror of %i\n",
+		"/etc/slipway/", "/etc/slipway/%i/",
+		"Directory=slipway-mirror\n", "Directory=slipway-mirror-%i\n",
+		"/run/slipway-mirror\n", "/run/slipway-mirror-%i\n",
+	).Replace(string(unit))
+	if string(template) != want {
+		t.Errorf("the template should be:\n%s", want)
+	}
+}
+
 // endWhileReadingConfig has the program read its config from a pipe. That is either closed, or the
 // program gets a signal which Go's runtime treats as a fatal error.
 func endWhileReadingConfig(t *testing.T, environment []string, crash bool) *os.ProcessState {

@@ -33,6 +33,10 @@ type Config struct {
 	Seed          string         `toml:"seed"`
 	Once          bool           `toml:"once"`
 	TrustOwnDisk  bool           `toml:"trust_own_disk"`
+	// Source, if not empty, has the only servers that the mirror talks to.
+	Source []URL `toml:"source"`
+	// OnSwitch is a shell command; see [hook].
+	OnSwitch string `toml:"on_switch"`
 	// KeepTags lets readers of tagged versions use this mirror, and a recovery find them there. It is off since
 	// tags can double the disk needed for each full rebuild. Turn it on with room to spare. See journal/tags.md.
 	KeepTags bool `toml:"keep_tags"`
@@ -70,6 +74,8 @@ func (c Config) Validate() error {
 		return fail.As(fail.ErrUsage, "a mirror needs more memory than %v: give --memory 200MiB or more, as in 4GB", c.Memory)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return fail.As(fail.ErrUsage, "give both --tls-cert and --tls-key, or neither")
+	case len(c.Source) > 0 && c.Key != "" && !c.Once:
+		return fail.As(fail.ErrUsage, "a mirror with --source stays out of the fleet: leave out --key, and unset SLIPWAY_KEY")
 	case c.Seed != "" && inside(c.Seed, c.Data):
 		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
 	}

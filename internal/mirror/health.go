@@ -27,6 +27,7 @@ const (
 	erasing
 	checkpointing
 	keepingTags
+	hooking
 	activities
 )
 
@@ -44,6 +45,7 @@ var problemTexts = [activities]struct {
 	beingListed:   {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
 	owningKey:     {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
 	keepingTags:   {"a tagged version can't be fetched", "all tagged versions are held", 0},
+	hooking:       {"the on_switch command fails, and is being tried again", "the on_switch command has succeeded", 0},
 	cleanUp:       {"old versions can't be cleaned up", "cleaning up again", 0},
 	erasing:       {"a file that was taken down can't be erased", "it has been erased", 0},
 	checkpointing: {"the newest checkpoint can't be fetched, so a recovery from this mirror would miss changes", "the checkpoint has been fetched", 30 * time.Second},

@@ -81,6 +81,9 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	if c.relays() && !c.Once {
 		m.sources.self = string(c.Advertise)
 	}
+	if len(c.Source) > 0 {
+		m.sources.fix(c.Source)
+	}
 	if c.Key != "" && !c.Once {
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
@@ -185,6 +188,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.patches.Run,
 		m.enforceTakedowns,
 		m.applyReloads,
+		m.newHook().run,
 		m.newTagKeeper().run,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },

@@ -23,7 +23,7 @@ type Synced struct {
 	CleanUpSeconds float64 `json:"clean_up_seconds"`
 }
 
-// SyncOnce brings the mirror up to the origin's head, and cleans up. It gives up
+// SyncOnce brings the mirror up to the origin's head, or its fixed sources' newest version, and cleans up. It gives up
 // after timeout without progress.
 func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, error) {
 	started := time.Now()
@@ -55,7 +55,8 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone
 		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
 	}
-	return Synced{m.version(), time.Since(cleanUpBegan).Seconds()}, errors.Join(err, tagErr, m.board.Save())
+	synced := Synced{m.version(), time.Since(cleanUpBegan).Seconds()}
+	return synced, errors.Join(err, tagErr, m.board.Save(), m.newHook().catchUp(ctx))
 }
 
 // checkNotCutOff fails if the mirror only seems up to date, because a retired key signed its version.
@@ -87,26 +88,37 @@ func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
 	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
 }
 
-// Head asks the origin for its newest version, for up to timeout.
+// Head asks the origin, or the fixed sources, for the newest version, for up to timeout.
 func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust.SignedRoot, err error) {
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	cause := errors.New("no answer")
+	fixed := m.sources.fixed != nil
 	for retry := (backoff{longest: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
 		for _, origin := range m.sources.origins() {
 			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			root, err = m.askHead(asking, origin, true)
+			offered, err := m.askHead(asking, origin, !fixed)
 			cancel()
-			if err == nil || errors.Is(err, fail.ErrCorrupt) {
-				return root, err
+			if !fixed && (err == nil || errors.Is(err, fail.ErrCorrupt)) {
+				return offered, err
 			}
-			if ctx.Err() == nil {
+			if err == nil && offered.Version > root.Version { // any of them may be behind
+				root = offered
+			} else if err != nil && ctx.Err() == nil {
 				cause = err
 			}
+		}
+		if root.Version > 0 {
+			return root, nil
+		} else if errors.Is(cause, fail.ErrCorrupt) {
+			return root, cause
 		}
 	}
 	if parent.Err() != nil {
 		return root, parent.Err()
+	}
+	if fixed {
+		return root, fail.As(fail.ErrUnavailable, "no source offered a version for %v: %v", timeout, cause)
 	}
 	return root, fail.As(fail.ErrUnavailable, "the origin offered no version for %v: %v", timeout, cause)
 }

@@ -17,7 +17,7 @@ func (s *sources) setOrigins(listed []string) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.originNodes != nil && slices.Equal(listed, s.listed) {
+	if s.fixed != nil || (s.originNodes != nil && slices.Equal(listed, s.listed)) {
 		return
 	}
 	s.listed = listed
@@ -31,7 +31,7 @@ func (s *sources) setOrigins(listed []string) {
 	s.arrange()
 }
 
-// origins returns the origin's nodes, in the order in which to ask them.
+// origins returns the origin's nodes, or the fixed sources that stand in for them, in the order in which to ask them.
 func (s *sources) origins() []*wire.Client {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,7 +39,7 @@ func (s *sources) origins() []*wire.Client {
 }
 
 func (s *sources) isOrigin(url string) bool {
-	return slices.ContainsFunc(s.origins(), func(node *wire.Client) bool { return node.String() == url })
+	return s.fixed == nil && slices.ContainsFunc(s.origins(), func(node *wire.Client) bool { return node.String() == url })
 }
 
 // followOrigins has fetches and check-ins go to the origin's present members.

@@ -29,6 +29,7 @@ type sources struct {
 	transport *fetch.MeteredTransport
 	pool      *fetch.Pool
 	repo      config.Repo
+	fixed     []string     // the only sources, if the operator has named any
 	self      string       // the mirror's URL, if it is a relay
 	seed      maphash.Seed // gives it an order of its own among equal relays
 	close     func()
@@ -69,6 +70,19 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 	}
 	s.setOrigins(nil)
 	return s
+}
+
+// fix makes some servers the only sources. They are peers, since they may be fetching too,
+// and are also asked whatever the origin would be.
+func (s *sources) fix(urls []URL) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, url := range urls {
+		s.fixed = append(s.fixed, string(url))
+	}
+	s.self = ""
+	s.relayHTTP = wire.Confine(s.originHTTP, nil, nil, s.fixed...)
+	s.arrange()
 }
 
 // advise takes the origin's advice, in place of any before. With no plan, the mirror makes one of its spares.
@@ -119,6 +133,9 @@ func (s *sources) failing() map[string]bool {
 
 // spares returns the relays to ask when those in the plan fail. The caller holds mu.
 func (s *sources) spares() []string {
+	if s.fixed != nil {
+		return s.fixed
+	}
 	failing := s.failing()
 	spares := slices.Concat(s.found, s.advised)
 	if !slices.ContainsFunc(s.advised, func(url string) bool { return !failing[url] }) {
@@ -168,7 +185,12 @@ func (s *sources) arrange() {
 			s.peers = append(s.peers, wire.NewMirrorClient(url, s.relayHTTP))
 		}
 	}
-	s.pool.Use(fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)})
+	use := fetch.Sources{Peers: asSources(s.peers), LastResorts: asSources(s.originNodes)}
+	if s.fixed != nil {
+		s.originNodes = s.peers
+		use.LastResorts = nil
+	}
+	s.pool.Use(use)
 	s.pool.SetRoutes(s.plan.Routes(), s.plan.Self.String())
 	s.moveWatch()
 	select {
@@ -198,14 +220,17 @@ func (m *Mirror) reviewSources() {
 // otherRelays returns the relays in the signed list. Until there is one, the mirrors in repo.toml stand in.
 func (m *Mirror) otherRelays() []trust.Mirror {
 	list := m.board.State().Mirrors
-	if list.Time.IsZero() {
+	if list.Time.IsZero() || m.sources.fixed != nil {
 		return m.configuredMirrors()
 	}
 	return slices.DeleteFunc(slices.Clone(list.Mirrors), func(r trust.Mirror) bool { return !r.Relay || m.isSelf(r) })
 }
 
-// configuredMirrors returns the other mirrors in repo.toml.
+// configuredMirrors returns the other mirrors in repo.toml, unless the sources are fixed.
 func (m *Mirror) configuredMirrors() (mirrors []trust.Mirror) {
+	if m.sources.fixed != nil {
+		return nil
+	}
 	for _, url := range m.sources.repo.Mirrors {
 		mirrors = append(mirrors, trust.Mirror{URL: strings.TrimRight(url, "/"), Relay: true})
 	}
