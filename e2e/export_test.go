@@ -195,3 +195,20 @@ func TestAnExportOnAFullDisk(t *testing.T) {
 	s.want("3", export("0s"))
 	s.sh("diff -r -x bad tree srv/export/current")
 }
+
+// The disk is a file, and a copy of that is what a power cut would leave.
+func TestAnExportAfterAPowerCut(t *testing.T) {
+	s := newExportSite(t, "mkfs.ext4")
+	if out, err := s.try("truncate -s 64M disk; mkfs.ext4 -q disk; mkdir after; mount -o loop,commit=600,noauto_da_alloc disk srv"); err != nil {
+		t.Skip(out)
+	}
+	t.Cleanup(func() { _ = s.command(context.Background(), "umount after || true; umount srv").Run() })
+	for version, files := range []int{600, 3, 3, 600} { // few are synced one by one, and many all at once
+		for i := range files {
+			s.write(fmt.Sprintf("tree/%d/%d", i%10, i), fmt.Sprint(version, " ", i))
+		}
+		s.publish()
+		s.sh("slipway export srv/export --grace 0s; cp disk cut; mount -o loop cut after; diff -r tree after/export/current")
+		s.want(fmt.Sprint(version+1), "slipway export after/export; umount after")
+	}
+}

@@ -222,7 +222,7 @@ func (e *Export) settle() error {
 	}
 	retired := map[string]time.Duration{}
 	for _, t := range e.trees {
-		if t.role != offered || t.current || !ok {
+		if t.role != offered || t.current {
 			continue
 		}
 		since, known := e.state.Retired[t.name()]

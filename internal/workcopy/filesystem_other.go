@@ -4,8 +4,6 @@ package workcopy
 
 import "golang.org/x/sys/unix"
 
-func syncFileSystem(int) error { return unix.Sync() }
-
 type fileSystem struct{}
 
 func fileSystemOf(int) fileSystem { return fileSystem{} }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
 )
@@ -78,7 +79,7 @@ func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {
 			return err
 		}
 	}
-	return syncFileSystem(root.fd)
+	return durable.SyncFileSystem(root.fd)
 }
 
 // findUndone marks as unknown each path at which a logged step has been undone, so that it is a conflict.

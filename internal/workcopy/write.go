@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
@@ -106,7 +107,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 		return err
 	}
 	newest.settle() // so that any edit made after this checkout shows
-	return syncFileSystem(root.fd)
+	return durable.SyncFileSystem(root.fd)
 }
 
 // checkUnedited looks once more, at the last moment, at what a step overwrites.

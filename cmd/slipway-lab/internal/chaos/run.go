@@ -142,6 +142,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	}
 
 	finishCache := r.startCache(ctx)
+	finishExport := r.startExport(ctx)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.lane(ctx, "origin").breakOrigin() })
 	lanes.Go(func() { r.lane(ctx, "admin").rotateKeys() })
@@ -155,6 +156,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	servers := slices.Concat(r.members, r.mirrors)
 	r.load.Finish(ctx, urls(servers))
 	finishCache()
+	finishExport()
 	r.inspect(ctx, servers)
 	return ctx.Err()
 }

@@ -21,20 +21,34 @@ type exportUser struct {
 	dir string
 }
 
-// useExport runs an export and reads it, until ctx ends. The export is killed now and then.
-// It has few trees and no grace, so that only a hold keeps one from being reused.
-func (a *actor) useExport(ctx context.Context) {
+// UseExport runs an export and reads it. The export is killed now and then. It has few trees and no grace,
+// so that only a hold keeps one from being reused. Once ending is closed, it must reach the last acknowledged version.
+func (w *Workload) UseExport(ctx context.Context, ending <-chan struct{}) {
+	a := w.actor("export")
 	u := exportUser{actor: a, dir: a.scratch("export")}
 	args := []string{"export", u.dir, "--follow", "--prefix", a.Recorder.Folder, "--trees", "3", "--grace", "0s", "--timeout", "2s"}
 	export := &process.Process{Command: command(a.cli, args...), Log: u.dir + ".log"}
-	for export.Crashes() == 0 && a.rest(ctx, 150*time.Millisecond) {
+	for giveUp := history.Never; export.Crashes() == 0 && a.rest(ctx, 150*time.Millisecond); {
 		if err := export.Start(); err != nil {
 			a.Recorder.Incident("%s never started: %v", a.name, err)
 			return
 		}
-		u.visit(ctx)
-		if a.IntN(6) == 0 {
-			export.Kill()
+		version := u.visit(ctx)
+		select {
+		case <-ending:
+			giveUp = min(giveUp, a.Recorder.Now()+a.Settle)
+		default:
+			if a.IntN(6) == 0 {
+				export.Kill()
+			}
+			continue
+		}
+		if version >= a.Acked() {
+			break
+		} else if a.Recorder.Now() > giveUp {
+			log, _ := os.ReadFile(export.Log) // only a help with the incident
+			a.Recorder.Incident("%s has version %d, not %d, %v after the end: %s", a.name, version, a.Acked(), a.Settle, log)
+			break
 		}
 	}
 	if !export.Stop(a.Settle) || export.Crashes() > 0 {
@@ -44,17 +58,18 @@ func (a *actor) useExport(ctx context.Context) {
 }
 
 // visit reads the index of the tree in service, and after some switches a whole folder and a file that is taken down.
-func (u exportUser) visit(ctx context.Context) {
+// It returns that tree's version, or 0.
+func (u exportUser) visit(ctx context.Context) uint64 {
 	pin := u.begin(history.Newest, 0)
 	tree, held, err := u.hold()
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EAGAIN) { // there is none yet, or it has just been reused
-		return
+		return 0
 	} else if err == nil {
 		defer held.Close()
 		_, err = fmt.Sscanf(filepath.Base(tree), "v%d", &pin.Version)
 	}
 	if u.end(pin, err); err != nil {
-		return
+		return 0
 	}
 
 	read := u.begin(history.Named, pin.Version)
@@ -62,7 +77,7 @@ func (u exportUser) visit(ctx context.Context) {
 	read.Files = history.Files{indexPath: history.Digest(index)}
 	u.end(read, err)
 	if !u.rest(ctx, 400*time.Millisecond) {
-		return
+		return pin.Version
 	}
 
 	read = u.begin(history.Named, pin.Version)
@@ -77,6 +92,7 @@ func (u exportUser) visit(ctx context.Context) {
 			u.end(read, nil)
 		}
 	}
+	return pin.Version
 }
 
 func (u exportUser) hold() (tree string, held *os.File, err error) {
