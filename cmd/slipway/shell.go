@@ -12,7 +12,7 @@ import (
 )
 
 // commandFlag returns the shell command that a flag gave, or nil if the flag
-// was not given. Its output goes to standard error, clear of the result.
+// was not given.
 func commandFlag(cmd *cobra.Command, flag, script string) (publish.Command, error) {
 	if !cmd.Flags().Changed(flag) {
 		return nil, nil
@@ -21,10 +21,16 @@ func commandFlag(cmd *cobra.Command, flag, script string) (publish.Command, erro
 		return nil, fail.As(fail.ErrUsage, "--%s is empty", flag)
 	}
 	return func(ctx context.Context, dir string) error {
-		shell := exec.CommandContext(ctx, "sh", "-c", script)
+		shell := newShell(ctx, cmd, script)
 		shell.Dir = dir
-		shell.Stdout = cmd.ErrOrStderr()
-		shell.Stderr = cmd.ErrOrStderr()
 		return shell.Run()
 	}, nil
+}
+
+// newShell returns a command whose output goes to standard error, clear of the result.
+func newShell(ctx context.Context, cmd *cobra.Command, script string) *exec.Cmd {
+	shell := exec.CommandContext(ctx, "sh", "-c", script)
+	shell.Stdout = cmd.ErrOrStderr()
+	shell.Stderr = cmd.ErrOrStderr()
+	return shell
 }

@@ -58,6 +58,16 @@ func codecOf(start []byte) (codec, bool) {
 	return codec{}, false
 }
 
+// Decompress returns a stream's plain bytes, whether or not it is compressed.
+func Decompress(stream io.Reader) (io.Reader, error) {
+	raw := bufio.NewReader(stream)
+	start, _ := raw.Peek(len(xzMagic)) // the first read meets any error again
+	if c, compressed := codecOf(start); compressed {
+		return c.open(raw)
+	}
+	return raw, nil
+}
+
 // openTar begins to read a tar that may be compressed.
 func openTar(archive io.Reader) (*tarStream, error) {
 	raw := bufio.NewReaderSize(archive, tarBuffer)

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+func init() { register(newWatchCommand) }
+
+type watcher struct {
+	cmd    *cobra.Command
+	share  float64
+	script string
+	last   uint64 // the version that was reported last
+
+	repoFile string
+	repo     config.Repo
+	log      *slog.Logger
+}
+
+func newWatchCommand() *cobra.Command {
+	var w watcher
+	cmd := &cobra.Command{
+		Use:   "watch [--reached SHARE] [--after N] [--exec COMMAND]",
+		Short: "Print each new version, or run a command for it, once the fleet has it",
+		Long: `Print each new version, in order, once a share of all mirrors has it or a later
+one. It needs no key, waits out any outage, and runs until it is stopped.
+
+With --exec, a version is printed once the command has passed for it. The command
+has the version in $SLIPWAY_VERSION, and the one before in $SLIPWAY_PREVIOUS.
+If it fails, watch exits 1, and says how to go on from there.`,
+		Example: `  slipway watch --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" | ./announce'`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			w.cmd = cmd
+			if err := w.run(cmd.Context()); cmd.Context().Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Float64Var(&w.share, "reached", 0.9, "the `share` of all mirrors, silent ones included, to wait for; 0 waits only for the origin")
+	cmd.Flags().Uint64Var(&w.last, "after", 0, "begin with the version after `N` (default: the head)")
+	cmd.Flags().StringVar(&w.script, "exec", "", "run this shell `command` for each version")
+	refuseRepeats(cmd, "exec")
+	return cmd
+}
+
+func (w *watcher) run(ctx context.Context) (err error) {
+	if w.share != 0 && !validFraction(w.share) {
+		return fail.As(fail.ErrUsage, "--reached must be from 0 to 1, such as 0.9")
+	}
+	if _, err := commandFlag(w.cmd, "exec", w.script); err != nil {
+		return err
+	}
+	if w.repoFile, err = repoPath(); err != nil {
+		return err
+	}
+	if w.repo, err = config.LoadRepo(w.repoFile); err != nil {
+		return err
+	}
+	w.log = newCommandLogger()
+	if err := w.findStart(ctx); err != nil {
+		return err
+	}
+	return new(readFlags).withReader(func(r *session.Reader) error {
+		for {
+			if err := w.reportNext(ctx, r); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (w *watcher) findStart(ctx context.Context) error {
+	if w.cmd.Flags().Changed("after") {
+		return nil
+	}
+	for {
+		status, err := admin.ReadStatus(ctx, w.repo, timeout())
+		if !errors.Is(err, fail.ErrUnavailable) {
+			w.last = max(status.Version, status.NewestKnown)
+			return err
+		}
+		w.log.Warn("still waiting", "because", err)
+	}
+}
+
+// reportNext waits for some versions, and reports them.
+func (w *watcher) reportNext(ctx context.Context, r *session.Reader) error {
+	reached, err := admin.AwaitReached(ctx, w.repo, w.share, w.last, timeout(), w.log)
+	if err != nil {
+		return err
+	}
+	roots, err := w.rootsThrough(ctx, r, reached)
+	if err != nil {
+		w.log.Warn("still waiting", "because", err)
+		delay.For(ctx, time.Second)
+		return ctx.Err()
+	}
+	for _, root := range roots {
+		if before := r.Chain().Latest().Before(root.Version); before > w.last {
+			w.log.Warn("versions that have expired or were lost are left out", "after", w.last, "before", root.Version)
+		}
+		if err := w.report(ctx, root); err != nil {
+			return err
+		}
+		w.last = root.Version
+	}
+	return nil
+}
+
+// rootsThrough returns those after the last, oldest first. The fleet's status isn't signed, and these are.
+func (w *watcher) rootsThrough(ctx context.Context, r *session.Reader, newest uint64) (roots []trust.SignedRoot, _ error) {
+	s, err := r.At(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	for root, err := range s.History(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if root.Version > w.last {
+			roots = append(roots, root)
+		}
+		if root.Version <= w.last+1 {
+			break
+		}
+	}
+	slices.Reverse(roots)
+	return roots, nil
+}
+
+func (w *watcher) report(ctx context.Context, root trust.SignedRoot) error {
+	if w.script != "" {
+		shell := newShell(ctx, w.cmd, w.script)
+		shell.Env = append(shell.Environ(), "SLIPWAY_REPO="+w.repoFile, fmt.Sprint("SLIPWAY_VERSION=", root.Version), fmt.Sprint("SLIPWAY_PREVIOUS=", w.last))
+		if err := shell.Run(); err != nil {
+			return fmt.Errorf("the command failed for version %d: %w; to go on with that version, run this again with --after %d", root.Version, err, w.last)
+		}
+	}
+	event := struct {
+		Version   uint64 `json:"version"`
+		Previous  uint64 `json:"previous"`
+		Publisher string `json:"publisher"`
+		Message   string `json:"message,omitempty"`
+	}{root.Version, w.last, root.Publisher, root.Message}
+	return printResult(w.cmd, event, fmt.Sprint(root.Version))
+}

@@ -1,0 +1,182 @@
+package indexcheck
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/sha1"
+	"crypto/sha256"
+	"crypto/sha512"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/publish"
+	"github.com/harborline/slipway/internal/workcopy"
+)
+
+// algorithms has the names that the formats use, in lower case.
+var algorithms = map[string]func() hash.Hash{
+	"md5": md5.New, "sha": sha1.New, "sha1": sha1.New, "sha224": sha256.New224,
+	"sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New,
+}
+
+const (
+	// maxRecord bounds one package's record, or a whole Release or repomd.xml.
+	maxRecord = 16 << 20
+	// maxLinks is as many symlinks as Linux follows in one path.
+	maxLinks = 40
+)
+
+var (
+	errOutside  = errors.New("leads out of the tree")
+	errNotAFile = errors.New("is not a file")
+	errTooLong  = errors.New("it has a record of over 16 MiB")
+)
+
+// A tree is a folder as it would be published.
+type tree struct {
+	dir      string
+	root     *os.Root
+	excluded *pathlist.Filter
+}
+
+func openTree(dir string, exclude *pathlist.Rules) (*tree, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "%w", err)
+	}
+	return &tree{dir: dir, root: root, excluded: workcopy.Filter(dir, exclude)}, nil
+}
+
+func isInside(name string) bool {
+	return name != ".." && !strings.HasPrefix(name, "../") && !path.IsAbs(name)
+}
+
+// list returns a folder's entries by name. Package io/fs would refuse a name that isn't UTF-8.
+func (t *tree) list(dir string) ([]fs.DirEntry, error) {
+	folder, err := os.Open(filepath.Join(t.dir, dir))
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	entries, err := folder.ReadDir(-1)
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return cmp.Compare(a.Name(), b.Name()) })
+	return entries, err
+}
+
+// resolve returns the path of the regular file that a name leads to, if every step on the way would be published.
+func (t *tree) resolve(name string) (string, error) {
+	if path.IsAbs(name) {
+		return "", errOutside
+	}
+	at, rest, links := ".", strings.Split(name, "/"), 0
+	mode := fs.ModeDir
+	for len(rest) > 0 {
+		next := path.Join(at, rest[0])
+		rest = rest[1:]
+		if !isInside(next) {
+			return "", errOutside
+		}
+		info, err := os.Lstat(filepath.Join(t.dir, next))
+		if err != nil {
+			return "", err
+		}
+		if err := t.checkPublished(next, info.IsDir()); err != nil {
+			return "", err
+		}
+		if mode = info.Mode(); mode.Type() != fs.ModeSymlink {
+			at = next
+			continue
+		}
+		target, err := t.root.Readlink(next)
+		links++
+		switch {
+		case err != nil:
+			return "", err
+		case path.IsAbs(target):
+			return "", errOutside
+		case links > maxLinks:
+			return "", errors.New("leads through a loop of symlinks")
+		}
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	if !mode.IsRegular() {
+		return "", errNotAFile
+	}
+	return at, nil
+}
+
+func (t *tree) checkPublished(name string, isDir bool) error {
+	if name == "." {
+		return nil
+	}
+	excluded, err := t.excluded.Excludes(name, isDir)
+	if err != nil {
+		return err
+	}
+	if excluded {
+		return fmt.Errorf("would not be published, since %q is excluded", name)
+	}
+	return nil
+}
+
+func (t *tree) open(name string) (*os.File, error) {
+	real, err := t.resolve(name)
+	if err != nil {
+		return nil, err
+	}
+	return t.root.Open(real)
+}
+
+// has reports whether anything is at a path, be it wrong.
+func (t *tree) has(name string) bool {
+	_, err := t.resolve(name)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// read calls parse with the content of an index, which may be compressed.
+func (c *checker) read(index string, parse func(*records) error) error {
+	file, err := c.tree.open(index)
+	if errors.Is(err, errNotAFile) { // such as a symlink to an rpm repository's folder "Packages"
+		return errNoIndex
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	plain, err := publish.Decompress(interruptible{c.ctx, file})
+	if err != nil {
+		return err
+	}
+	return parse(&records{Reader: plain})
+}
+
+// records bounds the memory of a parser that keeps one record at a time.
+type records struct {
+	io.Reader
+	read int // since the last call of next
+}
+
+func (r *records) next() { r.read = 0 }
+
+func (r *records) Read(p []byte) (int, error) {
+	if r.read > maxRecord {
+		return 0, errTooLong
+	}
+	n, err := r.Reader.Read(p)
+	r.read += n
+	return n, err
+}
