@@ -87,7 +87,7 @@ linters:
               &mount github.com/harborline/slipway/internal/mount,
             ]
         tools:
-          files: ["**/internal/{admin,recovery,backup,setup,localcluster}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{admin,recovery,backup,setup,indexcheck,localcluster}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:

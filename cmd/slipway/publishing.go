@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
@@ -139,6 +140,9 @@ func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {
 	}
 	if dryRun {
 		text = fmt.Sprintf("would add %d, change %d and delete %d paths of %s", o.Added, o.Changed, o.Deleted, target)
+	}
+	if o.FetchBytes != nil && *o.FetchBytes > 0 && !shared.json { // scripts read the last line of the output
+		cmd.PrintErrln("each mirror would fetch up to", units.Bytes(*o.FetchBytes))
 	}
 	o.Root = nil
 	return printResult(cmd, o, text)

@@ -144,6 +144,8 @@ type Outcome struct {
 	Added    uint64 `json:"added"`
 	Changed  uint64 `json:"changed"`
 	Deleted  uint64 `json:"deleted"`
+	// FetchBytes is set by the publisher, after a dry run: the most content that a current mirror would fetch.
+	FetchBytes *uint64 `json:"fetch_bytes,omitempty"`
 	// Notes are only in the first reply, since the log doesn't keep them.
 	Notes *Notes `json:"notes,omitempty"`
 }

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	missingPath = "/v1/missing"
-	uploadPath  = "/v1/upload"
-	idSize      = len(object.ID{})
+	missingPath     = "/v1/missing"
+	unpublishedPath = "/v1/unpublished"
+	uploadPath      = "/v1/upload"
+	idSize          = len(object.ID{})
 )
 
 func withRequest(path, id string) string { return path + "?id=" + url.QueryEscape(id) }
@@ -26,8 +27,17 @@ func withRequest(path, id string) string { return path + "?id=" + url.QueryEscap
 // Missing returns those of ids, at most MaxIDs, that the origin lacks. The
 // others are kept for the request as if it had uploaded them.
 func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error) {
+	return c.lacking(ctx, withRequest(missingPath, request), ids)
+}
+
+// Unpublished returns those of ids, at most MaxIDs, that no retained version or spreading stage has. It keeps nothing.
+func (c *Client) Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error) {
+	return c.lacking(ctx, unpublishedPath, ids)
+}
+
+func (c *Client) lacking(ctx context.Context, path string, ids []object.ID) ([]object.ID, error) {
 	var bits []byte
-	if err := c.do(ctx, withRequest(missingPath, request), fromIDs(ids), &bits); err != nil {
+	if err := c.do(ctx, path, fromIDs(ids), &bits); err != nil {
 		return nil, err
 	}
 	if len(bits) != (len(ids)+7)/8 {
@@ -47,14 +57,26 @@ func (c *Client) Missing(ctx context.Context, request string, ids []object.ID) (
 func HandleMissing(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request string, read func() ([]object.ID, error)) (held []bool, err error)) {
 	handle(mux, missingPath, func(r *http.Request, from Caller) (any, error) {
 		held, err := serve(r.Context(), from, r.URL.Query().Get("id"), func() ([]object.ID, error) { return readIDs(r.Body, 1) })
-		bits := make([]byte, (len(held)+7)/8)
-		for i, has := range held {
-			if !has {
-				bits[i/8] |= 1 << (i % 8)
-			}
-		}
-		return bits, err
+		return lackingBits(held), err
 	})
+}
+
+// HandleUnpublished serves [Client.Unpublished], in the same way.
+func HandleUnpublished(mux *http.ServeMux, serve func(ctx context.Context, from Caller, read func() ([]object.ID, error)) (public []bool, err error)) {
+	handle(mux, unpublishedPath, func(r *http.Request, from Caller) (any, error) {
+		public, err := serve(r.Context(), from, func() ([]object.ID, error) { return readIDs(r.Body, 1) })
+		return lackingBits(public), err
+	})
+}
+
+func lackingBits(held []bool) []byte {
+	bits := make([]byte, (len(held)+7)/8)
+	for i, has := range held {
+		if !has {
+			bits[i/8] |= 1 << (i % 8)
+		}
+	}
+	return bits
 }
 
 // Upload sends objects, at most MaxUpload bytes of them, for the request.

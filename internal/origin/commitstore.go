@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -12,7 +13,7 @@ import (
 // newJudge prepares the request for package commit.
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
 	return commit.New(commitStore{p}, commit.Request{
-		Request: p.Request, Grant: p.grant, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
+		Request: p.Request, Grant: p.grant, Unguarded: control.Handful, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
 		Changes: func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})
 }

@@ -84,6 +84,7 @@ type node struct {
 	follower    *replication.Follower
 	uploads     *uploadService
 	publishes   *publishService
+	metrics     *publishMetrics
 	admin       *adminService
 	registrar   *registrar
 	expirer     *expirer
@@ -226,9 +227,11 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
 
+	registry := prometheus.NewRegistry()
+	n.metrics = newPublishMetrics(n.publishes, registry)
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
-		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: prometheus.NewRegistry(),
+		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: registry,
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/lease"
@@ -158,6 +159,23 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 		leader.register.Published(result.Outcome.Version, time.Now())
 	}
 	return result.Outcome, result.Err
+}
+
+// arePublic serves [control.Client.Unpublished]. It tells no more than the public port does.
+func (s *publishService) arePublic(ctx context.Context, from control.Caller, read func() ([]object.ID, error)) (public []bool, _ error) {
+	if _, _, err := s.gateway.admit(ctx, from, control.MayAdd); err != nil {
+		return nil, err
+	}
+	endCall, err := s.calls.acquire(ctx, from.Identity)
+	if err != nil {
+		return nil, err
+	}
+	defer endCall()
+	ids, err := read()
+	for _, id := range ids {
+		public = append(public, s.replica.store.IsPublic(id))
+	}
+	return public, err
 }
 
 // checkRequest refuses a request that the log could not record.

@@ -192,7 +192,7 @@ func TestCredentialsAreHeldToTheirGrants(t *testing.T) {
 		ctx := t.Context()
 		c.Publish(files{"index": "i", "in-the-way": "f", "pkg/x86/a": "a"})
 		arm := c.Client(c.Grant(credential.Publisher, "arm", "pkg/arm/", "in-the-way/sub"))
-		_, err := change{Files: files{"pkg/arm/a": "a", "pkg/arm/b": "b"}}.Send(ctx, arm)
+		_, err := change{Files: dozens("pkg/arm/a", "pkg/arm/b")}.Send(ctx, arm)
 		check(t, err)
 		for _, outside := range []change{
 			{Files: files{"index": "mine"}},
@@ -233,14 +233,14 @@ func TestCredentialsAreHeldToTheirGrants(t *testing.T) {
 
 func TestDeletingOverHalfNeedsTheFlag(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		base, client := c.Publish(files{"a": "1", "b": "2", "c": "3", "d/e": "4", "d/f": "5"}), c.Client(c.AdminKey)
+		base, client := c.Publish(dozens("a", "b", "c", "d/e", "d/f", "g")), c.Client(c.AdminKey)
 		for _, d := range []struct {
 			scope control.Path
 			paths []string
 			want  error
 		}{
 			{"", []string{"a"}, nil},
-			{"", []string{"d"}, nil}, // three of six
+			{"", []string{"a", "b", "c"}, nil}, // half
 			{"", []string{"a", "d"}, control.ErrMassDelete},
 			{"d", []string{"d/e"}, nil},
 			{"d", []string{"d/e", "d/f"}, control.ErrMassDelete},
@@ -335,7 +335,7 @@ func TestAStalledPublisherHoldsUpNobody(t *testing.T) {
 
 func TestOverlappingPrefixesDoNotWeakenTheMassDeleteGuard(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"a/b/1": "1", "a/b/2": "2", "a/b/3": "3", "a/b/4": "4"})
+		c.Publish(dozens("a/b"))
 		client := c.Client(c.Grant(credential.Publisher, "p", "a/b", "a", "a"))
 		_, err := change{Request: request{Overwrite: true}, Delete: []string{"a/b"}}.Send(t.Context(), client)
 		wantError(t, err, control.ErrMassDelete)

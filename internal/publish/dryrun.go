@@ -25,8 +25,14 @@ func (p *Publisher) dryRun(ctx context.Context, ticket control.Ticket, d *draft)
 		return err
 	}
 	if outcome.Repeated { // its id has landed, so it would change nothing
-		return p.Report(control.Outcome{Version: outcome.Version, Repeated: true})
+		return p.Report(control.Outcome{Version: outcome.Version, Repeated: true, FetchBytes: new(uint64)})
 	}
+	if d.request.FromStage.Name != "" {
+		if err := d.estimate.addUnread(ctx, effects.Changes("")); err != nil {
+			return err
+		}
+	}
+	outcome.FetchBytes = new(d.estimate.bytes.Load())
 	if err := p.Preview(effects.Changes("")); err != nil {
 		return err
 	}
@@ -36,26 +42,30 @@ func (p *Publisher) dryRun(ctx context.Context, ticket control.Ticket, d *draft)
 // maxDates keeps the dates of each kind of file within 1 MB of a request.
 const maxDates = 10_000
 
-// indexDates is the sink of a dry run. That uploads nothing, so it tells the origin the dates that would be read from its files.
-type indexDates struct {
+// A dryRunSink feeds an [estimate].
+type dryRunSink struct {
 	manifest.Sink
+	dates *indexDates
+}
 
+// indexDates are those that the origin would read from a dry run's files, which aren't uploaded.
+type indexDates struct {
 	mu     sync.Mutex
 	bySum  map[object.ID]control.IndexDate
 	counts map[bool]int // by [control.IndexDate.Release], so that mail and patches crowd out no index
 }
 
 func newIndexDates() *indexDates {
-	return &indexDates{Sink: manifest.Discard, bySum: map[object.ID]control.IndexDate{}, counts: map[bool]int{}}
+	return &indexDates{bySum: map[object.ID]control.IndexDate{}, counts: map[bool]int{}}
 }
 
 // note builds one file, and keeps its date if it has one.
-func (x *indexDates) note(build func(manifest.Sink) (manifest.Entry, error)) (manifest.Entry, error) {
+func (x *indexDates) note(build func(manifest.Sink) (manifest.Entry, error), into manifest.Sink) (manifest.Entry, error) {
 	var first sync.Once
 	var date *control.IndexDate
 	file, err := build(manifest.PutFunc(func(o object.Object) error {
 		first.Do(func() { date = control.ParseIndexDate(o.Plain) })
-		return nil
+		return into.Put(o)
 	}))
 	if err != nil {
 		return file, err

@@ -55,6 +55,7 @@ type Origin interface {
 	KeepOpen(ctx context.Context, request string)
 	OnSilence(func())
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
+	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
@@ -139,7 +140,8 @@ type draft struct {
 	request control.Request
 	edits   *workcopy.Edits
 	// newSink makes a place for the objects that one goroutine reads.
-	newSink func() manifest.Sink
+	newSink  func() manifest.Sink
+	estimate *estimate // in a dry run
 	// deletesListed says that the edits delete listed paths of which no record knows.
 	deletesListed bool
 	// exclusionsChanged is for [control.Exclusions].
@@ -255,8 +257,13 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 		if p.Request.DryRun {
 			dates := newIndexDates()
 			d.request.Intent.Dates = dates.bySum
-			d.newSink = func() manifest.Sink { return dates }
-			return p.fill(ctx, from, d, begin)
+			var counting *uploader
+			d.estimate, counting = p.newEstimate(ctx, work, begin)
+			d.newSink = func() manifest.Sink { return dryRunSink{counting.newBatcher(), dates} }
+			if err := p.fill(ctx, from, d, begin); err != nil {
+				return err
+			}
+			return counting.flush()
 		}
 		save := func() error {
 			ticket, err := begin()

@@ -30,8 +30,8 @@ func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (m
 		}
 		return buildPublic(path, content, sink)
 	}
-	if dates, dryRun := sink.(*indexDates); dryRun {
-		return dates.note(build)
+	if s, dryRun := sink.(dryRunSink); dryRun {
+		return s.dates.note(build, s.Sink)
 	}
 	return build(sink)
 }

@@ -165,10 +165,10 @@ func exists(path string) bool {
 }
 
 // GuardMassDelete refuses edits that delete over half of the recorded files
-// and symlinks. It reads no more of the record than twice what they delete.
-func (c *Copy) GuardMassDelete(edits *Edits) error {
+// and symlinks, and more than unguarded. It reads no more of the record than twice what they delete.
+func (c *Copy) GuardMassDelete(edits *Edits, unguarded uint64) error {
 	deleted := edits.deleted.Load() - edits.renames.Count()
-	if deleted == 0 {
+	if deleted <= unguarded {
 		return nil
 	}
 	rec, err := readRecord(c.file(recordName))

@@ -226,7 +226,7 @@ func TestMassDeleteIsOverHalf(t *testing.T) {
 		check(t, os.RemoveAll(step.remove))
 		edits, err := scan(t, c, Scan{})
 		check(t, err)
-		if err := c.GuardMassDelete(edits); !errors.Is(err, step.want) {
+		if err := c.GuardMassDelete(edits, 0); !errors.Is(err, step.want) {
 			t.Errorf("without %s: got %v", step.remove, err)
 		}
 	}

@@ -30,6 +30,8 @@ type Changes = iter.Seq2[manifest.Change, error]
 type Request struct {
 	control.Request
 	Grant control.Grant
+	// Unguarded is the largest deletion that is never a mass delete.
+	Unguarded control.Deletion
 	// BaseTree is the tree of version Base, or nil if there is none.
 	BaseTree *object.ID
 	// Changes starts from the first change at each call.

@@ -11,12 +11,12 @@ import (
 )
 
 // noMassDelete refuses a publish that deletes over half of the entries that it
-// covers, or of the files. Entries alone would let folders that stay outweigh files that go.
+// covers, or of the files, unless that is a handful. Entries alone would let folders that stay outweigh files that go.
 func noMassDelete(t *trial) rule {
 	if t.AllowMassDelete || t.Undoes != "" { // a revert names what it undoes, so it is no accident
 		return rule{}
 	}
-	g := massDeleteGuard{head: t.before, covers: covered(t.Grant, t.Scope)}
+	g := massDeleteGuard{head: t.before, covers: covered(t.Grant, t.Scope), ignored: t.Unguarded}
 	var renames control.HashRenames
 	return rule{
 		ownOnly: true,
@@ -37,16 +37,17 @@ func noMassDelete(t *trial) rule {
 			if !shrunk {
 				return nil
 			}
-			later := massDeleteGuard{head: m.to, count: m.count, covers: g.covers, files: g.files}
+			later := massDeleteGuard{head: m.to, count: m.count, covers: g.covers, ignored: g.ignored, files: g.files}
 			return later.check(ctx, t.result.Deleted, renames.Count())
 		},
 	}
 }
 
 type massDeleteGuard struct {
-	head   manifest.Tree
-	count  uint64 // of the head's entries
-	covers []control.Path
+	head    manifest.Tree
+	count   uint64 // of the head's entries
+	covers  []control.Path
+	ignored control.Deletion
 
 	files uint64 // deleted so far, symlinks included
 }
@@ -87,7 +88,7 @@ func (g *massDeleteGuard) shrinks(ctx context.Context, m move) (bool, error) {
 func (g *massDeleteGuard) check(ctx context.Context, entries, excused uint64) error {
 	entries -= excused
 	files := g.files - excused
-	if entries == 0 {
+	if (control.Deletion{Files: files, Entries: entries}).Within(g.ignored) {
 		return nil
 	}
 	var coveredEntries, coveredFiles uint64
