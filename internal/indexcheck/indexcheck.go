@@ -96,7 +96,6 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	defer t.root.Close()
 	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}}
 	c.hashers.SetLimit(workcopy.Workers())
 	err = c.walk(".")

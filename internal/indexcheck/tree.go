@@ -45,8 +45,8 @@ var (
 // A tree is a folder as it would be published.
 type tree struct {
 	dir      string
-	root     *os.Root
 	excluded *pathlist.Filter
+	folders  map[string]bool // that are known to be published, and no symlinks
 }
 
 func openTree(dir string, exclude *pathlist.Rules) (*tree, error) {
@@ -54,11 +54,10 @@ func openTree(dir string, exclude *pathlist.Rules) (*tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil, fail.As(fail.ErrUsage, "%w", err)
+	if _, err := os.Stat(dir + "/."); err != nil {
+		return nil, fail.As(fail.ErrUsage, "%q is not a folder: %w", dir, errors.Unwrap(err))
 	}
-	return &tree{dir: dir, root: root, excluded: workcopy.Filter(dir, exclude)}, nil
+	return &tree{dir: dir, excluded: workcopy.Filter(dir, exclude), folders: map[string]bool{".": true}}, nil
 }
 
 func isInside(name string) bool {
@@ -90,6 +89,10 @@ func (t *tree) resolve(name string) (string, error) {
 		if !isInside(next) {
 			return "", errOutside
 		}
+		if t.folders[next] {
+			at, mode = next, fs.ModeDir
+			continue
+		}
 		info, err := os.Lstat(filepath.Join(t.dir, next))
 		if err != nil {
 			return "", err
@@ -99,9 +102,12 @@ func (t *tree) resolve(name string) (string, error) {
 		}
 		if mode = info.Mode(); mode.Type() != fs.ModeSymlink {
 			at = next
+			if mode.IsDir() {
+				t.folders[next] = true
+			}
 			continue
 		}
-		target, err := t.root.Readlink(next)
+		target, err := os.Readlink(filepath.Join(t.dir, next))
 		links++
 		switch {
 		case err != nil:
@@ -120,9 +126,6 @@ func (t *tree) resolve(name string) (string, error) {
 }
 
 func (t *tree) checkPublished(name string, isDir bool) error {
-	if name == "." {
-		return nil
-	}
 	excluded, err := t.excluded.Excludes(name, isDir)
 	if err != nil {
 		return err
@@ -138,7 +141,7 @@ func (t *tree) open(name string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.root.Open(real)
+	return os.Open(filepath.Join(t.dir, real))
 }
 
 // has reports whether anything is at a path, be it wrong.

@@ -82,3 +82,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Versions take {{ $value | humanizeDuration }} to reach half of the mirrors"
+
+  - name: slipway-publishing # for whoever runs the jobs that publish
+    rules:
+      - alert: SlipwayNothingPublished
+        expr: min(slipway_origin_last_publish_age_seconds) > 6 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last publish was {{ $value | humanizeDuration }} ago"
+      - alert: SlipwayPublishesRefused
+        expr: sum by (reason) (increase(slipway_origin_refusals_total{reason!="conflict"}[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The origin has refused a publish: {{ $labels.reason }}"
+      - alert: SlipwayPublishesConflict
+        # Some conflicts are normal, since a job that meets one tries again.
+        expr: sum(increase(slipway_origin_refusals_total{reason="conflict"}[30m])) > sum(increase(slipway_origin_publishes_total[30m]))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Most publishes end in a conflict"
+      - alert: SlipwayStageForgotten
+        expr: min(slipway_origin_oldest_staged_seconds) > 14 * 86400
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "A change has been staged for {{ $value | humanizeDuration }}"
