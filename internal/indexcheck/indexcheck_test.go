@@ -8,17 +8,17 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testindex"
+	"github.com/harborline/slipway/internal/testnet"
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
 // Package e2e has the tests with the real tools' indexes.
 
-func write(t *testing.T, dir string, files map[string]string) string {
+func write(dir string, files map[string]string) string {
 	for name, content := range files {
 		name = filepath.Join(dir, name)
 		testrepo.Must(name, errors.Join(os.MkdirAll(filepath.Dir(name), 0o755), os.WriteFile(name, []byte(content), 0o644)))
@@ -48,7 +48,7 @@ func TestOddIndexesAreProblems(t *testing.T) {
 		"it names no primary list":    {"repodata/repomd.xml": "<repomd/>"},
 		"it is empty":                 {"core.db.tar.gz": ""},
 	} {
-		report, err := Check(t.Context(), write(t, t.TempDir(), files), Options{})
+		report, err := Check(t.Context(), write(t.TempDir(), files), Options{})
 		if !errors.Is(err, fail.ErrCorrupt) || !strings.Contains(strings.Join(report.Problems, "\n"), says) {
 			t.Errorf("got %q, %v; want a problem that says %s", report.Problems, err, says)
 		}
@@ -56,12 +56,12 @@ func TestOddIndexesAreProblems(t *testing.T) {
 }
 
 func TestOnlyAFileThatHasPassedAndNotChangedGoesUnread(t *testing.T) {
-	dir := write(t, t.TempDir(), map[string]string{"Packages": stanzaFor("a", "one") + stanzaFor("caf\xe9", "two"), "a": "one", "caf\xe9": "two"})
+	dir := write(t.TempDir(), map[string]string{"Packages": stanzaFor("a", "one") + stanzaFor("caf\xe9", "two"), "a": "one", "caf\xe9": "two"})
 	written := time.Now()
 	o := Options{CacheDir: t.TempDir()}
 	wantAt := func(now time.Time, hashed, problems int) {
 		t.Helper()
-		synctest.Test(t, func(t *testing.T) {
+		testnet.Bubble(t, func(t *testing.T) {
 			time.Sleep(time.Until(now))
 			if report, err := Check(t.Context(), dir, o); report.Hashed != hashed || report.ProblemCount != problems {
 				t.Errorf("got %+v, %v; want %d hashed and %d problems", report, err, hashed, problems)
@@ -80,12 +80,12 @@ func TestOnlyAFileThatHasPassedAndNotChangedGoesUnread(t *testing.T) {
 		return testrepo.Must(stateOf(file))
 	}
 	for before := stat(); stat().changed == before.changed; { // an edit that keeps the size and the modification time
-		write(t, dir, map[string]string{"a": "owe"})
+		write(dir, map[string]string{"a": "owe"})
 		testrepo.Must(a, os.Chtimes(a, time.Time{}, time.Unix(0, before.modified)))
 	}
 	wantAt(later, 1, 1)
 	wantAt(later, 1, 1)
-	write(t, dir, map[string]string{"Packages": stanzaFor("caf\xe9", "owt")})
+	write(dir, map[string]string{"Packages": stanzaFor("caf\xe9", "owt")})
 	wantAt(later, 1, 1)
 }
 
@@ -95,7 +95,7 @@ func FuzzIndexes(f *testing.F) {
 	f.Add(`<repomd><data type="primary"><checksum type="sha">0</checksum><location href="repodata/repomd.xml"/><size>1</size></data></repomd>`)
 	f.Add("%FILENAME%\na\n\n%CSIZE%\n1\n\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		dir := write(t, t.TempDir(), map[string]string{"Packages": text, "dists/s/Release": text, "repodata/repomd.xml": text, "core.db.tar": text, "a": "x"})
+		dir := write(t.TempDir(), map[string]string{"Packages": text, "dists/s/Release": text, "repodata/repomd.xml": text, "core.db.tar": text, "a": "x"})
 		if report, err := Check(t.Context(), dir, Options{}); (err == nil) != (report.ProblemCount == 0) {
 			t.Errorf("got %+v, %v", report, err)
 		}

@@ -13,12 +13,12 @@ import (
 
 // readPacman checks the packages of a database: a tar with a file "desc" for each. They lie beside it.
 func readPacman(c *checker, index string) error {
-	real, err := c.tree.resolve(index)
+	resolved, err := c.tree.resolve(index)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("it is a symlink that leads nowhere")
 	}
 	// Other programs' files end in .db too.
-	namedAsTar := path.Ext(withoutCompression(real)) == ".tar"
+	namedAsTar := path.Ext(withoutCompression(resolved)) == ".tar"
 	return c.read(index, func(in *records) error {
 		buffered := bufio.NewReader(in)
 		start, err := buffered.Peek(512)

@@ -137,11 +137,11 @@ func (t *tree) checkPublished(name string, isDir bool) error {
 }
 
 func (t *tree) open(name string) (*os.File, error) {
-	real, err := t.resolve(name)
+	resolved, err := t.resolve(name)
 	if err != nil {
 		return nil, err
 	}
-	return os.Open(filepath.Join(t.dir, real))
+	return os.Open(filepath.Join(t.dir, resolved))
 }
 
 // has reports whether anything is at a path, be it wrong.
