@@ -50,8 +50,21 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 	if !found.Exists() || found.Refs > 0 {
 		return false
 	}
-	suspect := wh.options.TakesUploads || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
+	suspect := wh.options.TakesUploads || wh.awaitsSuspects() || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
 	return suspect && wh.entries.isUnneeded(found.Item)
+}
+
+// awaitsSuspects reports whether a chunk list is missed, and the erasure has yet to say which packs are suspect. It needs mu.
+func (wh *withholder) awaitsSuspects() bool {
+	if _, hasVersion := wh.refs.Newest(); !hasVersion { // as in searchDeadSpace
+		return false
+	}
+	for file := range wh.entries.remnants.unlisted {
+		if shredded, begun := wh.entries.erasure.files[file]; wh.entries.overcounted[file] > 0 || (begun && !shredded) {
+			return true
+		}
+	}
+	return wh.entries.erasure.partsUnknown
 }
 
 // Complied reports whether the disk is known to hold nothing of the files against which orders are

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -86,12 +87,30 @@ func TestChunksWithoutTheirListArePendingUntilTheTransferEnds(t *testing.T) {
 	s := open(t, options)
 	publish(t, s, 1, release(t, 1))
 	check(t, errors.Join(s.Lease("sync"), putAll(s, &tree{objects: chunks})))
-	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Close()))
+	check(t, s.Withdraw([]trust.Order{orderAgainst(t, file)}))
+	wantPending(t, s, chunks...)
+	check(t, s.Collect(ctx))
+	wantPending(t, s, chunks...)
+	check(t, errors.Join(s.Erase(ctx), s.Close()))
 	s = open(t, options)
 	defer kill(s)
 	wantPending(t, s, chunks...)
 	check(t, errors.Join(s.Release("sync"), s.Collect(ctx)))
 	wantComplied(t, s, file)
+}
+
+func TestAMirrorThatHasTheChunkListGoesOnRelaying(t *testing.T) {
+	t.Parallel()
+	s, file, arriving := open(t, onePack()), noise(7, 300_000), object.New(noise(8, 3000))
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": file}))
+	check(t, errors.Join(s.Lease("sync"), s.Put(arriving)))
+	withdraw := func(context.Context) error { return s.Withdraw([]trust.Order{orderAgainst(t, file)}) }
+	for i, step := range []func(context.Context) error{withdraw, s.Collect, s.Erase} {
+		if check(t, step(ctx)); s.MayBeWithdrawn(arriving.ID) {
+			t.Errorf("after step %d, another file is withheld", i)
+		}
+	}
 }
 
 func TestAnUploadHoldsTheReportBackOnlyUntilItLands(t *testing.T) {

@@ -29,6 +29,8 @@ type remnants struct {
 	orders  withdrawals        // the last that were given, even if they couldn't be saved
 	watched map[object.ID]bool // the entries that the last search read
 	changes int
+	// unlisted has the files of which the last search missed a chunk list.
+	unlisted map[object.ID]bool
 }
 
 func (r *remnants) invalidate() {
@@ -68,6 +70,7 @@ type remnantSearch struct {
 	taken      map[object.ID]int64
 	found      map[object.ID]bool
 	failed     bool // a read did, and may not next time
+	missedList bool
 }
 
 func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
@@ -82,16 +85,21 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	wh.entries.mu.Unlock()
 
 	search := remnantSearch{withholder: wh, taken: map[object.ID]int64{}, found: map[object.ID]bool{}}
+	unlisted := map[object.ID]bool{}
 	for file, w := range orders {
 		if w.Lifted {
 			continue
 		}
+		search.missedList = false
 		var counts int64
 		if uncensused[file] {
 			counts = math.MaxUint32 // for all that is known, each is from one of the file's own entries
 		}
 		for _, ref := range w.content(file) {
 			search.take(ref, counts)
+		}
+		if search.missedList {
+			unlisted[file] = true
 		}
 	}
 	wh.dropOwnCarriers(carriers)
@@ -104,6 +112,7 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()
+	wh.entries.remnants.unlisted = unlisted
 	if wh.entries.remnants.changes != began || search.failed {
 		return search.found, false
 	}
@@ -141,6 +150,7 @@ func (r *remnantSearch) take(ref manifest.Ref, counts int64) {
 		return
 	}
 	r.taken[ref.ID] += counts
+	r.missedList = r.missedList || (ref.Node && !readable(stored.Entry))
 	if !stored.Exists() || r.found[ref.ID] || r.taken[ref.ID] < int64(stored.Refs) {
 		return
 	}
