@@ -39,6 +39,7 @@ type stageModel struct {
 	public   map[string]bool // the contents that a version or a spreading stage has had
 	erased   map[string]bool
 	granted  int
+	mendAt   time.Time // when the last full disk gets room again
 	outcomes map[string]int
 }
 
@@ -137,7 +138,7 @@ func (m *stageModel) send(ch change, by *control.Client) (outcome control.Outcom
 		time.Sleep(time.Duration(m.random.IntN(100)) * time.Millisecond)
 		full := diskOf(leader).noNewPacks.Swap(false) // a stop, unlike a kill, flushes the store and reports a full disk
 		leader.Stop()
-		diskOf(leader).noNewPacks.Store(full)
+		diskOf(leader).noNewPacks.Store(full && time.Now().Before(m.mendAt))
 		leader.Start()
 		leader.AwaitVersion(m.version)
 	}
@@ -312,13 +313,15 @@ func (m *stageModel) wipe() {
 	n.Start()
 }
 
-// fillDisk has one node's disk full for a step.
+// fillDisk has one node's disk full for a step, or for 10 s if the step must wait for it.
 func (m *stageModel) fillDisk() {
 	d := diskOf(pick(m, m.c.Nodes...))
 	d.noNewPacks.Store(true)
-	mended := time.AfterFunc(10*time.Second, func() { d.noNewPacks.Store(false) })
+	m.mendAt = time.Now().Add(10 * time.Second)
+	mending := time.AfterFunc(time.Until(m.mendAt), func() { d.noNewPacks.Store(false) })
 	pick(m, m.add, m.land)()
-	mended.Reset(0)
+	mending.Stop()
+	d.noNewPacks.Store(false)
 	m.expire() // a disk that has failed counts as full for a while, and two such refuse any publish
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -77,9 +78,14 @@ func (s *succession) onUploadError(ctx context.Context, upload string, err error
 	s.disk.NoteUploadFailure()
 	_, received := s.leases.Charged(upload)
 	s.leases.Evict(upload)
+	absent := s.absentVoters() // before the poll, which one that comes up meanwhile would miss
 	// So an upload that fits nowhere is refused, and deposes nobody.
 	if s.stepDown(ctx, err, roomFor(received)) {
 		return s.gateway.redirect(err)
+	}
+	// Those may only be restarting, and then the lead will move.
+	if absent = max(absent, s.absentVoters()); absent > 0 && s.poll(ctx, reviewTimeout, max(0, s.members.Majority()-absent), roomFor(received)) {
+		return &control.RetryError{Reason: fmt.Sprintf("too few origin nodes can store it; node %d: %v", s.members.Self, err)}
 	}
 	needed := s.members.Majority()
 	if !s.isFull() {
@@ -89,6 +95,15 @@ func (s *succession) onUploadError(ctx context.Context, upload string, err error
 		return fail.As(fail.ErrUnavailable, "too few origin nodes can store it; node %d: %v", s.members.Self, err)
 	}
 	return err
+}
+
+func (s *succession) absentVoters() (count int) {
+	for _, m := range s.raft.Status().Members {
+		if m.Voter && !m.Proven {
+			count++
+		}
+	}
+	return count
 }
 
 // stepDown gives up the lead if a majority, without this node, say that they would

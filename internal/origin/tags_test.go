@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -116,4 +118,20 @@ func TestMovesAndTagsUnderLoadSurviveLeaders(t *testing.T) {
 		t.Error("no move landed")
 	}
 	t.Logf("%d files, %d tags", len(added), len(tagged))
+}
+
+func TestANodeThatHasYetToShowATagDoesNotDenyIt(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		client, patient := c.Client(c.AdminKey), follower(c)
+		c.Publish(files{"f": "one"})
+		patient.AwaitVersion(1)
+		time.Sleep(5 * time.Second)
+		diskOf(patient).onWrite(func() error { return syscall.ENOSPC })
+		defer diskOf(patient).mend()
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey)) // whose key list it must save before it shows the next checkpoint
+		testrepo.Must(client.Tag(t.Context(), testrepo.Must(client.Begin(t.Context())), control.Tagging{Name: "new", Version: 1}))
+		if status, body := get(patient.URL + "/v/new/f"); status == http.StatusNotFound {
+			t.Errorf("it says: %s", body)
+		}
+	})
 }
