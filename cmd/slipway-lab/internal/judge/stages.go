@@ -103,6 +103,11 @@ func (t *trial) checkStages() {
 			}
 		case act.Verb == history.Get && (act.Outcome == history.OK || act.Outcome == history.NotFound):
 			t.checkStageRead(act)
+		case act.Verb == history.Get && act.Outcome == history.Conflict:
+			during := func(p history.Publish) bool { return p.Start <= act.End && act.Start <= p.End }
+			if t.landedThrough(act.Stage, during) == 0 {
+				t.fail(act.End, Stages, "a read of stage %s was refused, though no landing overtook it: %s", act.Stage, act.Error)
+			}
 		case act.Outcome != history.OK:
 			t.fail(act.End, ClearErrors, "%s of stage %s ended with %s: %s", act.Verb, act.Stage, act.Outcome, act.Error)
 		case act.Verb == history.Add:

@@ -78,6 +78,8 @@ func TestStages(t *testing.T) {
 		{"a path before its landing", judge.OneVersion, func(s *story) { s.read(3.5, "m", named, 3, ok, files{"x": "x1"}) }},
 		{"a later revision landed too", judge.RightBytes, func(s *story) { s.read(5, "m", named, 4, ok, files{"z": "z1"}) }},
 		{"a later revision lost", judge.Saved, func(s *story) { s.stage(5, history.Get, 0, nil).Outcome = history.NotFound }},
+		{"a read that a landing overtakes", "", func(s *story) { s.stage(4, history.Get, 0, nil).Outcome = history.Conflict }},
+		{"a read refused for no landing", judge.Stages, func(s *story) { s.stage(5, history.Get, 0, nil).Outcome = history.Conflict }},
 		{"a stale read", judge.Saved, func(s *story) { s.stage(3.5, history.Get, 2, files{"x": "x1", "y": "y1"}) }},
 		{"landed and still staged", judge.Stages, func(s *story) { s.stage(5, history.Get, 3, files{"y": "y1", "z": "z1"}) }},
 		{"landed twice", judge.Stages, func(s *story) { s.landStage(5, "lab/5.1", 2, 5) }},

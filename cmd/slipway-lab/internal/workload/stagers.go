@@ -76,7 +76,7 @@ func (a *actor) release(ctx context.Context) {
 		if !mishaps[a.IntN(len(mishaps))](ctx, stage) {
 			continue
 		}
-		// Its base may expire meanwhile. With the others gone, the judge would take the pause for a stall.
+		// Its base may expire meanwhile.
 		for pauses := []int{0, 10, 40}[a.IntN(3)]; pauses > 0 && a.carryOn(ctx, 100*time.Millisecond); {
 			pauses--
 		}

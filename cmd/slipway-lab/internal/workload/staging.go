@@ -108,9 +108,10 @@ func (a *actor) getStage(ctx context.Context, stage string) history.StageAct {
 			a.collect(&read, filepath.Join(dir, a.Recorder.Folder), "")
 		}
 		_ = os.RemoveAll(dir)
-		overtaken := v.outcome == history.Conflict // by a landing, and told to read again
-		if (v.decided() && !overtaken) || !a.rest(ctx, 100*time.Millisecond) {
-			act := v.of(history.StageAct{Stage: stage, Verb: history.Get, Files: read.Files, Revision: number(v.output)})
+		act := v.of(history.StageAct{Stage: stage, Verb: history.Get, Files: read.Files, Revision: number(v.output)})
+		if v.outcome == history.Conflict { // it is told to read again, and the judge wants the landing that overtook it
+			a.Recorder.StageAct(act)
+		} else if v.decided() || !a.rest(ctx, 100*time.Millisecond) {
 			a.Recorder.StageAct(act)
 			return act
 		}

@@ -127,7 +127,29 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 // Finish lets the publishers settle their changes, reads the newest version in
 // full from each of the servers, and stops.
 func (w *Workload) Finish(ctx context.Context, servers []string) {
-	w.finish(ctx, func(ctx context.Context) { w.audit(ctx, servers) })
+	var last sync.WaitGroup
+	othersDone := make(chan struct{})
+	last.Go(func() { w.publishMeanwhile(ctx, othersDone) })
+	w.finish(ctx, func(ctx context.Context) {
+		close(othersDone)
+		last.Wait()
+		w.audit(ctx, servers)
+	})
+}
+
+// publishMeanwhile keeps publishing until the others are done. One of them may long wait for
+// a takedown before its last publish, and the judge takes any time without one for a stall.
+func (w *Workload) publishMeanwhile(ctx context.Context, done <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, w.Settle)
+	defer cancel()
+	for a := w.actor("last publisher"); ctx.Err() == nil; {
+		select {
+		case <-done:
+			return
+		case <-time.After(publishEvery):
+			a.publishLasting(ctx, tree{fmt.Sprint("last/", a.serial.Add(1)): noise(a.Rand, 100)})
+		}
+	}
 }
 
 func (w *Workload) finish(ctx context.Context, audit func(context.Context)) {
