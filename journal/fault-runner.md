@@ -164,6 +164,16 @@ Seeds 1 to 4 each, with five mirrors. `forget-the-id` got by all four until the 
 
 With the caching proxies, seeds 1 and 2 each caught `mix-versions`, `trust-the-disk`, `expire-early`, `acknowledge-early`, and the new `never-modified` and `cut-the-frame`.
 
+With `--stages`, seed 1 caught each of `drop-later-revisions` (saved), `land-revoked` (a stage lands whole and once), `break-embargo` (embargo) and `move-tags` (a tag keeps one version).
+
+## A stall with nobody publishing
+
+With `--stages`, seeds 6 and 13 decided no publish for 6.2 and 5.4 s. Those histories were not kept. Seed 6 failed again, with 5.1 s, and no publish was under way in that gap: the run was over, and the steady publishers had stopped.
+Two releasers and the lifter were still in `takedown`, which waits for servers to erase, and each published once more afterwards. The judge takes any time between two publishes for a stall.
+
+To count only the time in which a publish is under way would miss a stalled `pin`. So the judge is as it was, and one more publisher goes on until the others are done. The longest waits were then 2.2 and 3.0 s, in one run of each seed.
+Seed 13 had also passed the one run before that, so its cause is inferred.
+
 ## Two failures in 200 fresh seeds
 
 Seeds 2001 to 2200 passed on `d8aecc6`. One unrelated fix later, seeds 3001 to 3200 failed twice on `bb66be6`, so a clean run of 200 bounds a rate and no more.

@@ -18,4 +18,4 @@ The last was at first taken for the whole cause, since the times fitted. The nex
 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
-**Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That wasn't traced either, and may have another cause.
+**Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That was [the runner's mistake](../fault-runner.md#a-stall-with-nobody-publishing).
