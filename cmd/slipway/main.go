@@ -31,7 +31,7 @@ func register(command func() *cobra.Command) { commands = append(commands, comma
 
 // servers are the commands that outlive a closed terminal, the reader of their log, and
 // the SIGHUP that log rotation sends out of habit.
-var servers = []string{"origin", "mirror", "mount", "cache"}
+var servers = []string{"origin", "mirror", "mount", "cache", "redirector"}
 
 func main() { os.Exit(run(os.Args[1:])) }
 

@@ -17,8 +17,12 @@ func addServingFlags(flags *pflag.FlagSet) {
 
 // addPortFlags adds those that a cache has too.
 func addPortFlags(flags *pflag.FlagSet) {
-	flags.StringArray("trusted-proxy", nil, "believe X-Forwarded-For from this `address` or range, as well as from loopback")
+	addProxyFlag(flags)
 	flags.String("access-log", "", "append a line for each request to this `file`, or - for standard output")
+}
+
+func addProxyFlag(flags *pflag.FlagSet) {
+	flags.StringArray("trusted-proxy", nil, "believe X-Forwarded-For from this `address` or range, as well as from loopback")
 }
 
 // applyServingFlags replaces the settings for which flags were given.

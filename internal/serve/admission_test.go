@@ -101,7 +101,7 @@ func TestOnlyTrustedProxiesAreBelieved(t *testing.T) {
 		{"127.0.0.1:5", "198.51.100.1, unknown", "127.0.0.1"},
 	} {
 		r := &http.Request{RemoteAddr: c.peer, Header: http.Header{"X-Forwarded-For": {c.forwarded}}}
-		if got := s.clientAddress(r).String(); got != c.want {
+		if got := s.ClientAddress(r).String(); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}
 	}

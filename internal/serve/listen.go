@@ -58,7 +58,7 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 
 // admit finds room for a request, or refuses it.
 func (s *Server) admit(w *reply, r *http.Request, class uplink.Class) error {
-	if w.conn != nil && !w.conn.Admit(r, w.client, class, s.isProxy(conns.AddressOf(r.RemoteAddr))) {
+	if w.conn != nil && !w.conn.Admit(r, w.client, class, s.IsProxy(conns.AddressOf(r.RemoteAddr))) {
 		w.last = true
 		return errBusy
 	}

@@ -273,7 +273,7 @@ func (rt *route) classFor(r *http.Request) uplink.Class {
 // ServeHTTP answers one request.
 func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	rt, rest := s.route(r.URL.Path)
-	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.clientAddress(r), conn: conns.Of(r.Context())}
+	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.ClientAddress(r), conn: conns.Of(r.Context())}
 	if s.public != nil {
 		w.replication = s.public.port.Link
 	}

@@ -35,18 +35,19 @@ type size struct {
 	scale int64
 }
 
-func openFileLimit() int {
+// OpenFileLimit is how many files the process may have open.
+func OpenFileLimit() int {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
 	return int(min(files.Cur, math.MaxInt32))
 }
 
 // OpenPacks is how many files a mirror's Server leaves for its store's packs.
-func OpenPacks() int { return openPacks(openFileLimit()) }
+func OpenPacks() int { return openPacks(OpenFileLimit()) }
 
 func openPacks(files int) int { return min(max(files/80, 96), 8192) }
 
-func sizeFor(c Config) size { return sizeWithin(c, openFileLimit()) }
+func sizeFor(c Config) size { return sizeWithin(c, OpenFileLimit()) }
 
 func sizeWithin(c Config, files int) size {
 	usual := DefaultMemory

@@ -221,11 +221,16 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 	return 0, nil
 }
 
-// checkResume refuses a request that resumes a file without saying which content it
-// began with, when any retained version has other content at that path.
-func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
+// ResumesBlindly reports whether a request resumes a file without saying which content it began with.
+func ResumesBlindly(r *http.Request) bool {
 	span := r.Header.Get("Range")
-	if span == "" || (strings.HasPrefix(span, "bytes=0-") && !strings.Contains(span, ",")) || r.Header["If-Range"] != nil || r.Header["If-Match"] != nil {
+	fromStart := span == "" || (strings.HasPrefix(span, "bytes=0-") && !strings.Contains(span, ","))
+	return !fromStart && r.Header["If-Range"] == nil && r.Header["If-Match"] == nil
+}
+
+// checkResume refuses a blind resume when any retained version has other content at that path.
+func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
+	if !ResumesBlindly(r) {
 		return nil
 	}
 	file, err := s.entryIn(r.Context(), root.Version, path)

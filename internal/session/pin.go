@@ -31,6 +31,7 @@ type offer struct {
 	root      trust.SignedRoot
 	heartbeat trust.Heartbeat // zero if it had none that verifies
 	lists     []listOffer
+	takedowns uint64 // the serial that the server claims
 }
 
 // newestAt is the last moment at which the root is proven to have been the
@@ -253,7 +254,7 @@ func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offe
 		return offer{}, err
 	}
 	heartbeat, _ := r.state.chain().OpenHeartbeat(head.Heartbeat) // without one, the offer is merely stale
-	return offer{root, heartbeat, []listOffer{{c, head.MirrorsAt}}}, nil
+	return offer{root, heartbeat, []listOffer{{c, head.MirrorsAt}}, head.Takedowns}, nil
 }
 
 // At opens a session on the version named, which may be below the floor. It

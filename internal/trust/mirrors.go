@@ -15,19 +15,24 @@ func ParseMirrors(note []byte) (MirrorList, error) {
 	return list, nil
 }
 
+// Weight is a mirror's share of the readers.
+func (m Mirror) Weight() float64 {
+	const unmeasured = 10e6 / 8
+	return cmp.Or(float64(m.Uplink), unmeasured)
+}
+
 // Shuffle returns the mirrors in a random order, with those that were keeping up
 // before the others. A mirror's chance to come early is in proportion to its
 // uplink, so readers who each shuffle the list load the mirrors evenly. exp
 // gives exponentially distributed numbers.
 func Shuffle(mirrors []Mirror, exp func() float64) []Mirror {
-	const unmeasured = 10e6 / 8
 	type ranked struct {
 		Mirror
 		key float64
 	}
 	ranking := make([]ranked, len(mirrors))
 	for i, m := range mirrors {
-		ranking[i] = ranked{m, exp() / cmp.Or(float64(m.Uplink), unmeasured)}
+		ranking[i] = ranked{m, exp() / m.Weight()}
 	}
 	slices.SortFunc(ranking, func(a, b ranked) int {
 		switch {

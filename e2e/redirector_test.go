@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
+	need(t, "curl", "wget", "aria2c")
+	s := newSite(t, time.Hour)
+	s.write("tree/iso/stable.iso", testrepo.Binary(1, 3<<20))
+	s.write("tree/iso/daily.iso", testrepo.Binary(2, 3<<20))
+	s.publish()
+	addr := testport.Addr(t, "127.0.0.4")
+	s.serve("slipway redirector --listen %s --path '*.iso' --state redirector", addr)
+	s.env = append(s.env, "LINK=http://"+addr+"/iso")
+	s.awaitOutput("/v/1/", "curl -sI $LINK/daily.iso")
+	s.sh("curl -fsL -r 0-1048575 -o begun $LINK/daily.iso")
+	s.write("tree/iso/daily.iso", testrepo.Binary(3, 3<<20))
+	s.publish()
+	s.awaitOutput("/v/2/", "curl -sI $LINK/daily.iso")
+
+	const aria2 = "aria2c --no-conf -q -c -x4 -k1M "
+	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
+		s.sh("F=daily.iso; rm -f *.iso *.aria2; %s; cmp $F tree/iso/$F", download)
+		s.sh("F=stable.iso; head -c 1048576 tree/iso/$F > $F; %s; cmp $F tree/iso/$F", download)
+		out := s.sh("F=daily.iso; cp begun $F; if %s; then cmp $F tree/iso/$F && echo fetched anew || echo spliced; fi", download)
+		if strings.Contains(out, "spliced") {
+			t.Errorf("%s: %s", download, out)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package redirector
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/serve/pages"
+)
+
+var (
+	errNoSuchFile = errors.New("no such file")
+	errChanged    = errors.New("this path has had other content")
+)
+
+// file is a path of one version that may be redirected.
+type file struct {
+	manifest.Item
+	version uint64
+	pinned  string // the URL's path on a server
+	digest  string // RFC 3230's
+
+	mu     sync.Mutex
+	search *search // nil until somebody resumes
+}
+
+// search is a look through older versions for other content at a path.
+type search struct {
+	done chan struct{}
+	err  error // set once done
+}
+
+// find returns a file of the table's version, once it is on record as served.
+func (r *Redirector) find(ctx context.Context, t *table, path string) (*file, error) {
+	if f, ok := t.files.Get(path); ok {
+		return f, nil
+	}
+	if manifest.CheckPath(path) != nil {
+		return nil, errNoSuchFile
+	}
+	if matches, _ := (&pathlist.Filter{Rules: r.paths}).Excludes(path, false); !matches { // only an ignore file can fail
+		return nil, errNoSuchFile
+	}
+	item, err := t.session.Resolve(ctx, path)
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent || (err == nil && item.Kind != manifest.File) {
+		return nil, errNoSuchFile
+	}
+	if err != nil {
+		return nil, err
+	}
+	item.Path = path // so that a symlink's name is the download's
+	if _, err := r.served.update(item, func(*servedFile) {}); err != nil {
+		return nil, err
+	}
+	f := &file{
+		Item: item, version: t.version(),
+		pinned: "/v/" + strconv.FormatUint(t.version(), 10) + "/" + pages.EscapePath(path),
+		digest: "SHA-256=" + base64.StdEncoding.EncodeToString(item.Sum[:]),
+	}
+	if earlier, ok, _ := t.files.PeekOrAdd(path, f); ok {
+		return earlier, nil
+	}
+	return f, nil
+}
+
+// checkResume returns errChanged if a download that is being resumed may have begun with other content.
+func (r *Redirector) checkResume(ctx context.Context, f *file) error {
+	f.mu.Lock()
+	s := f.search
+	if s == nil {
+		s = &search{done: make(chan struct{})}
+		f.search = s
+		go func() {
+			defer close(s.done)
+			if s.err = r.checkUnchanged(r.searching, f); s.err != nil && !errors.Is(s.err, errChanged) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.search = nil
+			}
+		}()
+	}
+	f.mu.Unlock()
+	select {
+	case <-s.done:
+		return s.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// checkUnchanged goes by the record, and by the retained versions, from which
+// another redirector may have served.
+func (r *Redirector) checkUnchanged(ctx context.Context, f *file) error {
+	record, err := r.served.update(f.Item, func(*servedFile) {})
+	if err != nil {
+		return err
+	}
+	if !record.Changed && record.Searched != f.Stamp {
+		changed, whole, err := r.searchVersions(ctx, f)
+		if err != nil {
+			return err
+		}
+		record, err = r.served.update(f.Item, func(record *servedFile) {
+			record.Changed = record.Changed || changed
+			if whole {
+				record.Searched = f.Stamp
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if record.Changed {
+		return errChanged
+	}
+	return nil
+}
+
+// searchVersions reports whether an older version has other content at a file's path, and whether it
+// saw them all. With the origin down, it stops at the first version that the mirrors lack.
+func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed, whole bool, _ error) {
+	s, err := r.reader.At(ctx, f.version)
+	if err != nil {
+		return false, false, err
+	}
+	defer s.Close()
+	var found atomic.Bool
+	var lookups errgroup.Group
+	lookups.SetLimit(16)
+	whole = true
+	for root, err := range s.History(ctx) {
+		if whole = err == nil; !whole || found.Load() {
+			break
+		}
+		lookups.Go(func() error {
+			_, entry, err := manifest.Tree{Nodes: s, Root: root.Tree}.Resolve(ctx, f.Path)
+			if entry.Kind == manifest.File && entry.Sum != f.Sum {
+				found.Store(true)
+			}
+			if errors.Is(err, fail.ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := errors.Join(lookups.Wait(), ctx.Err()); err != nil && !found.Load() {
+		return false, false, err
+	}
+	return found.Load(), whole, nil
+}
+
+// servedFiles remembers for good what each path has given, since a partial
+// download may be older than any retained version. It is a folder with a file for each path.
+type servedFiles struct {
+	dir, repository string
+	mu              sync.Mutex
+}
+
+type servedFile struct {
+	Sum     object.ID `json:"sha256"`
+	Changed bool      `json:"changed,omitempty"`
+	// Searched is the stamp of the entry for which all retained versions were searched.
+	Searched int64 `json:"searched,omitempty"`
+}
+
+// update durably notes that a path gives a file, with any further edit, and returns the record.
+func (s *servedFiles) update(file manifest.Item, edit func(*servedFile)) (servedFile, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	path := filepath.Join(s.dir, object.Sum([]byte(s.repository+"\n"+file.Path)).String())
+	var old servedFile
+	err := durable.ReadJSON(path, &old)
+	record := old
+	record.Sum = file.Sum
+	// One that can't be read may have said anything.
+	record.Changed = old.Changed || (old.Sum != file.Sum && !errors.Is(err, fs.ErrNotExist))
+	edit(&record)
+	if record == old {
+		return record, nil
+	}
+	return record, durable.WriteJSON(path, record)
+}

@@ -1,0 +1,150 @@
+package redirector
+
+import (
+	"context"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+const (
+	// Mirrors are surveyed every surveyEvery, and at most every leastPause when there is news.
+	surveyEvery = 5 * time.Second
+	leastPause  = time.Second
+	// spreadFor is how long a new version may wait for half of the fleet's weight, so that
+	// the first mirror to have it doesn't get everybody.
+	spreadFor = 10 * time.Second
+	maxFiles  = 16384
+)
+
+// table is the version on offer, and where to send its readers. It never changes.
+type table struct {
+	session   *session.Session // nil before the first version
+	files     *lru.Cache[string, *file]
+	takedowns trust.Takedowns
+	// regions has the servers by country and continent, and all of them under "".
+	regions  map[string]*group
+	mirrors  int
+	replaced chan struct{}
+}
+
+func (t *table) version() uint64 {
+	if t.session == nil {
+		return 0
+	}
+	return t.session.Root().Version
+}
+
+func (t *table) empty() bool { return t.regions[""] == nil }
+
+// follow replaces the table after each survey, until ctx ends.
+func (r *Redirector) follow(ctx context.Context) {
+	defer func() {
+		if s := r.table.Load().session; s != nil {
+			_ = s.Close()
+		}
+	}()
+	var patienceEnds time.Time // while a newer version is spreading
+	unsettled := 0             // rounds in a row
+	for ctx.Err() == nil {
+		began := time.Now()
+		r.obey(ctx)
+		newest, err := r.reader.Pin(ctx)
+		r.obey(ctx)
+		if err == nil && patienceEnds.IsZero() {
+			patienceEnds = time.Now().Add(spreadFor)
+		}
+		settled := r.advance(ctx, newest, time.Now().Before(patienceEnds))
+		if r.table.Load().session == newest {
+			patienceEnds = time.Time{}
+		}
+		pause := surveyEvery
+		if settled {
+			unsettled = 0
+		} else {
+			unsettled++
+			pause = min(time.Duration(unsettled)*leastPause, surveyEvery)
+		}
+		if err == nil {
+			waiting, cancel := context.WithDeadline(ctx, began.Add(pause))
+			newest.AwaitNewer(waiting)
+			cancel()
+		}
+		delay.For(ctx, time.Until(began.Add(leastPause)))
+	}
+}
+
+// obey stops naming any server once there is a new order, until a survey shows which of them have it.
+func (r *Redirector) obey(ctx context.Context) {
+	old := r.table.Load()
+	if orders := r.reader.Takedowns(ctx); orders.Serial > old.takedowns.Serial {
+		r.replace(&table{session: old.session, files: old.files, takedowns: orders})
+	}
+}
+
+// advance offers the newest version, if there is one and it has spread, and otherwise surveys
+// the old one again. It reports whether most of the fleet has the newest.
+func (r *Redirector) advance(ctx context.Context, newest *session.Session, patient bool) (settled bool) {
+	old := r.table.Load()
+	var found session.Survey
+	if newest != nil {
+		found = r.reader.Survey(ctx, newest.Root())
+		settled = len(found.Mirrors)+len(found.Origins) > 0 && weightOf(found.Mirrors) >= weightOf(found.Behind)
+		if settled || old.session == nil || newest.Root().Version == old.version() {
+			r.offer(ctx, newest, found)
+			return settled
+		}
+	}
+	if old.session == nil {
+		return false
+	}
+	// The origin alone is no match for mirrors that have the old version, unless they stay behind.
+	before := r.reader.Survey(ctx, old.session.Root())
+	canOffer := len(found.Mirrors)+len(found.Origins) > 0 && found.Takedowns.Serial == before.Takedowns.Serial
+	if canOffer && (!patient || len(before.Mirrors) == 0) {
+		r.offer(ctx, newest, found)
+		return false
+	}
+	if newest != nil {
+		_ = newest.Close()
+	}
+	r.offer(ctx, old.session, before)
+	return false
+}
+
+func weightOf(mirrors []trust.Mirror) (total float64) {
+	for _, m := range mirrors {
+		total += m.Weight()
+	}
+	return total
+}
+
+// offer makes a table. The origin is in it only if no mirror is.
+func (r *Redirector) offer(ctx context.Context, s *session.Session, found session.Survey) {
+	old := r.table.Load()
+	t := &table{session: s, files: old.files, takedowns: found.Takedowns, mirrors: len(found.Mirrors)}
+	if t.version() != old.version() {
+		t.files, _ = lru.New[string, *file](maxFiles) // fails only for a size below 1
+	}
+	servers := found.Mirrors
+	if len(servers) == 0 {
+		servers = found.Origins
+	}
+	t.regions = groupByRegion(servers, r.geo.locate(ctx, servers))
+	r.replace(t)
+	if old.session != nil && old.session != s {
+		_ = old.session.Close()
+	}
+	if t.mirrors == 0 && (old.mirrors > 0 || old.session == nil) && ctx.Err() == nil {
+		r.Logger.Warn("no listed mirror holds the version, so readers go to the origin if that does", "version", t.version())
+	}
+}
+
+func (r *Redirector) replace(t *table) {
+	t.replaced = make(chan struct{})
+	close(r.table.Swap(t).replaced)
+}

@@ -1,0 +1,178 @@
+package redirector
+
+import (
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io/fs"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/uplink"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+const (
+	// surveyWait is how long a request waits for a survey, at a start or after a takedown.
+	surveyWait   = 5 * time.Second
+	metalinkURLs = 8
+)
+
+var (
+	errNoServer = errors.New("no server holds the version and has every takedown")
+	errBusy     = errors.New("the server is busy")
+
+	noStore = []string{"no-store"}
+)
+
+// ServeHTTP answers one request.
+func (r *Redirector) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	h := w.Header()
+	h["Cache-Control"] = noStore
+	client := r.Proxies.ClientAddress(request)
+	if request.TransferEncoding != nil || !request.ProtoAtLeast(1, 1) { // see serve.Server.ServeHTTP
+		h.Set("Connection", "close")
+	}
+	var err error
+	switch {
+	case !conns.Of(request.Context()).Admit(request, client, uplink.Reading, r.Proxies.IsProxy(conns.AddressOf(request.RemoteAddr))):
+		h.Set("Connection", "close")
+		err = errBusy
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+		h.Set("Allow", "GET, HEAD")
+		http.Error(w, "this URL takes GET, HEAD", http.StatusMethodNotAllowed)
+	case request.URL.Path == "/healthz" || request.URL.Path == wire.PathStatus:
+		r.sendStatus(w)
+	default:
+		err = r.answer(w, request, r.geo.find(client))
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, errNoSuchFile):
+		http.Error(w, "there is no such download", http.StatusNotFound)
+	case errors.Is(err, fail.ErrTakenDown):
+		http.Error(w, err.Error(), http.StatusUnavailableForLegalReasons)
+	case errors.Is(err, errChanged):
+		http.Error(w, "this file has changed, so a resumed download could mix versions: fetch it whole", http.StatusPreconditionFailed)
+	default:
+		quoted := fmt.Sprintf("%+.200q", err.Error())
+		h.Set(wire.HeaderReason, quoted[1:len(quoted)-1])
+		h.Set("Retry-After", "1")
+		http.Error(w, "no mirror can give this now; please try again", http.StatusServiceUnavailable)
+	}
+}
+
+func (r *Redirector) sendStatus(w http.ResponseWriter) {
+	t := r.table.Load()
+	w.Header().Set("Content-Type", "application/json")
+	if t.empty() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(map[string]any{"role": "redirector", "version": t.version(), "mirrors": t.mirrors}) // the client has left
+}
+
+func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client place) error {
+	metalink := request.URL.RawQuery != "" && request.URL.Query().Has("metalink")
+	t, f, err := r.lookUp(request.Context(), strings.TrimPrefix(request.URL.Path, "/"), !metalink && serve.ResumesBlindly(request))
+	if err != nil {
+		return err
+	}
+	h := w.Header()
+	h.Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
+	if metalink {
+		sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
+		return nil
+	}
+	h["Location"] = []string{f.urlOn(t.choose(client))}
+	h["Digest"] = []string{f.digest}
+	w.WriteHeader(http.StatusFound)
+	return nil
+}
+
+func (f *file) urlOn(server string) string { return strings.TrimRight(server, "/") + f.pinned }
+
+// lookUp returns a file, and a table that was the latest after all of its waiting.
+func (r *Redirector) lookUp(ctx context.Context, path string, resuming bool) (*table, *file, error) {
+	var patience <-chan time.Time
+	for {
+		t := r.table.Load()
+		f, err := r.check(ctx, t, path, resuming)
+		if errors.Is(err, errNoServer) {
+			if patience == nil {
+				patience = time.After(surveyWait)
+			}
+			select {
+			case <-t.replaced:
+				continue
+			case <-patience:
+			case <-ctx.Done():
+			}
+			return nil, nil, err
+		}
+		if outdated := r.table.Load() != t; !outdated || (err != nil && !errors.Is(err, fs.ErrClosed)) {
+			return t, f, err
+		}
+	}
+}
+
+// check returns a file if the table has a server to which its reader may be sent.
+func (r *Redirector) check(ctx context.Context, t *table, path string, resuming bool) (*file, error) {
+	if t.session == nil {
+		return nil, errNoServer
+	}
+	f, err := r.find(ctx, t, path)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.takedowns.Check(f.Sum); err != nil {
+		return nil, err
+	}
+	if t.empty() {
+		return nil, errNoServer
+	}
+	if resuming {
+		return f, r.checkResume(ctx, f)
+	}
+	return f, nil
+}
+
+// sendMetalink sends a document of RFC 5854.
+func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
+	type link struct {
+		Priority int    `xml:"priority,attr"`
+		URL      string `xml:",chardata"`
+	}
+	var document struct {
+		XMLName xml.Name `xml:"urn:ietf:params:xml:ns:metalink metalink"`
+		File    struct {
+			Name string `xml:"name,attr"`
+			Size uint64 `xml:"size"`
+			Hash struct {
+				Type  string `xml:"type,attr"`
+				Value string `xml:",chardata"`
+			} `xml:"hash"`
+			Links []link `xml:"url"`
+		} `xml:"file"`
+	}
+	about := &document.File
+	about.Name, about.Size = path.Base(f.Path), f.Size
+	about.Hash.Type, about.Hash.Value = "sha-256", f.Sum.String()
+	for i, server := range servers {
+		about.Links = append(about.Links, link{i + 1, f.urlOn(server)})
+	}
+	body, _ := xml.MarshalIndent(document, "", "  ") // fails only for a type that it can't write
+	h := w.Header()
+	h.Set("Content-Type", "application/metalink4+xml")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": about.Name + ".meta4"}))
+	_, _ = fmt.Fprintf(w, "%s%s\n", xml.Header, body) // the client has left
+}

@@ -1,0 +1,70 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// surveyPatience is how long the servers have to answer a survey.
+const surveyPatience = 2 * time.Second
+
+// A Survey says where a stock tool can read a version now.
+type Survey struct {
+	// Mirrors are those of the signed list that hold the version, and have all of Takedowns.
+	Mirrors []trust.Mirror
+	// Origins are the origin nodes of which the same is true.
+	Origins []trust.Mirror
+	// Behind are the listed mirrors that answered, but lack the version or an order.
+	Behind    []trust.Mirror
+	Takedowns trust.Takedowns
+}
+
+// Survey asks every listed mirror and origin node whether it holds a version, which keeps that held.
+func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Survey) {
+	set := r.known()
+	var urls []string
+	for _, m := range set.shuffled {
+		urls = append(urls, m.URL)
+	}
+	ask := func(ctx context.Context, c server) (offer, error) {
+		o, err := r.askHead(ctx, c, false)
+		if err == nil && o.root.Version > root.Version {
+			o.root, err = r.askRoot(root.Version)(ctx, c)
+		}
+		if err == nil && o.root.Root != root.Root {
+			err = wire.ErrNotHeld
+		}
+		return o, err
+	}
+	asking, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	replies := hedge(asking, [][]server{append(r.servers(urls), set.origins...)}, ask, func(offer) bool { return false }, 0)
+
+	// A stock tool checks nothing, so a mirror must drop out as soon as it has left the list.
+	if sources := r.listSources(listOffers(replies), set); sources != nil {
+		refreshing, cancel := context.WithTimeout(ctx, surveyPatience)
+		defer cancel()
+		_ = r.refreshList(refreshing, sources, listOffers(replies)...) // the next survey tries again
+	}
+	listed := r.known().shuffled
+	found.Takedowns = r.Takedowns(ctx)
+	for _, reply := range replies {
+		url := reply.from.String()
+		current := reply.err == nil && reply.value.takedowns >= found.Takedowns.Serial
+		i := slices.IndexFunc(listed, func(m trust.Mirror) bool { return strings.TrimRight(m.URL, "/") == url })
+		switch {
+		case i >= 0 && current:
+			found.Mirrors = append(found.Mirrors, listed[i])
+		case i >= 0 && (reply.err == nil || lacksVersion(reply.err)):
+			found.Behind = append(found.Behind, listed[i])
+		case current && set.isOrigin(reply.from) && r.allows(url):
+			found.Origins = append(found.Origins, trust.Mirror{URL: url})
+		}
+	}
+	return found
+}
