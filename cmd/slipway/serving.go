@@ -12,6 +12,7 @@ import (
 // addServingFlags adds the flags that mirrors and origin nodes share.
 func addServingFlags(flags *pflag.FlagSet) {
 	flags.StringArray("unpinned", nil, "also serve a folder of the newest version at a URL with no version, as `URLPATH=TREEPATH`; reads there can mix versions")
+	flags.Bool("redirect-by-hash", false, "send package managers to URLs that stay the same while a file does, for a CDN in front")
 	addPortFlags(flags)
 }
 
@@ -29,6 +30,9 @@ func addProxyFlag(flags *pflag.FlagSet) {
 func applyServingFlags(flags *pflag.FlagSet, s *serve.Settings) error {
 	if flags.Changed("access-log") {
 		s.AccessLog = flags.Lookup("access-log").Value.String()
+	}
+	if flags.Changed("redirect-by-hash") {
+		s.RedirectByHash, _ = flags.GetBool("redirect-by-hash") // it is one
 	}
 	if err := parseRepeated(flags, "unpinned", &s.Unpinned); err != nil {
 		return err

@@ -178,7 +178,7 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 	if err := s.Board.State().Takedowns.Check(c.file.Sum); err != nil {
 		return c, err // before a cache would fetch it
 	}
-	c.modified = max(c.file.Stamp, s.Board.State().Checkpoint.RecoveredAt(root.Version))
+	c.modified = s.modified(root, c.file)
 	kept, ok := s.cache.get(keyOf(c.file.Sum, keptFile))
 	if !ok {
 		if kept, err = s.keepContent(ctx, c.file); err != nil {
@@ -205,6 +205,10 @@ func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (
 		s.want(c.file.Sum)
 	}
 	return c, nil
+}
+
+func (s *Server) modified(root trust.SignedRoot, file manifest.Entry) int64 {
+	return max(file.Stamp, s.Board.State().Checkpoint.RecoveredAt(root.Version))
 }
 
 // keepContent reads a file's first chunk, and returns what it puts in the cache.

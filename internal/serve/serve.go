@@ -3,7 +3,7 @@
 // programs, the status pages and the metrics. docs/http-api.md is the reference.
 //
 // Invariants:
-//   - No URL gives a file without naming its version, but for [Settings.Unpinned].
+//   - No URL gives a file without naming its version or its hash, but for [Settings.Unpinned].
 //   - Stored bytes are checked for each response, just before they are sent. One that can't be
 //     finished is cut off, never completed.
 //   - A response holds its version until it ends, so expiry can't cut it short.
@@ -191,6 +191,7 @@ type route struct {
 
 var routes = []route{
 	{"/v/", "read", http.MethodGet, uplink.Reading, (*Server).read},
+	{pathFiles, "read", http.MethodGet, uplink.Reading, (*Server).readByHash},
 	{wire.PathObjects, "objects", http.MethodPost, uplink.Reading, (*Server).objects},
 	{wire.PathParts, "parts", http.MethodGet, uplink.Reading, (*Server).parts},
 	{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, (*Server).offers},

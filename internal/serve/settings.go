@@ -17,6 +17,9 @@ type Settings struct {
 	// default because their reads can mix versions and go back. Turn it on where a
 	// plain mirror is being replaced. See journal/unpinned.md.
 	Unpinned []Alias `toml:"unpinned,omitempty"`
+	// RedirectByHash makes an unchanged package a hit in a CDN that goes by URL. It is off by default because
+	// it adds a request for each file. Turn it on behind such a CDN. See journal/cdn.md.
+	RedirectByHash bool `toml:"redirect_by_hash,omitempty"`
 	// TrustedProxies are believed about a client's address, as loopback always is.
 	TrustedProxies []Network `toml:"trusted_proxy,omitempty"`
 	// AccessLog is a file that gets a line for each request, or "-" for standard

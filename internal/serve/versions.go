@@ -148,6 +148,9 @@ func (s *Server) read(w *reply, r *http.Request, rest string) error {
 	}
 	defer release()
 	pinned(w.Header(), root)
+	if s.redirectByHash(w, r, root, path) {
+		return nil
+	}
 	return s.sendPath(w, r, root, path)
 }
 
