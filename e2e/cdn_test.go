@@ -13,7 +13,7 @@ import (
 )
 
 // addMirrorBehindCDN puts a mirror behind an nginx that takes only GET and caches by URL. It logs each answer to cdn.log.
-func (s *site) addMirrorBehindCDN(flags string) (url string) {
+func (s *site) addMirrorBehindCDN() {
 	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
 	s.write("nginx.conf", fmt.Sprintf(`
 		daemon off; master_process off; pid $W/nginx.pid; events {}
@@ -25,12 +25,11 @@ func (s *site) addMirrorBehindCDN(flags string) (url string) {
 			server { listen %s; location / { limit_except GET { deny all; } proxy_pass http://%s; proxy_cache cdn; } }
 		}`, front, back))
 	s.serve("nginx -e /dev/null -c $W/nginx.conf")
-	url = "http://" + front + "/harborline"
+	url := "http://" + front + "/harborline"
 	s.sh("slipway grant mirror behind -o behind.key")
-	s.serve("slipway mirror --data behind --key behind.key --listen %s --advertise %s %s", back, url, flags)
+	s.serve("slipway mirror --data behind --key behind.key --listen %s --advertise %s --redirect-by-hash", back, url)
 	s.mirrors = append(s.mirrors, url)
 	s.env = append(s.env, "CDN="+url)
-	return url
 }
 
 // cdnBytes returns what the CDN has sent of files and objects, from its cache and otherwise.
@@ -58,7 +57,7 @@ func TestAnUnchangedPackageIsAHitInAStockCDN(t *testing.T) {
 			m := managers[c.manager]
 			need(t, append(m.programs, "nginx", "curl")...)
 			s := newLoneSite(t, time.Hour)
-			s.addMirrorBehindCDN("--redirect-by-hash")
+			s.addMirrorBehindCDN()
 			s.sh("mkdir root")
 			m.setUp(s)
 			m.publish(s, 1)
@@ -83,7 +82,7 @@ func TestAnUnchangedPackageIsAHitInAStockCDN(t *testing.T) {
 func TestARedirectByHashChangesNoAnswer(t *testing.T) {
 	need(t, "nginx", "curl")
 	s := newLoneSite(t, time.Hour)
-	s.addMirrorBehindCDN("--redirect-by-hash")
+	s.addMirrorBehindCDN()
 	const versions = 7
 	content := func(version int) string { return testrepo.Text(uint64(version%5), 100) } // the last two come back
 	for version := 1; version <= versions; version++ {

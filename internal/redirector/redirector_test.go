@@ -83,7 +83,10 @@ func (s *site) get(path string, headers ...string) (status int, location, body s
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response := must(s.client.Do(request))
+	response, err := s.client.Do(request)
+	if err != nil {
+		s.t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode, response.Header.Get("Location"), string(must(io.ReadAll(response.Body)))
 }
