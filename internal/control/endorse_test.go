@@ -24,7 +24,13 @@ func (f fixture) endorsedLeader(follower string) string {
 
 func TestAnEndorsementCountsOnlyFromAListedNodeThatFollowsTheLeaderNow(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
-		following := func(leader string) string { return f.serveFollowing("2", leader, http.NewServeMux()) }
+		// Only the handshake speaks. Any answer to a request, even an error, would replace its vote.
+		silent := http.NewServeMux()
+		Leads.Handle(silent, func(ctx context.Context, _ Caller, _ None) (Leadership, error) {
+			<-ctx.Done()
+			return Leadership{}, ctx.Err()
+		})
+		following := func(leader string) string { return f.serveFollowing("2", leader, silent) }
 		unlisted := following("9")
 		for _, c := range []struct {
 			name, listed, claimed string
