@@ -74,7 +74,7 @@ linters:
               &consensus github.com/harborline/slipway/internal/consensus,
             ]
         roles:
-          files: ["**/internal/{origin,mirror,publish,workcopy,mount,cache,redirector}/**", "**/client/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{origin,mirror,publish,workcopy,mount,export,cache,redirector}/**", "**/client/*.go", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:

@@ -57,7 +57,8 @@ A small update is synced a path at a time, because `syncfs` waits for all that o
 ## What went wrong
 - With a prefix, the first version was logged under its full paths and later ones under relative paths. The first test of `--prefix` failed on it.
 - A version can publish lifted bytes before the export has heard of the lift. Found by reading, while writing the fault runner's reader: the plan now asks, as any read does.
-- Without the syncs, the power-cut test finds files that differ.
+
+Two bugs were planted to try the tests. Without the sync of each path, the power-cut test finds files that differ. With holds ignored, one run of the fault runner reports 163 violations.
 
 ## A mirror's fixed sources
 `--source` servers are the pool's peers, since one may still be fetching, and are also asked whatever the origin would be. They aren't trusted as the origin is for a mirror list from the future.
