@@ -54,6 +54,7 @@ type region struct {
 	feeders []*node   // those that feed fast mirrors, by level
 	top     []*node   // the first two levels
 	groups  [][]*node // the first level
+	lone    []*node   // holders that are in no group
 	starved bool
 	history
 }
@@ -120,6 +121,18 @@ func (g *region) arrange(groups int, due uint64, round time.Duration, now time.T
 	for level, relays := uint8(dividedLevel), second; len(relays) > 0; level++ {
 		g.settle(relays, level, now)
 		relays = take(&left, fanOut*len(relays), level+1, anyNode)
+	}
+	g.addLoneHolders(groups-len(holders), version, now)
+}
+
+// addLoneHolders has so many more relays each fetch a copy for themselves. A region with too few strong
+// relays then still has all its copies, and nobody's plan waits for a weak holder's share.
+func (g *region) addLoneHolders(count int, version uint64, now time.Time) {
+	others := slices.DeleteFunc(slices.Clone(g.relays), func(n *node) bool { return n.level == holderLevel && slices.Contains(g.top, n) })
+	g.lone = take(&others, max(count, 0), holderLevel, func(n *node) bool { return n.told.Level == holderLevel && !n.late })
+	g.lone = append(g.lone, take(&others, max(count-len(g.lone), 0), holderLevel, func(n *node) bool { return n.version >= version })...)
+	for _, n := range g.lone {
+		n.moveTo(holderLevel, now)
 	}
 }
 

@@ -238,7 +238,9 @@ func (p *planner) plan(n *node, balance bool, now time.Time) (plan *Plan, final 
 	}
 	divided := g.dividesFor(n, self.Level)
 	var sources []*node
-	if divided {
+	if slices.Contains(g.lone, n) {
+		sources, divided = []*node{n}, true
+	} else if divided {
 		if n.level > dividedLevel {
 			n.group = int(n.seed % (2 * originCopies)) // which any number of groups divides
 		}

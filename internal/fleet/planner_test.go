@@ -283,6 +283,26 @@ func TestHoldersThatStopAreReplacedAtOnce(t *testing.T) {
 	}
 }
 
+func TestEveryRelayInAPlanIsStrongAndEvenlyFollowed(t *testing.T) {
+	w := busyWorld(t, 600)
+	followers := map[*simulated]int{}
+	for _, m := range w.mirrors {
+		for _, relay := range slices.Concat(m.plan.Holders, m.plan.Feeders, m.plan.Standby) {
+			source := w.byURL[relay.URL]
+			if !source.fast {
+				t.Fatalf("%s at %s has %s at %s, in region %d", m.name, m.plan.Self, source.name, source.plan.Self, source.region)
+			}
+			followers[source]++
+		}
+	}
+	for m, count := range followers {
+		if (m.plan.Self.Level > dividedLevel && count > 50) || count > 100 {
+			t.Errorf("%s at %s has %d followers", m.name, m.plan.Self, count)
+		}
+	}
+}
+
+// Spares are for when the plan's relays fail. If all were strong, they would fail with those.
 func TestSparesAreNearAndMostlyStrong(t *testing.T) {
 	w := busyWorld(t, 600)
 	strong := 0
@@ -414,12 +434,44 @@ func (w *world) wantNoHole() {
 	}
 }
 
-func TestThreeUnevenRelaysAreAllFed(t *testing.T) {
+func TestThreeUnevenRelaysEachFetchACopy(t *testing.T) {
 	w := oneRegion(t, 3, 30e6)
-	weak := w.mirrors[2]
-	weak.claim = 1e6
+	w.mirrors[2].claim = 1e6
 	w.run(time.Minute)
-	if w.mirrors[0].plan.Share() != 1 || w.mirrors[1].plan.Share() != 1 || (weak.plan.Share() != 1 && w.source(weak, 0) == nil) {
-		t.Errorf("their plans are %+v", mapped(w.mirrors, func(m *simulated) Plan { return m.plan }))
+	w.wantNoHole()
+}
+
+func TestNobodyWaitsForAWeakRelayThatFetchesACopy(t *testing.T) {
+	w := oneRegion(t, 4, 30e6)
+	weak, leaf := w.mirrors[2], w.mirrors[3]
+	weak.claim, leaf.Relay = 1e6, false
+	w.run(time.Minute)
+	if weak.plan.Share() != 1 || w.feeds(weak) > 0 {
+		t.Errorf("it has a share of %.2f, and feeds %d", weak.plan.Share(), w.feeds(weak))
+	}
+}
+
+func TestADeadHolderIsReplacedAndNoOtherHolderMoves(t *testing.T) {
+	w := busyWorld(t, 250)
+	before := map[*simulated]Plan{}
+	for _, m := range w.holders() {
+		before[m] = m.plan
+	}
+	dead := w.holders()[0]
+	dead.dead = true
+	delete(before, dead)
+	w.run(12 * time.Second)
+	w.wantOneGroupInEachRegion()
+	for m, plan := range before {
+		inherited := func(n int) bool { return dead.plan.Holds(nthObject(n)) && slices.Contains(plan.Sources(), dead.URL) }
+		lost := slices.DeleteFunc(plan.Sources(), func(url string) bool { return url == dead.URL || slices.Contains(m.plan.Sources(), url) })
+		if m.plan.Self != plan.Self || len(lost) > 0 {
+			t.Errorf("%s moved from %+v to %+v", m.name, plan, m.plan)
+		}
+		for n := range 256 {
+			if m.plan.Holds(nthObject(n)) && !plan.Holds(nthObject(n)) && !inherited(n) {
+				t.Fatalf("%s took over an object from a live holder", m.name)
+			}
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -207,6 +208,19 @@ func TestWhatChangesDuringACheckIsCheckedAgain(t *testing.T) {
 // Only holders listen to the origin, and elections may follow each other faster than a register settles.
 func TestANewLeaderDoesNotWaitToGiveHoldersToAFleetWithNone(t *testing.T) {
 	w := settledWorld(t, 5)
+	w.register = NewRegister([]string{"http://origin"}, trust.Root{Version: w.version, Stamp: w.now.Unix()}, w.register.Told(), nil, w.now)
+	for _, m := range w.mirrors {
+		m.plan = Plan{} // as after a new disk, or an upgrade
+		m.next = w.now
+	}
+	w.mirrors[0].dead = true
+	w.run(3 * time.Second)
+	w.run(20*time.Second, w.wantNoHole, w.wantThreeCopies)
+}
+
+// The leader can't yet know that one of the holders that it remembers is dead.
+func TestANewLeaderDoesNotWaitToGiveMirrorsTheirPlansAgain(t *testing.T) {
+	w := settledWorld(t, 5)
 	w.elect()
 	for _, m := range w.mirrors {
 		m.plan = Plan{} // as after a new disk, or an upgrade
@@ -224,6 +238,7 @@ func TestANewLeaderDoesNotWaitToGiveHoldersToAFleetWithNone(t *testing.T) {
 			}
 		}
 	})
+	w.wantNoHole()
 }
 
 // While a large fleet makes its first copies, rates swing more than any margin allows for.
