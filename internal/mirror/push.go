@@ -50,14 +50,21 @@ func (s *sources) subscription(rate units.Rate) subscription {
 // That spares its whole cell the round trip of asking.
 func (m *Mirror) takePushes(ctx context.Context) {
 	pool := m.sources.pool
+	var checks nodeChecks
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	checking.Go(func() { checks.run(ctx, m.sources) })
 	var best units.Rate
 	wanted := func() subscription {
 		best = max(best, pool.Rate())
-		return m.sources.subscription(best)
+		sub := m.sources.subscription(best)
+		sub.nodes = checks.answering(sub.nodes)
+		return sub
 	}
-	for delay.For(ctx, time.Second) {
+	for ctx.Err() == nil {
 		sub := wanted()
 		if sub.Streams == 0 {
+			delay.For(ctx, time.Second)
 			continue
 		}
 		subscribed, cancel := context.WithCancel(ctx)

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -19,10 +18,7 @@ func (m *Mirror) announcerSilent(ctx context.Context) bool {
 	if peer == nil || state.Whole < state.Newest.Version {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, announcingTime+3*m.sources.pool.RoundTrip())
-	defer cancel()
-	err := peer.Ping(ctx)
-	return err != nil && !errors.Is(err, wire.ErrBusy)
+	return pingAll(ctx, []*wire.Client{peer}, announcingTime+3*m.sources.pool.RoundTrip())[0] != nil
 }
 
 // onlyAnnouncer returns the announcer, or nil if the mirror listens to the origin anyway.
