@@ -36,6 +36,7 @@ func newSimulateCommand() *cobra.Command {
 	cmd.Flags().IntSliceVar(&sizes, "mirrors", []int{60}, "the `sizes` of the fleets")
 	cmd.Flags().IntVar(&publishes, "publishes", 5, "how many routine changes to measure")
 	cmd.Flags().Float64Var(&o.Loss, "loss", 1, "a `factor` for the paths' random loss")
+	cmd.Flags().Float64Var(&o.Stalls, "stalls", 0, "the `share` of all bursts of packets that are held up for 0.2 to 1.6 s")
 	cmd.Flags().Var(&o.Large, "large", "the `size` of a large change")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 1, "the seed of everything random")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {

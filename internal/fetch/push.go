@@ -37,7 +37,7 @@ func (p *Pool) Pushed(from Source, part object.Part, of int) {
 	p.received.Add(uint64(object.MaxHeaderSize + len(part.Data)))
 	p.noteOf(from, func(source *schedule.Source, now time.Time) {
 		source.Reset(now)
-		p.scheduler.Pushed(len(part.Data), now)
+		p.scheduler.Pushed(source, len(part.Data), now)
 	})
 	p.offer(pushedPart{part, of, from.String(), time.Now()})
 }

@@ -74,6 +74,8 @@ type Options struct {
 	Mirrors []Spec
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
+	// Stalls is the share of all bursts that are held up for 0.2 to 1.6 s, as by repeated timeouts on a real host.
+	Stalls float64
 	// Large is the size of the change in the scenarios "large" and "cold".
 	Large units.Bytes
 	// Objects are between half and one and a half times ObjectSize; by default 256 KiB.
@@ -108,6 +110,7 @@ type host struct {
 	up, down *link
 	fault    Fault
 	place    fleet.Place
+	frozenAt time.Duration // of an origin node
 
 	newest, whole  uint64
 	held           []bool // by index in Fleet.objects
@@ -219,6 +222,14 @@ func (f *Fleet) SlowDown(i int, rate units.Rate) { f.mirrors[i].down.rate = floa
 
 // PauseOrigin stops the origin's link for a while.
 func (f *Fleet) PauseOrigin(d time.Duration) { f.origins[0].up.free = f.elapsed + d }
+
+// FreezeOriginNode has one of the origin's nodes say nothing more. The register carries on.
+func (f *Fleet) FreezeOriginNode() { f.origins[1].fault, f.origins[1].frozenAt = Frozen, f.elapsed }
+
+// answeringNodes returns the origin's nodes, less one that the holders' pings have found to be frozen.
+func (f *Fleet) answeringNodes() []*host {
+	return slices.DeleteFunc(slices.Clone(f.origins), func(node *host) bool { return node.gone() && f.elapsed > node.frozenAt+silenceFound })
+}
 
 // PauseMirror stops the link to mirror i for a while.
 func (f *Fleet) PauseMirror(i int, d time.Duration) { f.mirrors[i].down.free = f.elapsed + d }

@@ -163,3 +163,31 @@ func TestALinkThatHasSlowedIsNotFilledTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeGetsPastMostRelaysTurningBad(t *testing.T) {
+	for name, fault := range map[string]Fault{"trickling": Trickling, "withholding": Withholding} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			specs := make([]Spec, 13)
+			for i := range specs {
+				specs[i] = Spec{Link: 10 * Fast, Relay: i < 10}
+			}
+			for seed := range uint64(6) {
+				f := New(Options{Mirrors: specs, Loss: 1, Trickle: 200e3, ObjectSize: 160e3, Seed: seed})
+				f.Settle()
+				for i := range 7 {
+					f.SetFault(i, fault)
+				}
+				expect(t, f.Spread(Routine, 2*time.Minute, 0), 7*time.Second, 6.5)
+			}
+		})
+	}
+}
+
+func TestAFrozenOriginNodeCostsFarRegionsAMoment(t *testing.T) {
+	f := settled(t, slices.DeleteFunc(Internet(100), func(s Spec) bool { return s.Link < Fast }))
+	f.Settle()
+	f.FreezeOriginNode()
+	expect(t, f.Spread(Routine, time.Minute, silenceFound), 2500*ms, seedCopies+0.5)
+	expect(t, f.Spread(Routine, time.Minute, 0), 2*time.Second, seedCopies+0.5)
+}

@@ -25,6 +25,7 @@ const (
 	firstPlanWait     = 6 * time.Second
 	awaitingPlanEvery = 300 * ms
 	retryAfter        = 250 * ms
+	silenceFound      = 4 * time.Second
 	idleTimeout       = 20 * time.Second
 )
 
@@ -176,6 +177,11 @@ func (m *mirror) arrange() {
 		m.keepWarm(node)
 	}
 	m.scheduler.SetSources(specs, m.now())
+	for _, node := range m.origins {
+		if m.plan.Share() > 0 && !slices.Contains(m.answeringNodes(), node) {
+			m.scheduler.Source(node.url).Failed(m.now())
+		}
+	}
 
 	for _, old := range m.followed {
 		if !slices.Contains(followed, old) {

@@ -183,6 +183,9 @@ func (c *connection) dropped(bytes int) {
 
 // repairTime is what a random loss adds to a burst, if it has one.
 func (c *connection) repairTime(packets int) time.Duration {
+	if c.options.Stalls > 0 && c.random.Float64() < c.options.Stalls {
+		return minTimeout << c.random.IntN(4)
+	}
 	if c.random.Float64() >= c.loss*float64(packets) {
 		return 0
 	}

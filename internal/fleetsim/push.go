@@ -11,8 +11,9 @@ func (m *mirror) push(objects []schedule.Item) {
 	count := m.scheduler.FeedConnections()
 	m.scheduler.ExpectPushes(count > 0)
 	m.streams = nil // a mirror renews those that have lost a packet, and the rest are as good as new
+	nodes := m.answeringNodes()
 	for i := range count {
-		m.streams = append(m.streams, m.connect(m.origins[i%originNodes], &m.host))
+		m.streams = append(m.streams, m.connect(nodes[i%len(nodes)], &m.host))
 		m.connections--
 	}
 	if count == 0 || m.gone() {
@@ -43,7 +44,7 @@ func (f *Fleet) sizeOf(part fleet.Dealt) int {
 }
 
 func (m *mirror) takePushed(node *host, part fleet.Dealt) {
-	m.scheduler.Pushed(m.sizeOf(part), m.now())
+	m.scheduler.Pushed(m.scheduler.Source(node.url), m.sizeOf(part), m.now())
 	if unasked := m.scheduler.Unasked(m.scheduler.Source(node.url), part.ID, part.Span); unasked != nil {
 		r := &request{Request: unasked, mirror: m}
 		r.take(piece{want: unasked.Wants[0], part: part.Span.From, size: m.sizeOf(part)})

@@ -61,7 +61,7 @@ func (r *request) answer(source *host) {
 		m.after(m.delay(source, &m.host), func() { r.end(schedule.Failed) })
 		return
 	}
-	if source.Region == atOrigin && !r.admitted(source) {
+	if source.Region == atOrigin && !source.gone() && !r.admitted(source) {
 		source.sent += headerSize
 		m.after(m.delay(source, &m.host), func() { r.end(schedule.Rationed) })
 		return

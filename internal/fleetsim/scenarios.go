@@ -44,6 +44,12 @@ var Scenarios = []Scenario{
 		f.strike(Frozen)
 		return f.repeat(1, Routine)
 	}},
+	{"leader", "the same, and so does an origin node; the next two changes count too", func(f *Fleet, _ int) Result {
+		f.Settle()
+		f.strike(Frozen)
+		f.FreezeOriginNode()
+		return f.repeat(3, Routine)
+	}},
 	{"busy", "each uplink drops to a tenth in one 10 s spell out of ten", func(f *Fleet, publishes int) Result {
 		f.Settle()
 		f.every(10*time.Second, func() {

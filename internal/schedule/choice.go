@@ -22,20 +22,21 @@ type choice struct {
 	// is better to wait for one of them to have room.
 	outclassed [maxSources]sourceSet
 
-	ordinary    sourceSet // peers and standbys
-	lastResorts sourceSet
-	stalled     sourceSet
-	backedOff   sourceSet
-	free        sourceSet // those with room for another request
-	accepting   sourceSet // those that would take one beyond their limit
-	banned      sourceSet // those that are backed off for lying
-	failing     sourceSet // those that haven't answered well since an outage
-	rationing   sourceSet // last resorts that have lately refused a copy
-
+	ordinary        sourceSet // peers and standbys
+	lastResorts     sourceSet
+	stalled         sourceSet
+	backedOff       sourceSet
+	free            sourceSet // those with room for another request
+	accepting       sourceSet // those that would take one beyond their limit
+	banned          sourceSet // those that are backed off for lying
+	failing         sourceSet // those that haven't answered well since an outage
+	rationing       sourceSet // last resorts that have lately refused a copy
+	rationingShares sourceSet // those that have refused a holder's share
+	mute            sourceSet // last resorts that are silent while others work
 }
 
 func (s *Scheduler) choose(now time.Time) *choice {
-	c := &choice{now: now, supply: &s.supply}
+	c := &choice{now: now, supply: &s.supply, mute: s.muteNodes()}
 	for _, source := range s.sources {
 		c.add(source)
 	}
@@ -61,6 +62,9 @@ func (c *choice) add(source *Source) {
 	c.latency[i] = source.Latency(c.now)
 	if source.Role == LastResort {
 		c.lastResorts |= source.bit
+		if source.frozen && c.now.Before(source.stalledUntil) {
+			c.mute |= source.bit
+		}
 	} else {
 		c.ordinary |= source.bit
 	}
@@ -75,6 +79,9 @@ func (c *choice) add(source *Source) {
 	}
 	if c.now.Before(source.rationedUntil) {
 		c.rationing |= source.bit
+	}
+	if c.now.Before(source.sharesRationedUntil) {
+		c.rationingShares |= source.bit
 	}
 	if !c.now.Before(source.pausedUntil) {
 		c.free |= source.bit
@@ -117,10 +124,13 @@ func (c *choice) refusable(w *Want) bool {
 // origins returns the last resorts that may be asked for an object.
 func (c *choice) origins(w *Want) sourceSet {
 	origins := c.lastResorts &^ (w.refused | w.job.abandoned)
-	if c.rationing != 0 && c.refusable(w) {
-		origins &^= c.rationing
+	switch {
+	case c.rationing == 0 || !c.refusable(w):
+		return origins
+	case w.held:
+		return origins &^ c.rationingShares
 	}
-	return origins
+	return origins &^ c.rationing
 }
 
 // holders returns the best kind of source that can be asked for an object in [Job.open].
@@ -136,6 +146,9 @@ func (c *choice) holders(w *Want) sourceSet {
 		holders |= lastResorts
 	}
 	working := holders &^ c.backedOff
+	if working&^c.mute != 0 {
+		working &^= c.mute
+	}
 	if prompt := working &^ c.stalled &^ w.sending; prompt != 0 {
 		return prompt
 	}

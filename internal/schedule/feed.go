@@ -111,23 +111,43 @@ func (s *Scheduler) awaitPush(job *Job, now time.Time) {
 	}
 }
 
+// muteNodes returns the origin's nodes that have pushed nothing of the version under way, if another has.
+func (s *Scheduler) muteNodes() (mute sourceSet) {
+	var pushing bool
+	for _, node := range s.sources {
+		switch {
+		case node.Role != LastResort:
+		case node.lastPush.After(s.push.began.Add(-time.Second)):
+			pushing = true
+		case node.lastReply.Before(s.push.began):
+			mute |= node.bit
+		}
+	}
+	if !pushing || s.push.wanted >= MaxPush {
+		return 0
+	}
+	return mute
+}
+
 // mayBePushed reports whether an object should be left to the push for now.
-func (s *Scheduler) mayBePushed(w *Want, now time.Time) bool {
-	if !w.held || !w.job.pushed || !now.Before(s.push.until) {
+func (s *Scheduler) mayBePushed(w *Want, c *choice) bool {
+	if !w.held || !w.job.pushed || !c.now.Before(s.push.until) {
 		return false
 	}
-	// An object of which no part has come by the end of the push was dealt to a node that is down.
+	// What has yet to come by the end of the push has lost a packet, unless it was dealt to a node that is down.
 	turns := s.routes.Share * float64(s.push.wanted) / float64(partSize*max(s.FeedConnections(), 1))
 	length := pushHeadStart + timeFor(s.push.wanted, PushRate) + scale(s.originDistance(), turns/2)
-	return w.got != 0 || now.Sub(s.push.began) < length
+	return (w.got != 0 && c.mute == 0) || c.now.Sub(s.push.began) < length
 }
 
 // Pushed counts the bytes of a part that came unasked. Those that lost a packet follow within a
 // round trip or two, so only after such a silence is the rest asked for.
-func (s *Scheduler) Pushed(bytes int, now time.Time) {
+func (s *Scheduler) Pushed(node *Source, bytes int, now time.Time) {
+	node.lastPush, node.frozen = now, false
 	s.push.until = now.Add(3*s.originDistance()/2 + slack)
 	if len(s.jobs) > 0 {
 		s.transfer.origin.bytes += float64(bytes)
+		s.transfer.search.planned.bytes += float64(bytes)
 		s.window.received(bytes, now)
 	}
 }

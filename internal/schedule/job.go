@@ -96,6 +96,10 @@ type Want struct {
 	cut   bool    // a reply broke off before it, so it is asked for in parts
 	done  bool
 
+	lane    *Request  // the lane that is to bring it, or nil
+	hedged  bool      // a hedge is asking for it
+	lacking sourceSet // peers that have told one that they lack it
+
 	got   partSet
 	asked partSet // by requests that haven't been released
 

@@ -8,8 +8,9 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// One rule mends a wrong plan: a relay is passed over if it is silent, or if it is slow beside
-// another and would hold up the transfer. So a fleet that is slow all over stays as it is.
+// A relay is passed over if it is silent, or if it is slow beside another and would hold up the
+// transfer. So a fleet that is slow all over stays as it is. The judgement is often wrong, since
+// a relay may only be waiting for a lost packet. So its requests run on, and race with the new ones.
 const (
 	// A relay is judged once it has been at work for leastGrace and a few round trips. That grows
 	// to a quarter of the transfer's length, up to mostGrace: a long transfer has long hiccups.
@@ -20,8 +21,13 @@ const (
 	barrenGraces = 2
 	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
 	slowFactor = 2
-	// A relay is passed over for stallTime, and twice as long at each repeat, up to so many times.
+	// Each move that doesn't help doubles the grace, up to so many times.
 	maxDoublings = 4
+	// A relay is passed over for stallTime, or for silentRest if it was silent: a freeze lasts longer than a
+	// busy spell. If it lags again, that grows to restFactor times as long as it has been lagging, up to longestRest.
+	silentRest  = 8 * time.Second
+	restFactor  = 3
+	longestRest = 5 * time.Minute
 	// laneTick is how often relays are judged.
 	laneTick = 100 * time.Millisecond
 )
@@ -30,10 +36,13 @@ const (
 type effort struct {
 	// bytes came in seconds at work. Both fade while it is at work, and not once it has finished.
 	bytes, seconds float64
-	worked         time.Duration // since it was last passed over
+	worked         time.Duration // since it was last passed over; time in which it was waiting counts less
 	silent         time.Duration // with requests, and no sign of life on any of them
 	barren         time.Duration // with requests, and no bytes on any of them
 	passedOver     bool
+	owed           int           // the most that it owed when it was passed over
+	given          int           // all that it has sent in lanes
+	sending        time.Duration // with an object on its way in a lane
 }
 
 func (e effort) rate() float64 { return e.bytes / (e.seconds + slack.Seconds()) }
@@ -52,9 +61,10 @@ type transfer struct {
 	// moves counts the times that relays have been passed over since the link was last busy. Each
 	// doubles the grace: if moving doesn't help, it only costs connections.
 	moves    int
-	recent   effort    // of all sources together, in the last moments
-	flowed   bool      // that has been a good part of the link's rate
-	origin   effort    // of its nodes together
+	recent   effort // of all sources together, in the last moments
+	flowed   bool   // that has been a good part of the link's rate
+	origin   effort // of its nodes together
+	search   search
 	judgedAt time.Time // zero between transfers
 }
 
@@ -62,17 +72,22 @@ type transfer struct {
 func (s *Scheduler) endTransfer() {
 	s.transfer = transfer{}
 	for _, relay := range s.sources {
-		if relay.effort.bytes > 0 && !relay.effort.passedOver {
-			relay.lapses = 0
+		if relay.effort.given > relay.effort.owed {
+			relay.laggingSince = time.Time{}
 		}
-		relay.effort = effort{}
+		relay.effort, relay.help = effort{}, help{}
 	}
 }
 
-// shortGrace is how long a relay that works may take over its first bytes. It must get them from
-// the origin first. If replies have been starting late, as on busy hosts, that is allowed for too.
+// shortGrace is how long a relay that works may take over its first bytes.
 func (s *Scheduler) shortGrace(relay *Source) time.Duration {
-	return leastGrace + time.Duration(s.routes.Hops)*hopGrace + s.originDistance() + 2*max(relay.nearest, s.replyDelay)
+	return s.upstreamGrace() + 2*max(relay.nearest-s.replyDelay, 0)
+}
+
+// upstreamGrace is that of a relay at no distance, which must get the bytes from the origin first.
+// If replies have been starting late, as on busy hosts, that is allowed for too.
+func (s *Scheduler) upstreamGrace() time.Duration {
+	return leastGrace + time.Duration(s.routes.Hops)*hopGrace + s.originDistance() + 2*s.replyDelay
 }
 
 func (s *Scheduler) grace(relay *Source) time.Duration {
@@ -100,19 +115,31 @@ func (s *Scheduler) clock(now time.Time) {
 	if s.originOwes > 0 {
 		s.transfer.origin.seconds += elapsed.Seconds()
 	}
-	var sending sourceSet
+	var sending, inLanes sourceSet
 	for _, r := range s.requests {
-		if r.state == inLane && r.midObject() {
+		if r.state >= inLane && r.midObject() {
 			sending |= r.Source.bit
 		}
+		if r.state == inLane && r.midObject() {
+			inLanes |= r.Source.bit
+		}
 	}
+	witness := !s.deaf(now)
 	for _, relay := range s.sources {
-		if sending&relay.bit != 0 {
+		if witness && sending&relay.bit != 0 {
 			relay.Sending += elapsed
 		}
-		if relay.lanes > 0 {
+		if witness && relay.lanes+relay.hedges > 0 {
 			relay.Waited += elapsed
-			relay.effort.worked += elapsed
+		}
+		if relay.lanes > 0 {
+			switch {
+			case inLanes&relay.bit != 0:
+				relay.effort.worked += elapsed
+				relay.effort.sending += elapsed
+			case !s.awaitsShare():
+				relay.effort.worked += elapsed / barrenGraces
+			}
 			relay.effort.silent += elapsed
 			relay.effort.barren += elapsed
 			relay.effort.seconds += elapsed.Seconds()
@@ -120,11 +147,21 @@ func (s *Scheduler) clock(now time.Time) {
 	}
 }
 
-// judge passes over the laggards, and returns those of their requests that others will take.
-func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
+// deaf reports whether no source at all has lately been heard, though the mirror is hedging. Its own link
+// is then the likeliest to have stopped, so the time says nothing of its relays.
+func (s *Scheduler) deaf(now time.Time) bool {
+	heard := func(source *Source) bool { return now.Sub(later(source.lastByte, source.lastReply)) < 2*leastGrace }
+	return s.planStalled() && !slices.ContainsFunc(s.sources, heard)
+}
+
+// awaitsShare reports whether a holder has yet to get its own share. The others are then likely to lack theirs.
+func (s *Scheduler) awaitsShare() bool { return s.routes.Direct && s.originOwes > 0 }
+
+// judge passes over the laggards.
+func (s *Scheduler) judge(now time.Time) {
 	elapsed := now.Sub(s.transfer.judgedAt)
 	if s.transfer.judgedAt.IsZero() || elapsed < laneTick/2 {
-		return nil
+		return
 	}
 	s.transfer.judgedAt = now
 	if s.flowing() {
@@ -132,6 +169,7 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 	}
 	moves := s.transfer.moves
 	s.transfer.recent.fade(elapsed, leastGrace)
+	s.watchPlan(elapsed, now)
 	s.noteParked()
 	best, all := s.rates()
 	if all < mostFedRate { // a slow link is shared so unevenly that only next to nothing stands out
@@ -151,12 +189,15 @@ func (s *Scheduler) judge(now time.Time) (cancel []*Request) {
 		// A relay may freeze after its replies have begun. Only a holder needs another to compare it with, since it turns to the origin.
 		stuck := !s.routes.Direct && e.barren >= barrenGraces*grace
 		if (lags || stuck || e.silent >= grace) && s.waiting() {
-			cancel = append(cancel, s.passOver(relay, now)...)
+			s.passOver(relay, now)
 			s.transfer.moves = moves + 1
+		}
+		keepsPace := e.worked >= laneTick && e.barren < laneTick && slowFactor*e.rate() >= best
+		if e.passedOver && keepsPace && s.flowing() {
+			relay.stalledUntil, relay.laggingSince = time.Time{}, time.Time{}
 		}
 		e.fade(elapsed, grace)
 	}
-	return cancel
 }
 
 // noteParked excuses the silence of relays that have answered, and are waiting for objects. One that
@@ -248,42 +289,51 @@ func (s *Scheduler) fairRate() float64 {
 	return min(max(s.supply.usual, s.window.rate()), fastLink)
 }
 
-// passOver sends a relay's objects further along their routes, and returns its requests that are to be cancelled.
-func (s *Scheduler) passOver(relay *Source, now time.Time) (cancel []*Request) {
-	if !now.Before(relay.stalledUntil) {
-		if relay.effort.silent >= leastGrace { // a freeze lasts longer than a busy spell
-			relay.lapses += 2
-		}
-		relay.stalledUntil = now.Add(stallTime << min(relay.lapses, maxDoublings))
-		relay.lapses++
-		relay.PassedOver++
+// rest has a relay asked last for a while, unless it is already.
+func (s *Scheduler) rest(relay *Source, now time.Time) {
+	if now.Before(relay.stalledUntil) {
+		return
 	}
+	rest := stallTime
+	if relay.effort.silent >= leastGrace {
+		rest = silentRest
+	}
+	if s.versionJobs > 0 { // a stage goes last everywhere, so it says little of a relay
+		if relay.laggingSince.IsZero() || relay.effort.worked > restFactor*mostGrace { // it has done its part of a long transfer
+			relay.laggingSince = now
+		}
+		rest = min(max(rest, restFactor*now.Sub(relay.laggingSince)), longestRest)
+	}
+	relay.stalledUntil = now.Add(rest)
+	relay.PassedOver++
+}
+
+// passOver sends a relay's objects further along their routes. Its requests race with the new ones.
+func (s *Scheduler) passOver(relay *Source, now time.Time) {
+	s.rest(relay, now)
+	e := &relay.effort
 	// The first time, a request that is about to end may do so.
 	var soon float64
-	if !relay.effort.passedOver && relay.effort.silent < leastGrace {
-		soon = relay.effort.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
+	if !e.passedOver && e.silent < leastGrace {
+		soon = e.rate() / float64(relay.lanes) * s.shortGrace(relay).Seconds()
 	}
-	relay.effort.passedOver = true
-	relay.effort.worked = 0
-	relay.effort.barren = 0
-	relay.effort.silent = 0
+	relay.frozen = e.silent >= leastGrace
+	e.passedOver, e.owed = true, max(e.owed, relay.owes)
+	e.worked, e.barren, e.silent = 0, 0, 0
 
 	c := s.choose(now)
 	for _, r := range s.requests {
 		if r.Source != relay || r.state != inLane || r.cancelled || float64(r.owed()) < soon {
 			continue
 		}
-		if s.supply.rescuing && r.midObject() { // in a starved fleet, bytes are too dear to drop
+		if s.supply.rescuing && r.midObject() { // in a starved fleet, bytes are too dear to send twice
 			continue
 		}
-		elsewhere := func(w *Want) bool {
-			next, toOrigin := s.route(w, c)
-			return !w.done && (toOrigin || (next != nil && c.stalled&next.bit == 0))
-		}
-		if slices.ContainsFunc(r.Wants, elsewhere) {
-			r.cancelled = true
-			cancel = append(cancel, r)
+		for _, want := range r.Wants {
+			if next, toOrigin := s.route(want, c); r.owes(want) && (toOrigin || (next != nil && c.stalled&next.bit == 0)) {
+				r.cede(want, now)
+				s.enroll(want, c)
+			}
 		}
 	}
-	return cancel
 }

@@ -23,6 +23,9 @@ const (
 	// leastLaneRequest keeps small objects together.
 	leastLaneRequest = 64 << 10
 
+	// raceFor bounds the time in which a relay that has been passed over may send what another is sending.
+	raceFor = 1500 * time.Millisecond
+
 	// stagePause spans the gaps between a version's jobs. A stage that began in one would only lose its connections.
 	stagePause = 150 * time.Millisecond
 
@@ -164,6 +167,7 @@ func (l *lanes) newRequest(relay *Source, job *Job) *Request {
 		want.open = false
 		if !want.done {
 			want.charge(&relay.owes)
+			want.lane = r
 			r.Wants = append(r.Wants, want)
 			r.bytes += want.size
 		}
@@ -189,8 +193,31 @@ func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging &&
 
 func (s *Scheduler) overtaking() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
 
-// reviewLane reports whether a lane's request should be cancelled.
+// reviewLane reports whether a lane's request, or a hedge, should be cancelled.
 func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
+	if r.state == hedging {
+		return s.reviewHedge(r, now)
+	}
 	r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
-	return r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+	return s.lostRace(r, now) || r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+}
+
+// lostRace reports whether a laggard's request has long had nothing to bring that isn't asked for elsewhere.
+// In a starved fleet it runs on, since bytes are too dear to drop.
+func (s *Scheduler) lostRace(r *Request, now time.Time) bool {
+	if r.cededAt.IsZero() || !r.Source.effort.passedOver || s.supply.rescuing {
+		return false
+	}
+	return now.Sub(r.cededAt) > raceFor && !slices.ContainsFunc(r.Wants, r.owes)
+}
+
+// owes reports whether a lane's request is still counted on for an object.
+func (r *Request) owes(w *Want) bool { return w.lane == r && !w.done }
+
+// cede lets one of a lane's objects be asked for elsewhere. The request runs on, since it may
+// yet be the quicker, and is cancelled once all its objects have come, or after raceFor.
+func (r *Request) cede(w *Want, now time.Time) {
+	r.cededAt = now
+	w.lane, w.asked = nil, 0
+	w.sending |= r.Source.bit
 }

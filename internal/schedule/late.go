@@ -40,7 +40,7 @@ func (s *Scheduler) deadline(r *Request, now time.Time) time.Time {
 func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 	outstanding := 0
 	for _, r := range s.requests {
-		if r.state != inLane {
+		if r.state < inLane {
 			outstanding += r.owed()
 		}
 	}
@@ -51,7 +51,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		if r.cancelled || r.Complete() {
 			continue
 		}
-		if r.state == inLane {
+		if r.state >= inLane {
 			if r.cancelled = s.reviewLane(r, now); r.cancelled {
 				cancel = append(cancel, r)
 			}
@@ -60,7 +60,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		if r.state != released && s.nodeFrozen(r, now) {
 			s.leaveWindow(r)
 			s.release(r, now)
-			r.Source.stalledUntil = now.Add(frozenTime)
+			r.Source.stalledUntil, r.Source.frozen = now.Add(frozenTime), true
 		}
 		r.due = s.deadline(r, now)
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {

@@ -44,18 +44,10 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	source := r.Source
 	atLimit := source.running >= source.limit
 	source.running--
-	if r.state == inLane {
-		source.lanes--
-	}
-	for i, want := range r.Wants {
-		if r.state != released && i < len(r.Wants)-r.ceded {
-			want.asked &^= r.parts(want)
-		}
-		if r.state == inLane && (r.Idle || r.givenUp || outcome == Failed) {
-			want.refused |= source.bit
-		}
-		want.sending &^= source.bit
-		want.reopen()
+	if r.state == hedging {
+		s.endHedge(r, now)
+	} else {
+		r.giveBack(outcome)
 	}
 
 	if r.answered > r.lacked && outcome != Lied {
@@ -77,10 +69,13 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		source.singlyUntil = now.Add(maxBackoff)
 	case outcome == Rationed:
 		source.rationedUntil = now.Add(scale(min(max(rationPause, s.transfer.age/10), longestRationPause), 1+s.random.Float64()))
+		if r.InShare {
+			source.sharesRationedUntil = source.rationedUntil
+		}
 	case outcome == Busy && source.busy(now):
 	case outcome == Lied:
 		source.Lied(now)
-		if r.state == inLane {
+		if r.state >= inLane {
 			source.shunnedUntil = now.Add(shunLiarFor)
 		}
 		r.strike()
@@ -88,6 +83,26 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		source.Failed(now)
 		r.noteCut()
 		r.strike()
+	}
+}
+
+// giveBack puts in line what a request that is over didn't bring.
+func (r *Request) giveBack(outcome Outcome) {
+	if r.state == inLane {
+		r.Source.lanes--
+	}
+	for _, want := range r.Wants {
+		if r.state < released || want.lane == r {
+			want.asked &^= r.parts(want)
+		}
+		if want.lane == r {
+			want.lane = nil
+		}
+		if r.state == inLane && (r.Idle || r.givenUp || outcome == Failed) {
+			want.refused |= r.Source.bit
+		}
+		want.sending &^= r.Source.bit
+		want.reopen()
 	}
 }
 
@@ -103,13 +118,17 @@ func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 		source.failures = 0
 	}
 	if 2*r.lacked > len(r.Wants) {
+		if r.state == inLane && r.Wait == parkFor && source.effort.given == 0 { // by the plan it should have waited for them
+			s.rest(source, now)
+			source.effort.passedOver = true
+		}
 		return // or one that has nothing would be the quickest of all
 	}
 	if r.trialOf > 0 {
 		s.judgeTrial(r, now)
 	}
 	source.lastAnswered = now
-	if r.state == inLane { // its time was mostly spent waiting
+	if r.state >= inLane { // its time was mostly spent waiting
 		return
 	}
 	source.stalledUntil = time.Time{}

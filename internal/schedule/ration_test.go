@@ -71,8 +71,9 @@ func TestAMirrorWithNoWorkingPeerInsistsAtOnce(t *testing.T) {
 func TestAMirrorWhosePeersAreFrozenInsistsSoon(t *testing.T) {
 	b, _, origin := mirror(t)
 	b.await(1, 100)
-	asked := to(origin, b.pass(frozenAfter+2*tick).Start)
-	b.expect(len(asked) > 0 && !asked[0].Refusable, "it is still waiting")
+	insists := func(r *Request) bool { return r.Source == origin && !r.Refusable }
+	refuse := func() { b.end(Rationed, slices.DeleteFunc(to(origin, b.requests), insists)...) }
+	b.expect(slices.ContainsFunc(b.pass(frozenAfter+2*tick, refuse).Start, insists), "it is still waiting")
 }
 
 func TestARationedObjectIsAskedForWhole(t *testing.T) {

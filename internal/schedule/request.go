@@ -21,6 +21,8 @@ const (
 	released
 	// A request that is inLane stays so. See lanes.go.
 	inLane
+	// So does one that is hedging. See hedge.go.
+	hedging
 )
 
 // Request asks one source for some whole objects, or for some parts of one.
@@ -45,7 +47,6 @@ type Request struct {
 
 	number  int // among its job's, from 1
 	bytes   int // plain bytes asked for
-	ceded   int // how many of its last objects have been asked for elsewhere too
 	replied bool
 	long    bool // it is meant to take many flights
 	quiet   bool // the link was idle, so the reply's delay is not of this receiver's making
@@ -55,11 +56,12 @@ type Request struct {
 
 	state     state
 	cancelled bool
-	givenUp   bool // it is in a lane, and its objects won't come
+	givenUp   bool // it is in a lane or hedging, and its objects won't come
 	outranks  bool // the mirror has moved up since it was made
 	created   time.Time
 	sent      time.Time // when it got a connection, or until then created
 	due       time.Time // when it is next to be judged
+	cededAt   time.Time // when one of its objects was last asked for elsewhere
 	lastByte  time.Time
 	received  int
 	credited  int           // of those, to its source
@@ -121,11 +123,18 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 	r.created = now
 	r.sent = now
 	r.lastByte = now
+	r.Source.running++
+	s.requests = append(s.requests, r)
+	if r.state == hedging {
+		r.Source.hedges++
+		for _, want := range r.Wants {
+			want.hedged = true
+		}
+		return
+	}
 	for _, want := range r.Wants {
 		want.asked |= r.parts(want)
 	}
-	r.Source.running++
-	s.requests = append(s.requests, r)
 	if r.state == inLane {
 		r.Source.lanes++
 		return
@@ -173,11 +182,21 @@ func (s *Scheduler) credit(r *Request) {
 	gain := max(r.received-r.lacked*object.MaxHeaderSize-r.credited, 0)
 	r.credited += gain
 	s.transfer.recent.bytes += float64(gain)
+	if r.Source.Role != LastResort {
+		s.transfer.search.peers.bytes += float64(gain)
+	}
+	if r.state == hedging {
+		s.supply.fed(gain, 1, &s.window)
+		return
+	}
+	s.transfer.search.planned.bytes += float64(gain)
 	if r.Source.Role == LastResort {
 		s.transfer.origin.bytes += float64(gain)
 		return
 	}
+	r.Source.frozen = false
 	r.Source.effort.bytes += float64(gain)
+	r.Source.effort.given += gain
 	r.Source.effort.silent, r.Source.effort.barren = 0, 0
 	s.supply.fed(gain, s.standsFor(r.Source), &s.window)
 }
@@ -191,8 +210,9 @@ func (s *Scheduler) Replied(r *Request, after time.Duration, now time.Time) {
 	}
 	r.replied = true
 	r.Source.lastReply = now
+	r.Source.frozen = false
 	r.Source.sawDistance(after)
-	if r.state != inLane {
+	if r.state < inLane {
 		s.window.sawReply(r, after-r.Source.RoundTrip())
 		return
 	}
@@ -239,7 +259,6 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 	}
 	if r.Source.Role == LastResort && w.rescued {
 		s.supply.rescued += w.size
-		s.supply.rescuedAt = s.supply.updatedAt
 	}
 	return true
 }
@@ -248,5 +267,9 @@ func (s *Scheduler) Got(r *Request, w *Want) bool {
 func (s *Scheduler) Refused(r *Request, w *Want) {
 	r.answered += max(1, r.To-r.From)
 	r.lacked++
+	if r.state == hedging { // it may only have yet to get it
+		w.lacking |= r.Source.bit
+		return
+	}
 	w.refused |= r.Source.bit
 }

@@ -34,9 +34,9 @@ type Routes struct {
 // routing is all that an object's route depends on, apart from its own history.
 // When that changes, every object that has yet to be asked for is routed again.
 type routing struct {
-	revision                       int // of the routes and sources
-	backedOff, stalled, rationing  sourceSet
-	rescuing, deserted, overtaking bool
+	revision                               int // of the routes and sources
+	backedOff, stalled, rationing          sourceSet
+	hungry, forsaken, deserted, overtaking bool
 }
 
 // SetRoutes replaces the routes. Requests under way run on, unless the mirror has moved up:
@@ -51,7 +51,7 @@ func (s *Scheduler) SetRoutes(r Routes) {
 
 // routeAll puts in line, for a relay or for the origin, the objects that are in no line or the wrong one.
 func (s *Scheduler) routeAll(c *choice) {
-	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.rescuing, s.supply.deserted(), s.overtaking()}
+	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.hungry(), s.forsaken(), s.supply.deserted(), s.overtaking()}
 	changed := next != s.routing
 	s.routing = next
 	for _, job := range s.jobs {
@@ -127,16 +127,14 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 	if s.routes.Relays != nil {
 		planned = s.routes.Relays(w.ID)
 	}
-	// The second in rank stands in for a holder that has fallen far behind the others, and has the same claim on the origin.
-	standsIn := len(planned) == 1 && 2*w.job.missing <= len(w.job.wants) && s.firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) == nil
-	w.held = s.routes.Direct && (len(planned) == 0 || standsIn)
-	w.rescued = w.rescued && s.supply.rescuing
+	w.held = s.routes.Direct && (len(planned) == 0 || s.standsIn(w, planned, c) || s.forsaken())
+	w.rescued = w.rescued && s.needsOrigin()
 	origins := c.origins(w)
 	working := origins&^c.backedOff != 0
 	if w.rescued && working {
 		return nil, true
 	}
-	if w.sending&c.ordinary != 0 && c.rationing != 0 {
+	if w.sending&c.ordinary != 0 && c.rationing != 0 && s.supply.hungry() {
 		return nil, false // the whole fleet is slow, and another relay would be no quicker
 	}
 
@@ -158,6 +156,18 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 		return relay, false
 	}
 	return nil, origins != 0 && (s.routes.Direct || w.rescued || c.ordinary&^c.banned == 0)
+}
+
+// standsIn reports whether the mirror is second in rank for an object, after a holder that has frozen
+// or fallen far behind the others. It then has the same claim on the origin.
+func (s *Scheduler) standsIn(w *Want, planned []string, c *choice) bool {
+	if len(planned) != 1 || s.firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) != nil {
+		return false
+	}
+	first := s.known[planned[0]]
+	// In a fleet that is slow all over, full uplinks are silent too. A small group has nobody else to show that it isn't.
+	telling := s.transfer.search.proved || s.routes.Share > 0.3
+	return 2*w.job.missing <= len(w.job.wants) || (first != nil && first.frozen && telling)
 }
 
 // firstOf returns the first of the named sources that is in a set, or nil.

@@ -24,10 +24,12 @@
 //  2. It is asked of the first, in one of a few lanes, where the request waits for it (lanes.go).
 //  3. A relay that is silent, or slow beside the others, is passed over (laggards.go).
 //  4. A holder that is far from the origin has many connections to it, and is sent its share unasked (feed.go).
-//  5. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
+//  5. The last objects are asked for again along their routes, once the link is idle (endgame.go).
+//  6. If the plan gives next to nothing, every peer is asked for what it has (hedge.go).
+//  7. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
 //     starved, unless the relays are gone.
 //
-// journal/scheduler-rules.md and journal/holders.md have what each rule gains.
+// journal/scheduler-rules.md, journal/holders.md and journal/hedges.md have what each rule gains.
 package schedule
 
 import (
@@ -131,13 +133,14 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	}
 
 	s.forgive(now)
-	plan.Cancel = append(plan.Cancel, s.judge(now)...)
+	s.judge(now)
 	s.widenFeed(now)
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
 	if s.rescue(choice) || s.releaseOldest(now) || s.releaseOutclassed(choice) {
 		plan.Start = append(plan.Start, s.ask(choice, now)...)
 	}
+	plan.Start = slices.Concat(plan.Start, s.finishUp(choice), s.hedge(choice))
 	if trial := s.startTrial(now); trial != nil {
 		plan.Start = append(plan.Start, trial)
 	}
@@ -186,7 +189,7 @@ func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 
 func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*Request) {
 	for i, want := range job.open {
-		for want.unasked() != 0 && !s.mayBePushed(want, now) {
+		for want.unasked() != 0 && !s.mayBePushed(want, choice) {
 			// In a copy, thousands of objects wait, and every event would look at them all.
 			if s.window.saturated && choice.withRoom(job) == 0 {
 				return started
@@ -229,7 +232,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	}
 
 	// A rationed copy must reach one receiver whole, since nobody can pass parts on.
-	scarce := r.Refusable && choice.now.Before(source.rationedUntil.Add(maxBackoff))
+	scarce := r.Refusable && s.supply.hungry() && choice.now.Before(source.rationedUntil.Add(maxBackoff))
 	tooLarge := first.size > size && !scarce
 	if (tooLarge || first.begun() || first.cut) && first.divisible() && !source.wholeOnly(choice.now) {
 		// The parts that remain are spread evenly, which leaves no runt.
@@ -265,7 +268,7 @@ func (s *Scheduler) wake(now time.Time) time.Time {
 		return time.Time{}
 	}
 	wake := now.Add(tick)
-	if len(s.requests) > 0 && !slices.ContainsFunc(s.requests, func(r *Request) bool { return r.state != inLane }) {
+	if len(s.requests) > 0 && !s.ending() && !slices.ContainsFunc(s.requests, func(r *Request) bool { return r.state != inLane }) {
 		return now.Add(laneTick)
 	}
 	for _, r := range s.requests {

@@ -89,8 +89,12 @@ type Source struct {
 	// As a relay of trees that are spreading.
 	owes   int // bytes, asked of it or in line for it
 	lanes  int // how many of its requests are in lanes
+	hedges int // and how many are hedges
 	effort effort
-	lapses int // times passed over since it last did its part in a transfer
+	help   help
+	// laggingSince is when it was first passed over since it last did its part, or zero.
+	laggingSince time.Time
+	frozen       bool // it was passed over for silence, and has shown no life since
 
 	nearest   time.Duration // the least round trip ever seen, or zero; a busy host can't raise it
 	roundTrip recentMin
@@ -100,7 +104,8 @@ type Source struct {
 	lastAnswered time.Time
 	lastByte     time.Time
 	lastReply    time.Time // when one last began
-	grownRequest int       // the request size that its connections have shown they can carry
+	lastPush     time.Time
+	grownRequest int // the request size that its connections have shown they can carry
 
 	running int
 	limit   int
@@ -109,17 +114,18 @@ type Source struct {
 	ceiling     int
 	cappedUntil time.Time
 
-	pausedUntil    time.Time // it is busy, and is not asked at all
-	rationedUntil  time.Time // it is asked only for what it may not refuse
-	stalledUntil   time.Time // it is asked only for what no other source holds
-	backoffUntil   time.Time // it is asked only after even the last resorts
-	bannedUntil    time.Time // its backoff is for lying, and nothing ends it early
-	shunnedUntil   time.Time // it has lied as a relay, and counts as stalled whatever else it does
-	wholeOnlyUntil time.Time // it is not asked for parts
-	singlyUntil    time.Time // it is asked for one object at a time
-	failedAt       time.Time
-	failures       int // in a row
-	refusals       int // answers of "busy" in a row
+	pausedUntil         time.Time // it is busy, and is not asked at all
+	rationedUntil       time.Time // it is asked only for what it may not refuse
+	sharesRationedUntil time.Time // not even for a holder's share
+	stalledUntil        time.Time // it is asked only for what no other source holds
+	backoffUntil        time.Time // it is asked only after even the last resorts
+	bannedUntil         time.Time // its backoff is for lying, and nothing ends it early
+	shunnedUntil        time.Time // it has lied as a relay, and counts as stalled whatever else it does
+	wholeOnlyUntil      time.Time // it is not asked for parts
+	singlyUntil         time.Time // it is asked for one object at a time
+	failedAt            time.Time
+	failures            int // in a row
+	refusals            int // answers of "busy" in a row
 }
 
 // SetSources replaces the sources. One that stays or returns keeps its record,
@@ -175,6 +181,7 @@ func (s *Scheduler) drop(source *Source) {
 		for _, want := range job.wants {
 			want.refused &^= source.bit
 			want.sending &^= source.bit
+			want.lacking &^= source.bit
 		}
 	}
 	source.bit = 0

@@ -18,6 +18,7 @@ type cell struct {
 	originNode *Source
 	rates      map[*Source]float64 // bytes a second; a source with none says nothing
 	asked      []*Request
+	stuck      *Request // its connection brings nothing more
 }
 
 func newCell(t *testing.T, rates ...float64) *cell {
@@ -61,7 +62,7 @@ func (c *cell) play(job *Job, limit time.Duration) time.Duration {
 		c.end(Cancelled, plan.Cancel...)
 		c.now = c.now.Add(step)
 		for source, rate := range c.rates {
-			running := to(source, c.requests)
+			running := slices.DeleteFunc(to(source, c.requests), func(r *Request) bool { return r == c.stuck })
 			for _, r := range running {
 				c.park(r)
 				c.send(r, int(rate*step.Seconds())/len(running))
@@ -188,9 +189,31 @@ func TestALaggardIsTriedAgainLessAndLessOften(t *testing.T) {
 	c.expect(c.passedOver() <= 8, "it was tried %d times", c.passedOver())
 
 	c.rates[c.relays[0]] = 4e6
-	c.now = c.now.Add(stallTime << maxDoublings)
+	c.now = c.now.Add(longestRest)
 	c.play(c.await(64, chunk), time.Minute)
-	c.expect(c.relays[0].lapses == 0, "it wasn't forgiven")
+	c.expect(c.relays[0].laggingSince.IsZero(), "it wasn't forgiven")
+}
+
+func TestARelayThatStaysSlowRestsForFiveMinutes(t *testing.T) {
+	c := newCell(t, 600e3, 4e6, 4e6, 4e6)
+	askedAfter := func(d time.Duration) bool {
+		c.now, c.asked = c.now.Add(d), nil
+		c.play(c.await(64, chunk), time.Minute)
+		return len(to(c.relays[0], c.asked)) > 0
+	}
+	askedAfter(0)
+	askedAfter(2 * time.Minute)
+	c.expect(!askedAfter(time.Minute) && !askedAfter(3*time.Minute+50*time.Second), "it was asked too soon")
+	c.expect(askedAfter(10*time.Second), "it was never asked again")
+}
+
+func TestARelayThatSaysMissingIsPassedOver(t *testing.T) {
+	c := newCell(t, 0, 0)
+	c.await(1, chunk)
+	refused := c.one()
+	c.lack(refused)
+	c.await(64, chunk)
+	c.expect(len(to(refused.Source, c.next())) == 0, "it was asked again")
 }
 
 func TestALiarIsLeftAloneForAnHourUnlessItIsTheOnlyRelay(t *testing.T) {
@@ -210,16 +233,12 @@ func TestALiarIsLeftAloneForAnHourUnlessItIsTheOnlyRelay(t *testing.T) {
 	}
 }
 
-func TestARescueEndsAtItsFirstObjectIfTheRelayHasRecovered(t *testing.T) {
+func TestAStarvedMirrorStillPrefersAReadyRelay(t *testing.T) {
 	c := newCell(t, fastLink)
 	job := c.await(64, chunk)
 	c.supply.hunger = patience + widening
 	c.play(job, time.Minute)
-	fromOrigin := 0
-	for _, r := range to(c.originNode, c.asked) {
-		fromOrigin += r.bytes
-	}
-	c.expect(job.Done() && fromOrigin <= chunk, "the origin was asked for %d objects of 64", fromOrigin/chunk)
+	c.expect(job.Done() && len(to(c.originNode, c.asked)) == 0, "the origin was asked")
 }
 
 func TestWhatARelayLacksIsAskedOfTheNext(t *testing.T) {

@@ -63,7 +63,7 @@ type supply struct {
 
 	// rescuing lasts from when the receiver is starved until its hunger is back within patience.
 	rescuing  bool
-	rescuedAt time.Time // when the origin last gave what the others should have
+	rescuedAt time.Time // when hunger last ended with the origin having given what the others should have
 	// crawled is how long that had lasted when the sources last gave anything.
 	rescuingFor, crawled time.Duration
 	rescued              int // bytes that the origin has given since then
@@ -95,7 +95,10 @@ func (s *supply) advance(now time.Time, waiting bool) {
 	if s.rescuing = s.starved() || relapsed || (s.rescuing && s.hunger > patience); s.rescuing {
 		s.rescuingFor += elapsed
 	} else {
-		s.rescued, s.rescuingFor, s.crawled = 0, 0, 0
+		s.rescuingFor, s.crawled = 0, 0
+	}
+	if !s.hungry() && s.rescued > 0 {
+		s.rescued, s.rescuedAt = 0, now.Add(-elapsed)
 	}
 }
 
@@ -147,6 +150,9 @@ func (s *supply) frozen() bool { return s.silent >= frozenAfter }
 // satisfied follows a job that needed no help, while the oldest other has waited
 // that long. Small jobs over a long link bring few bytes, yet starve nobody.
 func (s *supply) satisfied(waited time.Duration) { s.hunger = min(s.hunger, waited) }
+
+// hungry reports whether the origin may be asked for anything that the others owe.
+func (s *supply) hungry() bool { return s.rescuing || s.hunger > patience }
 
 // starved reports whether hunger is at its height.
 func (s *supply) starved() bool { return s.hunger >= patience+widening }

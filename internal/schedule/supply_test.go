@@ -21,10 +21,18 @@ func objectsIn(requests []*Request) (wants []*Want) {
 }
 
 func TestAStarvedReadersShareWidensFromARandomPlace(t *testing.T) {
+	expectWidening(t, (*bench).want)
+}
+
+func TestAStarvedMirrorsShareWidensFromARandomPlace(t *testing.T) {
+	expectWidening(t, (*bench).await)
+}
+
+func expectWidening(t *testing.T, add func(b *bench, count, size int) *Job) {
 	var places []float64
 	for seed := range uint64(2) {
 		b, _, origin := mirror(t, func(o *Options) { o.Random = rand.New(rand.NewPCG(seed, 0)) })
-		b.want(1000, 100)
+		add(b, 1000, 100)
 		b.expect(len(to(origin, b.pass(patience).Start)) == 0, "it didn't wait")
 		asked := objectsIn(to(origin, b.pass(20*ms).Start))
 		if len(asked) == 0 || len(asked) > 50 {
@@ -52,7 +60,7 @@ func TestAPeerThatDeliversPutsTheOriginOff(t *testing.T) {
 func TestTradingAFewObjectsDoesNotStartTheWaitAgain(t *testing.T) {
 	b, _, origin := mirror(t)
 	b.await(1000, 100)
-	b.pass(patience + widening - 100*ms)
+	b.pass(patience - 100*ms)
 	b.await(40, coldRequest)
 	for started := b.next(); len(started) > 0; started = b.next() {
 		b.answer(started...)
@@ -79,7 +87,7 @@ func TestSmallJobsFromFarStarveNobody(t *testing.T) {
 func TestHungerOutlastsAJob(t *testing.T) {
 	b, _, _ := mirror(t)
 	abandoned := b.await(100, 100)
-	b.pass(patience + widening - tick)
+	b.pass(patience)
 	b.Remove(abandoned, b.now)
 	b.await(100, 100)
 	b.next()
