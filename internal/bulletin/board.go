@@ -102,6 +102,7 @@ type postedRoot struct {
 	version uint64
 	tree    object.ID
 	at      time.Time
+	note    []byte
 }
 
 const maxPostedRoots = 256
@@ -266,8 +267,19 @@ func (b *Board) advanceNewest(s *State, root trust.SignedRoot) bool {
 	if s.BehindSince.IsZero() {
 		s.BehindSince = now
 	}
-	b.recent = append(b.recent[max(0, len(b.recent)+1-maxPostedRoots):], postedRoot{root.Version, root.Tree, now})
+	b.recent = append(b.recent[max(0, len(b.recent)+1-maxPostedRoots):], postedRoot{root.Version, root.Tree, now, root.Note})
 	return true
+}
+
+// Recent returns the root of a version that was the newest at some time since then, or nil.
+func (b *Board) Recent(version uint64, since time.Time) (note []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	i := slices.IndexFunc(b.recent, func(r postedRoot) bool { return r.version == version })
+	if i < 0 || (i+1 < len(b.recent) && b.recent[i+1].at.Before(since)) {
+		return nil
+	}
+	return b.recent[i].note
 }
 
 // PostHeartbeat verifies a heartbeat and keeps it if it is the newest so far.

@@ -93,6 +93,7 @@ func (r *request) askForObjects(ctx context.Context) error {
 func (r *request) receive(want *schedule.Want, record object.Record) error {
 	if record.Codec == object.Missing {
 		r.refuse(want, errLacks)
+		r.noteRefusal()
 		return nil
 	}
 	o, release, err := verify(record)

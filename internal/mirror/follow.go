@@ -39,6 +39,7 @@ type follower struct {
 	job           *syncJob // nil when there is nothing to fetch
 	retry         backoff
 	outpaced      int
+	lastTook      time.Duration // the last job that ended in a switch
 	seedAnnounced bool
 	// expiries is the expirer's count of expired versions when the lease was last renewed.
 	expiries   uint64
@@ -61,7 +62,7 @@ func (m *Mirror) follow(ctx context.Context) {
 			if err != nil {
 				return
 			}
-			f.setTarget(state.Newest)
+			f.setTarget(f.firstTarget(ctx, state))
 		}
 		err := f.advance(ctx)
 		if ctx.Err() != nil {
@@ -72,6 +73,14 @@ func (m *Mirror) follow(ctx context.Context) {
 			f.afterFailure(ctx, err)
 		}
 	}
+}
+
+// firstTarget chooses among the versions above the mirror's own.
+func (f *follower) firstTarget(ctx context.Context, state *bulletin.State) trust.SignedRoot {
+	if state.Newest.Version == state.Whole+1 || f.lastTook < joinAfter {
+		return state.Newest
+	}
+	return f.versionToJoin(ctx)
 }
 
 // newFollower takes up the target of an earlier run, if it left one unfinished.
@@ -166,6 +175,7 @@ func (f *follower) switched(job *syncJob) {
 	f.retry.reset()
 
 	took := time.Since(job.started)
+	f.lastTook = took
 	behind := f.board.State().Newest.Version > job.target.Version
 	if took < longSync || f.config.Once {
 		f.log.Debug("switched", "version", job.target.Version, "took", took)

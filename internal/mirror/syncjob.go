@@ -44,6 +44,7 @@ type syncJob struct {
 	cutoffs []int64   // see [transfer.SyncOptions]; none for a single pass
 	savedAt time.Time // zero while the plan is unsaved
 	seeded  bool
+	moves   int // to a relay's version, since the last switch
 	// verifiedBy is the last chain under which the target was found valid.
 	verifiedBy *trust.Chain
 
@@ -84,6 +85,7 @@ func (f *follower) setTarget(target trust.SignedRoot) {
 		job.cutoffs = old.cutoffs
 		job.pace = old.pace
 		job.seeded = old.seeded
+		job.moves = old.moves
 		have = old.held()
 	}
 	job.total = target.Size - min(target.Size, have)
@@ -103,7 +105,7 @@ func (job *syncJob) progress() *wire.Progress {
 }
 
 // run syncs the job's target. It returns errNewPlan, with f.job set to match, if monitor finds
-// a better target or order.
+// a better target or order, or a relay has skipped the target.
 func (f *follower) run(ctx context.Context, job *syncJob) error {
 	ctx, stop := context.WithCancel(ctx)
 	options := transfer.SyncOptions{Version: job.target.Version, Cutoffs: job.cutoffs, Fetched: &job.fetched, Prefetched: func() { job.prefetched.Store(true) }}
@@ -113,6 +115,7 @@ func (f *follower) run(ctx context.Context, job *syncJob) error {
 		options.InOrder = true
 	}
 	orders := f.board.State().Takedowns.Serial
+	syncing, skips := f.watchForSkips(ctx, job, stop)
 
 	// Three goroutines run beside the sync. One keeps the target from expiring. One stops
 	// the sync at a new takedown, whose file would never come. One stops it for a better plan.
@@ -134,10 +137,15 @@ func (f *follower) run(ctx context.Context, job *syncJob) error {
 		}
 		stop()
 	})
-	err := f.patches.Sync(ctx, f.version(), job.target.Root, options) // transfer.Sync, with patches where they help
+	err := f.patches.Sync(syncing, f.version(), job.target.Root, options) // transfer.Sync, with patches where they help
 	stop()
 	beside.Wait()
 	resume()
+	if next := skips.close(); err != nil && f.job == job && next.Version > 0 {
+		f.log.Debug("moving to a relay's version", "from", job.target.Version, "to", next.Version)
+		f.jump(next, nil)
+		f.job.moves++
+	}
 	takenDown := f.board.State().Takedowns.Serial > orders
 	if err != nil && (f.job != job || takenDown || errors.Is(cause, errNewPlan)) {
 		return errNewPlan

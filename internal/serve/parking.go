@@ -19,12 +19,9 @@ type Relay interface {
 	Target() uint64
 }
 
-// skippedWait is the longest wait for the objects of a version that a relay has skipped.
-// Only those that its target has too will come.
-const skippedWait = 500 * time.Millisecond
-
-// reviewPlaceEvery is how soon a request stops waiting once the relay has moved down.
-const reviewPlaceEvery = 250 * time.Millisecond
+// reviewParkingEvery is how soon a request stops waiting once the relay has moved down, or has skipped
+// its version. That is well before a mirror passes a relay over for its silence.
+const reviewParkingEvery = 100 * time.Millisecond
 
 // parking is how a request waits for the objects that the server lacks.
 type parking struct {
@@ -44,9 +41,6 @@ func (s *Server) parkingFor(query url.Values) (p parking, err error) {
 	p.version = spread.Version
 	if relay, ok := s.Node.(Relay); ok {
 		p.own = relay.Place()
-		if p.version > 0 && relay.Target() > p.version {
-			p.wait = min(p.wait, skippedWait)
-		}
 	}
 	if spread.Place != "" {
 		p.theirs, err = fleet.ParsePlace(spread.Place)
@@ -111,7 +105,7 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, came bool) {
 	idle := time.NewTimer(p.wait)
 	defer idle.Stop()
-	review := time.NewTicker(reviewPlaceEvery)
+	review := time.NewTicker(reviewParkingEvery)
 	defer review.Stop()
 	for state := s.Board.State(); p.version == 0 || state.Whole < p.version; state = s.Board.State() {
 		select {
@@ -120,7 +114,7 @@ func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, ca
 		case <-state.Changed:
 			continue
 		case <-review.C:
-			if !s.movedDown(p) {
+			if !s.movedDown(p) && !s.skipped(p) {
 				continue
 			}
 		case <-idle.C:
@@ -129,6 +123,12 @@ func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, ca
 		break
 	}
 	return object.ID{}, false
+}
+
+// skipped reports whether this server is fetching a later version. Only the objects which that has too will come.
+func (s *Server) skipped(p parking) bool {
+	relay, ok := s.Node.(Relay)
+	return ok && p.version > 0 && relay.Target() > p.version
 }
 
 // movedDown reports whether a new plan may have this server wait for the one that asks.

@@ -61,6 +61,23 @@ func TestARelayStopsWaitingOnceItIsPastTheVersion(t *testing.T) {
 	}
 }
 
+// skippingRelay has a target that a test changes.
+type skippingRelay struct {
+	relayNode
+	target *atomic.Uint64
+}
+
+func (n skippingRelay) Target() uint64 { return n.target.Load() }
+
+func TestARelayThatSkipsTheVersionMeanwhileStopsWaiting(t *testing.T) {
+	var target atomic.Uint64
+	target.Store(1)
+	s := newSite(t, func(c *Config) { c.Node = skippingRelay{relayNode{Node: c.Node}, &target} })
+	if s.park(wire.Spread{Version: 2}, object.New([]byte("x")), func() { target.Store(3) }) {
+		t.Error("it came")
+	}
+}
+
 func TestABadPlaceOrVersionIsRefused(t *testing.T) {
 	s := newRelay(t, 1)
 	for _, query := range []string{"place=high", "place=1.0.1", "version=-1"} {
