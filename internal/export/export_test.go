@@ -3,6 +3,7 @@ package export
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -319,5 +320,20 @@ func TestFoldersThatAreRefused(t *testing.T) {
 		s.Dir += "2"
 		s.update()
 		s.wantTree(must(filepath.EvalSymlinks(s.Adopt)), s.published())
+	})
+}
+
+func TestAnExpiredVersionIsLeftThoughAServerIsSilent(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		frozen := s.NewMirror()
+		s.release(files{"d/index": "1"})
+		s.Publish(files{"d/index": "2"})
+		s.Origin.Expire(1)
+		frozen.Break(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		})
+		s.Session.Mirrors = append(s.Session.Mirrors, frozen.URL)
+		s.wantTree(s.update(), s.published())
 	})
 }
