@@ -31,7 +31,8 @@ type route struct {
 type attempt struct {
 	route
 	ctx          context.Context
-	http         *http.Transport
+	http         http.RoundTripper
+	distances    *distances
 	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
@@ -51,7 +52,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	defer silent.Stop()
 	var progress string
 	var connected atomic.Bool
+	began := time.Now()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { a.distances.note(cmp.Or(a.via, a.node), time.Since(began)) },
 		GotConn: func(httptrace.GotConnInfo) {
 			connected.Store(true)
 			silent.Reset(a.replyTimeout)

@@ -28,6 +28,8 @@ type Client struct {
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
 	ids           sync.Map              // see idOf
 	leaderChecks  sync.Map              // by the id of a request that has begun
+	wide          sync.Map              // of *wideUpload, likewise
+	distances     distances
 
 	onSilence atomic.Pointer[func()]
 

@@ -45,9 +45,10 @@ func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) 
 		}
 	}})
 	try := s.attempt(ctx, route{node: node})
-	try.http = try.http.Clone()
-	try.http.TLSClientConfig.NextProtos = []string{followsProtocol + leaderID, "http/1.1"}
-	defer try.http.CloseIdleConnections()
+	transport := s.client.http.Clone()
+	try.http = transport
+	transport.TLSClientConfig.NextProtos = []string{followsProtocol + leaderID, "http/1.1"}
+	defer transport.CloseIdleConnections()
 	vote := s.askWhoLeads(try)
 	if endorsed.Load() {
 		return confirmation{id: leaderID}

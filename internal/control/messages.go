@@ -61,6 +61,8 @@ type Ticket struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Followers are the addresses of the members that are in touch. It is only the leader's word.
 	Followers []string `json:"followers,omitempty"`
+	// Lanes is how many connections the request may open for [UploadPiece].
+	Lanes int `json:"lanes,omitempty"`
 	// Unfolds says that the origin takes a request's Folding.
 	Unfolds bool `json:"unfolds,omitempty"`
 	// Judges says that the origin takes a request's Intent.

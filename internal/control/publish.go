@@ -39,6 +39,7 @@ func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error)
 	}
 	c.leaderChecks.Store(ticket.ID, c.checkLeaderEarly(ctx, leader, ticket))
 	context.AfterFunc(ctx, func() { c.leaderChecks.Delete(ticket.ID) })
+	c.widen(ctx, leader, ticket)
 	return ticket, nil
 }
 

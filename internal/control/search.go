@@ -166,7 +166,7 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
-	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, route: to, replyTimeout: silence, advanced: func() {}}
+	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, route: to, replyTimeout: silence, advanced: func() {}}
 }
 
 func (s *leaderSearch) noteFailure(try *attempt, err error) {

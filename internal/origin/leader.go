@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
@@ -23,6 +25,7 @@ type leaderState struct {
 	register     *fleet.Register
 	announcer    *announcer
 	uploads      *activeUploads
+	wideTickets  *rate.Limiter
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
 	stages       stageQueues
@@ -96,10 +99,11 @@ func (l *leadership) lead(ctx context.Context) {
 	clock.readOthers(ctx)
 	register := l.registrar.newRegister()
 	leader := &leaderState{
-		ctx:       ctx,
-		register:  register,
-		announcer: newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
-		uploads:   newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
+		ctx:         ctx,
+		register:    register,
+		wideTickets: newWideTickets(),
+		announcer:   newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
+		uploads:     newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
 	}
 	l.gateway.leader.Store(leader) // callers are admitted from here on
 	defer l.gateway.leader.CompareAndSwap(leader, nil)
@@ -124,6 +128,9 @@ func (l *leadership) lead(ctx context.Context) {
 func (l *leadership) push(ctx context.Context) {
 	every(ctx, reviewEvery, func() {
 		if l.replica.hasGroups() {
+			var bulk sync.WaitGroup
+			defer bulk.Wait()
+			bulk.Go(func() { l.replicator.RunBulk(ctx) })
 			l.replicator.Pusher.Run(ctx)
 		}
 	})

@@ -86,6 +86,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
+	ticket.Lanes = s.lanesFor(opening)
 	ticket.Standby = s.fence.standby()
 	for _, m := range s.members.Status().Members {
 		if m.ID != s.members.Self && m.Reachable {

@@ -57,6 +57,7 @@ type Origin interface {
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
+	UploadWide(ctx context.Context, request string, records []object.Record) (rest []object.Record)
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)

@@ -193,16 +193,28 @@ func (u *uploader) send(request string, b *batch) error {
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	return u.upload(request, u.compress(batch, missing))
+	return u.uploadBy(u.inAnyOrder, request, u.compress(batch, missing))
 }
 
+func (u *uploader) inAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	if records = u.origin.UploadWide(ctx, request, records); len(records) == 0 {
+		return nil
+	}
+	return u.origin.Upload(ctx, request, records)
+}
+
+// upload sends records in their order.
 func (u *uploader) upload(request string, records []object.Record) error {
+	return u.uploadBy(u.origin.Upload, request, records)
+}
+
+func (u *uploader) uploadBy(call func(context.Context, string, []object.Record) error, request string, records []object.Record) error {
 	size := 0
 	for _, record := range records {
 		size += len(record.Data)
 	}
 	ended := u.bases.timeUpload()
-	err := u.origin.Upload(u.ctx, request, records)
+	err := call(u.ctx, request, records)
 	ended(size)
 	if sent := u.sent.Add(uint64(size)); sent >= slowPublishBytes && sent-uint64(size) < slowPublishBytes {
 		ticket, _ := u.begin() // the request came from it

@@ -3,10 +3,12 @@ package peer
 import (
 	"sync"
 	"time"
+
+	"github.com/harborline/slipway/internal/control"
 )
 
 // Far is the round trip from which one is worth some work to save.
-const Far = 20 * time.Millisecond
+const Far = control.Far
 
 // RoundTrips estimates the time to each member and back. The zero value is ready, and safe for concurrent use.
 type RoundTrips struct {

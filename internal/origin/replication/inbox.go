@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"sync/atomic"
@@ -35,6 +36,16 @@ func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[
 	}
 }
 
+// ReceiveBulk takes a blob of a [BulkCall].
+func (in *Inbox) ReceiveBulk(_ context.Context, _ control.Caller, _ string, records iter.Seq2[object.Record, error]) error {
+	next, stop := iter.Pull2(records)
+	defer stop()
+	if err := in.receiveParcel(next); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
 // receiveParcel passes over a failure to store, which the fetch will meet again.
 func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
 	release := in.Leases.UseOnce()
@@ -46,7 +57,7 @@ func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
 		record, err, more := next()
 		switch {
 		case !more:
-			return io.ErrUnexpectedEOF
+			return io.EOF
 		case err != nil:
 			return err
 		case record.Codec == object.Missing:

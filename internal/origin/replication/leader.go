@@ -27,8 +27,8 @@ const (
 	linkRate    = 1e9 / 8
 	minInFlight = 8
 	maxInFlight = 48
-	// pushedBatches of an upload go to far followers without waiting for new connections.
-	pushedBatches = 16
+	// An upload's first pushedBytes go to far followers unasked, over lanes that are open already.
+	pushedBytes = 16 << 20
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
 	maxBacklog = 1024
@@ -65,6 +65,7 @@ type Leader struct {
 	Go func(func())
 
 	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
+	bulk    sync.Map     // of *bulkRoute, by follower
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -137,7 +138,10 @@ type Forwarder struct {
 	mu      sync.Mutex
 	pending Batch              // not yet full
 	windows map[uint64]*window // by follower
-	batches int                // so far
+	bytes   int                // so far
+	// pushTo are the followers to whom the pending batch is pushed as it fills, and unpushed is its latest part.
+	pushTo   map[uint64]*bulkRoute
+	unpushed Batch
 }
 
 // A window counts the batches on their way to one follower.
@@ -179,30 +183,35 @@ func withGrace(term, work context.Context) context.Context {
 // All of an upload's calls fill one batch, so the first goes early even when they
 // share a link and end together.
 func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
-	enough := BatchBytes
-	if lastOfCall {
-		enough = minBatchBytes
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if len(f.pending.IDs) == 0 {
+		f.pushTo = f.choosePushed()
+	}
+	f.bytes += stored.Bytes
 	f.pending.Add(stored.Bytes, stored.IDs...)
+	f.unpushed.Add(stored.Bytes, stored.IDs...)
+	enough := BatchBytes
+	if lastOfCall && len(f.pushTo) == 0 {
+		enough = minBatchBytes
+	}
+	if f.unpushed.Full(minBatchBytes) || f.pending.Full(enough) {
+		f.push()
+	}
 	if !f.pending.Full(enough) {
 		return
 	}
 	batch := f.pending
 	f.pending = Batch{}
-	f.batches++
 
 	chain := f.leader.chain()
 	if len(chain) == 0 || f.leader.backlog.Load() >= maxBacklogs {
 		return
 	}
 	var hops []hop
-	for i, m := range chain {
+	for _, m := range chain {
 		window := f.window(m.ID)
-		urgent := f.batches <= pushedBatches && i < f.leader.Members.Majority()-1 && !window.failed.Load()
-		if urgent && f.leader.Pusher.pushBulk(m.ID, batch.IDs) {
-			window.pushed = append(window.pushed, batch.IDs...)
+		if f.pushTo[m.ID] != nil {
 			hops = append(hops, hop{m, window, true})
 		} else if window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
 			hops = append(hops, hop{m, window, false})
@@ -213,6 +222,30 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 		defer f.leader.backlog.Add(-1)
 		f.sendBatch(batch, hops)
 	})
+}
+
+// choosePushed returns the lanes of the followers that the commit will wait for, if the upload is still young. It needs mu.
+func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
+	if f.bytes >= pushedBytes {
+		return nil
+	}
+	routes := map[uint64]*bulkRoute{}
+	chain := f.leader.chain()
+	for _, m := range chain[:min(len(chain), f.leader.Members.Majority()-1)] {
+		if route := f.leader.bulkTo(m.ID); route != nil && !f.window(m.ID).failed.Load() {
+			routes[m.ID] = route
+		}
+	}
+	return routes
+}
+
+// push sends the unpushed objects to those followers. It needs mu.
+func (f *Forwarder) push() {
+	for follower, route := range f.pushTo {
+		f.window(follower).pushed = append(f.window(follower).pushed, f.unpushed.IDs...)
+		f.leader.pushBulk(route, f.unpushed)
+	}
+	f.unpushed = Batch{}
 }
 
 // sendBatch takes one batch down the chain. Each follower is told of it only once
@@ -270,8 +303,9 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	from := []uint64{leader}
 	for _, m := range chain {
 		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, From: from, Takedowns: takedowns}
-		if len(newNodes) <= PushNodes && f.leader.Pusher.pushBulk(m.ID, objects) {
-			request.Pushed = slices.Concat(request.Pushed, objects)
+		if route := f.leader.bulkTo(m.ID); route != nil && len(newNodes) <= PushNodes {
+			f.leader.pushBulk(route, Batch{IDs: newNodes})
+			request.Pushed = slices.Concat(request.Pushed, newNodes)
 		}
 		from = []uint64{m.ID, leader}
 		go func() {
@@ -306,6 +340,7 @@ func (f *Forwarder) stopBatches() []object.ID {
 	time.AfterFunc(chainWait/2, f.dropBacklog)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.push()
 	ids := f.pending.IDs
 	f.pending = Batch{}
 	return ids

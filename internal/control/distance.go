@@ -1,0 +1,33 @@
+package control
+
+import (
+	"sync"
+	"time"
+)
+
+// Far is the round trip from which one is worth some work to save.
+const Far = 20 * time.Millisecond
+
+// distances are the least times that a client has taken to connect to each node. The zero value is ready.
+type distances struct {
+	mu     sync.Mutex
+	byNode map[string]time.Duration
+}
+
+func (d *distances) note(node string, took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byNode == nil {
+		d.byNode = map[string]time.Duration{}
+	}
+	if least, known := d.byNode[node]; !known || took < least {
+		d.byNode[node] = took
+	}
+}
+
+// to returns zero for a node that the client has yet to connect to.
+func (d *distances) to(node string) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.byNode[node]
+}

@@ -1,0 +1,30 @@
+// Package stripe carries blobs over many connections at once, for a long path that loses packets.
+//
+// There one TCP connection moves some 25 kB a round trip, and a new or idle one starts with 14 kB. So a
+// [Sender] cuts blobs into pieces that each cross in one round trip, and gives every connection, a lane,
+// one piece at a time. A piece that is late goes again on an idle lane, so a loss doesn't set the pace.
+// An [Assembler] puts them together. journal/far-uploads.md has the measurements.
+//
+// It is only a shortcut. Callers have another way for any blob that fails.
+package stripe
+
+const (
+	// unit is what pieces are multiples of. With its headers it fits in TCP's first ten packets.
+	unit = 13 << 10
+	// maxUnits make the largest piece.
+	maxUnits = 16
+	// MaxPiece is that in bytes.
+	MaxPiece = maxUnits * unit
+	// MaxBlob is the largest blob.
+	MaxBlob = 1 << 20
+)
+
+// A Piece is part of a blob. The zero Piece only keeps a lane open.
+type Piece struct {
+	Blob   string // a name that the sender gives no other
+	Size   int    // of the blob
+	Offset int
+	Data   []byte
+}
+
+func unitsIn(bytes int) int { return (bytes + unit - 1) / unit }

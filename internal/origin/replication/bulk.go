@@ -1,0 +1,96 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+// BulkCall carries content to a far follower, over lanes. As with [PushCall], the follower fetches whatever it turns out to lack.
+const BulkCall control.PieceCall = "/v1/peer/piece"
+
+const (
+	// bulkLanes move 10 MB in about five round trips, at 0.5% loss.
+	bulkLanes = 96
+	// maxBulk bounds the bytes that wait for one follower's lanes. More are fetched.
+	maxBulk = 32 << 20
+	// After lanes have failed or crowded their link, a follower that stays in touch has none for bulkRest.
+	bulkRest      = time.Minute
+	keepOpenEvery = 2 * time.Second
+)
+
+// A bulkRoute is the lanes to one follower.
+type bulkRoute struct {
+	control.Lanes
+	waiting atomic.Int64 // bytes
+}
+
+// RunBulk keeps lanes open to the far followers that a commit waits for, until ctx ends.
+func (l *Leader) RunBulk(ctx context.Context) {
+	var routes sync.WaitGroup
+	defer routes.Wait()
+	var served sync.Map // of followers' IDs
+	for ; ctx.Err() == nil; delay.For(ctx, redialEvery) {
+		chain := l.chain()
+		for _, m := range chain[:min(len(chain), l.Members.Majority()-1)] {
+			if l.roundTrip(m.ID) < peer.Far {
+				continue
+			}
+			if _, already := served.LoadOrStore(m.ID, true); !already {
+				routes.Go(func() {
+					defer served.Delete(m.ID)
+					l.serveBulk(ctx, m)
+				})
+			}
+		}
+	}
+}
+
+func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
+	ctx, cancel := l.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
+	defer cancel()
+	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", bulkLanes)}
+	l.bulk.Store(to.ID, route)
+	for route.Context().Err() == nil {
+		route.KeepOpen()
+		delay.For(route.Context(), keepOpenEvery)
+	}
+	l.bulk.Delete(to.ID)
+	delay.For(ctx, bulkRest)
+}
+
+// bulkTo returns a follower's lanes, or nil if it has none or they are too busy.
+func (l *Leader) bulkTo(follower uint64) *bulkRoute {
+	found, _ := l.bulk.Load(follower)
+	route, open := found.(*bulkRoute)
+	if !open || route.waiting.Load() >= maxBulk {
+		return nil
+	}
+	return route
+}
+
+// pushBulk sends objects over a follower's lanes. It doesn't wait.
+func (l *Leader) pushBulk(route *bulkRoute, batch Batch) {
+	route.waiting.Add(int64(batch.Bytes))
+	l.Go(func() {
+		defer route.waiting.Add(-int64(batch.Bytes))
+		buffer := object.BorrowBuffer()
+		var records []object.Record
+		for _, id := range batch.IDs {
+			if record, err := l.Pusher.Store.Record(id, buffer[:]); err == nil { // the follower's fetch reports any failure
+				record.Data = slices.Clone(record.Data)
+				records = append(records, record)
+			}
+		}
+		buffer.Return()
+		route.SendRecords(route.Context(), records)
+	})
+}
