@@ -58,6 +58,7 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 func NewPeer(node string, like *http.Transport, timeout time.Duration) *Client {
 	transport := newTransport(like.TLSClientConfig)
 	transport.DialContext = like.DialContext
+	transport.MaxIdleConnsPerHost = like.MaxIdleConnsPerHost
 	transport.TLSHandshakeTimeout = like.TLSHandshakeTimeout
 	c := NewClientWith([]string{node}, transport, timeout)
 	c.peer = true

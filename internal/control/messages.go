@@ -42,6 +42,8 @@ type Opening struct {
 	Name string `json:"name,omitempty"` // that the request will have
 	// Quick says that the ticket may be Unconfirmed.
 	Quick bool `json:"quick,omitempty"`
+	// Staged says that the request will add to a stage, so that others may go first.
+	Staged bool `json:"staged,omitempty"`
 }
 
 // A Ticket opens one publish.

@@ -29,8 +29,10 @@ type Lanes struct{ *stripe.Sender }
 
 // Open returns up to so many lanes, which last while ctx does. The request's id may be "".
 func (c PieceCall) Open(ctx context.Context, client *Client, node, request string, lanes int) Lanes {
+	transport := client.http.Clone()
+	transport.TLSClientConfig.DynamicRecordSizingDisabled = true // or a lane's first piece would take twice the packets
 	return Lanes{stripe.NewSender(ctx, lanes, func(ctx context.Context) (stripe.Conn, error) {
-		conn, err := client.http.NewClientConn(ctx, "https", config.ControlAddr(node))
+		conn, err := transport.NewClientConn(ctx, "https", config.ControlAddr(node))
 		return laneConn{conn, client, node, withRequest(string(c), request)}, err
 	})}
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // These bound the memory that abandoned uploads hold. Past them, the upload that has been
@@ -31,6 +33,9 @@ func newActiveUploads(term context.Context, leases *lease.Table, replicator *rep
 	return &activeUploads{
 		leases: leases, replicator: replicator,
 		forwarders: newHeadStarts(term, maxForwarded, func(ctx context.Context, name string) *replication.Forwarder {
+			if _, request, _ := strings.Cut(name, "/"); state.IsForStage(request) {
+				return replicator.NewStagedForwarder(term, ctx, name)
+			}
 			return replicator.NewForwarder(term, ctx, name)
 		}),
 		prehashers: newHeadStarts(term, maxPrehashed, func(ctx context.Context, _ string) *filecheck.Prehasher {

@@ -11,7 +11,7 @@ import (
 // A far publisher may upload over uploadLanes connections. Only so many tickets allow that,
 // or a farm's handshakes would swamp the leader. See journal/far-uploads.md.
 const (
-	uploadLanes          = 64
+	uploadLanes          = 96
 	wideTicketsAtOnce    = 8
 	wideTicketsPerSecond = 4
 )
@@ -19,8 +19,8 @@ const (
 func newWideTickets() *rate.Limiter { return rate.NewLimiter(wideTicketsPerSecond, wideTicketsAtOnce) }
 
 // lanesFor returns [control.Ticket.Lanes].
-func (s *publishService) lanesFor(control.Opening) int {
-	if leader := s.gateway.leader.Load(); leader == nil || !leader.wideTickets.Allow() {
+func (s *publishService) lanesFor(opening control.Opening) int {
+	if leader := s.gateway.leader.Load(); leader == nil || opening.Staged || !leader.wideTickets.Allow() {
 		return 0
 	}
 	return uploadLanes

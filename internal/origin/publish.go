@@ -97,6 +97,9 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state
 	ticket.ID = current.NewRequestID()
+	if opening.Staged {
+		ticket.ID = state.ForStage(ticket.ID)
+	}
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
 	// The request is new, so only its name can have been decided.
@@ -124,7 +127,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	defer cancel()
 	stopReporting := s.activity.reportTo(from)
 	defer stopReporting()
-	slot := s.calls.slotFor(from.Identity)
+	slot := s.calls.slotFor(from.Identity, request.Stage != "")
 	if err := slot.take(ctx); err != nil {
 		return control.Outcome{}, s.gateway.redirect(errNotLeader) // or the caller has gone
 	}

@@ -22,12 +22,17 @@ type perPublisher struct {
 }
 
 func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
-	s := p.slotFor(by)
+	s := p.slotFor(by, false)
 	return s.release, s.take(ctx)
 }
 
-func (p *perPublisher) slotFor(by credential.Identity) *slot {
-	found, _ := p.byKey.LoadOrStore(by.Key, semaphore.NewWeighted(p.limit))
+// slotFor counts the calls for stages apart, so that a fix never waits behind builders that have its key.
+func (p *perPublisher) slotFor(by credential.Identity, forStage bool) *slot {
+	type share struct {
+		key      string
+		forStage bool
+	}
+	found, _ := p.byKey.LoadOrStore(share{by.Key, forStage}, semaphore.NewWeighted(p.limit))
 	return &slot{among: found.(*semaphore.Weighted)}
 }
 

@@ -72,18 +72,30 @@ func (p *publication) grantCoversScope() bool {
 
 func (p *publication) checkAndStage(ctx context.Context) state.Result {
 	if small, _ := p.prepareSmall(ctx); !small { // the full check meets any error again
-		p.draft.slow = true
 		if err := p.checkStagedFiles(ctx); err != nil {
 			return state.Result{Err: err}
 		}
+		p.draft.slow = p.hasManyChanges(ctx)
 	}
 	p.yieldSlot()
+	p.leader.uploads.forwarders.get(p.upload).Drain(ctx) // or its group would wait for it, and fetch the same bytes again
 	unlock, err := p.gateway.lockRequest(ctx, p.by, p.ID, p.Name)
 	if err != nil {
 		return state.Result{Err: err}
 	}
 	defer unlock()
 	return p.leader.stages.add(ctx, p)
+}
+
+// hasManyChanges reports whether the request holds too much memory to wait beyond its publisher's share of calls.
+func (p *publication) hasManyChanges(ctx context.Context) bool {
+	count := 0
+	for range p.changes(ctx) {
+		if count++; count > maxTurnChanges {
+			return true
+		}
+	}
+	return false
 }
 
 // checkStagedFiles checks the files' hashes. One that is taken down may have been erased again, and must not be asked for.

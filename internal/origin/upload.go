@@ -52,14 +52,14 @@ func (s *uploadService) admit(ctx context.Context, from control.Caller, request 
 	if err := state.CheckRequestID(request); err != nil {
 		return nil, grant, nil, err
 	}
-	release, err := s.calls.acquire(ctx, from.Identity)
-	if err != nil {
+	slot := s.calls.slotFor(from.Identity, state.IsForStage(request))
+	if err := slot.take(ctx); err != nil {
 		return nil, grant, nil, err
 	}
 	pause := s.leases.Use(lease.UploadName(from.Identity, request))
 	return leader, grant, func() {
 		pause()
-		release()
+		slot.release()
 	}, nil
 }
 

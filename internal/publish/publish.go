@@ -313,7 +313,7 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		ticket, err = p.Origin.BeginWith(attempt, control.Opening{Name: p.Request.Name, Quick: p.reversal == nil})
+		ticket, err = p.Origin.BeginWith(attempt, control.Opening{Name: p.Request.Name, Quick: p.reversal == nil, Staged: p.Request.Stage != ""})
 		answered <- err
 		if err == nil {
 			p.Origin.KeepOpen(attempt, ticket.ID)

@@ -10,7 +10,7 @@ package stripe
 
 const (
 	// unit is what pieces are multiples of. With its headers it fits in TCP's first ten packets.
-	unit = 13 << 10
+	unit = 12 << 10
 	// maxUnits make the largest piece.
 	maxUnits = 16
 	// MaxPiece is that in bytes.

@@ -20,7 +20,7 @@ const BulkCall control.PieceCall = "/v1/peer/piece"
 const (
 	// bulkLanes move 10 MB in about five round trips, at 0.5% loss.
 	bulkLanes = 96
-	// maxBulk bounds the bytes that wait for one follower's lanes. More are fetched.
+	// Once maxBulk bytes wait for one follower's lanes, further batches are fetched.
 	maxBulk = 32 << 20
 	// After lanes have failed or crowded their link, a follower that stays in touch has none for bulkRest.
 	bulkRest      = time.Minute
@@ -77,20 +77,24 @@ func (l *Leader) bulkTo(follower uint64) *bulkRoute {
 	return route
 }
 
-// pushBulk sends objects over a follower's lanes. It doesn't wait.
-func (l *Leader) pushBulk(route *bulkRoute, batch Batch) {
-	route.waiting.Add(int64(batch.Bytes))
+// pushBulk sends objects over a follower's lanes, as far as there is room. It doesn't wait.
+func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID) {
 	l.Go(func() {
-		defer route.waiting.Add(-int64(batch.Bytes))
 		buffer := object.BorrowBuffer()
 		var records []object.Record
-		for _, id := range batch.IDs {
-			if record, err := l.Pusher.Store.Record(id, buffer[:]); err == nil { // the follower's fetch reports any failure
-				record.Data = slices.Clone(record.Data)
-				records = append(records, record)
+		size := 0
+		for _, id := range ids {
+			record, err := l.Pusher.Store.Record(id, buffer[:])
+			if err != nil || route.waiting.Load() >= 2*maxBulk {
+				break // the follower's fetch gets the rest, or reports the failure
 			}
+			record.Data = slices.Clone(record.Data)
+			records = append(records, record)
+			size += len(record.Data)
+			route.waiting.Add(int64(len(record.Data)))
 		}
 		buffer.Return()
 		route.SendRecords(route.Context(), records)
+		route.waiting.Add(-int64(size))
 	})
 }

@@ -29,6 +29,9 @@ const (
 	maxInFlight = 48
 	// An upload's first pushedBytes go to far followers unasked, over lanes that are open already.
 	pushedBytes = 16 << 20
+	// stagedInFlight is the limit for all uploads to stages together. Each batch takes a connection both ways,
+	// and with the lanes they must fit in a member's share of the port.
+	stagedInFlight = 96
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
 	maxBacklog = 1024
@@ -66,6 +69,7 @@ type Leader struct {
 
 	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
 	bulk    sync.Map     // of *bulkRoute, by follower
+	staged  sync.Map     // of *semaphore.Weighted, likewise
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -129,6 +133,7 @@ func reachable(s consensus.Status, id uint64) bool {
 type Forwarder struct {
 	leader *Leader
 	upload string
+	staged bool // so it is in no hurry, and leaves the lanes to others
 
 	term        context.Context // ends when this node stops leading
 	sending     context.Context // of the batches in flight
@@ -169,6 +174,13 @@ func (l *Leader) NewForwarder(term, ctx context.Context, upload string) *Forward
 		windows: map[uint64]*window{},
 	}
 	f.queueing, f.dropBacklog = context.WithCancel(f.sending)
+	return f
+}
+
+// NewStagedForwarder is NewForwarder for an upload to a stage, which waits its turn among all such.
+func (l *Leader) NewStagedForwarder(term, ctx context.Context, upload string) *Forwarder {
+	f := l.NewForwarder(term, ctx, upload)
+	f.staged = true
 	return f
 }
 
@@ -226,7 +238,7 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 
 // choosePushed returns the lanes of the followers that the commit will wait for, if the upload is still young. It needs mu.
 func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
-	if f.bytes >= pushedBytes {
+	if f.staged || f.bytes >= pushedBytes {
 		return nil
 	}
 	routes := map[uint64]*bulkRoute{}
@@ -243,7 +255,7 @@ func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
 func (f *Forwarder) push() {
 	for follower, route := range f.pushTo {
 		f.window(follower).pushed = append(f.window(follower).pushed, f.unpushed.IDs...)
-		f.leader.pushBulk(route, f.unpushed)
+		f.leader.pushBulk(route, f.unpushed.IDs)
 	}
 	f.unpushed = Batch{}
 }
@@ -274,6 +286,14 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) error {
 		return err
 	}
 	defer hop.window.inFlight.Release(1)
+	if f.staged {
+		found, _ := f.leader.staged.LoadOrStore(hop.to.ID, semaphore.NewWeighted(stagedInFlight))
+		shared := found.(*semaphore.Weighted)
+		if err := shared.Acquire(f.queueing, 1); err != nil {
+			return err
+		}
+		defer shared.Release(1)
+	}
 	return f.leader.send(f.sending, hop.to, request)
 }
 
@@ -304,12 +324,15 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	for _, m := range chain {
 		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, From: from, Takedowns: takedowns}
 		if route := f.leader.bulkTo(m.ID); route != nil && len(newNodes) <= PushNodes {
-			f.leader.pushBulk(route, Batch{IDs: newNodes})
+			f.leader.pushBulk(route, newNodes)
 			request.Pushed = slices.Concat(request.Pushed, newNodes)
 		}
 		from = []uint64{m.ID, leader}
 		go func() {
-			f.awaitBatches(sending, m.ID)
+			// Its batches get a moment to arrive, or its fetch of the tree would ask for the same objects.
+			moment, cancel := context.WithTimeout(sending, chainWait+4*f.leader.roundTrip(m.ID))
+			f.awaitBatches(moment, m.ID)
+			cancel()
 			err := f.leader.send(sending, m, request)
 			if err != nil {
 				failures <- err
@@ -346,16 +369,27 @@ func (f *Forwarder) stopBatches() []object.ID {
 	return ids
 }
 
-// awaitBatches gives a follower's batches a moment to arrive, or its fetch of the
-// tree would ask for the same objects.
-func (f *Forwarder) awaitBatches(ctx context.Context, follower uint64) {
-	ctx, cancel := context.WithTimeout(ctx, chainWait+4*f.leader.roundTrip(follower))
+// Drain returns once enough followers for a quorum have had every batch, or too many have failed.
+func (f *Forwarder) Drain(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	chain, needed := f.leader.quorum()
+	results := make(chan bool, len(chain))
+	for _, m := range chain {
+		go func() { results <- f.awaitBatches(ctx, m.ID) }()
+	}
+	peer.AwaitQuorum(ctx, results, len(chain), needed)
+}
+
+// awaitBatches waits until a follower is owed none, and reports whether they all arrived.
+func (f *Forwarder) awaitBatches(ctx context.Context, follower uint64) bool {
 	f.mu.Lock()
 	window := f.window(follower)
 	f.mu.Unlock()
 	// The whole semaphore is free only when nothing is owed.
-	if err := window.owed.Acquire(ctx, maxBacklog); err == nil {
-		window.owed.Release(maxBacklog)
+	if window.owed.Acquire(ctx, maxBacklog) != nil {
+		return false
 	}
+	window.owed.Release(maxBacklog)
+	return !window.failed.Load()
 }

@@ -60,6 +60,15 @@ func (s *State) NewRequestID() string {
 	return strconv.FormatUint(s.Requests.count(), 10) + "." + rand.Text() + s.epochSuffix()
 }
 
+// forStage begins the random part of a request's id, which has no other small letter, if it is to add to a stage.
+const forStage = ".s"
+
+// ForStage marks a new id, so that every node lets other uploads go ahead of its own. That is all that the mark does.
+func ForStage(id string) string { return strings.Replace(id, ".", forStage, 1) }
+
+// IsForStage reports whether an id has that mark.
+func IsForStage(id string) bool { return strings.Contains(id, forStage) }
+
 // lastID returns the digest of the last decided request's id, which is random, or "".
 func (q *requests) lastID() string {
 	if len(q.Records) == 0 {

@@ -1,0 +1,114 @@
+package origin_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testrepo"
+)
+
+// clientAt returns an admin's client that takes so long to connect to each node.
+func clientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration) *control.Client {
+	secure := testrepo.Must(testrepo.Must(credential.Load(c.AdminKey)).ClientTLS(c.Repo.Authority))
+	client := control.NewClientWith(c.Repo.Origins, &http.Transport{
+		TLSClientConfig: secure,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			time.Sleep(roundTripTo(address))
+			return testcluster.Network.Dial(ctx, network, address)
+		},
+	}, time.Minute)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		seed := 0
+		upload := func(distance time.Duration, opening control.Opening, size int) (wide bool) {
+			seed++
+			client := clientAt(t, c, func(string) time.Duration { return distance })
+			want := files{fmt.Sprint("g", seed): noise(byte(seed), size)}
+			records, changes, err := change{Files: want}.Build()
+			check(t, err)
+			id := testrepo.Must(client.BeginWith(t.Context(), opening)).ID
+			rest := client.UploadWide(t.Context(), id, records)
+			check(t, client.Upload(t.Context(), id, rest))
+			outcome := testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
+			wantFiles(t, c.Nodes[0], outcome.Version, want)
+			return len(rest) == 0
+		}
+		if !upload(roundTrip, control.Opening{}, 400_000) {
+			t.Error("a far publisher used no lanes")
+		}
+		if upload(0, control.Opening{}, 400_000) || upload(roundTrip, control.Opening{Staged: true}, 400_000) || upload(roundTrip, control.Opening{}, 50_000) {
+			t.Error("a near, staged or small upload used lanes")
+		}
+		allowed := 0
+		for client := c.Client(c.AdminKey); seed < 50; seed++ {
+			allowed += min(1, testrepo.Must(client.Begin(t.Context())).Lanes)
+		}
+		if allowed > 8 {
+			t.Errorf("%d of a burst may open lanes", allowed)
+		}
+	})
+}
+
+func TestLanesLeaveAnyRefusalToTheUpload(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		client := clientAt(t, c, func(string) time.Duration { return roundTrip })
+		sound, wrong := object.New([]byte(noise(1, 100_000))).Record, object.New([]byte(noise(2, 100_000))).Record
+		wrong.Data[7]++
+		id := begin(t, client)
+		if rest := client.UploadWide(t.Context(), id, []object.Record{sound, wrong}); len(rest) != 1 || rest[0].ID != wrong.ID {
+			t.Errorf("%d records are left", len(rest))
+		}
+		if missing := testrepo.Must(client.Missing(t.Context(), id, []object.ID{sound.ID, wrong.ID})); len(missing) != 1 || missing[0] != wrong.ID {
+			t.Errorf("the origin lacks %v", missing)
+		}
+	})
+}
+
+// They all have one key, and the followers need 20 s for the builders' files.
+func TestAFixOvertakesBuildersThatAddToAStage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		for _, n := range otherNodes(c, c.Leader()) {
+			n.Throttle(15_000)
+		}
+		client := c.Client(c.AdminKey)
+		var added atomic.Int64
+		var builders sync.WaitGroup
+		began := time.Now()
+		for i := range 20 {
+			builders.Go(func() {
+				id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+				job := change{Request: request{ID: id, Stage: "next"}, Files: files{fmt.Sprint("g", i): noise(byte(i), 300_000)}}
+				if _, err := job.Send(t.Context(), client); err != nil {
+					t.Error(err)
+				}
+				added.Add(1)
+			})
+		}
+		time.Sleep(time.Second)
+		c.Publish(files{"fix": "urgent"})
+		if added.Load() > 0 {
+			t.Errorf("the fix waited for %d builders", added.Load())
+		}
+		builders.Wait()
+		if took := time.Since(began); took > 35*time.Second {
+			t.Errorf("the builders took %v, so not side by side", took)
+		}
+	})
+}
