@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -31,6 +32,13 @@ type Lanes struct{ *stripe.Sender }
 func (c PieceCall) Open(ctx context.Context, client *Client, node, request string, lanes int) Lanes {
 	transport := client.http.Clone()
 	transport.TLSClientConfig.DynamicRecordSizingDisabled = true // or a lane's first piece would take twice the packets
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := client.http.DialContext(ctx, network, address)
+		if socket, isTCP := conn.(*net.TCPConn); isTCP {
+			_ = socket.SetLinger(0) // or lanes that are given up would go on crowding a slow link
+		}
+		return conn, err
+	}
 	return Lanes{stripe.NewSender(ctx, lanes, func(ctx context.Context) (stripe.Conn, error) {
 		conn, err := transport.NewClientConn(ctx, "https", config.ControlAddr(node))
 		return laneConn{conn, client, node, withRequest(string(c), request)}, err
