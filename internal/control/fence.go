@@ -35,7 +35,7 @@ const (
 	// askTimeout is what a leader gets for its first reply. So a recovered origin
 	// is heard over any link on which a publish would reach it at the first try.
 	askTimeout = firstReplyTimeout
-	// RecentAskTimeout keeps the wait from adding to that for an election.
+	// RecentAskTimeout keeps the wait from adding to that for an election. No request is held back for longer.
 	RecentAskTimeout = 500 * time.Millisecond
 )
 

@@ -1,8 +1,11 @@
 package origin_test
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -15,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testcluster"
 	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -25,12 +29,7 @@ func TestAPublisherHearsOfARecoveryOnAMemberThatWasSilentToTheLast(t *testing.T)
 		send := func(content string) error {
 			client := c.Client(c.AdminKey)
 			client.SetOrigins(c.Repo.Origins[1:])
-			origin := publish.Fenced(client, testrepo.Must(c.Repo.Chain()))
-			id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
-			records, changes, err := change{Files: files{"f": content}}.Build()
-			check(t, err)
-			check(t, origin.Upload(t.Context(), id, records))
-			_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+			_, err := sendFenced(t, c, client, files{"f": content})
 			return err
 		}
 		leaveBehind(t, c, survivor)
@@ -155,4 +154,78 @@ func TestPublishesWaitSideBySideForALostLeadersCopies(t *testing.T) {
 			t.Errorf("they took %v", took)
 		}
 	})
+}
+
+func TestASilentMemberHoldsUpTheAcknowledgementButNotTheVersion(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "first"})
+		leader, silent := c.Leader(), follower(c)
+		silent.Stop()
+		defer testcluster.Network.ListenAt(silent.Address).Close()
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		var publishing sync.WaitGroup
+		defer publishing.Wait()
+		publishing.Go(func() {
+			_, err := sendFenced(t, c, c.Client(c.AdminKey), files{"f": "second"})
+			if took := time.Since(began); err != nil || took < 2*time.Second {
+				t.Errorf("got %v after %v", err, took)
+			}
+		})
+		leader.AwaitVersion(version + 1)
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the version took %v", took)
+		}
+	})
+}
+
+func TestARequestThatLeftBehindNodesCommitGoesOnToAFarRecoveredOrigin(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		survivor := c.Nodes[0]
+		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
+		leaveBehind(t, c, survivor)
+		client := c.Client(c.AdminKey)
+		client.SetOrigins(c.Repo.Origins[1:])
+		far := testcluster.Network.Listen()
+		server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(800 * time.Millisecond)
+			client.SetOrigins(c.Repo.Origins)
+			status, body := get(survivor.URL + r.URL.RequestURI())
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, body)
+		})}
+		defer server.Close()
+		go func() { _ = server.Serve(far) }()
+		origin := publish.Fenced(farRecovery{client, "http://" + far.Addr().String()}, testrepo.Must(c.Repo.Chain()))
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		_, err := origin.Publish(t.Context(), request{ID: id}, nil)
+		wantError(t, err, control.ErrIncomplete) // which has the publisher begin again
+		if ticket := testrepo.Must(client.Begin(t.Context())); trust.Epoch(ticket.Version) != 1 {
+			t.Errorf("it begins again on version %d", ticket.Version)
+		}
+	})
+}
+
+// A farRecovery has the absent member asked at another URL.
+type farRecovery struct {
+	*control.Client
+	url string
+}
+
+func (o farRecovery) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
+	ticket, err := o.Client.BeginWith(ctx, opening)
+	if ticket.Doubt != nil {
+		ticket.Doubt.Absent, ticket.Doubt.Mirrors = []string{o.url}, nil
+	}
+	return ticket, err
+}
+
+func sendFenced(t *testing.T, c *cluster, client *control.Client, content files) (control.Outcome, error) {
+	origin := publish.Fenced(client, testrepo.Must(c.Repo.Chain()))
+	id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+	records, changes, err := change{Files: content}.Build()
+	if err := cmp.Or(err, origin.Upload(t.Context(), id, records)); err != nil {
+		return control.Outcome{}, err
+	}
+	return origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
 }

@@ -1,14 +1,17 @@
 package publish
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -33,12 +36,12 @@ func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 type fenced struct {
 	Origin
 	chain  *trust.Chain
-	asking sync.WaitGroup
 
 	mu     sync.Mutex
 	newest trust.KeyList
 	proof  []byte // its note; nil while it is the first
 	last   *inquiry
+	heeded []heeded // by the next request
 }
 
 // An inquiry gives some servers their full time to show a later key list.
@@ -46,6 +49,20 @@ type inquiry struct {
 	control.Doubt
 	began time.Time
 	ended chan struct{} // closed once they have answered, or that time is up
+}
+
+// A heeded inquiry is about a ticket's doubt.
+type heeded struct {
+	*inquiry
+	recent bool
+}
+
+// awaitBriefly gives the servers the time that near ones need.
+func (q *inquiry) awaitBriefly() {
+	select {
+	case <-q.ended:
+	case <-time.After(control.RecentAskTimeout - time.Since(q.began)):
+	}
 }
 
 // covers reports whether another inquiry would only repeat this one.
@@ -70,24 +87,12 @@ func (f *fenced) BeginWith(ctx context.Context, opening control.Opening) (contro
 		f.OnSilence(func() { f.inquire(ctx, *ticket.Standby) })
 	}
 	if ticket.Doubt != nil {
-		f.heed(ctx, *ticket.Doubt)
+		q := f.inquire(ctx, *ticket.Doubt)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.heeded = append(f.heeded, heeded{q, ticket.Doubt.Recent})
 	}
 	return ticket, nil
-}
-
-// heed has the next request wait for the servers. If the doubt is recent, that is only briefly.
-func (f *fenced) heed(ctx context.Context, doubt control.Doubt) {
-	q := f.inquire(ctx, doubt)
-	var enough <-chan time.Time
-	if doubt.Recent {
-		enough = time.After(control.RecentAskTimeout - time.Since(q.began))
-	}
-	f.asking.Go(func() {
-		select {
-		case <-q.ended:
-		case <-enough:
-		}
-	})
 }
 
 // inquire gives the servers their full time once, however often a publish begins, so that its waits don't add up.
@@ -121,12 +126,51 @@ func (f *fenced) learn(note []byte) {
 	}
 }
 
-func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
-	f.asking.Wait()
+func (f *fenced) newestProof() []byte {
 	f.mu.Lock()
-	request.KeyList = f.proof
-	f.mu.Unlock()
+	defer f.mu.Unlock()
+	return f.proof
+}
 
+// Publish sends the request after a brief wait, so that a silent server doesn't keep the change from the
+// mirrors. But it believes no reply until the servers have had their full time. See journal/group-commit.md.
+func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
+	f.mu.Lock()
+	inquiries := slices.Clone(f.heeded)
+	f.mu.Unlock()
+	awaitInFull := func() {
+		for _, q := range inquiries {
+			if !q.recent {
+				<-q.ended
+			}
+		}
+	}
+	for _, q := range inquiries {
+		q.awaitBriefly()
+	}
+	if request.DryRun { // whose reply is shown as it comes
+		awaitInFull()
+	}
+	request.KeyList = f.newestProof()
+	first, firstErr := f.send(ctx, request, changes)
+	awaitInFull()
+	news := f.newestProof()
+	if bytes.Equal(news, request.KeyList) || request.DryRun {
+		return first, firstErr
+	}
+
+	// The true origin repeats its answer. Nodes that were left behind stop, and the request goes on to it.
+	request.KeyList = news
+	outcome, err := f.send(ctx, request, changes)
+	_, refused := errors.AsType[control.Decided](err)
+	mayHaveLanded := firstErr == nil || errors.Is(firstErr, fail.ErrUnknownOutcome)
+	if err != nil && mayHaveLanded && !refused && !errors.Is(err, control.ErrIncomplete) {
+		return control.Outcome{}, fail.As(fail.ErrUnknownOutcome, "the publish went to nodes that lacked the newest key list, and may or may not have been saved: %v", err)
+	}
+	return outcome, err
+}
+
+func (f *fenced) send(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	// A new leader may lack the upload, and have the publish begin again. Its doubt's time can run meanwhile.
 	var early sync.WaitGroup
 	defer early.Wait()
