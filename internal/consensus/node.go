@@ -244,6 +244,12 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 // Yield has a leader step down and let another stand first. The sole voter stays.
 func (n *Node) Yield() { n.do((*replica.Replica).Yield) }
 
+// HandOver has a leader pass the lead to a voter. It reports false if that is not fit to take it.
+func (n *Node) HandOver(to uint64) (begun bool) {
+	n.do(func(r *replica.Replica) { begun = r.HandOver(to) })
+	return begun
+}
+
 func (n *Node) begin(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (wait func() (any, error)) {
 	type outcome struct {
 		result any

@@ -31,3 +31,16 @@ func (d *distances) to(node string) time.Duration {
 	defer d.mu.Unlock()
 	return d.byNode[node]
 }
+
+// muchNearerThan returns the nearest node, if that is under half as far as a leader and [Far] nearer. Otherwise it returns "".
+func (d *distances) muchNearerThan(leader string) (nearest string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	least := min(d.byNode[leader]/2, d.byNode[leader]-Far)
+	for node, distance := range d.byNode {
+		if distance < least {
+			nearest, least = node, distance
+		}
+	}
+	return nearest
+}

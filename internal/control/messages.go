@@ -128,6 +128,8 @@ type Request struct {
 	KeyList []byte `json:"key_list,omitempty"`
 	// OnRetry, if set, is called each time that a client sends the request again.
 	OnRetry func() `json:"-"`
+	// Nearest names the node that the publisher is much nearer to than this one, if any. [Client.Publish] sets it.
+	Nearest string `json:"nearest,omitempty"`
 	// Sent is what the publisher's clock showed. [Client.Publish] sets it.
 	Sent time.Time `json:"sent,omitzero"`
 }

@@ -132,6 +132,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			request.OnRetry()
 		}
 		request.Sent = time.Now().UTC()
+		request.Nearest = c.idOf(c.distances.muchNearerThan(try.node))
 		line, err := json.Marshal(request)
 		if err != nil {
 			return err

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/object"
@@ -109,6 +111,43 @@ func TestAFixOvertakesBuildersThatAddToAStage(t *testing.T) {
 		builders.Wait()
 		if took := time.Since(began); took > 35*time.Second {
 			t.Errorf("the builders took %v, so not side by side", took)
+		}
+	})
+}
+
+func TestTheLeadMovesToFarPublishersButNotToAndFro(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		for _, n := range c.Nodes {
+			n.Distance(roundTrip / 2)
+		}
+		time.Sleep(20 * time.Second) // for the nodes to notice
+		serial := 0
+		publishBeside := func(nodes ...*testcluster.Node) *testcluster.Node {
+			for _, n := range nodes {
+				client := clientAt(t, c, func(address string) time.Duration {
+					if address == config.ControlAddr(n.Address) {
+						return time.Millisecond
+					}
+					return roundTrip
+				})
+				serial++
+				testrepo.Must(change{Files: files{fmt.Sprint("g", serial): "x"}}.Send(t.Context(), client))
+			}
+			time.Sleep(4 * time.Second)
+			return c.Leader()
+		}
+		first, second := c.Leader(), follower(c)
+		if publishBeside(second, second) != first || publishBeside(first, first, second) != first {
+			t.Fatal("too few publishers moved the lead")
+		}
+		if publishBeside(slices.Repeat([]*testcluster.Node{second}, 6)...) != second {
+			t.Fatal("the lead stayed far from nine publishers of twelve")
+		}
+		for i, to := range []*testcluster.Node{first, second, first, second} {
+			if moved := publishBeside(to, to, to) == to; moved != (i < 3) {
+				t.Fatalf("at turn %d, moved is %v", i, moved)
+			}
 		}
 	})
 }

@@ -29,6 +29,7 @@ type leaderState struct {
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
 	stages       stageQueues
+	placement    placement
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.
@@ -55,7 +56,8 @@ type leadership struct {
 	checker    *filecheck.Checker
 	replicator *replication.Leader
 
-	provenAt time.Time // when this boot first was; set before it leads
+	moves    *rate.Limiter // of the lead, towards the publishers
+	provenAt time.Time     // when this boot first was; set before it leads
 }
 
 // run follows the log's status until ctx ends, and calls lead for each term in which this node is the leader.
@@ -119,6 +121,7 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
+	duties.Go(func() { every(ctx, reviewEvery, func() { l.followPublishers(ctx, leader) }) })
 	duties.Go(func() { every(ctx, announceEvery, leader.uploads.prune) })
 	warn := warnOnce(l.replica.log, "can't sign the heartbeat or the mirror list")
 	every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })

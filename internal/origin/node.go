@@ -220,7 +220,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
-		replicator: replicator,
+		replicator: replicator, moves: newMoveLimit(),
 	}
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}

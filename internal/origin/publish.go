@@ -159,6 +159,9 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	default:
 		result.Err = s.succession.onUploadError(ctx, upload, result.Err)
 	}
+	if result.Landed {
+		leader.placement.note(request.Nearest, time.Now())
+	}
 	if result.Outcome.Made && !result.Outcome.Repeated && request.Stage == "" {
 		leader.register.Published(result.Outcome.Version, time.Now())
 	}
@@ -191,6 +194,9 @@ func (s *publishService) checkRequest(r control.Request) error {
 	}
 	if len(r.Undoes) > control.MaxName {
 		err = errors.Join(err, errors.New("what it undoes is too long to record"))
+	}
+	if len(r.Nearest) > control.MaxName {
+		err = errors.Join(err, errors.New("the name of its nearest node is too long"))
 	}
 	if len(r.Name) > control.MaxName {
 		err = errors.Join(err, fmt.Errorf("the publish's id is %d bytes long; the limit is %d", len(r.Name), control.MaxName))

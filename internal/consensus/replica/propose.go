@@ -85,7 +85,7 @@ func (r *Replica) mayPropose() error {
 
 func (r *Replica) propose(e *pb.Entry, done func(any, error)) error {
 	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{e}}) != nil {
-		return fail.As(fail.ErrUnavailable, "too many entries are waiting to commit")
+		return fail.As(fail.ErrUnavailable, "too many entries are waiting to commit, or the lead is being handed over")
 	}
 	r.drain()
 	if done != nil {

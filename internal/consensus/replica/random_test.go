@@ -143,6 +143,8 @@ func TestSeedDecidesEverything(t *testing.T) {
 	}
 }
 
+const chaosFaults = 25
+
 // chaos runs faults under load, and then sees that no stall outlives them.
 func chaos(w *world) {
 	minority := (len(w.nodes) - 1) / 2
@@ -160,7 +162,7 @@ func chaos(w *world) {
 		replaced = w.replaceMembers(&busy)
 	}
 	gap := pick(w, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second)
-	for range 25 {
+	for range chaosFaults {
 		w.fault(minority)
 		w.wait(w.upTo(pick(w, gap, gap, gap, 10*time.Millisecond)))
 	}

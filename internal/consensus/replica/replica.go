@@ -180,6 +180,8 @@ func (r *Replica) route(from *peer, wasProven bool, m *pb.Message) {
 		if r.leading() && len(m.Entries) == 1 {
 			r.step(m)
 		}
+	case pb.MsgTimeoutNow:
+		r.takeOver(m)
 	case pb.MsgReadIndexResp:
 		r.step(m)
 	}

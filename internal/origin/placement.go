@@ -1,0 +1,93 @@
+package origin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+// A publish makes about six round trips to the leader, and one from there to a follower. So the lead
+// moves to the node that most publishers say is nearest. journal/far-uploads.md has what that gains.
+const (
+	// Three quarters of the last nearestKept publishes must name one node, and at least leastNearest of them.
+	nearestKept  = 16
+	leastNearest = 3
+	// The move waits for a lull, in which the last version has reached the mirrors, but not for long.
+	moveLull     = 2 * time.Second
+	movePatience = 10 * time.Second
+	// A node gives the lead away so often at most, so publishers that take turns can't keep it moving.
+	movesAtOnce = 2
+	moveEvery   = 10 * time.Minute
+)
+
+func newMoveLimit() *rate.Limiter { return rate.NewLimiter(rate.Every(moveEvery), movesAtOnce) }
+
+// A placement keeps what one term's publishers have said of where they are. The zero value is ready.
+type placement struct {
+	mu      sync.Mutex
+	nearest []string // the names of nodes, with "" for this one; the latest last
+	last    time.Time
+	wanted  time.Time // since when another node has been the choice
+}
+
+// note takes the [control.Request.Nearest] of a publish that has landed.
+func (p *placement) note(nearest string, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.nearest = append(p.nearest[max(0, len(p.nearest)+1-nearestKept):], nearest)
+	p.last = now
+	if p.choice() == "" {
+		p.wanted = time.Time{}
+	} else if p.wanted.IsZero() {
+		p.wanted = now
+	}
+}
+
+// choice needs mu.
+func (p *placement) choice() string {
+	counts := map[string]int{}
+	for _, name := range p.nearest {
+		counts[name]++
+		if counts[name] >= leastNearest && 4*counts[name] >= 3*len(p.nearest) {
+			return name
+		}
+	}
+	return ""
+}
+
+// due returns the name of the node that should have the lead by now, or "".
+func (p *placement) due(now time.Time, uploading bool) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lull := !uploading && now.Sub(p.last) >= moveLull
+	if p.wanted.IsZero() || (!lull && now.Sub(p.wanted) < movePatience) {
+		return ""
+	}
+	return p.choice()
+}
+
+// followPublishers hands the lead to a far node that is nearer to them, if that is fit to take it.
+func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) {
+	name := leader.placement.due(time.Now(), leader.uploads.forwarders.byName.Len() > 0)
+	chosen := slices.DeleteFunc(slices.Clone(l.members.Status().Members), func(m consensus.MemberStatus) bool { return NodeName(m.ID) != name })
+	if len(chosen) == 0 || !l.replica.hasGroups() || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {
+		return
+	}
+	for _, fit := range []question{agrees(fitCall), agrees(fastCall)} {
+		if !l.succession.pollAmong(ctx, chosen, reviewTimeout, 1, fit) {
+			return
+		}
+	}
+	if l.raft.HandOver(chosen[0].ID) {
+		l.moves.Allow()
+		l.replica.log.Info("handing the lead to the node that is nearest to the publishers", "node", peer.ToPublic(chosen[0].Member).Address)
+		delay.For(ctx, movePatience)
+	}
+}
