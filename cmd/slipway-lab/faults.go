@@ -57,6 +57,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringSliceVar(&o.drills, "drill", nil, "run each seed on these `disasters`, not on random faults: all, "+strings.Join(chaos.Drills(), ", "))
 	flags.StringVar(&o.UpgradeFrom, "upgrade-from", "", "start on this earlier `program`, and upgrade under load before the random faults")
 	flags.BoolVar(&o.Far, "far", false, "put the origin nodes in three regions, 80 to 150 ms apart")
+	flags.BoolVar(&o.Afar, "afar", false, "with --far, run the commands in one of those regions")
 	flags.IntVar(&o.Farm, "farm", 0, "add this many `builders` that publish at the same moments, and strike leaders while they commit")
 	flags.BoolVar(&o.Stages, "stages", false, "add users of stages, tags, cp and mv, and strike leaders while a stage lands")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
@@ -79,6 +80,9 @@ func newFaultsCommand() *cobra.Command {
 		}
 		if o.Stages && o.UpgradeFrom != "" {
 			return errors.New("--stages can't be used with --upgrade-from")
+		}
+		if o.Afar && !o.Far {
+			return errors.New("--afar needs --far")
 		}
 		if o.Farm > 0 && o.drills[0] != "" {
 			return errors.New("--farm can't be used with --drill")
@@ -170,7 +174,7 @@ func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
-			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages)}}
+			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), fmt.Sprint("--afar=", o.Afar), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages)}}
 	if _, err := child.Output(ctx); err != nil {
 		return judge.Verdict{}, err
 	}

@@ -49,6 +49,7 @@ type Options struct {
 	Length time.Duration
 	Drill  string // one of [Drills], in place of random faults
 	Far    bool   // the origin nodes are in three [network.Sites]
+	Afar   bool   // with Far, the commands run in the last of those, and not beside all
 	Farm   int    // builders that publish at the same moments, beside the usual publishers
 	Stages bool   // others use stages, tags, cp and mv
 	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
@@ -73,6 +74,8 @@ type run struct {
 	spare       *node
 	spareConfig string
 	fragile     *node // the origin node whose packs may be damaged
+
+	usersHost *network.Host // nil unless Afar
 }
 
 // Run builds a cluster, breaks it for a time, heals it, and leaves the record.
@@ -106,6 +109,9 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
 	users := r.cluster.CLI
+	if r.usersHost != nil {
+		users.Place = r.usersHost.Do
+	}
 	users.State = filepath.Join(o.Scratch, "users")
 	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm, Stages: o.Stages}
 	if script != nil {
@@ -190,7 +196,7 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 	r.mirrors = r.nodes[origins+1:]
 	r.fragile = r.members[0]
 	if r.Far {
-		if err := spread(ctx, r.nodes[:origins+1]); err != nil {
+		if err := r.spread(ctx, hub, r.nodes[:origins+1]); err != nil {
 			return err
 		}
 	}
@@ -235,10 +241,16 @@ func (r *run) build(ctx context.Context, hub *network.Hub, origins int, retentio
 }
 
 // spread deals nodes out to the sites.
-func spread(ctx context.Context, nodes []*node) error {
+func (r *run) spread(ctx context.Context, hub *network.Hub, nodes []*node) (err error) {
 	var hosts []*network.Host
 	for _, n := range nodes {
 		hosts = append(hosts, n.host)
+	}
+	if r.Afar {
+		if r.usersHost, err = hub.AddHost(ctx, len(r.nodes)+1); err != nil { // after the liar's
+			return err
+		}
+		hosts = append(hosts, r.usersHost)
 	}
 	sites, err := network.NewSites(ctx, hosts...)
 	if err != nil {
@@ -246,6 +258,9 @@ func spread(ctx context.Context, nodes []*node) error {
 	}
 	for i, host := range hosts {
 		sites.Move(host, i%network.SiteCount)
+	}
+	if r.Afar {
+		sites.Move(r.usersHost, network.SiteCount-1)
 	}
 	return nil
 }
