@@ -57,18 +57,27 @@ Its first pass ended after about 30 s, so the others' speed nearly doubles its t
 
 The 2 s were the question about a recovery. No publisher can tell a silent node from a recovered one on a slow link, so someone must wait. But once a version has been made without
 the absent member, a recovery on that member lacks it whatever later publishers do. So one wait was made to stand for five minutes (`experiments/group-commit/shared-silence.patch`).
-That [lost publishes](bugs/new-shared-silence-hides-recovery.md), and was taken out. **Every publish beside a silent node waits 2 s, which misses "as with none".**
+That [lost publishes](bugs/new-shared-silence-hides-recovery.md), and was taken out. **Every acknowledgement beside a silent node still takes 2 s, which misses "as with none". The version no longer waits for it.**
 
 | Option | Beside a frozen node | Verdict |
 |---|---|---|
 | One wait in five minutes | 0.14 s | Four of five publishes after a recovery were acknowledged and lost. |
 | After one full wait, only the member's usual round trips | Not built | The leader knows its own link to the member as it was, and not the publisher's as it is. One lost SYN takes 1 s. |
 | A few times the publisher's own TCP handshake | Not built | A proxy completes that at once, and a cut link never. |
-| **Each publisher waits** | 2.1 s | Publishers wait side by side, and beside their uploads. A host that refuses the connection costs nothing, and `member remove` ends the wait. |
+| A lease that `recover` waits out | Not built | Somebody must grant it. The absent member can't. If a publisher's silent wait renews it, one who can't reach the recovered node excuses one who can, as above. If mirrors do, `--without silent-mirrors` voids it. If each publisher keeps its own, it still waits once a lease, and `recover` stalls for as long. |
+| Each publisher waits, and then sends | 2.1 s, and the fleet starts then | Publishers wait side by side, and beside their uploads. A host that refuses the connection costs nothing, and `member remove` ends the wait. |
+| **Each sends after 0.5 s, and believes the reply after 2 s** | 2.0 s, but the fleet starts at 0.6 s | An upload and its commit now pass within the wait. |
+
+**Why that is as safe.** What must hold is that a publisher who can hear the recovered node within 2 s reports nothing that left-behind nodes decided. It asks the same servers, from the same moment, for as long, and returns no
+outcome of any kind before that ends. If it has heard of a later key list by then, it throws the reply away and sends the same request with that list. Left-behind nodes stop at the list before they look at the request, so the second
+reply is the true origin's. If there is none, the publish exits 8. The test that broke the shared wait, with a reply after 1.5 s, passes, and fails without the second request.
+
+**What it costs.** If the recovered node takes between 0.5 and 2 s to answer, the left-behind nodes make one more version before they stop. Nobody is told that it was saved, and it is like those that they make for any publisher who can't reach that node:
+a mirror that hasn't heard of the recovery may serve it until it does. An origin whose disks have lost a rotation may likewise sign one more. A dry run still waits first.
 
 ## Confirming the leader
 
-Endorsements alone [let removed nodes pass for the origin](bugs/new-endorsement-needs-no-address.md). Now each signer must also answer a handshake at a listed address, beside the commit.
+Signed endorsements alone [let removed nodes pass for the origin](bugs/new-endorsement-needs-no-address.md). So each signer had also to answer a handshake at a listed address, beside the commit. That handshake now carries the endorsement itself.
 On four cores, alternately, twice each but for the burst:
 
 | | Lone 20 kB | 50 builders, a second | 400 at once, p99 |
@@ -99,7 +108,3 @@ Fault runs with far nodes found two stalls:
 
 - Groups alone were to meet the target. But each command opened 18 connections whenever `begin` took over 8 ms, and on two cores 400 builders didn't finish in 170 s. They now take 12 s.
 - Confirming the leader was thought to hide behind the upload. With a small upload it was the longest step.
-
-## Not done
-
-An upload to a far leader uses a connection for each 2 MB, and so is slow on a lossy path: 10 MB took 5 to 14 s. The lead doesn't move towards the publishers.

@@ -20,7 +20,7 @@ const maxGathered = 1 << 14
 func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
 	g := gatherer{fetcher: fetcher{store: s, pool: p}, seen: map[object.ID]bool{{}: true}}
 	for _, tree := range trees {
-		g.consider(manifest.Ref{ID: tree, Node: true})
+		g.consider(ctx, manifest.Ref{ID: tree, Node: true})
 	}
 	for len(g.next) > 0 {
 		if g.fetchLevel(ctx) != nil {
@@ -35,13 +35,25 @@ type gatherer struct {
 	next []manifest.Ref     // what the store lacks of the next level
 }
 
-func (g *gatherer) consider(ref manifest.Ref) {
+func (g *gatherer) consider(ctx context.Context, ref manifest.Ref) {
 	if g.seen[ref.ID] || len(g.seen) > maxGathered || g.store.Withdrawn(ref) {
 		return
 	}
 	g.seen[ref.ID] = true
 	if held, err := g.store.Has(ref.ID); !held && err == nil {
 		g.next = append(g.next, ref)
+		return
+	}
+	if !ref.Node {
+		return
+	}
+	if whole, err := g.store.Whole(ref.ID); whole || err != nil {
+		return
+	}
+	if node, err := g.store.Nodes().Load(ctx, ref.ID); err == nil {
+		for child := range children(node, ref) {
+			g.consider(ctx, child)
+		}
 	}
 }
 
@@ -66,7 +78,7 @@ func (g *gatherer) fetchLevel(ctx context.Context) error {
 			return err
 		}
 		for ref := range children(node, refs[o.ID]) {
-			g.consider(ref)
+			g.consider(ctx, ref)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,7 +9,12 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-func TestGatheredVersionsShareTheirRequests(t *testing.T) {
+func TestGatheredVersionsShareTheirRequests(t *testing.T) { gatherVersions(t, false) }
+
+// A follower is pushed the top of a tree, whether or not it has what is beneath.
+func TestGatheringLooksBeneathNodesThatAreHeld(t *testing.T) { gatherVersions(t, true) }
+
+func gatherVersions(t *testing.T, holdsTops bool) {
 	l := newLibrary(t)
 	s := openStore(t, t.TempDir())
 	check(t, s.Lease("sync"))
@@ -17,6 +23,10 @@ func TestGatheredVersionsShareTheirRequests(t *testing.T) {
 	var trees []object.ID
 	for i := range 100 {
 		trees = append(trees, l.publish(int64(2+i), map[string][]byte{"a/b/file": fmt.Append(nil, "version ", i)}))
+		if holdsTops {
+			top, err := l.Get(t.Context(), trees[i])
+			check(t, errors.Join(err, s.Put(top)))
+		}
 	}
 
 	Gather(t.Context(), s, l.pool(), trees)
