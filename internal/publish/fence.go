@@ -35,7 +35,7 @@ func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 
 type fenced struct {
 	Origin
-	chain  *trust.Chain
+	chain *trust.Chain
 
 	mu     sync.Mutex
 	newest trust.KeyList
