@@ -90,8 +90,8 @@ func (p *publication) checkAndStage(ctx context.Context) state.Result {
 // hasManyChanges reports whether the request holds too much memory to wait beyond its publisher's share of calls.
 func (p *publication) hasManyChanges(ctx context.Context) bool {
 	count := 0
-	for range p.changes(ctx) {
-		if count++; count > maxTurnChanges {
+	for _, err := range p.changes(ctx) {
+		if count++; err != nil || count > maxTurnChanges {
 			return true
 		}
 	}

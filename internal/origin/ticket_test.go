@@ -29,8 +29,7 @@ func TestAPublisherHearsOfARecoveryOnAMemberThatWasSilentToTheLast(t *testing.T)
 		send := func(content string) error {
 			client := c.Client(c.AdminKey)
 			client.SetOrigins(c.Repo.Origins[1:])
-			_, err := sendFenced(t, c, client, files{"f": content})
-			return err
+			return sendFenced(t, c, client, files{"f": content})
 		}
 		leaveBehind(t, c, survivor)
 		news := testrepo.Must(wire.NewClient("http://"+survivor.Address, http.DefaultClient).KeyList(t.Context(), 2))
@@ -167,7 +166,7 @@ func TestASilentMemberHoldsUpTheAcknowledgementButNotTheVersion(t *testing.T) {
 		var publishing sync.WaitGroup
 		defer publishing.Wait()
 		publishing.Go(func() {
-			_, err := sendFenced(t, c, c.Client(c.AdminKey), files{"f": "second"})
+			err := sendFenced(t, c, c.Client(c.AdminKey), files{"f": "second"})
 			if took := time.Since(began); err != nil || took < 2*time.Second {
 				t.Errorf("got %v after %v", err, took)
 			}
@@ -220,12 +219,13 @@ func (o farRecovery) BeginWith(ctx context.Context, opening control.Opening) (co
 	return ticket, err
 }
 
-func sendFenced(t *testing.T, c *cluster, client *control.Client, content files) (control.Outcome, error) {
+func sendFenced(t *testing.T, c *cluster, client *control.Client, content files) error {
 	origin := publish.Fenced(client, testrepo.Must(c.Repo.Chain()))
 	id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
 	records, changes, err := change{Files: content}.Build()
 	if err := cmp.Or(err, origin.Upload(t.Context(), id, records)); err != nil {
-		return control.Outcome{}, err
+		return err
 	}
-	return origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+	_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+	return err
 }
