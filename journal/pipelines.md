@@ -23,6 +23,9 @@ Real tools' output decided two rules. A `Release` lists forms of an index that a
 | What the origin lacks, as an upload asks | Not built. The origin has staged and half-uploaded objects that mirrors don't, and the question keeps them. |
 | **What isn't public, by a call of its own** | Chosen. The uploader runs as usual against a stand-in that adds up the compressed records. It tells nothing that the public port doesn't. |
 
+The stand-in first embedded the real origin, and overrode three calls. When a fourth way to upload was added, a dry run sent its content that way, and sometimes said 21 B for 6 MB.
+It now has only the call that asks, so a new one doesn't compile until it is handled.
+
 Patches aren't tried, so the figure is an upper bound. It goes to standard error, since scripts compare the dry run's output.
 
 ## A handful

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -16,10 +17,10 @@ import (
 // maxCounted keeps an estimate within 100 MB. Past it, content that a publish has twice may count twice.
 const maxCounted = 4 << 20
 
-// An estimate stands for the origin in a dry run's upload. It sends no content, and adds up the objects that mirrors lack.
+// An estimate is the [Receiver] of a dry run. It sends no content, and adds up the objects that mirrors lack.
 type estimate struct {
-	Origin
-	bytes atomic.Uint64
+	unpublished func(context.Context, []object.ID) ([]object.ID, error)
+	bytes       atomic.Uint64
 
 	mu      sync.Mutex
 	seed    maphash.Seed
@@ -28,7 +29,7 @@ type estimate struct {
 
 // newEstimate returns one with the uploader that feeds it.
 func (p *Publisher) newEstimate(ctx context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) (*estimate, *uploader) {
-	e := &estimate{Origin: p.Origin, seed: maphash.MakeSeed(), counted: map[uint64]struct{}{}}
+	e := &estimate{unpublished: p.Origin.Unpublished, seed: maphash.MakeSeed(), counted: map[uint64]struct{}{}}
 	u := p.newUploader(ctx, ctx, work, begin)
 	u.origin, u.sent, u.onSlow = e, new(atomic.Uint64), func(control.Ticket) {}
 	u.bases = new(baseCache) // which would take this for a fast link
@@ -37,7 +38,7 @@ func (p *Publisher) newEstimate(ctx context.Context, work *errgroup.Group, begin
 }
 
 func (e *estimate) Missing(ctx context.Context, _ string, ids []object.ID) (uncounted []object.ID, _ error) {
-	lacking, err := e.Unpublished(ctx, ids)
+	lacking, err := e.unpublished(ctx, ids)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, id := range lacking {
@@ -59,6 +60,14 @@ func (e *estimate) Upload(_ context.Context, _ string, records []object.Record) 
 	}
 	return nil
 }
+
+// UploadWide leaves them all to Upload.
+func (e *estimate) UploadWide(_ context.Context, _ string, records []object.Record) []object.Record {
+	return records
+}
+
+// Rebuild is never called, since a [dryRunSink] makes no patches.
+func (e *estimate) Rebuild(context.Context, control.RebuildOrder) error { return errors.ErrUnsupported }
 
 func (e *estimate) HintLeaves(context.Context, string, []control.Leaf) error { return nil }
 

@@ -50,18 +50,23 @@ const maxAttempts = 10
 
 // Origin is the part of [control.Client] that a publisher uses.
 type Origin interface {
+	Receiver
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
 	KeepOpen(ctx context.Context, request string)
 	OnSilence(func())
-	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
+	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
+	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
+}
+
+// A Receiver is the part of an [Origin] that takes content. A dry run has an [estimate] in its place.
+type Receiver interface {
+	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	UploadWide(ctx context.Context, request string, records []object.Record) (rest []object.Record)
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
-	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
-	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 }
 
 // A Publisher makes one publish.

@@ -30,7 +30,7 @@ type uploader struct {
 	ctx        context.Context
 	hintCtx    context.Context // for leaf hints, which nothing waits for and so may outlast work
 	work       *errgroup.Group
-	origin     Origin
+	origin     Receiver
 	begin      func() (control.Ticket, error)
 	sent       *atomic.Uint64
 	dispatched atomic.Bool
