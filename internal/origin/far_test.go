@@ -82,13 +82,13 @@ func TestLanesLeaveAnyRefusalToTheUpload(t *testing.T) {
 	})
 }
 
-// They all have one key, and the followers need 20 s for the builders' files.
+// They all have one key, and the only follower needs 20 s for the builders' files.
 func TestAFixOvertakesBuildersThatAddToAStage(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		for _, n := range otherNodes(c, c.Leader()) {
-			n.Throttle(15_000)
-		}
+		followers := otherNodes(c, c.Leader())
+		followers[0].Throttle(15_000)
+		followers[1].Stop()
 		client := c.Client(c.AdminKey)
 		var added atomic.Int64
 		var builders sync.WaitGroup
@@ -148,6 +148,27 @@ func TestTheLeadMovesToFarPublishersButNotToAndFro(t *testing.T) {
 			if moved := publishBeside(to, to, to) == to; moved != (i < 3) {
 				t.Fatalf("at turn %d, moved is %v", i, moved)
 			}
+		}
+	})
+}
+
+func TestABuilderWaitsAWhileForTheSlowerFollower(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		client := c.Client(c.AdminKey)
+		add := func(seed byte, slowerRate int) time.Duration {
+			followers := otherNodes(c, c.Leader())
+			followers[1].Throttle(slowerRate) // the later in the chain
+			began := time.Now()
+			id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+			testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: files{fmt.Sprint("g", seed): noise(seed, 300_000)}}.Send(t.Context(), client))
+			return time.Since(began)
+		}
+		if took := add(1, 100_000); took < time.Second || took > 9*time.Second {
+			t.Errorf("beside a slower follower it took %v", took)
+		}
+		if took := add(2, 5000); took > 15*time.Second {
+			t.Errorf("beside a very slow one it took %v", took)
 		}
 	})
 }

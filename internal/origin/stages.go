@@ -78,7 +78,7 @@ func (p *publication) checkAndStage(ctx context.Context) state.Result {
 		p.draft.slow = p.hasManyChanges(ctx)
 	}
 	p.yieldSlot()
-	p.leader.uploads.forwarders.get(p.upload).Drain(ctx) // or its group would wait for it, and fetch the same bytes again
+	p.leader.uploads.forwarders.get(p.upload).Drain(ctx, p.activity.begin) // or its group would wait for it, and fetch the same bytes again
 	unlock, err := p.gateway.lockRequest(ctx, p.by, p.ID, p.Name)
 	if err != nil {
 		return state.Result{Err: err}

@@ -51,7 +51,7 @@ var shares = [classes]share{
 	Mirror:    {6144, 8192, 8},    // each keeps one
 	Publisher: {1024, 4096, 4096}, // each command opens seven, and a farm may have one key
 	Admin:     {512, 4096, 4096},
-	Member:    {960, 960, 256},
+	Member:    {960, 960, 480},
 	Stream:    {64, 64, 16},
 }
 

@@ -75,7 +75,7 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 		DialContext:         dial,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: Timeout,
-		MaxIdleConnsPerHost: 128,
+		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Minute,
 		ReadBufferSize:      64 << 10,
 	}

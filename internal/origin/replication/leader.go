@@ -29,9 +29,15 @@ const (
 	maxInFlight = 48
 	// An upload's first pushedBytes go to far followers unasked, over lanes that are open already.
 	pushedBytes = 16 << 20
-	// stagedInFlight is the limit for all uploads to stages together. Each batch takes a connection both ways,
-	// and with the lanes they must fit in a member's share of the port.
-	stagedInFlight = 96
+	// All uploads to stages together have a batch in flight to a follower for each stagedEvery of its round trip, within these limits.
+	// Each takes a connection both ways, and with the lanes they must fit in a member's share of the port.
+	stagedEvery = 800 * time.Microsecond
+	minStaged   = 32
+	maxStaged   = 192
+	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits.
+	stragglerFactor = 3
+	minStraggling   = 10 * time.Second
+	maxStraggling   = 2 * time.Minute
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
 	maxBacklog = 1024
@@ -69,7 +75,7 @@ type Leader struct {
 
 	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
 	bulk    sync.Map     // of *bulkRoute, by follower
-	staged  sync.Map     // of *semaphore.Weighted, likewise
+	staged  sync.Map     // of *semaphore.Weighted, by follower and rough size
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -287,14 +293,20 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) error {
 	}
 	defer hop.window.inFlight.Release(1)
 	if f.staged {
-		found, _ := f.leader.staged.LoadOrStore(hop.to.ID, semaphore.NewWeighted(stagedInFlight))
-		shared := found.(*semaphore.Weighted)
+		shared := f.leader.stagedWindow(hop.to.ID)
 		if err := shared.Acquire(f.queueing, 1); err != nil {
 			return err
 		}
 		defer shared.Release(1)
 	}
 	return f.leader.send(f.sending, hop.to, request)
+}
+
+// stagedWindow counts the batches of all uploads to stages that are on their way to a follower.
+func (l *Leader) stagedWindow(follower uint64) *semaphore.Weighted {
+	size := min(max(int64(l.roundTrip(follower)/stagedEvery), minStaged), maxStaged)
+	found, _ := l.staged.LoadOrStore([2]uint64{follower, uint64(size / minStaged)}, semaphore.NewWeighted(size))
+	return found.(*semaphore.Weighted)
 }
 
 // window needs mu.
@@ -369,16 +381,24 @@ func (f *Forwarder) stopBatches() []object.ID {
 	return ids
 }
 
-// Drain returns once enough followers for a quorum have had every batch, or too many have failed.
-func (f *Forwarder) Drain(ctx context.Context) {
+// Drain returns once enough followers for a quorum have had every batch, or too many have failed. It then gives the
+// others a while, since if this node died, every publish would wait until one of those had caught up.
+func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end func())) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	began := time.Now()
 	chain, needed := f.leader.quorum()
 	results := make(chan bool, len(chain))
+	var all sync.WaitGroup
 	for _, m := range chain {
-		go func() { results <- f.awaitBatches(ctx, m.ID) }()
+		all.Go(func() { results <- f.awaitBatches(ctx, m.ID) })
 	}
-	peer.AwaitQuorum(ctx, results, len(chain), needed)
+	if !peer.AwaitQuorum(ctx, results, len(chain), needed) {
+		return
+	}
+	defer waitsForStragglers()()
+	defer time.AfterFunc(min(max(stragglerFactor*time.Since(began), minStraggling), maxStraggling), cancel).Stop()
+	all.Wait()
 }
 
 // awaitBatches waits until a follower is owed none, and reports whether they all arrived.

@@ -80,6 +80,12 @@ func (f *farm) amongBuilders(ctx context.Context) (string, error) {
 	}
 	times, err := f.routine(ctx)
 	ended.Store(true)
-	err = errors.Join(err, builders.Wait())
-	return fmt.Sprintf("%s; the builders added %.1f MB a second", times, float64(added.Load())/1e6/time.Since(start).Seconds()), err
+	if err := errors.Join(err, builders.Wait()); err != nil {
+		return "", err
+	}
+	built := time.Now()
+	err = f.settle(ctx)
+	megabytes := float64(added.Load()) / 1e6
+	return fmt.Sprintf("%s; the builders added %.0f MB, at %.1f a second, and every node had it %v later",
+		times, megabytes, megabytes/built.Sub(start).Seconds(), sample.Of(time.Since(built))), err
 }
