@@ -397,7 +397,8 @@ func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end fu
 		return
 	}
 	defer waitsForStragglers()()
-	defer time.AfterFunc(min(max(stragglerFactor*time.Since(began), minStraggling), maxStraggling), cancel).Stop()
+	enough := time.AfterFunc(min(max(stragglerFactor*time.Since(began), minStraggling), maxStraggling), cancel)
+	defer enough.Stop()
 	all.Wait()
 }
 
