@@ -28,3 +28,7 @@ Both rules read `/status`, so the protocol is unchanged. A relay's word is bound
 and nobody joins a version that was superseded 15 s ago.
 
 **Wrong guess:** that any relay's word would do. A spare in another region is often on another version, and one holder that heeded it drew its whole cell along. So a spare counts only while nothing arrives.
+The same now holds for a planned relay, after the first half second: a trace with kills showed one restarted holder making its cell drop a version that was nine tenths there.
+Two runs with that change and two without were too noisy to compare.
+
+With the leader and a tenth of the relays killed twice in the burst (`--kill-every 6`), the last version's worst lag was 6.2 s in one run.

@@ -26,8 +26,11 @@ const (
 	// joinWithin bounds how far behind a mirror's relays can lead it.
 	joinWithin = 15 * time.Second
 
-	// A spare relay may be on another version than the planned ones, so its word counts only if nothing arrives for this long.
-	spareMoveAfter = 1500 * time.Millisecond
+	// Other relays may bring what one has skipped. So a job that is past its start moves only once nothing has
+	// arrived for plannedStall. A spare is often on another version than the planned relays, and needs spareStall.
+	jobStart     = 500 * time.Millisecond
+	plannedStall = 500 * time.Millisecond
+	spareStall   = 1500 * time.Millisecond
 	// firstMoveAfter is how long a job runs before it moves on a relay's word. That doubles with each
 	// move since the last switch, so that no relay can keep a mirror from ever finishing.
 	firstMoveAfter = 25 * time.Millisecond
@@ -81,6 +84,7 @@ type skipWatch struct {
 	*Mirror
 	target    uint64
 	fetched   *atomic.Uint64
+	started   time.Time
 	notBefore time.Time
 	// A long transfer keeps its target, since a version that is days newer may cost far more than it has left.
 	notAfter time.Time
@@ -96,7 +100,7 @@ type skipWatch struct {
 // watchForSkips returns the context for a job's sync, which stop ends.
 func (m *Mirror) watchForSkips(ctx context.Context, job *syncJob, stop func()) (context.Context, *skipWatch) {
 	w := &skipWatch{
-		Mirror: m, target: job.target.Version, fetched: &job.fetched, stop: stop, asking: map[fetch.Source]bool{},
+		Mirror: m, target: job.target.Version, fetched: &job.fetched, started: job.started, stop: stop, asking: map[fetch.Source]bool{},
 		notBefore: job.started.Add(firstMoveAfter << min(job.moves, 16)),
 		notAfter:  time.Now().Add(longSync - job.longestRun),
 	}
@@ -126,10 +130,15 @@ func (w *skipWatch) refused(ctx context.Context, source fetch.Source) {
 func (w *skipWatch) ask(ctx context.Context, source fetch.Source) {
 	relays := w.sources.relays()
 	i := slices.IndexFunc(relays, named(source.String()))
-	if i < 0 || !delay.For(ctx, time.Until(w.notBefore)) {
+	if i < 0 {
 		return
 	}
-	if !slices.ContainsFunc(w.sources.plannedRelays(), named(source.String())) && !w.stalled(ctx) {
+	if !slices.ContainsFunc(w.sources.plannedRelays(), named(source.String())) {
+		w.awaitStall(ctx, spareStall)
+	} else if time.Since(w.started) > jobStart {
+		w.awaitStall(ctx, plannedStall)
+	}
+	if !delay.For(ctx, time.Until(w.notBefore)) || time.Now().After(w.notAfter) {
 		return
 	}
 	root, ok := w.versionInstead(ctx, relays[i])
@@ -144,9 +153,11 @@ func (w *skipWatch) ask(ctx context.Context, source fetch.Source) {
 	w.stop()
 }
 
-func (w *skipWatch) stalled(ctx context.Context) bool {
-	before := w.fetched.Load()
-	return delay.For(ctx, spareMoveAfter) && w.fetched.Load() == before
+// awaitStall returns once no object has arrived for that long, or ctx has ended.
+func (w *skipWatch) awaitStall(ctx context.Context, stall time.Duration) {
+	for before := w.fetched.Load(); delay.For(ctx, stall) && w.fetched.Load() != before; {
+		before = w.fetched.Load()
+	}
 }
 
 // versionInstead returns the later version that a relay holds or, failing that, is fetching in place of the target.
