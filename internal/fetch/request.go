@@ -127,6 +127,9 @@ func (r *request) deliver(want *schedule.Want, o object.Object) error {
 		first = r.pool.scheduler.Got(r.Request, want)
 		if first && r.To == 0 {
 			r.Source.Verified += uint64(len(o.Data))
+			if r.Job.Priority == Staging {
+				r.Source.Staged += uint64(len(o.Data))
+			}
 		}
 		last = r.job.Done()
 	})

@@ -72,7 +72,8 @@ type SourceStats struct {
 	RoundTrip  time.Duration // zero until one has been seen
 	Latency    time.Duration // how long a small request is expected to take
 	Verified   uint64        // bytes of right objects
-	Waited     time.Duration // how long it has owed objects of trees that were spreading
+	Staged     uint64        // the part of that which relays gave of stages
+	Waited     time.Duration // how long it has owed objects of versions that were spreading
 	Sending    time.Duration // the part of that in which one was on its way
 	PassedOver int           // how often it has lagged with those
 	Failures   int           // outages since it last answered well
@@ -90,6 +91,7 @@ func (p *Pool) Stats() (stats []SourceStats) {
 				RoundTrip:  s.RoundTrip(),
 				Latency:    s.Latency(now),
 				Verified:   s.Verified,
+				Staged:     s.Staged,
 				Waited:     s.Waited,
 				Sending:    s.Sending,
 				PassedOver: s.PassedOver,

@@ -59,8 +59,8 @@ func (m *Mirror) describeLink(report *fleet.Report) {
 		url := stat.Source.String()
 		before := f.reported[url]
 		reported[url] = stat
-		if stat.Verified > before.Verified {
-			report.Received[url] = stat.Verified - before.Verified
+		if now, then := stat.Verified-stat.Staged, before.Verified-before.Staged; now > then {
+			report.Received[url] = now - then
 		}
 		if stat.Waited > before.Waited {
 			report.Waited[url] = stat.Waited - before.Waited

@@ -124,7 +124,7 @@ func (s *Scheduler) clock(now time.Time) {
 			inLanes |= r.Source.bit
 		}
 	}
-	witness := !s.deaf(now)
+	witness := s.versionJobs > 0 && !s.deaf(now)
 	for _, relay := range s.sources {
 		if witness && sending&relay.bit != 0 {
 			relay.Sending += elapsed
@@ -303,9 +303,9 @@ func (s *Scheduler) rest(relay *Source, now time.Time) {
 			relay.laggingSince = now
 		}
 		rest = min(max(rest, restFactor*now.Sub(relay.laggingSince)), longestRest)
+		relay.PassedOver++
 	}
 	relay.stalledUntil = now.Add(rest)
-	relay.PassedOver++
 }
 
 // passOver sends a relay's objects further along their routes. Its requests race with the new ones.

@@ -77,7 +77,10 @@ type Source struct {
 	Spec
 	// Verified counts the bytes that it has sent of objects that were right.
 	Verified uint64
-	// Waited is how long it has had requests in lanes, and PassedOver how often it has been a laggard.
+	// Staged is the part of that which was a stage's whole objects.
+	Staged uint64
+	// Waited is how long it has had requests in lanes, and PassedOver how often it has been a laggard. Both
+	// leave out stages: a relay sends those last and slowly, and would be rated as weak.
 	Waited     time.Duration
 	PassedOver int
 	// Sending is the part of Waited in which an object was on its way. In the rest the relay may have been waiting too.
