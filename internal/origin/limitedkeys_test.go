@@ -173,7 +173,7 @@ func TestARegistrarHasNoSayOverAnyOtherKey(t *testing.T) {
 
 func TestAKeyExpiresForGoodWhateverTheClocksShow(t *testing.T) {
 	t.Parallel()
-	const ttl = 2 * time.Minute
+	const ttl = 20 * time.Second
 	for name, d := range map[string]struct {
 		nodes            int
 		atGrant, later   time.Duration // the error of all clocks

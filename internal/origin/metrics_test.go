@@ -40,10 +40,17 @@ func TestMetricsTellOfPublishesAndStages(t *testing.T) {
 		if strings.Contains(page, "embargoed") {
 			t.Error("a stage's name is public")
 		}
-		alerts := testrepo.Must(os.ReadFile("../../packaging/prometheus/alerts.yml"))
-		for _, name := range regexp.MustCompile(`slipway_origin_\w+`).FindAllString(string(alerts), -1) {
+		alerts := string(testrepo.Must(os.ReadFile("../../packaging/prometheus/alerts.yml")))
+		docs := string(testrepo.Must(os.ReadFile("../../docs/monitoring.md")))
+		names := regexp.MustCompile(`slipway_origin_\w+`)
+		for _, name := range names.FindAllString(alerts+docs, -1) {
 			if !strings.Contains(page, "# TYPE "+name+" ") {
-				t.Errorf("an alert uses %s, which isn't exported", name)
+				t.Errorf("there is no metric %s", name)
+			}
+		}
+		for _, name := range names.FindAllString(page, -1) {
+			if !strings.Contains(docs, name) {
+				t.Errorf("docs/monitoring.md lacks %s", name)
 			}
 		}
 	})
