@@ -33,6 +33,7 @@ func newMoveLimit() *rate.Limiter { return rate.NewLimiter(rate.Every(moveEvery)
 type placement struct {
 	mu      sync.Mutex
 	nearest []string // the names of nodes, with "" for this one; the latest last
+	present int      // the members that were in touch at the last look
 	last    time.Time
 	wanted  time.Time // since when another node has been the choice
 }
@@ -48,6 +49,17 @@ func (p *placement) note(nearest string, now time.Time) {
 	} else if p.wanted.IsZero() {
 		p.wanted = now
 	}
+}
+
+// notePresent starts afresh when a member has come back, since nobody could name it while it was down.
+func (p *placement) notePresent(members []consensus.MemberStatus) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	present := len(slices.DeleteFunc(slices.Clone(members), func(m consensus.MemberStatus) bool { return !m.Reachable }))
+	if present > p.present {
+		p.nearest, p.wanted = nil, time.Time{}
+	}
+	p.present = present
 }
 
 // choice needs mu.
@@ -75,6 +87,7 @@ func (p *placement) due(now time.Time, uploading bool) string {
 
 // followPublishers hands the lead to a far node that is nearer to them, if that is fit to take it.
 func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) {
+	leader.placement.notePresent(l.members.Status().Members)
 	name := leader.placement.due(time.Now(), leader.uploads.forwarders.byName.Len() > 0)
 	chosen := slices.DeleteFunc(slices.Clone(l.members.Status().Members), func(m consensus.MemberStatus) bool { return NodeName(m.ID) != name })
 	if len(chosen) == 0 || !l.replica.hasGroups() || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {

@@ -18,8 +18,9 @@ import (
 const BulkCall control.PieceCall = "/v1/peer/piece"
 
 const (
-	// bulkLanes move 10 MB in about five round trips, at 0.5% loss.
+	// bulkLanes move 10 MB in about seven round trips at 0.5% loss. From twiceFrom away, a follower has twice as many.
 	bulkLanes = 96
+	twiceFrom = 110 * time.Millisecond
 	// Once maxBulk bytes wait for one follower's lanes, further batches are fetched.
 	maxBulk = 32 << 20
 	// After lanes have failed or crowded their link, a follower that stays in touch has none for bulkRest.
@@ -33,14 +34,13 @@ type bulkRoute struct {
 	waiting atomic.Int64 // bytes
 }
 
-// RunBulk keeps lanes open to the far followers that a commit waits for, until ctx ends.
+// RunBulk keeps lanes open to the far followers, until ctx ends.
 func (l *Leader) RunBulk(ctx context.Context) {
 	var routes sync.WaitGroup
 	defer routes.Wait()
 	var served sync.Map // of followers' IDs
 	for ; ctx.Err() == nil; delay.For(ctx, redialEvery) {
-		chain := l.chain()
-		for _, m := range chain[:min(len(chain), l.Members.Majority()-1)] {
+		for _, m := range l.chain() {
 			if l.roundTrip(m.ID) < peer.Far {
 				continue
 			}
@@ -57,7 +57,11 @@ func (l *Leader) RunBulk(ctx context.Context) {
 func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
 	ctx, cancel := l.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
 	defer cancel()
-	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", bulkLanes)}
+	lanes := bulkLanes
+	if l.roundTrip(to.ID) >= twiceFrom {
+		lanes *= 2
+	}
+	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", lanes)}
 	l.bulk.Store(to.ID, route)
 	for route.Context().Err() == nil {
 		route.KeepOpen()

@@ -74,7 +74,12 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 	if err := f.Fetcher.RequireTakedowns(ctx, request.Takedowns); err != nil {
 		return err
 	}
+	unlock, err := f.Fetcher.inFlight.Lock(ctx, request.Tree) // or the tree's entry would fetch what is on its way
+	if err != nil {
+		return err
+	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
+	unlock()
 	_ = f.fetchObjects(ctx, request.Objects, pool) // the tree may not need them all, and its fetch says if it does
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
 		return err

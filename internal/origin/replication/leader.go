@@ -47,7 +47,7 @@ const (
 	// gracePeriod is how long the slower followers may go on fetching once a publish
 	// is over. Stopping them would close their connections, and they would fetch the
 	// same bytes again for the entry, just when mirrors ask them for the version.
-	gracePeriod = time.Second
+	gracePeriod = 3 * time.Second
 )
 
 // A Batch is some objects that the leader has stored.
@@ -242,14 +242,13 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	})
 }
 
-// choosePushed returns the lanes of the followers that the commit will wait for, if the upload is still young. It needs mu.
+// choosePushed returns the far followers' lanes, if the upload is still young. Mirrors wait for those that the commit doesn't. It needs mu.
 func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
 	if f.staged || f.bytes >= pushedBytes {
 		return nil
 	}
 	routes := map[uint64]*bulkRoute{}
-	chain := f.leader.chain()
-	for _, m := range chain[:min(len(chain), f.leader.Members.Majority()-1)] {
+	for _, m := range f.leader.chain() {
 		if route := f.leader.bulkTo(m.ID); route != nil && !f.window(m.ID).failed.Load() {
 			routes[m.ID] = route
 		}

@@ -19,7 +19,8 @@
 //
 // Both prefetches use chain replication: the leader sends each follower a
 // [Request] to fetch from the follower before it, so the leader's link carries
-// only one copy. The nearest comes first. A far one also has an upload's first batches pushed.
+// only one copy. The nearest comes first. Far ones are instead all pushed an upload's first
+// batches, over lanes ([BulkCall]), unless it is for a stage.
 package replication
 
 import (

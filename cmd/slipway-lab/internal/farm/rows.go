@@ -31,6 +31,7 @@ var rows = []row{
 	{"small", "a lone publish of 20 kB, from beside the leader", false, (*farm).small},
 	{"fix", "the same with 1 MB", false, (*farm).fix},
 	{"routine", "the same with 10 MB", false, (*farm).routine},
+	{"everywhere", "10 MB, until every node offers it", false, (*farm).everywhere},
 	{"leader-lost", "10 MB, from when the leader is killed", false, (*farm).leaderLost},
 	{"among-builders", "10 MB, while builders keep adding 3 MB to a stage", false, (*farm).amongBuilders},
 	{"side-by-side", "10 MB, with no delay between the nodes", true, (*farm).routine},
@@ -117,6 +118,21 @@ func (f *farm) routine(ctx context.Context) (string, error) {
 func (f *farm) fix(ctx context.Context) (string, error) {
 	times, err := f.build(ctx, 1, fixFile, upTo(f.Count))
 	return times.String(), err
+}
+
+func (f *farm) everywhere(ctx context.Context) (string, error) {
+	var times []sample.Seconds
+	for range f.Count {
+		if _, err := f.publish(ctx, "builder-0", routineFile); err != nil {
+			return "", err
+		}
+		last := f.acked[len(f.acked)-1]
+		if err := f.awaitAll(ctx, last.version); err != nil {
+			return "", err
+		}
+		times = append(times, sample.Of(time.Since(last.start)))
+	}
+	return sample.Summarize(times).String(), nil
 }
 
 func (f *farm) leaderLost(ctx context.Context) (string, error) {
