@@ -172,3 +172,25 @@ func TestABuilderWaitsAWhileForTheSlowerFollower(t *testing.T) {
 		}
 	})
 }
+
+// The followers' own requests would take a minute.
+func TestEveryFarFollowerIsPushedAFix(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		c.Leader().Distance(roundTrip / 2)
+		followers := otherNodes(c, c.Leader())
+		for _, n := range followers {
+			n.Throttle(10_000)
+		}
+		time.Sleep(20 * time.Second) // for the leader to notice
+		began := time.Now()
+		fix := files{"fix": noise(1, 1_500_000)}
+		version := c.Publish(fix)
+		for _, n := range followers {
+			wantFiles(t, n, version, fix)
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

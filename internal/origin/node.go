@@ -235,6 +235,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = n.public.ForPeers()
+	replicator.MakeRoom = n.public.MakeRoom
 	n.toBackups = serve.New(serve.Config{Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Withholds: n.gate(standing.ServeObjects), Logger: r.log})
 	return n
 }

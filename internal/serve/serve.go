@@ -177,6 +177,9 @@ func (s *Server) ForPeers() *Server {
 	return peers
 }
 
+// MakeRoom is told of bytes that are pushed to another origin node, which go before all that s sends.
+func (s *Server) MakeRoom(bytes int) { s.port.Link.Count(uplink.Replicating, bytes) }
+
 // route is one kind of request.
 type route struct {
 	// path is matched whole, or as a prefix if it ends in a slash.

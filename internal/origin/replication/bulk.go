@@ -23,8 +23,10 @@ const (
 	twiceFrom = 110 * time.Millisecond
 	// Once maxBulk bytes wait for one follower's lanes, further batches are fetched.
 	maxBulk = 32 << 20
-	// After lanes have failed or crowded their link, a follower that stays in touch has none for bulkRest.
-	bulkRest      = time.Minute
+	// After lanes have failed or crowded their link, a follower that stays in touch has none for a while.
+	// That doubles with each failure that soon follows another.
+	firstRest     = 5 * time.Second
+	longestRest   = 10 * time.Minute
 	keepOpenEvery = 2 * time.Second
 )
 
@@ -57,18 +59,29 @@ func (l *Leader) RunBulk(ctx context.Context) {
 func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
 	ctx, cancel := l.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
 	defer cancel()
+	for rest := firstRest; ctx.Err() == nil; rest = min(2*rest, longestRest) {
+		opened := time.Now()
+		l.keepLanesOpen(ctx, to)
+		if time.Since(opened) > longestRest {
+			rest = firstRest
+		}
+		delay.For(ctx, rest)
+	}
+}
+
+// keepLanesOpen returns when they have been given up, or ctx has ended.
+func (l *Leader) keepLanesOpen(ctx context.Context, to consensus.Member) {
 	lanes := bulkLanes
 	if l.roundTrip(to.ID) >= twiceFrom {
 		lanes *= 2
 	}
 	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", lanes)}
 	l.bulk.Store(to.ID, route)
+	defer l.bulk.Delete(to.ID)
 	for route.Context().Err() == nil {
 		route.KeepOpen()
 		delay.For(route.Context(), keepOpenEvery)
 	}
-	l.bulk.Delete(to.ID)
-	delay.For(ctx, bulkRest)
 }
 
 // bulkTo returns a follower's lanes, or nil if it has none or they are too busy.
@@ -98,6 +111,7 @@ func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID) {
 			route.waiting.Add(int64(len(record.Data)))
 		}
 		buffer.Return()
+		l.MakeRoom(size)
 		route.SendRecords(route.Context(), records)
 		route.waiting.Add(-int64(size))
 	})

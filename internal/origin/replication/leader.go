@@ -72,6 +72,8 @@ type Leader struct {
 	Pusher  *Pusher
 	// Go runs work that may outlast the call that began it.
 	Go func(func())
+	// MakeRoom is told of the bytes for the lanes, so that mirrors and readers make way on a full link.
+	MakeRoom func(bytes int)
 
 	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
 	bulk    sync.Map     // of *bulkRoute, by follower
