@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""layout.py HOST-PATTERN DIVISOR: deal the Internet fleet out to numbered hosts.
+"""layout.py HOST-PATTERN EU,US,ASIA: deal the Internet fleet out to numbered hosts.
 
-Writes hosts.txt (name, role, site, cores) and mirrors.txt. With a divisor of 1 there are 600 mirrors on 256 hosts.
+Writes hosts.txt (name, role, site, cores) and mirrors.txt. Each region has its hosts divided by its number. With 1,1,1 there are 600 mirrors on 256 hosts.
 """
 import sys
 
-pattern, divisor = sys.argv[1], int(sys.argv[2])
+pattern, divisors = sys.argv[1], [int(d) for d in sys.argv[2].split(",")]
 regions = ["eu", "us", "asia"]
 hosts, mirrors = [], []
 
@@ -31,7 +31,7 @@ for role, cores, each, mbit, relays, counts in [
     ("ten", 1, 10, 10, 0, (7, 5, 3)),
     ("one", 1, 10, 1, 0, (1, 1, 1)),
 ]:
-    for region, count in zip(regions, counts):
+    for region, count, divisor in zip(regions, counts, divisors):
         for _ in range(round(count / divisor)):
             name = host(role, region, cores)
             for port in range(8080, 8080 + each):
