@@ -41,6 +41,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
 | | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |
 | | [tags](tags.md) | How is a version kept for years under one name? |
+| | [limited-keys](limited-keys.md) | Who may do what, and how does a key end for good? |
+| | [pipelines](pipelines.md) | What does a release pipeline need around a publish? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
@@ -74,6 +76,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
+| | [bursts](bursts.md) | Why did a burst of versions stall the fleet, and how do neighbours agree on a target? |
 | | [rebooted-mirrors](rebooted-mirrors.md) | What may a mirror offer after a reboot? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
@@ -94,9 +97,14 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [symlink-times](symlink-times.md) | What time does the mount give a file behind a symlink? |
 | | [read-timeout](read-timeout.md) | When does a read give up? |
 | | [takedowns](takedowns.md) | How is a file erased from signed, whole versions, and where does a record live that never stops growing? |
+| | [export](export.md) | How are plain trees kept whole with no root, FUSE or store? |
+| | [cache](cache.md) | What should a small disk keep? |
+| | [redirector](redirector.md) | How does a download link last, and never splice? |
+| | [cdn](cdn.md) | How is an unchanged package a hit in every version? |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
+| | [holders-on-real-machines](holders-on-real-machines.md) | Do holders beat the mesh with 600 real mirrors, and does release day hold there? |
 | | [release-day](release-day.md) | What shows only when a release, fixes, clients and faults come together? |
 | | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |

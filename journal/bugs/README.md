@@ -56,7 +56,7 @@ A number with several causes has a page for each.
 | [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed |
 | [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed |
 | [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
-| [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | partly fixed |
+| [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | fixed |
 | [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
 | [48. A mirror that ran `--once` calls live versions expired](048-once-mirror-says-expired.md) | fixed |
 | [49. `pin --write` can race to a lower version](049-pin-write-race.md) | fixed |
@@ -459,26 +459,26 @@ Those that had no page above.
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
 | [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | open |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
-| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | open |
+| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed |
 | [A recovery drops one of two stages with one name, and doesn't say so](recovery-drops-stage-unnamed.md) | fixed |
 | [A recovery loses a stage that its backup has](recovery-loses-backups-stage.md) | fixed |
 | [A refusal names staged paths outside the grant](refusal-names-embargoed-paths.md) | fixed |
 | [Three ways in which SIGHUP left a mirror unusable](reload-mistakes.md) | fixed |
-| [Staging a file again after its takedown is lifted shows it at its old path](restaged-bytes-show-at-old-path.md) | open |
+| [Staging a file again after its takedown is lifted shows it at its old path](restaged-bytes-show-at-old-path.md) | fixed |
 | [Wrong bytes under a right CRC were served for good](scrub-trusts-the-crc.md) | fixed |
 | [A response completed with bytes that changed after their check](sendfile-sends-unchecked-bytes.md) | fixed |
 | [Spreading a stage discloses the files that were dropped from it](spread-discloses-dropped-files.md) | fixed |
 | [Running a publish to a stage again fails, or doubles its size](stage-reruns.md) | fixed |
-| [Stages give a needless conflict, and three misleading answers](stage-rough-edges.md) | open |
-| [A stage doesn't hold the files that equal its publish's base](stage-with-base-omits-unchanged-files.md) | open |
-| [A fix can still publish a tree's staged changes](staged-changes-guard-has-gaps.md) | open |
+| [Stages give a needless conflict, and three misleading answers](stage-rough-edges.md) | fixed |
+| [A stage doesn't hold the files that equal its publish's base](stage-with-base-omits-unchanged-files.md) | fixed |
+| [A fix can still publish a tree's staged changes](staged-changes-guard-has-gaps.md) | fixed |
 | [A release lacks a staged file that the head once had](staged-file-equal-to-head-is-lost.md) | fixed |
 | [A recovery lets a revoked key's staged changes land](suspended-keys-stage-lands.md) | fixed |
 | [A symlink confirms a guessed path under embargo](symlink-confirms-staged-path.md) | fixed |
 | [A takedown cut no download until earlier erasures had ended](takedown-waits-for-earlier-erasure.md) | fixed |
-| [A staged file lands though it has rotted unseen](unseen-damage-in-a-stage-lands.md) | open |
+| [A staged file lands though it has rotted unseen](unseen-damage-in-a-stage-lands.md) | fixed |
 | [Four dead ends in restoring](v6-backup-dead-ends.md) | fixed |
 | [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
 | [The first relay to be measured stays a holder among faster ones](v6-first-measured-relay-stays-promising.md) | fixed |
@@ -493,6 +493,14 @@ Those that had no page above.
 | [A second recovery ignores late checkpoints](v6-second-recovery-ignores-late-checkpoints.md) | fixed |
 | [A sync that excludes a path vouches for it in a refilled tree](v6-sync-cures-excluded-paths.md) | fixed |
 | [A version stayed private after a restart](version-private-after-restart.md) | fixed |
+| [A mirror gave a withdrawn file's chunks until its erasure began](chunks-given-before-the-erasure.md) | fixed |
+| [A full leader refuses a publish while a member restarts](full-leader-refuses-while-a-member-restarts.md) | fixed |
+| [After a killed checkout, a hard link is named as a local edit](hard-link-named-as-local-edit.md) | fixed |
+| [A spreading stage demotes the strong relays](stage-lowers-ratings.md) | fixed |
+| [A publisher who knows its hashes can publish a file under embargo](staged-file-published-by-hash.md) | fixed |
+| [With both followers full, a publish exits 1 or 8](v6-full-followers-wrong-exit.md) | fixed |
+| [An origin node's open files grew from 716 to 853 in a soak](v6-origin-open-files-grow.md) | not a bug |
+| [A publish that 20,000 others overtake never lands](v6-overtaken-publish-starves.md) | fixed |
 
 ## Limits, and what was once taken for one
 
