@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // meter follows one request's progress. The request's own goroutine writes it,
@@ -25,15 +27,28 @@ type meter struct {
 	mu      sync.Mutex
 	seen    schedule.Progress
 	metered bool // a [Transport] reports the bytes, so records need not be counted
+	conn    net.Conn
+	waiting *waitingRead // nil between reads
 }
+
+// waitingRead is a read of a body that has yet to return. It may wait for a whole object, so that
+// the process wakes seldom. A slow connection would then look like one that has stopped.
+type waitingRead struct {
+	arrivals func() int
+	lookedAt time.Time
+	arrived  int
+}
+
+// lookEvery is how often the socket of a waiting read is looked at.
+const lookEvery = 40 * time.Millisecond
 
 type meterKey struct{}
 
 // attach returns a context through which an HTTP request reports to m.
 func (m *meter) attach(ctx context.Context, replied func(after time.Duration)) context.Context {
 	return httptrace.WithClientTrace(context.WithValue(ctx, meterKey{}, m), &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) {
-			m.change(func() { m.seen.Sent = time.Now() })
+		GotConn: func(info httptrace.GotConnInfo) {
+			m.change(func() { m.seen.Sent, m.conn = time.Now(), info.Conn })
 		},
 		GotFirstResponseByte: func() { replied(time.Since(m.progress().Sent)) },
 	})
@@ -48,12 +63,30 @@ func (m *meter) change(do func()) {
 func (m *meter) progress() schedule.Progress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.seen
+	w := m.waiting
+	if w == nil {
+		return m.seen
+	}
+	if time.Since(w.lookedAt) >= lookEvery {
+		w.lookedAt = time.Now()
+		// TLS and chunks add bytes that aren't the body's.
+		if arrived := w.arrivals()*15/16 - 256; arrived > w.arrived {
+			w.arrived, m.seen.LastByte = arrived, w.lookedAt
+		}
+	}
+	p := m.seen
+	p.Bytes += w.arrived
+	return p
+}
+
+func (m *meter) beginRead() {
+	m.change(func() { m.waiting = &waitingRead{arrivals: wire.Arrivals(m.conn), lookedAt: time.Now()} })
 }
 
 func (m *meter) add(n int) {
 	m.pool.received.Add(uint64(n))
 	m.change(func() {
+		m.waiting = nil
 		m.seen.Bytes += n
 		m.seen.LastByte = time.Now()
 	})
@@ -144,6 +177,9 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	limiter := b.limiter.Load()
 	if limiter != nil {
 		p = p[:min(len(p), limiter.Burst())]
+	}
+	if b.meter != nil && b.least > 0 {
+		b.meter.beginRead()
 	}
 	n, err := b.ReadCloser.Read(p[:min(len(p), b.piece())])
 	b.read += n

@@ -157,6 +157,24 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 	return n, cmp.Or(closed, err)
 }
 
+// Arrivals returns a function that counts the bytes which reach a connection from now on, whether or not
+// a reader has been woken for them. It is safe to call beside a read, and gives 0 if reads aren't coalesced.
+func Arrivals(conn net.Conn) func() int {
+	if secure, encrypted := conn.(*tls.Conn); encrypted {
+		conn = secure.NetConn()
+	}
+	c, ok := conn.(*coalescedConn)
+	if !ok {
+		return func() int { return 0 }
+	}
+	before := c.received.Load()
+	return func() int {
+		arrived := int(c.received.Load() - before)
+		_ = c.raw.Control(func(fd uintptr) { arrived += unread(fd) }) // fails only once it is closed
+		return arrived
+	}
+}
+
 const wideWindow = 1 << 20
 
 // widen lets a TCP connection's receive window grow as fast as the sender's
