@@ -7,11 +7,11 @@ import (
 )
 
 // The end of a transfer is set by its unluckiest object: one whose connection has lost packets, or whose
-// relay is waiting on such a connection. Once the link is idle, the last objects are hedged along their routes.
+// relay is waiting on such a connection. So the last objects are hedged along their routes once they are overdue.
 const (
 	// The end is what the link carries in endTime, if it carries at least leastEndRate, in bytes a second.
 	// A slower link is seldom idle, and only looks so between objects.
-	endTime      = 200 * time.Millisecond
+	endTime      = 400 * time.Millisecond
 	leastEndRate = 2e6
 	// At most endHedges are under way, and each may be kept waiting for parkEndFor.
 	endHedges  = 6
@@ -24,10 +24,9 @@ func (s *Scheduler) ending() bool {
 	return s.versionJobs > 0 && s.transfer.flowed && s.transfer.search.proved && link >= leastEndRate && timeFor(s.window.backlog, link) <= endTime
 }
 
-// finishUp hedges the last objects, if the link has gone idle.
+// finishUp hedges those of the last objects that are overdue, unless the whole plan has stalled.
 func (s *Scheduler) finishUp(c *choice) (started []*Request) {
-	h := &s.transfer.search
-	if !s.ending() || 3*h.planned.rate() >= h.link || !s.waiting() {
+	if !s.ending() || s.planStalled() || !s.waiting() {
 		return nil
 	}
 	hedges := 0
@@ -59,7 +58,7 @@ func (s *Scheduler) secondSource(w *Want, c *choice) (best *Source) {
 		planned = s.routes.Relays(w.ID)
 		planned = planned[:min(len(planned), 1)]
 	}
-	if w.lane != nil && slices.Contains(planned, w.lane.Source.Name) && !w.lane.Source.quiet(w.lane.lastByte, c.now) {
+	if !s.overdue(w, planned, c.now) {
 		return nil
 	}
 	for _, name := range planned {
@@ -70,6 +69,18 @@ func (s *Scheduler) secondSource(w *Want, c *choice) (best *Source) {
 	return best
 }
 
+// overdue reports whether an object should have come by now. While the link is busy a second copy delays
+// the others, so that is so only of one whose lane has long been at one object.
+func (s *Scheduler) overdue(w *Want, planned []string, now time.Time) bool {
+	h, lane := &s.transfer.search, w.lane
+	if busy := 3*h.planned.rate() >= h.link; busy {
+		return lane != nil && lane.sending >= 2*lane.Source.longestGap()
+	}
+	return lane == nil || !slices.Contains(planned, lane.Source.Name) || lane.sending >= lane.Source.longestGap() || lane.paused(now)
+}
+
+func (r *Request) paused(now time.Time) bool { return now.Sub(r.lastByte) >= r.Source.longestGap() }
+
 // worthHedging reports whether another request to a relay might bring an object sooner.
 func (s *Scheduler) worthHedging(relay *Source, w *Want, c *choice) bool {
 	if relay.bit&c.accepting&^(c.backedOff|w.refused|w.lacking) == 0 || relay.frozen || !relay.takesHedges(c.now) {
@@ -78,8 +89,11 @@ func (s *Scheduler) worthHedging(relay *Source, w *Want, c *choice) bool {
 	if relay.bit&c.stalled != 0 && !relay.effort.passedOver { // it lagged in an earlier transfer
 		return false
 	}
-	if w.lane == nil && w.account == &relay.owes && !relay.quiet(relay.lastByte, c.now) { // a lane will soon be free for it
+	if w.lane == nil && w.account == &relay.owes && c.now.Sub(relay.lastByte) < relay.longestGap() { // a lane will soon be free for it
 		return false
+	}
+	if lane := w.lane; lane != nil && lane.Source == relay && !lane.paused(c.now) && relay.lanes > 1 {
+		return false // it may be the relay that is slow, and not the connection
 	}
 	parked := func(r *Request) bool {
 		return r.Source == relay && r.replied && !r.midObject() && slices.Contains(r.Wants, w)
@@ -87,7 +101,5 @@ func (s *Scheduler) worthHedging(relay *Source, w *Want, c *choice) bool {
 	return !slices.ContainsFunc(s.requests, parked)
 }
 
-// quiet reports whether a gap since a byte is too long for a connection to the relay that is merely in slow start.
-func (s *Source) quiet(since, now time.Time) bool {
-	return now.Sub(since) >= 2*(cmp.Or(s.nearest, usualRoundTrip)+slack)
-}
+// longestGap is the most time between bytes on a connection to the relay that is merely in slow start.
+func (s *Source) longestGap() time.Duration { return 2 * (cmp.Or(s.nearest, usualRoundTrip) + slack) }

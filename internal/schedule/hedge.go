@@ -194,6 +194,7 @@ func (s *Scheduler) endHedge(r *Request, now time.Time) {
 		want.hedged = false
 	}
 	switch {
+	case r.Wait > 0: // it was made at the end, and shows little of the peer
 	case r.givenUp:
 		peer.help = help{restsUntil: now.Add(stallTime + s.transfer.age)}
 	case r.brought > 0:

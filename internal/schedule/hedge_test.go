@@ -121,3 +121,19 @@ func TestWhatASilentNodeShouldHavePushedIsSoonAskedOfAnother(t *testing.T) {
 	asked := b.pass(200*ms, func() { b.Pushed(live, partSize, b.now) }).Start
 	b.expect(len(asked) > 0 && len(to(silent, asked)) == 0, "it made %d requests, %d of them of the silent node", len(asked), len(to(silent, asked)))
 }
+
+func TestAnObjectOnACrawlingConnectionIsAskedOfAnotherFeederWhileTheLinkIsBusy(t *testing.T) {
+	c := newCell(t, 6e6, 6e6)
+	c.routes.Feeders = []string{"0", "1"}
+	job := c.await(64, chunk)
+	c.play(job, 200*ms)
+	c.stuck = c.requests[0]
+	took := 200 * ms
+	for !job.Done() && took < time.Minute {
+		if slices.Contains(c.requests, c.stuck) {
+			c.send(c.stuck, 1000)
+		}
+		took += c.play(job, 10*ms)
+	}
+	c.expect(took < time.Second, "0.85 s of bytes took %v", took)
+}

@@ -122,6 +122,7 @@ func (s *Scheduler) clock(now time.Time) {
 		}
 		if r.state == inLane && r.midObject() {
 			inLanes |= r.Source.bit
+			r.sending += elapsed
 		}
 	}
 	witness := s.versionJobs > 0 && !s.deaf(now)

@@ -67,6 +67,7 @@ type Request struct {
 	credited  int           // of those, to its source
 	brought   int           // the size of the objects that have come whole
 	held      time.Duration // spent waiting for this process, and not for the source
+	sending   time.Duration // for which a lane's latest object has been on its way
 	holding   bool          // it is waiting so now
 
 	answered int // objects or parts, right or missing
@@ -245,6 +246,7 @@ func (s *Scheduler) Mismatched(w *Want) {
 // whether the object was still missing, which it is for only one caller.
 func (s *Scheduler) Got(r *Request, w *Want) bool {
 	r.brought += w.size
+	r.sending = 0
 	if r.To == 0 {
 		r.answered++
 	}

@@ -24,7 +24,7 @@
 //  2. It is asked of the first, in one of a few lanes, where the request waits for it (lanes.go).
 //  3. A relay that is silent, or slow beside the others, is passed over (laggards.go).
 //  4. A holder that is far from the origin has many connections to it, and is sent its share unasked (feed.go).
-//  5. The last objects are asked for again along their routes, once the link is idle (endgame.go).
+//  5. The last objects are asked for again along their routes, once they are overdue (endgame.go).
 //  6. If the plan gives next to nothing, every peer is asked for what it has (hedge.go).
 //  7. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
 //     starved, unless the relays are gone.
