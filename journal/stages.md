@@ -41,7 +41,26 @@ Three cores of a busy Xeon ran every process, in memory. `experiments/stages/rel
 | Landing: to its acknowledgement; from that to the last mirror | 0.22 s; 0.17 s |
 
 `slipway-lab farm staged` has 400 builders, one indexer and three regions, and no mirror. Eight runs took 9.1, 9.6, 10.0, 12.9, 15.7, 17.1, 17.7 and 20.3 s, against a target of 15.
-Those cores are the limit: 400 plain publishes took 9.1 s, and in both runs whose logs were read the starved leader lost its place. In three runs the indexer took 3 to 6 s and not 0.5, which is unexplained.
+Those cores are the limit: 400 plain publishes took 9.1 s, and in both runs whose logs were read the starved leader lost its place. In three runs the indexer took 3 to 6 s and not 0.5.
+
+With landings that read their files back, one more run of `release.py` spread at 0.91 of the link, landed in 0.55 s, and was on the last mirror 0.52 s later.
+
+## Why the farm's time varies
+
+A run takes 24 to 27 s of CPU on three cores, so 8 s is the floor. Its profile is flat: TLS handshakes are 19%, the lab and its network 19%, page faults 9%, and the programs' start 6%.
+The rest of the time comes from a lost leader. When the lead moves to another region, the builders connect again, and the indexer is 80 to 150 ms away: that is its 3 s.
+
+The lab carries packets between regions in its own process, which gets no larger a share of the cores than each of the 400 builders. All runs below are of one build, on a busy machine:
+
+| | Seconds | Runs that lost the leader |
+|---|---|---|
+| As it is | 8.3, 9.7, 11.3, 11.4, 11.6, 11.7, 12.3 | 4 of 7 |
+| [The origin's handshakes take turns](experiments/stages/handshakes.go.txt), so that heartbeats don't queue behind them | 13.3, 15.9, 16.5 | 3 of 3 |
+| The builders at nice 19, as if on machines of their own | 8.5, 10.0, 10.6 | 0 of 3 |
+| Only the lab at nice -19 | 11.5, 11.8, 12.1, 14.2 | 0 of 4 |
+
+So it is the starved network that deposes the leader, and an election is the right answer to that. Taking turns was a wrong guess, and nothing was changed.
+A build from a quarter of an hour before took 14.0, 17.3 and 18.8 s, and then 10.6. What lay between those builds was not timed apart from the machine's load.
 
 ## Wrong guesses
 

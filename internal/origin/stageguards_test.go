@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -19,12 +20,16 @@ import (
 	"github.com/harborline/slipway/internal/testrepo"
 )
 
+// uploadsLinger outlasts the lease of a batch that reached a follower after its entry, which a takedown would wait for.
+const uploadsLinger = 40 * time.Second
+
 func TestBytesThatAreStagedAgainDoNotShowAtTheirOldPath(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{100, 900_000} {
 		testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *cluster) {
 			client, bad := c.Client(c.AdminKey), noise(7, size)
 			c.Publish(files{"bad": bad, "other": "file"})
+			time.Sleep(uploadsLinger)
 			order := takeDownBad(t, c)
 			wantErased(t, c, bad[:64])
 			check(t, c.Admin.Lift(t.Context(), order))
@@ -186,6 +191,20 @@ func TestALargeStageIsReadBackAheadOfItsLanding(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		if status := testrepo.Must(c.Nodes[0].Reader().Status(t.Context())); status.Damaged == 0 {
 			t.Errorf("the node has found no damage: %+v", status)
+		}
+	})
+}
+
+func TestANewLeaderKnowsWhatAKeyWithPrefixesHasSent(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		narrow := c.Client(c.Grant(credential.Publisher, "narrow", "mine"))
+		id, big := begin(t, narrow), noise(1, 5_000_000)
+		records, _, err := change{Files: files{"mine/big": big}}.Build()
+		check(t, errors.Join(err, narrow.Upload(t.Context(), id, records)))
+		time.Sleep(2 * time.Second)
+		c.Leader().Stop()
+		if missing := testrepo.Must(narrow.Missing(t.Context(), id, objectsOf(t, big))); len(missing) > len(records)/2 {
+			t.Errorf("%d of %d objects must be sent again", len(missing), len(records))
 		}
 	})
 }

@@ -242,6 +242,7 @@ func TestAFileIsStagedAgainAfterItsTakedownIsLifted(t *testing.T) {
 		client, bad := c.Client(c.AdminKey), files{"staged/bad": noise(7, 900_000)}
 		c.Publish(files{"bad": bad["staged/bad"]})
 		at := stageFiles(t, client, "s", bad)
+		time.Sleep(uploadsLinger)
 		order := takeDownBad(t, c)
 		wantErased(t, c, bad["staged/bad"][:64])
 		again := change{Request: request{Stage: "s"}, Files: bad}
