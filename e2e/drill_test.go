@@ -57,6 +57,7 @@ func (d *drill) startOrigin(i int) {
 
 func (d *drill) startMirror(i int) {
 	d.stopMirrors[i] = d.serve("slipway mirror --repo safe/repo.toml --data m%d --key m%[1]d.key --listen %s --advertise http://%[2]s", i, d.mirrors[i])
+	d.awaitStatus("200", d.mirrors[i]+"/status") // recover asks only once
 }
 
 func (d *drill) awaitStatus(code, url string) {
