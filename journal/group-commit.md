@@ -72,6 +72,8 @@ That [lost publishes](bugs/new-shared-silence-hides-recovery.md), and was taken 
 outcome of any kind before that ends. If it has heard of a later key list by then, it throws the reply away and sends the same request with that list. Left-behind nodes stop at the list before they look at the request, so the second
 reply is the true origin's. If there is none, the publish exits 8. The test that broke the shared wait, with a reply after 1.5 s, passes, and fails without the second request.
 
+That argument forgot a run that is killed in between, [whose rerun believed the left-behind nodes](bugs/new-rerun-believes-left-behind-nodes.md). Settling an earlier run's request now waits for the same answers.
+
 **What it costs.** If the recovered node takes between 0.5 and 2 s to answer, the left-behind nodes make one more version before they stop. Nobody is told that it was saved, and it is like those that they make for any publisher who can't reach that node:
 a mirror that hasn't heard of the recovery may serve it until it does. An origin whose disks have lost a rotation may likewise sign one more. A dry run still waits first.
 

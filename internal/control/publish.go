@@ -85,7 +85,14 @@ func (c *Client) RefuseLoneFounder(ticket Ticket) error {
 // Settle decides a request for good: it returns the outcome if the request
 // landed, and otherwise makes sure that it never will.
 func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, error) {
-	body, err := json.Marshal(request)
+	return c.SettleWith(ctx, request, nil)
+}
+
+// SettleWith is Settle that first shows each node that it asks a key list, as [Request.KeyList] does. That may be nil.
+func (c *Client) SettleWith(ctx context.Context, request string, keyList []byte) (Outcome, bool, error) {
+	body, bodyErr := json.Marshal(request)
+	proof, proofErr := json.Marshal(keyList)
+	err := errors.Join(bodyErr, proofErr)
 	if err != nil {
 		return Outcome{}, false, err
 	}
@@ -94,6 +101,11 @@ func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, err
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		if err := check.require(try); err != nil {
 			return err
+		}
+		if keyList != nil {
+			if err := try.post(string(Fence), bytes.NewReader(proof), &None{}); err != nil {
+				return err
+			}
 		}
 		return try.post(string(Settle), bytes.NewReader(body), &settled)
 	})

@@ -184,18 +184,7 @@ func TestARequestThatLeftBehindNodesCommitGoesOnToAFarRecoveredOrigin(t *testing
 		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
 		leaveBehind(t, c, survivor)
 		client := c.Client(c.AdminKey)
-		client.SetOrigins(c.Repo.Origins[1:])
-		far := testcluster.Network.Listen()
-		server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			time.Sleep(800 * time.Millisecond)
-			client.SetOrigins(c.Repo.Origins)
-			status, body := get(survivor.URL + r.URL.RequestURI())
-			w.WriteHeader(status)
-			_, _ = io.WriteString(w, body)
-		})}
-		defer server.Close()
-		go func() { _ = server.Serve(far) }()
-		origin := publish.Fenced(farRecovery{client, "http://" + far.Addr().String()}, testrepo.Must(c.Repo.Chain()))
+		origin := besideFarRecovery(t, c, client)
 		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
 		_, err := origin.Publish(t.Context(), request{ID: id}, nil)
 		wantError(t, err, control.ErrIncomplete) // which has the publisher begin again
@@ -203,6 +192,39 @@ func TestARequestThatLeftBehindNodesCommitGoesOnToAFarRecoveredOrigin(t *testing
 			t.Errorf("it begins again on version %d", ticket.Version)
 		}
 	})
+}
+
+func TestARerunDoesNotBelieveLeftBehindNodesThatItsRequestWasSaved(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		survivor := c.Nodes[0]
+		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
+		leaveBehind(t, c, survivor)
+		killed := c.Client(c.AdminKey) // before it could hear of the recovery
+		killed.SetOrigins(c.Repo.Origins[1:])
+		id := testrepo.Must(killed.Begin(t.Context())).ID
+		testrepo.Must(killed.Publish(t.Context(), request{ID: id}, nil))
+
+		outcome, landed, err := besideFarRecovery(t, c, c.Client(c.AdminKey)).Settle(t.Context(), id)
+		if landed || (err != nil && !errors.Is(err, control.ErrForgotten)) {
+			t.Errorf("landed is %v, with version %d and %v", landed, outcome.Version, err)
+		}
+	})
+}
+
+// besideFarRecovery has a client find the nodes that were left behind first, and hear from the recovered one after 0.8 s.
+func besideFarRecovery(t *testing.T, c *cluster, client *control.Client) publish.Origin {
+	client.SetOrigins(c.Repo.Origins[1:])
+	far := testcluster.Network.Listen()
+	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(800 * time.Millisecond)
+		client.SetOrigins(c.Repo.Origins)
+		status, body := get(c.Nodes[0].URL + r.URL.RequestURI())
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, body)
+	})}
+	t.Cleanup(func() { server.Close() })
+	go func() { _ = server.Serve(far) }()
+	return publish.Fenced(farRecovery{client, "http://" + far.Addr().String()}, testrepo.Must(c.Repo.Chain()))
 }
 
 // A farRecovery has the absent member asked at another URL.

@@ -42,6 +42,7 @@ type fenced struct {
 	proof  []byte // its note; nil while it is the first
 	last   *inquiry
 	heeded []heeded // by the next request
+	sent   string   // the id of the last request
 }
 
 // An inquiry gives some servers their full time to show a later key list.
@@ -62,6 +63,17 @@ func (q *inquiry) awaitBriefly() {
 	select {
 	case <-q.ended:
 	case <-time.After(control.RecentAskTimeout - time.Since(q.began)):
+	}
+}
+
+// awaitInFull returns once the servers have had all the time that each doubt calls for.
+func awaitInFull(inquiries []heeded) {
+	for _, q := range inquiries {
+		if q.recent {
+			q.awaitBriefly()
+		} else {
+			<-q.ended
+		}
 	}
 }
 
@@ -137,23 +149,17 @@ func (f *fenced) newestProof() []byte {
 func (f *fenced) Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	f.mu.Lock()
 	inquiries := slices.Clone(f.heeded)
+	f.sent = request.ID
 	f.mu.Unlock()
-	awaitInFull := func() {
-		for _, q := range inquiries {
-			if !q.recent {
-				<-q.ended
-			}
-		}
-	}
 	for _, q := range inquiries {
 		q.awaitBriefly()
 	}
 	if request.DryRun { // whose reply is shown as it comes
-		awaitInFull()
+		awaitInFull(inquiries)
 	}
 	request.KeyList = f.newestProof()
 	first, firstErr := f.send(ctx, request, changes)
-	awaitInFull()
+	awaitInFull(inquiries)
 	news := f.newestProof()
 	if bytes.Equal(news, request.KeyList) || request.DryRun {
 		return first, firstErr
@@ -180,4 +186,31 @@ func (f *fenced) send(ctx context.Context, request control.Request, changes iter
 		early.Go(func() { _, _ = f.BeginWith(asking, control.Opening{Quick: true}) })
 	})
 	return f.Origin.Publish(ctx, request, changes)
+}
+
+// Settle asks about a recovery first, as a publish does: an earlier run may have ended between its request and the servers' answers.
+func (f *fenced) Settle(ctx context.Context, request string) (control.Outcome, bool, error) {
+	f.mu.Lock()
+	asked := request == f.sent
+	f.mu.Unlock()
+	if !asked {
+		if err := f.askAround(ctx); err != nil {
+			return control.Outcome{}, false, err
+		}
+	}
+	return f.SettleWith(ctx, request, f.newestProof())
+}
+
+// askAround gives the servers that the leader misses their full time.
+func (f *fenced) askAround(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if _, err := f.BeginNamed(ctx, ""); errors.Is(err, fail.ErrUnavailable) { // an origin that has stopped publishing still settles
+		return err
+	}
+	f.mu.Lock()
+	inquiries := slices.Clone(f.heeded)
+	f.mu.Unlock()
+	awaitInFull(inquiries)
+	return nil
 }

@@ -58,6 +58,7 @@ type Origin interface {
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
+	SettleWith(ctx context.Context, request string, keyList []byte) (outcome control.Outcome, landed bool, err error)
 }
 
 // A Receiver is the part of an [Origin] that takes content. A dry run has an [estimate] in its place.
