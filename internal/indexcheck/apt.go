@@ -78,6 +78,9 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 			for name, value := range p.Values {
 				fields[strings.ToLower(name)] = value
 			}
+			if len(fields) < len(p.Order) && fields["package"] != "" {
+				return fmt.Errorf("package %.100q repeats a field, as when an empty line is missing before it", fields["package"])
+			}
 			if err := visit(fields); err != nil {
 				return err
 			}

@@ -52,10 +52,17 @@ type format func(c *checker, index string) error
 // errNoIndex is a file that only has the name of one.
 var errNoIndex = errors.New("not an index")
 
+// unreadCompressions are the other extensions that apt or pacman accept.
+var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
+
 // formatOf goes by a file's path, and returns nil for most.
 func formatOf(name string) format {
 	base := path.Base(name)
 	switch stem := withoutCompression(base); {
+	case slices.Contains(unreadCompressions, path.Ext(base)) && formatOf(strings.TrimSuffix(name, path.Ext(base))) != nil:
+		return func(*checker, string) error {
+			return errors.New("only gzip, bzip2, xz and zstd can be; if another form of it has the same packages, --skip this one")
+		}
 	case base == "Release", base == "InRelease":
 		return readRelease
 	case stem == "Packages", stem == "Sources":
@@ -98,7 +105,7 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	}
 	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}}
 	c.hashers.SetLimit(workcopy.Workers())
-	err = c.walk(".")
+	err = c.walk(".", false)
 	_ = c.hashers.Wait() // they report problems, and return no error
 	c.cache.save(err == nil && c.report.ProblemCount == 0)
 	switch {
@@ -114,7 +121,8 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	return c.report, nil
 }
 
-func (c *checker) walk(dir string) error {
+// walk reads the indexes in a folder. It follows no symlink to a folder from behind another.
+func (c *checker) walk(dir string, linked bool) error {
 	entries, err := c.tree.list(dir)
 	if err != nil {
 		return err
@@ -122,7 +130,8 @@ func (c *checker) walk(dir string) error {
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name())
 		read := formatOf(name)
-		if read == nil && !entry.IsDir() {
+		follow := !linked && entry.Type() == fs.ModeSymlink && c.movesIndexes(name)
+		if read == nil && !entry.IsDir() && !follow {
 			continue
 		}
 		excluded, err := c.tree.excluded.Excludes(name, entry.IsDir())
@@ -130,8 +139,8 @@ func (c *checker) walk(dir string) error {
 		case err != nil:
 			return err
 		case excluded || c.skips(name, entry.IsDir()):
-		case entry.IsDir():
-			if err := c.walk(name); err != nil {
+		case entry.IsDir() || follow:
+			if err := c.walk(name, linked || follow); err != nil {
 				return err
 			}
 		default:
@@ -139,6 +148,21 @@ func (c *checker) walk(dir string) error {
 		}
 	}
 	return c.ctx.Err()
+}
+
+// movesIndexes reports whether a symlink leads to a folder of indexes, and has clients look for their packages elsewhere than its real path does.
+func (c *checker) movesIndexes(link string) bool {
+	const index = "/index"
+	root, inDists := archiveRoot(link + index)
+	if !inDists && path.Base(link) != "repodata" {
+		return false
+	}
+	target, mode, err := c.tree.follow(link)
+	if err != nil || !mode.IsDir() || target == "." || strings.HasPrefix(link, target+"/") {
+		return false
+	}
+	realRoot, reallyInDists := archiveRoot(target + index)
+	return !inDists || !reallyInDists || realRoot != root
 }
 
 func (c *checker) readIndex(name string, read format) {

@@ -46,11 +46,27 @@ func TestOddIndexesAreProblems(t *testing.T) {
 		`named by "dists/s/Release"`:  {list: "", "dists/s/InRelease": listed(""), "dists/s/Release": listed("earlier")},
 		"by-hash":                     {list: "", "dists/s/Release": listed(""), fmt.Sprintf("dists/s/main/by-hash/SHA256/%x", sha256.Sum256(nil)): "x"},
 		"it names no primary list":    {"repodata/repomd.xml": "<repomd/>"},
+		"repeats a field":             {list: strings.TrimSuffix(stanzaFor("missing", ""), "\n") + stanzaFor("a", ""), "a": ""},
+		`Packages.lz4" can't be read`: {list + ".lz4": "", list: ""},
+		`tar.lzo" can't be read`:      {"core.db.tar.lzo": "", list: ""},
+		`Packages.xz" can't be read`:  {list + ".xz": "\xfd7zXZ\x00\x00\x04\xe6\xd6\xb4\x46"}, // cut off before a block
 		"it is empty":                 {"core.db.tar.gz": ""},
 	} {
 		report, err := Check(t.Context(), write(t.TempDir(), files), Options{})
 		if !errors.Is(err, fail.ErrCorrupt) || !strings.Contains(strings.Join(report.Problems, "\n"), says) {
 			t.Errorf("got %q, %v; want a problem that says %s", report.Problems, err, says)
+		}
+	}
+}
+
+func TestAnIndexBehindASymlinkIsCheckedFromWhereClientsSeeIt(t *testing.T) {
+	for link, target := range map[string]string{"public/dists": "../build/dists", "public/dists/s": "../../build/dists/s"} {
+		dir := write(t.TempDir(), map[string]string{"build/dists/s/Packages": stanzaFor("a", "x"), "build/a": "x"})
+		link = filepath.Join(dir, link)
+		testrepo.Must(link, errors.Join(os.MkdirAll(filepath.Dir(link), 0o755), os.Symlink(target, link),
+			os.Symlink("s", dir+"/build/dists/stable"), os.Symlink("..", dir+"/build/dists/up")))
+		if report, err := Check(t.Context(), dir, Options{}); report.ProblemCount != 1 || !strings.HasPrefix(report.Problems[0], `"public/a"`) {
+			t.Errorf("with a link to %s: got %q, %v", target, report.Problems, err)
 		}
 	}
 }

@@ -76,10 +76,19 @@ func (t *tree) list(dir string) ([]fs.DirEntry, error) {
 	return entries, err
 }
 
-// resolve returns the path of the regular file that a name leads to, if every step on the way would be published.
+// resolve returns the path of the regular file that a name leads to.
 func (t *tree) resolve(name string) (string, error) {
+	at, mode, err := t.follow(name)
+	if err == nil && !mode.IsRegular() {
+		return "", errNotAFile
+	}
+	return at, err
+}
+
+// follow returns the path and mode of what a name leads to, if every step on the way would be published.
+func (t *tree) follow(name string) (string, fs.FileMode, error) {
 	if path.IsAbs(name) {
-		return "", errOutside
+		return "", 0, errOutside
 	}
 	at, rest, links := ".", strings.Split(name, "/"), 0
 	mode := fs.ModeDir
@@ -87,7 +96,7 @@ func (t *tree) resolve(name string) (string, error) {
 		next := path.Join(at, rest[0])
 		rest = rest[1:]
 		if !isInside(next) {
-			return "", errOutside
+			return "", 0, errOutside
 		}
 		if t.folders[next] {
 			at, mode = next, fs.ModeDir
@@ -95,10 +104,10 @@ func (t *tree) resolve(name string) (string, error) {
 		}
 		info, err := os.Lstat(filepath.Join(t.dir, next))
 		if err != nil {
-			return "", err
+			return "", 0, err
 		}
 		if err := t.checkPublished(next, info.IsDir()); err != nil {
-			return "", err
+			return "", 0, err
 		}
 		if mode = info.Mode(); mode.Type() != fs.ModeSymlink {
 			at = next
@@ -111,18 +120,15 @@ func (t *tree) resolve(name string) (string, error) {
 		links++
 		switch {
 		case err != nil:
-			return "", err
+			return "", 0, err
 		case path.IsAbs(target):
-			return "", errOutside
+			return "", 0, errOutside
 		case links > maxLinks:
-			return "", errors.New("leads through a loop of symlinks")
+			return "", 0, errors.New("leads through a loop of symlinks")
 		}
 		rest = append(strings.Split(target, "/"), rest...)
 	}
-	if !mode.IsRegular() {
-		return "", errNotAFile
-	}
-	return at, nil
+	return at, mode, nil
 }
 
 func (t *tree) checkPublished(name string, isDir bool) error {

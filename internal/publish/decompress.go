@@ -62,10 +62,14 @@ func codecOf(start []byte) (codec, bool) {
 func Decompress(stream io.Reader) (io.Reader, error) {
 	raw := bufio.NewReader(stream)
 	start, _ := raw.Peek(len(xzMagic)) // the first read meets any error again
-	if c, compressed := codecOf(start); compressed {
-		return c.open(raw)
+	c, compressed := codecOf(start)
+	switch {
+	case !compressed:
+		return raw, nil
+	case c.magic == xzMagic: // whose decoder takes a cut between blocks for the end. A whole stream may have padding.
+		return c.open(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
 	}
-	return raw, nil
+	return c.open(raw)
 }
 
 // openTar begins to read a tar that may be compressed.
