@@ -30,7 +30,7 @@ Patches aren't tried, so the figure is an upper bound. It goes to standard error
 
 ## A handful
 The guard refused replacing two nightly images of three, so every script would have carried the flag. It now ignores up to 10 files and 100 entries. Emptying a queue of 30 still needs the flag,
-since that looks just like a disk that wasn't mounted. The price is that a folder of 10 files can be emptied by accident, and needs a `revert`.
+since that looks just like a disk that wasn't mounted. At first that let [an empty source delete a folder of 10 files](bugs/new-empty-source-deletes-a-handful.md), so now a file must be left.
 
 ## watch
 It reports every version, though a slow mirror skips some, because announcements and purges are per version. A command that fails stops it: going on would lose that version silently, and retrying could repeat a mail for ever.

@@ -49,6 +49,21 @@ func dozens(folders ...string) files {
 	return tree
 }
 
+func TestAHandfulOfFilesIsAMassDeleteIfItLeavesNone(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		r := request{Base: c.Publish(files{"iso/1": "1", "iso/2": "2"}), DryRun: true}
+		for brought, want := range map[string]error{"": control.ErrMassDelete, "iso/3": nil} {
+			emptying := change{Request: r, Delete: []string{"iso/1", "iso/2"}}
+			if brought != "" {
+				emptying.Files = files{brought: "3"}
+			}
+			if _, err := emptying.Send(t.Context(), c.Client(c.AdminKey)); !errors.Is(err, want) {
+				t.Errorf("with %q: %v", brought, err)
+			}
+		}
+	})
+}
+
 func TestAHandfulOfFilesIsNoMassDelete(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		tree := dozens("nightly")

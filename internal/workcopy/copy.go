@@ -165,10 +165,11 @@ func exists(path string) bool {
 }
 
 // GuardMassDelete refuses edits that delete over half of the recorded files
-// and symlinks, and more than unguarded. It reads no more of the record than twice what they delete.
+// and symlinks, unless that is no more than unguarded and the tree still has one. It reads no more of the record than twice what they delete.
 func (c *Copy) GuardMassDelete(edits *Edits, unguarded uint64) error {
 	deleted := edits.deleted.Load() - edits.renames.Count()
-	if deleted <= unguarded {
+	few := deleted <= unguarded
+	if deleted == 0 || few && edits.added.Load() > 0 {
 		return nil
 	}
 	rec, err := readRecord(c.file(recordName))
@@ -182,7 +183,7 @@ func (c *Copy) GuardMassDelete(edits *Edits, unguarded uint64) error {
 		if entry.Kind != manifest.Dir {
 			files++
 		}
-		if files == 2*deleted {
+		if files == 2*deleted || few && files > deleted {
 			return cursor.close()
 		}
 	}

@@ -232,6 +232,25 @@ func TestMassDeleteIsOverHalf(t *testing.T) {
 	}
 }
 
+func TestAHandfulIsAMassDeleteIfItLeavesNoFile(t *testing.T) {
+	c := open(t, "d/1", "d/2", "3")
+	commit(t, c, nil)
+	wantGuard := func(want error) {
+		t.Helper()
+		edits, err := scan(t, c, Scan{})
+		check(t, err)
+		if err := c.GuardMassDelete(edits, control.Handful.Files); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	check(t, os.RemoveAll("d"))
+	wantGuard(nil)
+	check(t, os.Remove("3"))
+	wantGuard(control.ErrMassDelete)
+	check(t, os.WriteFile("4", nil, 0o644))
+	wantGuard(nil)
+}
+
 func FuzzParseEdit(f *testing.F) {
 	f.Add([]byte("\x00a"), manifest.AppendEntry(appendState(nil, manifest.Entry{Kind: manifest.Symlink, Target: "t"}, fingerprint{1, 2, 3, 4}), manifest.Entry{}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {

@@ -11,7 +11,8 @@ import (
 )
 
 // noMassDelete refuses a publish that deletes over half of the entries that it
-// covers, or of the files, unless that is a handful. Entries alone would let folders that stay outweigh files that go.
+// covers, or of the files, unless that is a handful and a file is left.
+// Entries alone would let folders that stay outweigh files that go.
 func noMassDelete(t *trial) rule {
 	if t.AllowMassDelete || t.Undoes != "" { // a revert names what it undoes, so it is no accident
 		return rule{}
@@ -22,6 +23,7 @@ func noMassDelete(t *trial) rule {
 		ownOnly: true,
 		changed: func(_ context.Context, c manifest.Change) error {
 			renames.Note(c)
+			g.bringsFile = g.bringsFile || isLeaf(c.New)
 			return nil
 		},
 		deleted: g.note,
@@ -37,7 +39,8 @@ func noMassDelete(t *trial) rule {
 			if !shrunk {
 				return nil
 			}
-			later := massDeleteGuard{head: m.to, count: m.count, covers: g.covers, ignored: g.ignored, files: g.files}
+			later := g
+			later.head, later.count = m.to, m.count
 			return later.check(ctx, t.result.Deleted, renames.Count())
 		},
 	}
@@ -49,7 +52,8 @@ type massDeleteGuard struct {
 	covers  []control.Path
 	ignored control.Deletion
 
-	files uint64 // deleted so far, symlinks included
+	files      uint64 // deleted so far, symlinks included
+	bringsFile bool
 }
 
 func (g *massDeleteGuard) note(ctx context.Context, deleted manifest.Item) error {
@@ -88,7 +92,8 @@ func (g *massDeleteGuard) shrinks(ctx context.Context, m move) (bool, error) {
 func (g *massDeleteGuard) check(ctx context.Context, entries, excused uint64) error {
 	entries -= excused
 	files := g.files - excused
-	if (control.Deletion{Files: files, Entries: entries}).Within(g.ignored) {
+	few := control.Deletion{Files: files, Entries: entries}.Within(g.ignored)
+	if few && (files == 0 || g.bringsFile) {
 		return nil
 	}
 	var coveredEntries, coveredFiles uint64
@@ -110,6 +115,8 @@ func (g *massDeleteGuard) check(ctx context.Context, entries, excused uint64) er
 		coveredFiles += found
 	}
 	switch {
+	case few && files < coveredFiles: // an empty source, as when a disk isn't mounted, leaves none
+		return nil
 	case entries > coveredEntries/2:
 		return massDelete(entries, coveredEntries, "entries")
 	case files > coveredFiles/2:
