@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +10,13 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // stealRemovedNode removes the first node, stops the others, and starts it as an origin of its own.
@@ -82,6 +88,34 @@ func TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml(t *testin
 		wantRefusal(t, err, "fewer than half")
 		_, _, err = c.Client(c.AdminKey).Settle(t.Context(), "0.interrupted")
 		wantRefusal(t, err, "fewer than half")
+	})
+}
+
+func TestARemovedNodeCannotReadWhatIsUnderEmbargo(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader, leaving := c.Leader(), follower(c)
+		key := testrepo.Must(credential.Parse(testrepo.Must(origin.LoadConfig(leaving.ConfigFile)).Credential))
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.TLSClientConfig = testrepo.Must(key.ClientTLS(c.Repo.Authority))
+		defer transport.CloseIdleConnections()
+		reader := wire.NewClient("https://"+config.ControlAddr(leader.Address)+peer.ReadPrefix, &http.Client{Transport: transport})
+		reads := func(content string) (given bool) {
+			check(t, reader.Objects(t.Context(), objectsOf(t, content), 0, func(r object.Record) error {
+				given = r.Codec != object.Missing
+				return nil
+			}))
+			return given
+		}
+		stageFiles(t, c.Client(c.AdminKey), "s", files{"fix": "secret"})
+		if !reads("secret") {
+			t.Fatal("a member can't read the stage")
+		}
+		check(t, c.Admin.RemoveMember(t.Context(), leaving.Address))
+		time.Sleep(time.Second)
+		if secret, public := reads("secret"), reads("one"); secret || !public {
+			t.Errorf("it reads the staged file: %v; the published one: %v", secret, public)
+		}
 	})
 }
 

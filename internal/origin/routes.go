@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -90,9 +91,11 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
 		id, isNode := peerID(r)
 		_, isMember := n.members.Lookup(id)
+		reads := isNode && strings.HasPrefix(r.URL.Path, peer.ReadPrefix+"/")
 		switch {
-		case isNode && strings.HasPrefix(r.URL.Path, peer.ReadPrefix+"/"):
-			// What it reads is public, and this node's idea of the members may be old.
+		case reads && slices.Contains(n.members.Status().Former, id): // peers may read stages under embargo
+			http.StripPrefix(peer.ReadPrefix, n.public).ServeHTTP(w, r)
+		case reads: // it need not be a member, since this node's idea of them may be old
 			defer n.activity.peerReads.Add(1)
 			http.StripPrefix(peer.ReadPrefix, n.toPeers).ServeHTTP(w, r)
 		case isNode && isMember:
