@@ -7,7 +7,7 @@ each crawling through a different superseded target, and the origin sent 26 copi
 Each mirror took the newest version when it fell idle, so neighbours chose different ones. A relay never gets the files that only a skipped version has. Its follower starved, was rationed at the origin,
 and kept its target, since the newest version was no nearer. Meanwhile it gave its own followers nothing. A plan settles who will have each object only if all agree on the version.
 
-One machine shows it with no fault at all. Runs are of `slipway-lab fleet --internet --mirrors 48 --interval 1s --warm-up 2 --count 15 --seed 1 --sessions 100 --seed-unshaped`, on seven cores of a busy host.
+One machine can show it with no fault at all, but did so in only one of three runs of the old build. Runs are of `slipway-lab fleet --internet --mirrors 48 --interval 1s --warm-up 2 --count 15 --seed 1 --sessions 100 --seed-unshaped`, on seven cores of a busy host.
 The lab delivered 17 to 43% of packets late, so only large differences mean anything.
 
 | Change | Runs | Worst lag of the last version | Worst of any |
@@ -32,3 +32,5 @@ The same now holds for a planned relay, after the first half second: a trace wit
 Two runs with that change and two without were too noisy to compare.
 
 With the leader and a tenth of the relays killed twice in the burst (`--kill-every 6`), the last version's worst lag was 6.2 s in one run.
+A later pair of such runs showed no gain: 10.0 s with 41% of packets late, against the old build's 8.1 s with 25%. With 24 mirrors the old build took 8.1 s too.
+So the better evidence is the tests in `mirror/skipped_test.go`, and release day on 217 real mirrors, which then finished, though with no such burst.
