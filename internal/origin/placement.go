@@ -17,6 +17,7 @@ import (
 // moves to the node that most publishers say is nearest. journal/far-uploads.md has what that gains.
 const (
 	// Three quarters of the last nearestKept publishes must name one node, and at least leastNearest of them.
+	// One will do while a member is down or just back, since chance has then placed the lead.
 	nearestKept  = 16
 	leastNearest = 3
 	// The move waits for a lull, in which the last version has reached the mirrors, but not for long.
@@ -34,6 +35,7 @@ type placement struct {
 	mu      sync.Mutex
 	nearest []string // the names of nodes, with "" for this one; the latest last
 	present int      // the members that were in touch at the last look
+	upset   bool     // one is down, or has come back within the last leastNearest publishes
 	last    time.Time
 	wanted  time.Time // since when another node has been the choice
 }
@@ -59,6 +61,7 @@ func (p *placement) notePresent(members []consensus.MemberStatus) {
 	if present > p.present {
 		p.nearest, p.wanted = nil, time.Time{}
 	}
+	p.upset = present < len(members) || (p.upset && len(p.nearest) < leastNearest)
 	p.present = present
 }
 
@@ -67,7 +70,7 @@ func (p *placement) choice() string {
 	counts := map[string]int{}
 	for _, name := range p.nearest {
 		counts[name]++
-		if counts[name] >= leastNearest && 4*counts[name] >= 3*len(p.nearest) {
+		if (p.upset || counts[name] >= leastNearest) && 4*counts[name] >= 3*len(p.nearest) {
 			return name
 		}
 	}
