@@ -1,80 +1,77 @@
-# A 10 MB publish to a far leader
+# A fix to an origin in three regions
 
-On release day it took 5 to 14 s to be acknowledged, and a fix has 3 s to reach the fleet. A design that cuts 12 to 15 s to about 4.5 is in
-`experiments/far-uploads/wide.patch`. **It is not in the product**, because [its checks are unfinished](#before-it-can-go-in). It also misses the 3 s.
+On release day a 10 MB fix took 5 to 15 s to be acknowledged by a far leader, and 109 s among 400 builders. It has 3 s to reach the fleet.
 
-    slipway-lab farm --congestion reno --loss-percent 0.5 --afar routine
+    slipway-lab farm --congestion reno --loss-percent 0.5 [--afar] routine everywhere leader-lost
 
-The publisher is 150 ms from the leader, and the nearer follower 80 ms. Every path between sites has the same loss. Hosts ran Reno, since the machine doesn't
-allow CUBIC in a namespace. Figures are medians of 3 to 9 publishes. Up to eight runs shared three cores of a busy machine.
-
-## Where the time goes
-
-| One run each, in seconds | 0.1% loss | 0.5% |
-|---|---|---|
-| All of it | 4.5 | 14.4 |
-| The upload alone (`--afar side-by-side`) | 6.1 | 14.0 |
-| Replication alone (no `--afar`) | 1.2 | 4.3 |
-
-The upload is nearly all, and replication hides behind it. Reno carries about 1.22 × 1,448 bytes / (round trip × √loss): at 150 ms, 372 or 167 kB/s.
-A batch of 2 MiB has one connection, and so takes 5.6 or 12.6 s.
+The nodes are 80, 120 and 150 ms apart. Publishers are beside the leader, or with `--afar` 150 ms from it. Hosts ran Reno, since the machine doesn't allow CUBIC in a namespace.
+Figures are medians of 2 to 5 publishes. Up to four runs shared four cores of a busy machine.
 
 ## The floor
 
-48 connections carry 10 MB in 0.6 or 1.25 s. TCP, TLS and the request add three round trips, and the log 80 ms: **1.1 or 1.8 s**.
-The patch spends eight round trips, not three: three to begin, one to ask, two to connect, `missing`, and the request. That makes 1.9 or 2.5 s.
+Reno carries about 1.22 × 1,448 bytes / √loss in a round trip: 25 kB at 0.5%. So one connection needed 12.6 s for a batch of 2 MiB at 150 ms, and 96 need five round trips for 10 MB.
 
-## The options
-
-The patch has four parts:
-
-1. For a leader that took 20 ms or more to connect to, the first 16 batches go in parts of about a chunk, over 48 connections.
-2. The publisher asks first, and only with four parts or more. The leader grants 192 connections at once and 48 a second, among all publishers. Small publishes make no new call.
-3. If no part ends for 2 s, the rest goes whole.
-4. The leader pushes over 48 connections, not 16. It pushes an upload's first 16 MiB, where it pushed 16 batches, which parts make small.
-
-| By itself at 0.5%, one run each | Today | 16 connections | 32 | 48 | 64 | 96 |
-|---|---|---|---|---|---|---|
-| The upload | 14.0 | 5.2 | 4.0 | 3.7 | 4.0 | |
-| Replication | 4.3 | | 2.8 | 2.3 | 2.0 | 2.2 |
-
-| Together, one run each | 0.1% | 0.5% |
+| Round trips | Floor | Built |
 |---|---|---|
-| 1 and 2 | 3.6 | 4.9 |
-| and 48 connections for the push | 3.6 | 4.8 |
-| and the push counted in bytes | 3.2 | 4.7 |
+| Publisher to leader | 2 to connect, 5 for the bytes, 1 for the request | 3 to begin, 1 for `missing`, 2 to open lanes, about 7, and 1 |
+| Leader to its nearer follower | 5, beside the upload; 1 for the log | About 7; 1 for the tree, and 1 for the log |
+| Beside the leader | 0.48 s | 0.75 s |
+| From 150 ms | 1.3 s | 2.5 s |
 
-| Alternately, three runs each | Today | 1, 2 and 4 | Slowest publish: today, patched |
+## What was built
+
+| At 0.5% loss, alternately, three runs each | Before | Now | Slowest: before, now |
 |---|---|---|---|
-| Far, 0.5% | 15.3, 12.3, 12.0 | 4.7, 4.0, 4.6 | 19.0, 5.4 |
-| Far, 0.1% | 4.6, 6.1, 5.3 | 3.2, 3.1, 3.3 | 10.4, 4.3 |
-| Far, no loss | 2.6, 2.6, 2.6 | 2.6, 2.5, 2.5 | 3.1, 2.7 |
-| Beside the leader, 0.5% | 3.5, 2.7, 4.4 | 2.1, 1.9, 1.8 | 4.8, 3.4 |
-| Beside the leader, 0.1% | 1.4, 1.8, 1.3 | 1.0, 1.2, 1.3 | 3.3, 1.8 |
+| 10 MB from beside the leader | 3.8, 3.2, 4.4 | 0.75, 0.85, 0.90 | 4.7, 0.94 |
+| Until every node offers it | 4.4, 4.7, 4.3 | 1.8, 0.96, 0.98 | 5.8, 2.0 |
+| The first after that leader is killed, election included | 10.2, 11.2, 12.2 | 2.2, 2.2, 3.1 | |
+| The next ones | 7.4, 6.9, 6.7 | 1.7, 1.7, 2.2 | 10.0, 2.6 |
+| 10 MB from 150 ms, before the lead moves | 6.9, 11.1, 13.0 | 2.5, 2.5, 2.5 | 13.7, 3.3 |
+| 1 MB likewise | 2.6, 7.7, 5.1 | 2.0, 1.9, 1.8 | 11.2, 2.9 |
 
-With part 3 as well, the first row was 4.6, 4.8 and 4.3 s, and 6.2 at worst.
+| Each change by itself, one run each | Before | After |
+|---|---|---|
+| **Lanes to the nearer follower.** Pieces of one round trip's worth go over 96 open connections, and a late one goes again on another. | 3.7 s | 1.65 s |
+| **Lanes from a far publisher** as well, 64 of them | 13.5 s | 3.4 s |
+| Pieces of 12 KiB and not 13, full TLS records, and 96 lanes. A lane's first piece had overflowed ten packets, and took two round trips. | 3.3 s | 2.55 s |
+| **Lanes to every far follower,** until all offer the version. Mirrors in the third region had waited for the chain. | 4.0 s | 0.97 s |
+| **Builders make way,** at 0.1% among 50. Each had kept one of its key's eight places until it committed, so they went eight at a time, and a fix queued behind all. Stages now have places and a window of their own. | 8.9 s | 1.3 s |
+| **Builders wait for the third node,** in `release-day` on four cores. Without that it was a stage behind, and a fix after the leader's death waited for it. | 18.2 s | 1.9 s |
+| **The lead moves to the publishers,** by Raft's transfer. In `release-day` from `us`, at 0.1%; it took three publishes. | 1.7 s | 0.9 s |
+| [The version doesn't wait for a silent node](group-commit.md#a-silent-node), counted from the code | 2.2 s | 0.6 s |
 
 ## What it costs
 
-| The publisher's uplink (`tbf`, no random loss), one publish each | Today | Without part 3 | With it |
-|---|---|---|---|
-| 10 Mbit/s | 9.9 s | 10.4 | 10.7 |
-| 4 Mbit/s | 22.4 | 23.9 | 25.3 |
-| 1 Mbit/s | 87 | **stopped at 170** | 90 |
+| The publisher's uplink, at 150 ms with no loss, one run each | 1 MB: before, now | 10 MB: before, now |
+|---|---|---|
+| 50 Mbit/s | | 3.5, 3.2 s |
+| 10 Mbit/s | 2.6, 2.7 s | 10.0, 11.2 s |
+| 4 Mbit/s | 3.7, 5.3 s, and once 8.3 | 22.5, 25.3 s |
+| 1 Mbit/s | 9.9, 12.1 s | 86, 90 s |
 
-`burst` had a p99 of 9.1, 14.4 and 16.0 s today, and 14.9, 14.0 and 11.9 patched: no difference shows through the noise. The first of each was without part 3, and only that pair
-ran all the lone rows: `small` 0.140 against 0.145 s, `routine` 0.33 against 0.35, and `side-by-side` 0.16 for both.
+Lanes that only crowd a link are given up after 2 s. All but the 12.1 s were measured before closed lanes dropped their unsent bytes, which saved a second there.
+
+- With BBR and no loss, back-to-back publishes of 10 MB take 0.57 s, not 0.37: lanes start each with small pieces. The slowest is as before. Small publishes, the steady farm and a burst of 400 (p99 6.1 and 6.7 s) showed no change beyond the noise of one run.
+- Builders go at the pace of the farthest node: 50 took 14.5 s for 130 MB, against 6.1 s without that wait.
+- With no lull in 10 s, the lead moves in the middle of an upload. In one run of 20 publishes without pause, one took 7.7 s, probably for that reason.
+- The leader sends a fix once for each far follower, and late pieces twice. Four tickets a second allow lanes, so beside a busy farm a far fix may get none.
+
+## Other options
+
+| Option | Why not |
+|---|---|
+| Whole chunks over 48 connections, after asking (`experiments/far-uploads/wide.patch`) | 4.0 to 4.7 s from 150 ms. Past 32 connections it gained nothing, since one large chunk on a connection that lost a packet set the pace. |
+| Uploading to the nearest node | Not built. The leader needs the bytes too, so they cross the same path. It saves four round trips, and only until the lead has moved. |
+| BBR on the sockets | Not tried. It needs a module or privilege that a publisher's host may lack. |
+| Lanes opened before `missing` answers | Not built. It saves a round trip, but an edited index on a slow link would pay 96 handshakes to send three chunks. |
 
 ## Wrong guesses
 
-- The leader's CPU was thought to be the only thing that many connections could hurt. A slow link is another. Probably starved connections stay silent for over 2 s, and are
-  given up before a chunk has arrived. That was not traced. Today's uploads of 64 MB open 32 connections, and were not tried on such a link.
-- Width was to bring the upload to its floor, but past 32 it gains nothing clear. The likely limit is a large chunk on a connection that lost a packet early.
+- The 109 s were put down to stage bytes ahead of the fix on the link. That was there too, but the order in which one key's calls were let in explains a wait until the very last builder.
+- Faster builders looked like pure gain, until the leader died with the third node far behind.
+- Three publishes were thought quick enough to move the lead. With one every 10 s, it stayed in `asia` for 53 s after a failover on real machines. One now suffices then; that was tested, but not timed.
 
-## Before it can go in
+## Not explained
 
-- A burst of far publishes that are large enough to ask. With 400 of 1 MB, neither program's run ended in the 60 s allowed.
-- A test of part 3, a fault run with far publishers, and the lone rows three times.
-
-Not tried: sending a straggling part again on an idle connection; the grant inside the ticket, which saves a round trip; moving the lead to the publishers' region.
-That last looks best: beside the leader, today's program takes 1.3 to 1.8 s at 0.1%, and with part 4 about 2 s at 0.5%.
+On real machines, acknowledgements slowed to 1.4 to 2.9 s while a stage spread, with the origin's hosts at four cores. And one fix amid the builders' start was served after 1.1 s, but acknowledged after 4.7:
+the handshake that confirms the leader may have queued behind theirs.

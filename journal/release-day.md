@@ -12,6 +12,6 @@ These are single runs on four cores, with Reno and the publisher in `eu`:
 | `us` | 5 to 8 s |
 | `asia` | 14.5 s |
 
-With the leader in `asia`, 50 builders took 25 s for 135 MB, and a fix meanwhile waited 8 to 15 s. So the target of 3 s is missed before any mirror is involved. [The options](far-uploads.md) are more connections, or a leader near the publishers.
+With the leader in `asia`, 50 builders took 25 s for 135 MB, and a fix meanwhile waited 8 to 15 s. So the target of 3 s was missed before any mirror was involved. [The answer](far-uploads.md) was more connections, and a leader near the publishers.
 
 **What the fault runner found** once it had stages and tags: [wrong bytes from `sendfile`](bugs/sendfile-sends-unchecked-bytes.md), a landing that a reader took for a takedown, a 404 for a tag that had just been made, and a mirror that fetched no tag for six hours after a moment's full disk. All are fixed.
