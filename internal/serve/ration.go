@@ -26,22 +26,24 @@ func (s *Server) rationed(query url.Values, ids []object.ID, part float64) bool 
 }
 
 // workingRelays asks the leader. The signed list stands in while none can tell, but may name dead relays.
-func (s *Server) workingRelays() (count int) {
+// A relay that is making its first copy isn't listed, and counts if it is in other mirrors' plans.
+func (s *Server) workingRelays() int {
 	view, err := s.fleetView()
-	if err == nil && view.Settled {
-		for _, m := range view.Mirrors {
-			if m.Relay && m.Listed && !m.Stopped {
-				count++
-			}
+	var working, listed int
+	for _, m := range view.Mirrors {
+		if m.Relay && !m.Stopped && (m.Listed || (m.Alive && m.Level > 0)) {
+			working++
 		}
-		return count
+	}
+	if err == nil && view.Settled {
+		return working
 	}
 	for _, m := range s.Board.State().Mirrors.Mirrors {
 		if m.Relay {
-			count++
+			listed++
 		}
 	}
-	return count
+	return max(working, listed)
 }
 
 // refuseCopy answers a request that is rationed.

@@ -77,6 +77,7 @@ func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
 		"a few, which may be slow":   {enoughRelays - 1, &workingRelay, false},
 		"dead ones that stay listed": {enoughRelays, &fleet.MirrorView{Relay: true}, false},
 		"full disks":                 {enoughRelays, &fleet.MirrorView{Alive: true, Relay: true, Listed: true, Stopped: true}, false},
+		"making their first copies":  {enoughRelays, &fleet.MirrorView{Alive: true, Relay: true, Level: 1}, true},
 		"no leader to ask":           {enoughRelays, nil, true},
 	} {
 		s, id := originOf(t, c.relays, c.seen)
