@@ -39,6 +39,7 @@ type Store interface {
 	object.Getter
 	Put(o object.Object) error
 	Await(ctx context.Context, id object.ID) error
+	Withhold(orders trust.Takedowns)
 	Withdraw(orders []trust.Order) error
 	Erase(ctx context.Context) error
 }

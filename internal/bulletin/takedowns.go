@@ -49,16 +49,25 @@ func (b *Board) AdoptTakedowns(orders trust.SignedTakedowns) error {
 	if orders.Serial <= b.State().Takedowns.Serial {
 		return nil
 	}
+	b.show(orders)
+	defer b.tellServer(orders.Serial)
+	return b.withdraw()
+}
+
+// show puts later orders in the state. The store withholds their chunks first,
+// since a cache keeps whatever comes from a server that shows their serial.
+func (b *Board) show(orders trust.SignedTakedowns) {
+	b.withdrawing.Lock()
+	defer b.withdrawing.Unlock()
+	if orders.Serial <= b.State().Takedowns.Serial {
+		return
+	}
+	b.store.Withhold(orders.Takedowns)
 	b.update(func(s *State) bool {
-		if orders.Serial <= s.Takedowns.Serial {
-			return false
-		}
 		s.Takedowns = orders
 		s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool { return orders.CoversPatch(p.Version) })
 		return true
 	})
-	defer b.tellServer(orders.Serial)
-	return b.withdraw()
 }
 
 // withdraw saves the orders, and has the store follow them.

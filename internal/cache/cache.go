@@ -80,6 +80,7 @@ type Cache struct {
 	board    *bulletin.Board
 	stop     context.CancelFunc
 
+	takedownSerial              atomic.Uint64
 	source                      atomic.Pointer[string]
 	followProblem, eraseProblem atomic.Pointer[string]
 }
@@ -144,8 +145,7 @@ func (c *Cache) load() (err error) {
 		return err
 	}
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
-	var board atomic.Pointer[bulletin.Board] // no object is asked for before there is one
-	client.Transport = upToDate{client.Transport, func() uint64 { return board.Load().State().Takedowns.Serial }}
+	client.Transport = upToDate{client.Transport, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{
 		Repo: c.config.Repo, StateDir: filepath.Join(dir, "state"), Mirrors: c.config.Sources,
 		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true,
@@ -161,11 +161,7 @@ func (c *Cache) load() (err error) {
 	if err := c.reopenLatest(); err != nil {
 		return err
 	}
-	if err := c.loadDocuments(filepath.Join(dir, "documents")); err != nil {
-		return err
-	}
-	board.Store(c.board)
-	return nil
+	return c.loadDocuments(filepath.Join(dir, "documents"))
 }
 
 func (c *Cache) reopenLatest() error {
@@ -182,7 +178,7 @@ func (c *Cache) reopenLatest() error {
 
 // loadDocuments opens the board, and takes up any takedown that a stop interrupted.
 func (c *Cache) loadDocuments(dir string) (err error) {
-	documents := &documents{content: content{c.fetcher, c.versions}, dir: dir}
+	documents := &documents{content: content{c.fetcher, c.versions}, dir: dir, serial: &c.takedownSerial}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -192,8 +188,9 @@ func (c *Cache) loadDocuments(dir string) (err error) {
 	if c.board, err = bulletin.Open(documents, c.reader.Chain()); err != nil {
 		return err
 	}
+	documents.Withhold(c.board.State().Takedowns.Takedowns)
 	c.obey(context.Background()) // which asks no server, since none has spoken yet
-	return documents.Withdraw(c.board.State().Takedowns.Orders)
+	return nil
 }
 
 // Serve answers readers on a listener, and follows the repository, until ctx ends. It may be called once.

@@ -426,6 +426,36 @@ func TestATakedownIsObeyedAndErased(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatWasDroppedAndIsGivenAgainIsErasedAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		bad := testrepo.Binary(1, 1<<20)
+		s.Publish(testrepo.Files{"bad": bad})
+		s.start()
+		s.TakeDown(bad, false)
+		settle()
+		s.DropTakedowns()
+		settle()
+		s.wantFile("/v/1/bad", bad)
+		s.TakeDown(bad, false)
+		settle()
+		if s.onDisk(bad) {
+			t.Error("its bytes are still on disk")
+		}
+	})
+}
+
+func TestExpiredVersionsDoNotPushOutTheOneOnOffer(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		s.Publish(testrepo.Files{"a": "one"})
+		s.start()
+		s.wantFile("/latest", "1\n")
+		for version := range uint64(maxVersions) {
+			s.cache.versions.markExpired(version + 2)
+		}
+		s.wantFile("/v/1/a", "one")
+	})
+}
+
 func TestNoChunkComesFromAMirrorThatLacksATakedown(t *testing.T) {
 	simulate(t, func(t *testing.T, s *site) {
 		bad := testrepo.Binary(1, 1<<20)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
@@ -124,7 +125,7 @@ func (c *Cache) watch(ctx context.Context, source *wire.Client, last wire.Announ
 // since that would give the withdrawn chunks to whoever asks by hash.
 type upToDate struct {
 	http.RoundTripper
-	serial func() uint64
+	serial *atomic.Uint64
 }
 
 var errLacksTakedown = errors.New("it lacks a takedown")
@@ -137,7 +138,7 @@ func (t upToDate) RoundTrip(request *http.Request) (*http.Response, error) {
 	path := request.URL.Path
 	byHash := strings.HasSuffix(path, wire.PathObjects) || strings.Contains(path, wire.PathObject) || strings.Contains(path, wire.PathParts)
 	serial, _ := strconv.ParseUint(response.Header.Get(wire.HeaderTakedowns), 10, 64) // there is usually none
-	if byHash && response.StatusCode == http.StatusOK && serial < t.serial() {
+	if byHash && response.StatusCode == http.StatusOK && serial < t.serial.Load() {
 		_ = response.Body.Close()
 		return nil, fmt.Errorf("%s: %w", request.URL.Host, errLacksTakedown)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
@@ -86,6 +87,8 @@ const erasedKey = "erased"
 type documents struct {
 	content
 	dir string
+	// serial is that of the orders which a source of objects must have.
+	serial *atomic.Uint64
 
 	mu sync.Mutex
 	// forgotten is the digest of the orders since which every object at hand has come.
@@ -129,24 +132,26 @@ func (d *documents) Put(o object.Object) error {
 	return nil
 }
 
-// Withdraw forgets every object at each new order. An order names no chunks, and
+// Withhold forgets every object at each new order. An order names no chunks, and
 // the sources have erased the list of them.
-func (d *documents) Withdraw(orders []trust.Order) error {
+func (d *documents) Withhold(t trust.Takedowns) {
+	d.serial.Store(t.Serial) // first, or an object could come in between from a source that lacks it
 	var files []byte
-	for _, order := range orders {
+	for _, order := range t.Orders {
 		files = append(files, order.File[:]...)
 	}
 	digest := object.Sum(files)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(orders) > 0 && !bytes.Equal(d.forgotten, digest[:]) {
+	if len(t.Orders) > 0 && !bytes.Equal(d.forgotten, digest[:]) {
 		d.objects.forget()
-		d.forgotten = digest[:]
 	}
-	return nil
+	d.forgotten = digest[:] // also with no orders, since one that was dropped may be given again
 }
 
-// Erase deletes what Withdraw forgot, and then notes that it has.
+func (*documents) Withdraw([]trust.Order) error { return nil }
+
+// Erase deletes what Withhold forgot, and then notes that it has.
 func (d *documents) Erase(context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()

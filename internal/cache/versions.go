@@ -59,15 +59,20 @@ func (v *versions) newest() *session.Session { return v.latest.Load() }
 func (v *versions) add(s *session.Session) *session.Session {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if latest := v.newest(); latest != nil {
-		v.sessions.Get(latest.Root().Version) // keeps it from being the oldest
-	}
+	v.spareNewest()
 	if known, _ := v.sessions.Get(s.Root().Version); known != nil {
 		_ = s.Close()
 		return known
 	}
 	v.sessions.Add(s.Root().Version, s)
 	return s
+}
+
+// spareNewest keeps the version on offer from being the next to be pushed out. The caller holds mu.
+func (v *versions) spareNewest() {
+	if latest := v.newest(); latest != nil {
+		v.sessions.Get(latest.Root().Version)
+	}
 }
 
 func (v *versions) get(version uint64) (s *session.Session, known bool) {
@@ -79,6 +84,7 @@ func (v *versions) get(version uint64) (s *session.Session, known bool) {
 func (v *versions) markExpired(version uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.spareNewest()
 	v.sessions.Remove(version)
 	v.sessions.Add(version, nil)
 }

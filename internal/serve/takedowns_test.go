@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -83,4 +85,39 @@ func TestAnErasedFileGives451ThroughANewerSymlink(t *testing.T) {
 	s.publish(files{"stable": "-> 1.0"})
 	s.want(s.do("/v/2/1.0/pkg"), 451)
 	s.want(s.do("/v/2/stable/pkg"), 451)
+}
+
+// slowDisk calls saving before each document is saved.
+type slowDisk struct {
+	*store.Store
+	saving func()
+}
+
+func (d *slowDisk) SetMeta(key string, value []byte) error {
+	d.saving()
+	return d.Store.SetMeta(key, value)
+}
+
+// A cache keeps any chunk that comes with the order's serial.
+func TestNoChunkIsGivenWhileAnOrderIsBeingSaved(t *testing.T) {
+	disk := &slowDisk{saving: func() {}}
+	s := newSite(t, func(c *Config) {
+		disk.Store = c.Store.(*store.Store)
+		c.Board = must(bulletin.Open(disk, c.Board.Chain()))
+	})
+	s.board = s.server.Board
+	s.publish(files{"bad": noise(2 << 20)})
+	file := must(s.server.find(t.Context(), s.head, "bad"))
+	chunk := "/objects/" + s.chunks("bad")[1].ID.String()
+	s.want(s.do(chunk), 200)
+	saves := 0
+	disk.saving = func() {
+		saves++
+		s.want(s.do("/v/1/bad"), 451)
+		s.want(s.do(chunk), 404)
+	}
+	s.order(trust.Order{File: file.Sum, Objects: []object.ID{file.Tree}, Versions: []uint64{1}})
+	if saves == 0 {
+		t.Error("the order wasn't saved")
+	}
 }

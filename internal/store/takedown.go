@@ -90,6 +90,9 @@ func (w withdrawals) covers(ref manifest.Ref) bool {
 	return found && ref.Stamp <= one.Through
 }
 
+// Withhold hides the orders' chunks from readers, with no write to the disk.
+func (er *eraser) Withhold(t trust.Takedowns) { er.withholder.withhold(withdrawalsOf(t.Orders)) }
+
 // Withdraw durably takes the orders' files out of every tree. Their bytes stay in the
 // packs until [Store.Erase].
 //

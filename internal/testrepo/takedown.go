@@ -9,8 +9,15 @@ import (
 // They erase nothing, like servers that have yet to comply.
 func (r *Repo) TakeDown(content string, lifted bool, mirrors ...*Server) {
 	order := trust.Order{ID: 1, File: object.Sum([]byte(content)), Reason: "bad", Stamp: r.Head.Stamp, Lifted: lifted}
+	r.postOrders([]trust.Order{order}, mirrors)
+}
+
+// DropTakedowns posts a note with no orders on the origin, as a rotation does after false ones.
+func (r *Repo) DropTakedowns() { r.postOrders(nil, nil) }
+
+func (r *Repo) postOrders(orders []trust.Order, mirrors []*Server) {
 	r.takedowns++
-	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, r.takedowns), Orders: []trust.Order{order}}))
+	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, r.takedowns), Orders: orders}))
 	for _, s := range append(mirrors, r.Origin) {
 		check(s.board.PostTakedowns(signed.Note))
 	}

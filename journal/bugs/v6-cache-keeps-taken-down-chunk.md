@@ -1,0 +1,21 @@
+# A cache fetches a taken-down chunk again, and keeps it
+
+State: fixed
+
+**Found by** a model's independent test of the cache: the first on the real programs, the second by reading.
+
+**How it showed**
+
+1. A mirror's fsync was slowed to 0.3 s, and a reader kept asking a cache for one chunk of a file. After `takedown` had reported that every server complied, the cache still gave that chunk, and had it on disk.
+2. An order was dropped, as `rotate` drops a false one, and later given again. The cache refused the file, but kept its chunks.
+
+**Cause** A server showed the order's serial at once, but its store withheld the chunks only after the note was saved. The cache emptied itself, trusted the serial, and fetched the chunk in that gap.
+In the second case, a note with no orders left in place the cache's digest of those that it had erased for.
+
+**Fix** The store withholds the chunks, in memory, before the serial is shown. The digest follows every note.
+
+**Options** Saving the note after the store's own write only shortens the gap. Refusing all objects during it would make the fleet back off.
+
+**Test** `TestNoChunkIsGivenWhileAnOrderIsBeingSaved` and `TestAnOrderThatWasDroppedAndIsGivenAgainIsErasedAgain`, seen to fail without the fix. On the real programs the chunk stayed in the one run before, and in none of three after.
+
+**What is left** A source on 0.5.0 or earlier still has the gap.
