@@ -257,7 +257,7 @@ func (e *Export) finishAdoption(ctx context.Context, a *adoption) error {
 func (e *Export) sweepAdopted(ctx context.Context) error {
 	orders := e.state.Orders
 	adopted := e.path(adoptedName)
-	if info, _ := os.Lstat(adopted); info == nil || !info.IsDir() || orders.Swept == orders.Serial {
+	if info, _ := os.Lstat(adopted); info == nil || !info.IsDir() || orders.Swept == orders.Serial || len(orders.Withheld) == 0 {
 		return nil
 	}
 	old, err := openCursor(adopted)

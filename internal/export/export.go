@@ -237,7 +237,10 @@ func (e *Export) attempt(ctx context.Context, ahead bool) (s *session.Session, r
 	if err := e.comply(ctx, orders); err != nil {
 		return s, result, err
 	}
-	sweepErr := e.sweepAdopted(ctx)
+	sweepErr := e.untilNewOrders(ctx, orders.Serial, e.sweepAdopted)
+	if errors.Is(sweepErr, errNewOrders) {
+		return s, result, sweepErr
+	}
 	if err := cmp.Or(e.settle(), pinErr); err != nil {
 		return s, result, errors.Join(sweepErr, err)
 	}

@@ -58,7 +58,7 @@ func (e *Export) Follow(ctx context.Context, switched func(version uint64)) erro
 			last.Skipped = 0
 			retry = quietRound
 			round := quietRound
-			if s.AwaitNewer(ctx) {
+			if e.awaitNews(ctx, s) {
 				round = shortestRound
 			}
 			delay.For(ctx, round-time.Since(started))
@@ -66,6 +66,15 @@ func (e *Export) Follow(ctx context.Context, switched func(version uint64)) erro
 		closeSession(s)
 	}
 	return nil
+}
+
+// awaitNews waits for a version or an order. The session's server may be silent, or lack the order.
+func (e *Export) awaitNews(ctx context.Context, s *session.Session) (news bool) {
+	err := e.untilNewOrders(ctx, e.state.Orders.Serial, func(ctx context.Context) error {
+		news = s.AwaitNewer(ctx)
+		return nil
+	})
+	return news || err != nil
 }
 
 // pause waits, unless there are new orders.

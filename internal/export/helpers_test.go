@@ -35,16 +35,18 @@ type site struct {
 
 func simulate(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
-	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
-		booted := time.Now()
-		test(t, &site{repo, t, Options{
-			Dir:     filepath.Join(must(filepath.EvalSymlinks(t.TempDir())), "export"),
-			Session: session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, Mirrors: []string{repo.Origin.URL}},
-			Trees:   DefaultTrees,
-			Grace:   DefaultGrace,
-			uptime:  func() time.Duration { return time.Since(booted) },
-		}})
-	})
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) { test(t, newSite(t, repo)) })
+}
+
+func newSite(t *testing.T, repo *testrepo.Repo) *site {
+	booted := time.Now()
+	return &site{repo, t, Options{
+		Dir:     filepath.Join(must(filepath.EvalSymlinks(t.TempDir())), "export"),
+		Session: session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient, Mirrors: []string{repo.Origin.URL}},
+		Trees:   DefaultTrees,
+		Grace:   DefaultGrace,
+		uptime:  func() time.Duration { return time.Since(booted) },
+	}}
 }
 
 // try updates the export, as a run of the command does.

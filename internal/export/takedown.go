@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
@@ -141,22 +140,19 @@ func (p *purge) check(ctx context.Context, file *place) (err error) {
 
 // untilNewOrders runs long work, and ends it with errNewOrders if there are orders after a serial.
 func (e *Export) untilNewOrders(ctx context.Context, serial uint64, work func(context.Context) error) error {
-	working, stop := context.WithCancelCause(ctx)
+	working, stop := context.WithCancel(ctx)
 	var listening sync.WaitGroup
 	listening.Go(func() {
 		for delay.For(working, listenEvery) {
 			if e.reader.AskForTakedowns(working).Serial > serial {
-				stop(errNewOrders)
+				stop()
 			}
 		}
 	})
 	err := work(working)
-	stop(nil)
+	stop()
 	listening.Wait()
-	if (err == nil || errors.Is(err, fail.ErrTakenDown)) && e.reader.Takedowns(ctx).Serial > serial {
-		return errNewOrders
-	}
-	if errors.Is(context.Cause(working), errNewOrders) {
+	if e.reader.Takedowns(ctx).Serial > serial { // even after a failure, whose retry may be minutes away
 		return errNewOrders
 	}
 	return err

@@ -2,7 +2,11 @@ package export
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -144,4 +148,63 @@ func TestATakedownDoesNotWaitForADownload(t *testing.T) {
 		time.Sleep(2 * listenEvery)
 		s.wantGone("bad")
 	})
+}
+
+func TestATakedownDuringAFailedUpdateDoesNotWaitForTheRetry(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		s.release(files{"x": "bad"})
+		write(s.Dir, files{".slipway/current/obstacle": ""}) // so that each switch fails
+		s.Publish(files{"index": "2"})
+		s.follow()
+		time.Sleep(3 * longestRetry)
+		given := make(chan struct{})
+		once := sync.OnceFunc(func() {
+			s.TakeDown("bad", false)
+			s.Origin.Break(nil)
+			close(given)
+		})
+		s.Publish(files{"index": "3"})
+		s.withhold("3", func(*http.Request) { once() })
+		<-given
+		time.Sleep(2 * listenEvery)
+		s.wantGone("bad")
+	})
+}
+
+func TestATakedownDoesNotWaitForASilentServer(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		mirror := s.NewMirror()
+		s.Publish(files{"x": "bad"}, mirror)
+		s.Session.Mirrors = []string{mirror.URL, s.Origin.URL}
+		<-s.follow()
+		time.Sleep(time.Second)
+		mirror.Break(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
+		s.TakeDown("bad", false)
+		time.Sleep(3 * listenEvery)
+		s.wantGone("bad")
+	})
+}
+
+// This is on the real clock, since a simulated one stands still while a file is read.
+func TestATakedownDoesNotWaitForASearchOfTheAdoptedFolder(t *testing.T) {
+	s := newSite(t, testrepo.New(t))
+	s.Publish(files{"x": "bad", "y": "worse"})
+	s.oldCopy(files{"x": "bad", "y": "worse", "huge": ""})
+	s.SetAside = true
+	tree := s.update()
+	check(os.Truncate(filepath.Join(s.Dir, adoptedName, "huge"), 1<<40))
+	awaitGone := func(name string) {
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if _, err := os.Lstat(filepath.Join(tree, name)); errors.Is(err, fs.ErrNotExist) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("%s is still in service", name)
+			}
+		}
+	}
+	s.TakeDown("bad", false)
+	s.follow()
+	awaitGone("x")
+	s.TakeDown("worse", false)
+	awaitGone("y")
 }
