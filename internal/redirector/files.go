@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,10 @@ import (
 	"github.com/harborline/slipway/internal/serve/pages"
 )
 
+// maxDetour is how many more names than a file's real path another may have, and be recorded.
+// Symlinks such as "debian -> ." give a file endless paths, whose records would fill the disk.
+const maxDetour = 4
+
 var (
 	errNoSuchFile = errors.New("no such file")
 	errChanged    = errors.New("this path has had other content")
@@ -31,6 +36,8 @@ type file struct {
 	version uint64
 	pinned  string // the URL's path on a server
 	digest  string // RFC 3230's
+	// recorded is whether [servedFiles] knows what the path has given.
+	recorded bool
 
 	mu     sync.Mutex
 	search *search // nil until somebody resumes
@@ -60,12 +67,15 @@ func (r *Redirector) find(ctx context.Context, t *table, path string) (*file, er
 	if err != nil {
 		return nil, err
 	}
+	recorded := strings.Count(path, "/") <= strings.Count(item.Path, "/")+maxDetour
 	item.Path = path // so that a symlink's name is the download's
-	if _, err := r.served.update(item, func(*servedFile) {}); err != nil {
-		return nil, err
+	if recorded {
+		if _, err := r.served.update(item, func(*servedFile) {}); err != nil {
+			return nil, err
+		}
 	}
 	f := &file{
-		Item: item, version: t.version(),
+		Item: item, version: t.version(), recorded: recorded,
 		pinned: "/v/" + strconv.FormatUint(t.version(), 10) + "/" + pages.EscapePath(path),
 		digest: "SHA-256=" + base64.StdEncoding.EncodeToString(item.Sum[:]),
 	}
@@ -77,6 +87,9 @@ func (r *Redirector) find(ctx context.Context, t *table, path string) (*file, er
 
 // checkResume returns errChanged if a download that is being resumed may have begun with other content.
 func (r *Redirector) checkResume(ctx context.Context, f *file) error {
+	if !f.recorded {
+		return errChanged
+	}
 	f.mu.Lock()
 	s := f.search
 	if s == nil {

@@ -23,9 +23,10 @@ const (
 
 // table is the version on offer, and where to send its readers. It never changes.
 type table struct {
-	session   *session.Session // nil before the first version
-	files     *lru.Cache[string, *file]
-	takedowns trust.Takedowns
+	session *session.Session // nil before the first version
+	files   *lru.Cache[string, *file]
+	// takedownSerial is that of the orders which all of its servers have.
+	takedownSerial uint64
 	// regions has the servers by country and continent, and all of them under "".
 	regions  map[string]*group
 	mirrors  int
@@ -52,9 +53,8 @@ func (r *Redirector) follow(ctx context.Context) {
 	unsettled := 0             // rounds in a row
 	for ctx.Err() == nil {
 		began := time.Now()
-		r.obey(ctx)
 		newest, err := r.reader.Pin(ctx)
-		r.obey(ctx)
+		r.reader.Takedowns(ctx) // any that a server has spoken of count before the survey ends
 		if err == nil && patienceEnds.IsZero() {
 			patienceEnds = time.Now().Add(spreadFor)
 		}
@@ -70,20 +70,35 @@ func (r *Redirector) follow(ctx context.Context) {
 			pause = min(time.Duration(unsettled)*leastPause, surveyEvery)
 		}
 		if err == nil {
-			waiting, cancel := context.WithDeadline(ctx, began.Add(pause))
-			newest.AwaitNewer(waiting)
-			cancel()
+			r.awaitNews(ctx, newest, began.Add(pause))
 		}
 		delay.For(ctx, time.Until(began.Add(leastPause)))
 	}
 }
 
-// obey stops naming any server once there is a new order, until a survey shows which of them have it.
-func (r *Redirector) obey(ctx context.Context) {
-	old := r.table.Load()
-	if orders := r.reader.Takedowns(ctx); orders.Serial > old.takedowns.Serial {
-		r.replace(&table{session: old.session, files: old.files, takedowns: orders})
+// awaitNews waits until there is a newer version or order, or until a deadline.
+func (r *Redirector) awaitNews(ctx context.Context, newest *session.Session, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	r.wake.Store(&cancel)
+	if !r.lacksOrders(r.table.Load()) {
+		newest.AwaitNewer(ctx)
 	}
+}
+
+// listen fetches each order as it is given, until ctx ends. Surveys find those that it misses.
+func (r *Redirector) listen(ctx context.Context) {
+	for ctx.Err() == nil {
+		r.reader.AwaitTakedowns(ctx)
+		if wake := r.wake.Load(); wake != nil && r.lacksOrders(r.table.Load()) {
+			(*wake)()
+		}
+	}
+}
+
+// lacksOrders reports whether an order has come since a table's survey, so that none of its servers may be named.
+func (r *Redirector) lacksOrders(t *table) bool {
+	return r.reader.KnownTakedowns().Serial > t.takedownSerial
 }
 
 // advance offers the newest version, if there is one and it has spread, and otherwise surveys
@@ -126,7 +141,7 @@ func weightOf(mirrors []trust.Mirror) (total float64) {
 // offer makes a table. The origin is in it only if no mirror is.
 func (r *Redirector) offer(ctx context.Context, s *session.Session, found session.Survey) {
 	old := r.table.Load()
-	t := &table{session: s, files: old.files, takedowns: found.Takedowns, mirrors: len(found.Mirrors)}
+	t := &table{replaced: make(chan struct{}), session: s, files: old.files, takedownSerial: found.Takedowns.Serial, mirrors: len(found.Mirrors)}
 	if t.version() != old.version() {
 		t.files, _ = lru.New[string, *file](maxFiles) // fails only for a size below 1
 	}
@@ -135,16 +150,11 @@ func (r *Redirector) offer(ctx context.Context, s *session.Session, found sessio
 		servers = found.Origins
 	}
 	t.regions = groupByRegion(servers, r.geo.locate(ctx, servers))
-	r.replace(t)
+	close(r.table.Swap(t).replaced)
 	if old.session != nil && old.session != s {
 		_ = old.session.Close()
 	}
 	if t.mirrors == 0 && (old.mirrors > 0 || old.session == nil) && ctx.Err() == nil {
 		r.Logger.Warn("no listed mirror holds the version, so readers go to the origin if that does", "version", t.version())
 	}
-}
-
-func (r *Redirector) replace(t *table) {
-	t.replaced = make(chan struct{})
-	close(r.table.Swap(t).replaced)
 }

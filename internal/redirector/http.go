@@ -133,16 +133,24 @@ func (r *Redirector) check(ctx context.Context, t *table, path string, resuming 
 	if err != nil {
 		return nil, err
 	}
-	if err := t.takedowns.Check(f.Sum); err != nil {
+	if err := r.checkOrders(t, f); err != nil || !resuming {
+		return f, err
+	}
+	if err := r.checkResume(ctx, f); err != nil {
 		return nil, err
 	}
-	if t.empty() {
-		return nil, errNoServer
+	return f, r.checkOrders(t, f) // one may have come during the search
+}
+
+// checkOrders refuses a file that is taken down, and a table with no server that has every order.
+func (r *Redirector) checkOrders(t *table, f *file) error {
+	if err := r.reader.KnownTakedowns().Check(f.Sum); err != nil {
+		return err
 	}
-	if resuming {
-		return f, r.checkResume(ctx, f)
+	if t.empty() || r.lacksOrders(t) {
+		return errNoServer
 	}
-	return f, nil
+	return nil
 }
 
 // sendMetalink sends a document of RFC 5854.

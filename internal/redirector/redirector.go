@@ -53,6 +53,7 @@ type Redirector struct {
 	geo    *geoIP // or nil
 	served *servedFiles
 	table  atomic.Pointer[table]
+	wake   atomic.Pointer[context.CancelFunc] // ends the wait for the next survey
 
 	// Searches of older versions outlast the requests that began them.
 	searching context.Context
@@ -101,6 +102,7 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	r.searching = ctx
 	following.Go(func() { r.follow(ctx) })
+	following.Go(func() { r.listen(ctx) })
 	r.Logger.Info("redirector listening", "address", listener.Addr().String())
 	// Half of the files are left for surveys.
 	port := conns.NewPort(conns.Options{Connections: min(serve.OpenFileLimit()/2, maxConnections), HeadMemory: 4 << 20, Logger: r.Logger})

@@ -202,6 +202,40 @@ func TestNobodyIsSentToAMirrorThatLacksATakedown(t *testing.T) {
 	})
 }
 
+func TestATakedownCountsAsSoonAsTheOriginHasIt(t *testing.T) {
+	for _, sinceSurvey := range []time.Duration{time.Millisecond, leastPause, surveyEvery / 2} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.wantServers(1, "/iso/x.iso", s.a, s.b)
+			time.Sleep(sinceSurvey)
+			s.TakeDown("odd", false)
+			time.Sleep(time.Millisecond)
+			s.wantStatus(http.StatusUnavailableForLegalReasons, "/iso/a%20b%2B%3F.iso")
+			began := time.Now()
+			s.wantServers(1, "/iso/x.iso", s.Origin)
+			if waited := time.Since(began); waited > 2*leastPause {
+				t.Errorf("other files waited %v", waited)
+			}
+		})
+	}
+}
+
+func TestPathsThroughLoopsOfSymlinksDoNotFillTheDisk(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"a": "-> .", "b": "-> ."}, s.a, s.b)
+		s.start()
+		s.wantStatus(http.StatusFound, "/a/iso/x.iso", "Range", "bytes=1-")
+		for i := range 50 {
+			path := strings.NewReplacer("0", "/a", "1", "/b").Replace(fmt.Sprintf("%08b", i)) + "/iso/x.iso"
+			s.wantStatus(http.StatusFound, path)
+			s.wantStatus(http.StatusPreconditionFailed, path, "Range", "bytes=1-")
+		}
+		if records := must(os.ReadDir(filepath.Join(s.config.Session.StateDir, "redirected"))); len(records) != 1 {
+			t.Errorf("it keeps %d records", len(records))
+		}
+	})
+}
+
 func TestAChangedFileIsNotResumed(t *testing.T) {
 	resume := []string{"Range", "bytes=1-"}
 	change := func(s *site) {
