@@ -72,7 +72,7 @@ TLS and a proxy's chunks hide how much of a record is to come, but only ever add
 
 ## Mending a wrong plan
 
-One rule was to do it: pass over a relay that is silent, or slow beside the others. Tests and runs with faults each found a case that it missed.
+[Races and hedges](hedges.md) came later. One rule was to do it: pass over a relay that is silent, or slow beside the others. Tests and runs with faults each found a case that it missed.
 
 | Case | What happened | Now |
 |---|---|---|
@@ -122,16 +122,22 @@ And these remain:
 - A far holder takes twice a near one's CPU, on parts of 14 kB.
 - A slow mirror takes 1 to 2% of a core, mostly in waking.
 
-## Tests that are looser than the mesh's
+## Tests that were looser than the mesh's
 
-A second model compared the tests of `schedule` and `fleet` with those that they replaced. It restored several limits, which had hidden three regressions. These still differ:
+A second model compared the tests of `schedule` and `fleet` with those that they replaced. It restored several limits, which had hidden three regressions. Seven still differed.
+Four were restored by changing the product. The other three are in whole or part about something that the mesh's test didn't mean.
 
-| Behaviour | The mesh | Now |
-|---|---|---|
-| Relays that move when a holder dies | None | Up to 4 |
-| Three copies from the origin just after an election, or among three uneven relays | Required | Not required |
-| A relay that says "missing" | Passed over | Still asked for other objects |
-| When a starved mirror first asks the origin | 1.5 to 3 s | 3 s |
-| Objects that it asks of the origin beside a ready relay | None | One |
-| A slow relay's rest | 5 minutes | Up to 32 s |
-| Spares that are strong | All | 80% |
+| Behaviour | The mesh | Then | Now |
+|---|---|---|---|
+| A relay that says "missing" | Passed over | Still asked | Passed over, unless it has given something in this transfer |
+| When a starved mirror first asks the origin | 1.5 to 3 s | 3 s | 1.5 to 3 s, from a random place, with the mesh's times in the tests |
+| Objects that it asks of the origin beside a ready relay | None | One | None |
+| Three copies among three uneven relays | Required | Not required | Required: a weak relay fetches the third |
+| The same just after an election | Required | Not required | Required of a leader that remembers nothing, as the mesh's did. One that remembers a dead holder has until it finds that out. |
+| A slow relay's rest | 5 minutes | Up to 32 s | 5 minutes, once it has lagged in two transfers 100 s apart |
+| Relays that move when a holder dies | None | Up to 4 | No holder moves, changes its group, or takes an object from a live one |
+| Spares that are strong | All | 80% | Every relay in a plan is strong, within the mesh's limits on followers. Spares stay at 80%. |
+
+- **The rest.** The mesh judged a peer by many requests, and put another in its place. A relay is judged within 0.4 s, [often wrongly](hedges.md), and while a holder rests another fetches its share from the origin. So the first lapse still costs only 2 s.
+- **Moves.** The mesh's test looked only at the other seeds. It had no levels below them, so "up to 4" was a further limit and not a looser one. It stays.
+- **Spares.** The mesh's sources carried every change, as a plan's relays do now. Spares are for when those fail. Making them all strong was tried, and [flooded the origin](hedges.md#what-failed) when the holders died.

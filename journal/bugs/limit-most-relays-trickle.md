@@ -1,6 +1,6 @@
 # When most relays begin to trickle, one change goes at their pace
 
-State: open
+State: fixed (with 70% of 45 relays trickling, a change still takes about 15 s)
 
 **Found by** a model that tested spreading independently, with proxies in front of real mirrors.
 
@@ -23,4 +23,8 @@ In both designs a mirror sometimes took over 40 s. The origin sent about five co
 | A new holder takes the trickle for its link's rate | Count the origin's rate towards the usual one | 17, 23, 28 s |
 | Trickles fill the lanes, and spares are chosen blindly | [Prefer spares that have proved quick, and keep each a lane](../experiments/proven-spares-first.patch) | 6, 20, 27 s |
 
-**Untried** Let the ration favour relays whose followers speak well of them.
+**The cause, traced in the simulator** A starved mirror never moved a request that had begun, and never asked an idle peer. And the origin's ration went to whoever asked first, so some objects were only at tricklers.
+
+**Fix** [Hedges](../hedges.md). In the simulator the second row's slowest mirror took 13.6 s on average over 20 seeds, and up to 51. It now takes 3.7 s, and up to 6.1. The tester's runs with real processes weren't repeated.
+
+**Test** `TestAChangeGetsPastMostRelaysTurningBad`, `TestAQuickSpareIsFoundAmongRelaysThatAllTrickle` and `TestAHolderClaimsWhatNoQuickPeerHas`.
