@@ -9,7 +9,7 @@ whoever published it and whatever its `--base`. So did one that put back a file 
 
 **Cause** The ids of those versions are lost, so the origin can't tell a new job from an old one that runs again. It refused both, as a conflict.
 
-**Fix** Each root now carries [the last eight ids](../../docs/formats/signed-notes.md#ids-in-050s-roots), and `recover` restores them. It notes no change of a version whose id is known, or that is known to have had none.
+**Fix** Each root now carries [the last eight ids](../../docs/upgrading.md#ids-in-050s-roots), and `recover` restores them. It notes no change of a version whose id is known, or that is known to have had none.
 For the other versions, three changes, none of which lets a used id through:
 
 - Ids are each publisher's own, and a root names its publisher. So a change is held only against that one, or against all where the version before it is missing.
