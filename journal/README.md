@@ -68,6 +68,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [holders](holders.md) | What replaces the mesh, and what did each change gain? |
+| | [hedges](hedges.md) | How is a wrong plan mended without harming a right one? |
 | | [who-feeds-whom](who-feeds-whom.md) | Cells, or holders and feeders? |
 | | [relay-ratings](relay-ratings.md) | How is a relay's strength learnt and remembered? |
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
@@ -114,6 +115,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [steady-tests](steady-tests.md) | How are tests kept from failing on a busy machine? |
 | | [reading](reading.md) | What did fresh readings of the code find, and what stopped a newcomer? |
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
+| | [newcomer](newcomer.md) | Where does the manual lead a new reader astray? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
 | | [weakened-tests](weakened-tests.md) | What became of the tests that the audit found looser? |

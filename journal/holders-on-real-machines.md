@@ -49,7 +49,43 @@ With 400 builders, 1 GB and origin nodes in three regions, at `cd9b408`:
   10 to 20 versions behind, each crawling through another superseded target. The origin had sent 26 copies, and no mirror held the stage.
 - Clients were unharmed: none of 49,062 sessions failed, at 800,000 an hour, and the p99 was at most 2.4 s. That is the first showing of ten times the clients, though with an index of 1 MB.
 
+## Mending the tail, on 103 machines
+
+The fault needed a full group of holders on a lossy path, and nothing else of the fleet's size. So the next runs kept all of `asia`, and about a quarter of the rest: 217 mirrors, on 264 cores in place of 614.
+[Hedges](hedges.md) has the design, and what each part gave in the simulator.
+
+| 16 publishes, one run each; ms from when the first mirror hears | Mirrors in `asia` that feed nobody: median; p99 | With the leader and a tenth of the relays frozen: p99 from when it was due, s |
+|---|---|---|
+| Passing over cancels (600 mirrors) | 1,670; 3,520 | 6.4, 10.6, 8.6 |
+| It races, the end is hedged, and streams leave a silent node | 1,610; 2,170 | 4.1, 5.2, 4.8 |
+| A slow lane is hedged early, and the commit doesn't wait for a silent node | 1,450; 1,930 | 3.4, 3.7, 2.1 |
+
+What is left there is a holder's uplink: an object that it has at 500 ms can take until 1,600 to reach the next level. So we tried to unload the holders, with [a switch](experiments/real-machines/plan-variants.patch)
+that changed every 13 publishes in one run. The first three after each change aren't counted.
+
+| `asia`, s after the acknowledgement, in each turn | p50 | p99 |
+|---|---|---|
+| As it is | 1.44, 1.40, 1.53 | 1.73, 1.67, 2.06 |
+| Holders feed only the next level | 1.59, 1.40, 1.36 | 1.97, 1.79, 1.71 |
+| That, and the next level is half as large | 1.46, 1.41 | 1.80, 1.71 |
+
+Neither gains more than the turns differ, so the plan stays. The region's 24 gigabit relays must send 84 copies, which takes them 0.8 s however it is divided. To go lower, the uplinks of the 100 Mbit/s
+relays would have to help, which is a fifth more, or the first hop would need parity.
+
+## Mending release day, on the same 103
+
+| One run each | `cd9b408`, 600 mirrors | [Uploads in pieces, fixes first](far-uploads.md), and [bursts](bursts.md) | And every follower gets a fix at once, and [a stage isn't evidence](bugs/stage-lowers-ratings.md) |
+|---|---|---|---|
+| The last builder, s | 119 | 30 | 24 |
+| A routine fix with nothing else going on: p99, s | | 3.5 to 4.2 | 2.4 to 3.0 |
+| All fixes: p50; p99, s | never | 2.9; 6.8 | 2.1; 6.1 |
+| The stage's share of a 100 Mbit/s link | 0 | 0.54 | 0.69 |
+| The release, where it was held: p99, s | never | 4.3 | 2.9 |
+
+We took the slow acknowledgements in the second run for the stage's doing. They were exactly the 77 s in which the lead was away from the publishers.
+With fixes no longer held up, no burst of versions came again, so these runs don't show that the mirrors' part of the collapse is mended.
+
 ## Our mistakes
 
-- We deleted the publisher's results of the first run before seeing that they hadn't been copied, and had to run it again for the traces. The second campaign made the same mistake.
+- We deleted the publisher's results of the first run before seeing that they hadn't been copied, and had to run it again for the traces. The second campaign made the same mistake, and we made it once more, with release day's traces.
 - In that run the clients started before the import had ended, so 40 of their 5,594 sessions failed, and by the rules it doesn't count. In the traced run none of 3,340 failed.

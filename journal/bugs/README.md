@@ -457,7 +457,7 @@ Those that had no page above.
 | [A fix from a working copy publishes what that has staged](fix-publishes-staged-release.md) | fixed |
 | [A write that was given up survived a takedown](given-up-write-survives-takedown.md) | fixed |
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
-| [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | open |
+| [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
 | [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
@@ -501,6 +501,15 @@ Those that had no page above.
 | [With both followers full, a publish exits 1 or 8](v6-full-followers-wrong-exit.md) | fixed |
 | [An origin node's open files grew from 716 to 853 in a soak](v6-origin-open-files-grow.md) | not a bug |
 | [A publish that 20,000 others overtake never lands](v6-overtaken-publish-starves.md) | fixed |
+| [check-indexes passes lists that it has not read](new-check-indexes-passes-unread-lists.md) | fixed |
+| [An empty source deletes a folder of up to 10 files](new-empty-source-deletes-a-handful.md) | fixed |
+| [A removed node's credential reads stages under embargo](new-removed-node-reads-embargo.md) | fixed |
+| [A rerun believes nodes that a recovery left behind](new-rerun-believes-left-behind-nodes.md) | fixed |
+| [A cache fetches a taken-down chunk again, and keeps it](v6-cache-keeps-taken-down-chunk.md) | fixed |
+| [A following export goes on serving a taken-down file](v6-export-is-late-for-takedowns.md) | fixed |
+| [The manual's way to leave an export can delete the only copy](v6-leaving-an-export-deletes-the-tree.md) | fixed |
+| [The redirector goes on linking to a taken-down file](v6-redirector-is-late-for-takedowns.md) | fixed |
+| [Odd requests fill the redirector's disk, and close a cache's version](v6-requests-exhaust-redirector-and-cache.md) | fixed |
 
 ## Limits, and what was once taken for one
 
