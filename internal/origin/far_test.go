@@ -167,7 +167,8 @@ func TestABuilderWaitsAWhileForTheSlowerFollower(t *testing.T) {
 		if took := add(1, 100_000); took < time.Second || took > 9*time.Second {
 			t.Errorf("beside a slower follower it took %v", took)
 		}
-		if took := add(2, 5000); took > 15*time.Second {
+		time.Sleep(5 * time.Second) // until that batch is long past
+		if took := add(2, 5000); took > 3*time.Second {
 			t.Errorf("beside a very slow one it took %v", took)
 		}
 	})

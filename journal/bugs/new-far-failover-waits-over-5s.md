@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: fixed, and in no release
+State: partly fixed (with far publishers it can still take 5.4 s, and a far follower can be slow to catch up)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -15,6 +15,9 @@ State: fixed, and in no release
 | The 2 s that a publisher [gives an absent member](../group-commit.md#a-silent-node) began only with a ticket from the new leader. | Up to 2 s | Each ticket says whom to ask if its issuer falls silent, so they pass during the election. | `TestTheWaitForASilentLeaderPassesDuringTheElection` |
 
 The last was at first taken for the whole cause, since the times fitted. The next fault run showed the other two.
+
+**What remains** With `--afar`, seed 1 waited 5.4 s: 2 s for the election, and the rest to settle, begin and upload again from afar. Seed 3 has both passed and failed since, on four cores of a loaded machine,
+as a far follower that had been cut off took 14 to 26 s to catch up with 3 s of retention. Looking beneath the nodes that it had been pushed cut a test's 300 requests to under 50, but did not end that.
 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 

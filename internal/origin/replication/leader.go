@@ -34,7 +34,9 @@ const (
 	stagedEvery = 800 * time.Microsecond
 	minStaged   = 32
 	maxStaged   = 192
-	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits.
+	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits,
+	// but only while some batch for a stage reaches them in each stragglerPause.
+	stragglerPause  = 2 * time.Second
 	stragglerFactor = 3
 	minStraggling   = 10 * time.Second
 	maxStraggling   = 2 * time.Minute
@@ -78,6 +80,7 @@ type Leader struct {
 	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
 	bulk    sync.Map     // of *bulkRoute, by follower
 	staged  sync.Map     // of *semaphore.Weighted, by follower and rough size
+	arrived sync.Map     // the time.Time at which a batch for a stage last did, by follower
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -300,7 +303,11 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) error {
 		}
 		defer shared.Release(1)
 	}
-	return f.leader.send(f.sending, hop.to, request)
+	err := f.leader.send(f.sending, hop.to, request)
+	if f.staged && err == nil {
+		f.leader.arrived.Store(hop.to.ID, time.Now())
+	}
+	return err
 }
 
 // stagedWindow counts the batches of all uploads to stages that are on their way to a follower.
@@ -390,9 +397,8 @@ func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end fu
 	began := time.Now()
 	chain, needed := f.leader.quorum()
 	results := make(chan bool, len(chain))
-	var all sync.WaitGroup
 	for _, m := range chain {
-		all.Go(func() { results <- f.awaitBatches(ctx, m.ID) })
+		go func() { results <- f.awaitBatches(ctx, m.ID) }()
 	}
 	if !peer.AwaitQuorum(ctx, results, len(chain), needed) {
 		return
@@ -400,7 +406,25 @@ func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end fu
 	defer waitsForStragglers()()
 	enough := time.AfterFunc(min(max(stragglerFactor*time.Since(began), minStraggling), maxStraggling), cancel)
 	defer enough.Stop()
+	var all sync.WaitGroup
+	for _, m := range chain {
+		all.Go(func() { f.awaitStraggler(ctx, m.ID) })
+	}
 	all.Wait()
+}
+
+// awaitStraggler is awaitBatches that gives up on a follower which is getting nowhere.
+func (f *Forwarder) awaitStraggler(ctx context.Context, follower uint64) {
+	for {
+		pause, cancel := context.WithTimeout(ctx, stragglerPause)
+		f.awaitBatches(pause, follower)
+		stillOwed := pause.Err() != nil && ctx.Err() == nil
+		cancel()
+		last, ever := f.leader.arrived.Load(follower)
+		if !stillOwed || !ever || time.Since(last.(time.Time)) > stragglerPause {
+			return
+		}
+	}
 }
 
 // awaitBatches waits until a follower is owed none, and reports whether they all arrived.
