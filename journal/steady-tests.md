@@ -68,3 +68,48 @@ A race is now missed if one of its two accesses is only inside the skipped code.
 ## Out of memory on 32 bits
 `TestPowerCutBeforeEveryWrite` kept all 6,102 of its crashed disks until the history had ended. With a third variant the store's tests reached 7 GB, and died as a 32-bit program.
 The first guess was `TestFailureOfEveryWrite`, which only stood in the stack dump. Each crash is now checked as it is taken: the same 6,102, in about 1 GB.
+
+## The hunt before 0.6.0
+CI failed once on `TestASyncInOrderBeginsWithTheFirstFiles`: "it began with file 342". That looked like the step's arithmetic, which was indeed off by one, but 342 is the first file of the second step.
+The pool lets each job's first request pass the others on purpose, so two goroutines raced to the source. The test now compares the simulated times of all requests.
+Without the walker's wait for its place in line it fails 22 of 24 runs. It passes 576 of 576.
+
+**The detector's scheduler, without the detector.** A race build shuffles the run queue, and is slow enough to be preempted anywhere. It also costs several times as much.
+So most runs used `go test -overlay` on a copy of `runtime/proc.go` with `randomizeScheduler` on, and with `forcePreemptNS` and sysmon's longest sleep at 300 µs.
+Tests were shuffled, on 1, 4 or 32 threads. Some rounds left out the slowest tests, and others repeated only new ones. Model tests made 500 or 1,000 cases a run. Part of a round of `e2e` was frozen at random, as by `.ci/starve`.
+
+| Package | Tests run | Under the detector | Failures |
+|---|---|---|---|
+| `origin` | 3,440 | 195 | 0 |
+| `mirror` | 1,804 | 115 | 0 |
+| `serve` | 1,803 | 428 | 2, from metrics that a new page named: no flake |
+| `store` | 1,659, of which 595 on 32 bits | 0 | 2 |
+| `publish` | 1,202 | 128 | 0 |
+| `e2e` | 935 | 413 | 1, and 3 from a long `TMPDIR` |
+| `session`, `consensus`, `fetch`, `transfer` | 885, 532, 489, 269 | 100, 61, 35, 24 | 0 |
+| `control` | 240 | 0 | 1 |
+| `cmd/slipway`, `recovery` | 141, 7 | 39, 0 | 0 |
+| `cmd/slipway-lab` | 3 | 3 | 1, from a check that had just been added |
+| The others | 7,935 | 617 | 0 |
+
+| Test | Failed | Cause |
+|---|---|---|
+| The first files | 4 of 120 under the detector, 0 of 120 without | The test's, as above |
+| Takedowns against the model | About 1 case in 3,000 | [The product's](bugs/chunks-given-before-the-erasure.md). CI draws 200 cases. |
+| Faults against the model | About 1 case in 4,000 | The model's. A file whose bytes are another's chunk list was taken down while the folder above both was destroyed. The model let the list go, but not the chunks that only it kept. It now does, for that file alone. |
+| An endorsement counts only from a listed node | 1 of 4 rounds, and 0 of 400 alone | The test's. Its follower endorsed, and then gave a 404 that replaced its vote. With a slow leader that failed every time. The follower is now silent. |
+| A checkpoint that turns up after a recovery | Once, when frozen | The test's: `recover` asked a mirror that had yet to listen |
+
+**Left as they are.** `TestSigningKey/pacman` fails if `TMPDIR` has more than about 27 characters, since gpg's socket is beneath it. The fault runner reported stalls in 2 of 5 runs
+on four cores that it shared with other tests and a whole CI. In one, a landing waited 30 s more after the load had passed, and then got its right conflict. That wait is unexplained.
+
+### Edits that were checked by someone else
+| Edit | Verdict |
+|---|---|
+| The old leader is silent in `TestAPublishThatOutlivesItsLeader…` | As strict. Without the early question it fails 20 of 20. With a closed port it had failed 53 of 100, and it now passes 200 of 200. |
+| The releaser's pause ends with the run | As strict: no limit changed |
+| A mirror's 409 for a tagged version counts as expiry | **Weaker.** It excused mirrors that keep tags, tags that were refused, and any moment of a drill. A 409 for a name was judged only at the end. All four are now judged. |
+| A 404 for a tag that a recovery may lose | **Weaker:** it was excused before the disaster too. No longer. |
+| `backup-expired` and the last audit pass over tagged versions | **Weaker:** also on mirrors that don't keep tags. No longer. |
+
+The first form of the stricter judge was itself wrong, and failed a drill. Once a key has retired, a mirror rightly knows no tag until the next checkpoint comes. With that allowed, 20 of 20 runs with stages passed.
