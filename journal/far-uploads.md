@@ -68,7 +68,7 @@ Lanes that only crowd a link are given up after 2 s. All but the 12.1 s were mea
 ## Wrong guesses
 
 - The 109 s were put down to stage bytes ahead of the fix on the link. That was there too, but the order in which one key's calls were let in explains a wait until the very last builder.
-- That wait for the third node was at first 10 s whatever it did, which is past the 5 s that a fault may cost. It now ends after 2 s in which no batch arrives; the release was not timed again.
+- That wait for the third node was at first 10 s whatever it did, which is past the 5 s that a fault may cost. It now ends after 2 s in which no batch arrives; in one more `release-day` the fix after the kill took 2.5 s.
 - Faster builders looked like pure gain, until the leader died with the third node far behind.
 - Three publishes were thought quick enough to move the lead. With one every 10 s, it stayed in `asia` for 53 s after a failover on real machines. One now suffices then; that was tested, but not timed.
 

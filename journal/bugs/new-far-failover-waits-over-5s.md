@@ -19,6 +19,9 @@ The last was at first taken for the whole cause, since the times fitted. The nex
 **What remains** With `--afar`, seed 1 waited 5.4 s: 2 s for the election, and the rest to settle, begin and upload again from afar. Seed 3 has both passed and failed since, on four cores of a loaded machine,
 as a far follower that had been cut off took 14 to 26 s to catch up with 3 s of retention. Looking beneath the nodes that it had been pushed cut a test's 300 requests to under 50, but did not end that.
 
+With `--far --afar --stages --seed 5`, additions to stages waited 6 to 8 s over a failover, in two runs of two. The build before lanes failed that seed too, with one publish at 5.6 s, but none of its additions did.
+So they may have become slower: their uploads are no longer pushed. That was not traced.
+
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
 **Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That was [the runner's mistake](../fault-runner.md#a-stall-with-nobody-publishing).
