@@ -39,6 +39,9 @@ func (s *Scheduler) choose(now time.Time) *choice {
 	c := &choice{now: now, supply: &s.supply, mute: s.muteNodes()}
 	for _, source := range s.sources {
 		c.add(source)
+		if s.stagesAlone() && now.Before(source.stagesStalledUntil) {
+			c.stalled |= source.bit
+		}
 	}
 	// While much is left to fetch, a slow source adds to the rate and delays nothing.
 	drain := timeFor(s.window.backlog, s.window.rate())

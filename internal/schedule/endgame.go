@@ -21,7 +21,7 @@ const (
 // ending reports whether little is left of a transfer that has been filling the link.
 func (s *Scheduler) ending() bool {
 	link := s.transfer.search.link
-	return s.versionJobs > 0 && s.transfer.flowed && s.transfer.search.proved && link >= leastEndRate && timeFor(s.window.backlog, link) <= endTime
+	return s.versionJobs > 0 && s.transfer.flowed && s.transfer.search.proved && link >= leastEndRate && timeFor(s.left(), link) <= endTime
 }
 
 // finishUp hedges those of the last objects that are overdue, unless the whole plan has stalled.

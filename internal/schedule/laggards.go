@@ -195,7 +195,7 @@ func (s *Scheduler) judge(now time.Time) {
 		}
 		keepsPace := e.worked >= laneTick && e.barren < laneTick && slowFactor*e.rate() >= best
 		if e.passedOver && keepsPace && s.flowing() {
-			relay.stalledUntil, relay.laggingSince = time.Time{}, time.Time{}
+			relay.stalledUntil, relay.stagesStalledUntil, relay.laggingSince = time.Time{}, time.Time{}, time.Time{}
 		}
 		e.fade(elapsed, grace)
 	}
@@ -299,14 +299,15 @@ func (s *Scheduler) rest(relay *Source, now time.Time) {
 	if relay.effort.silent >= leastGrace {
 		rest = silentRest
 	}
-	if s.versionJobs > 0 { // a stage goes last everywhere, so it says little of a relay
-		if relay.laggingSince.IsZero() || relay.effort.worked > restFactor*mostGrace { // it has done its part of a long transfer
-			relay.laggingSince = now
-		}
-		rest = min(max(rest, restFactor*now.Sub(relay.laggingSince)), longestRest)
-		relay.PassedOver++
+	if s.versionJobs == 0 { // a stage goes last everywhere, so it says little of a relay
+		relay.stagesStalledUntil = now.Add(rest)
+		return
 	}
-	relay.stalledUntil = now.Add(rest)
+	if relay.laggingSince.IsZero() || relay.effort.worked > restFactor*mostGrace { // it has done its part of a long transfer
+		relay.laggingSince = now
+	}
+	relay.stalledUntil = now.Add(min(max(rest, restFactor*now.Sub(relay.laggingSince)), longestRest))
+	relay.PassedOver++
 }
 
 // passOver sends a relay's objects further along their routes. Its requests race with the new ones.

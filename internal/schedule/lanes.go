@@ -193,6 +193,9 @@ func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging &&
 
 func (s *Scheduler) overtaking() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
 
+// stagesAlone reports whether stages are all that is spreading.
+func (s *Scheduler) stagesAlone() bool { return s.versionJobs == 0 && !s.transfer.judgedAt.IsZero() }
+
 // reviewLane reports whether a lane's request, or a hedge, should be cancelled.
 func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
 	if r.state == hedging {

@@ -217,7 +217,9 @@ func (s *Scheduler) Replied(r *Request, after time.Duration, now time.Time) {
 		s.window.sawReply(r, after-r.Source.RoundTrip())
 		return
 	}
-	s.replyDelay += (min(after, mostGrace) - s.replyDelay) / 8
+	if r.Job.Priority != Staging {
+		s.replyDelay += (min(after, mostGrace) - s.replyDelay) / 8
+	}
 	s.supply.hear()
 }
 

@@ -69,6 +69,9 @@ func (s *Scheduler) routeAll(c *choice) {
 			job.unrouteAll()
 		}
 		if s.overtaken(job) {
+			if changed { // what its cancelled requests owed would inflate the version's
+				job.discharge()
+			}
 			continue
 		}
 		for _, want := range job.unrouted {
@@ -87,6 +90,13 @@ func (j *Job) unrouteAll() {
 	j.open = nil
 	j.stranded = nil
 	clear(j.lines)
+}
+
+// discharge takes the job's objects off their sources' accounts.
+func (j *Job) discharge() {
+	for _, want := range j.wants {
+		want.charge(nil)
+	}
 }
 
 // enroll puts an object in the line that its route leads to.

@@ -141,6 +141,9 @@ func (s *Scheduler) Next(now time.Time) Plan {
 		plan.Start = append(plan.Start, s.ask(choice, now)...)
 	}
 	plan.Start = slices.Concat(plan.Start, s.finishUp(choice), s.hedge(choice))
+	if s.stagesAlone() && s.window.measured() > 0 { // their pace is their servers' choice, and a version must find the link as it was
+		s.window.saturated = false
+	}
 	if trial := s.startTrial(now); trial != nil {
 		plan.Start = append(plan.Start, trial)
 	}

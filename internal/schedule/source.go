@@ -121,6 +121,7 @@ type Source struct {
 	rationedUntil       time.Time // it is asked only for what it may not refuse
 	sharesRationedUntil time.Time // not even for a holder's share
 	stalledUntil        time.Time // it is asked only for what no other source holds
+	stagesStalledUntil  time.Time // likewise, but only for stages
 	backoffUntil        time.Time // it is asked only after even the last resorts
 	bannedUntil         time.Time // its backoff is for lying, and nothing ends it early
 	shunnedUntil        time.Time // it has lied as a relay, and counts as stalled whatever else it does

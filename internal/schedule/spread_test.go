@@ -399,3 +399,22 @@ func TestAMirrorThatMovesUpAsksAgainForWhatIsParked(t *testing.T) {
 		}
 	}
 }
+
+// A stage goes last at every server, so its pace says nothing of the link or of the relays.
+func TestAVersionIsNoSlowerAfterAStageThatCrawled(t *testing.T) {
+	rates := []float64{3e6, 3e6, 3e6, 3e6}
+	alone := newCell(t, rates...)
+	alone.await(64, chunk)
+	usual := alone.next()
+
+	c := newCell(t, frozen, 300e3, 300e3, 300e3)
+	c.play(c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now), 15*time.Second)
+	c.expect(c.Rate() == fastLink, "the link is taken to carry %.0f bytes a second", c.Rate())
+	for i, relay := range c.relays {
+		c.rates[relay] = rates[i]
+	}
+	c.asked = nil
+	c.play(c.await(64, chunk), 20*ms)
+	c.expect(len(c.asked) >= len(usual)-len(rates), "it made %d requests, and alone %d", len(c.asked), len(usual))
+	c.expect(len(to(c.relays[0], c.asked)) > 0, "a relay that had kept the stage waiting wasn't asked")
+}
