@@ -30,6 +30,8 @@ Ten gigabit relays and three leaves, of which seven relays turn bad just before 
 
 The origin sent 5.2 copies before in the first column, and 5.0 after. With 70% trickling it sends about 7, since tricklers claim too. Without the holder's claim the first column is 4.8 s, and up to 15.
 
+With real processes, 20 mirrors and four gigabit relays that trickled from the start, three runs each on a very busy machine showed no difference: 3.4 to 7.6 s before, and 4.5 to 6.6 after.
+
 **The cost.** In a fleet that is starved all over, a mirror receives 1.3 to 1.4 copies, where it had 1.08. It finishes as soon, in 3.5 to 4 minutes, and the origin sends 5.5 copies as before.
 
 ## The routine tail
@@ -43,7 +45,7 @@ The simulator had no such tail until it was given `--stalls`, which holds up a f
 | That, with 1.5 times the loss and 0.1% stalled | 1.89 |
 | And an object that has been on its way for two gaps is hedged while the link is still busy | **1.76** |
 
-The three changes of the second row were made together. On real machines with all of `asia`, its p99 fell from 3.68 s to 2.11.
+The three changes of the second row were made together. With everything on this page down to the frozen node, `asia`'s p99 on real machines was 2.11 s, for 3.68. That run had all of `asia`'s mirrors, and fewer elsewhere.
 
 **A lane's bytes were invisible.** To save wake-ups a read waits for up to 220 kB, and the scheduler heard of none of it meanwhile. So a slow lane looked frozen. With that put into the simulator (`experiments/hidden-pieces.patch`), a starved fleet took 8.9 copies
 for 5.4, and a mirror whose link had slowed took 107 s for 87. The meter now asks the socket how much is queued, which wakes nobody.
@@ -80,6 +82,12 @@ The third row moved the median from 1.97 to 1.38 s, and not the tail, which the 
 Two tests had passed by the luck of their seeds. On other seeds a mirror whose link had slowed took up to 92.7 s, and links that freeze now and then cost up to 4.4 copies. In the first the origin's object
 always lost its race, so the mirror never learnt its new rate. In the second, mirrors whose own links had stopped reported their relays as slow. Over 20 seeds those are now at most 89.2 s and 3.7 copies.
 
+## A fix during a stage
+
+On real machines a routine fix had a p99 of 4.8 to 6.9 s while a stage spread, and 2.4 without. A stage is sent last, so it may crawl, and a mirror took its pace for the link's. In a test of the scheduler, a version that followed 15 s of a stage
+at 0.9 MB/s opened 4 lanes, where alone it opens 18. With the rate mended it opened 6: what the stage's cancelled requests had owed stayed on the relays' accounts, so each request was several times too large.
+A stage now lowers no rate, owes nothing while it is overtaken, and rests relays only for stages. That this was the cause on real machines is an inference.
+
 ## The first change of a fleet with no ratings
 
 It takes 4.1 s with 105 fast mirrors, for 4.5 before. About five of eight holders are weak, and each must send its share seven times or more, so the fleet is slow all over and nothing stalls.
@@ -98,4 +106,5 @@ Three cold starts of 600 mirrors on 32 cores, with about 14 MB, took 7.4 to 11.8
 | Heads, announcements and the list | 4.7 |
 | The rest: check-ins, headers and packets sent again | 20 to 50 |
 
-**The ration was off.** It counted only listed relays, and a relay isn't listed until it has a version. It now counts those in plans too. The checkpoint grows with the fleet, and so its part with the square: fetching it from relays wasn't tried.
+**The ration was off.** It counted only listed relays, and a relay isn't listed until it has a version. It now counts those in plans too. In five runs each, by turns, `cd9b408` took 10.5 to 11.7 copies and `0500a55` 7.3 to 9.3, with a p99 of 7 to 17 s and 10 to 13. The target of 5 is still missed.
+One earlier run of `cd9b408` took 4.9, and with 90 mirrors on five busy cores it took 1.4 to 2.7 where later builds took 1.6 to 6.9. We didn't find out why. The checkpoint grows with the fleet, and so its part with the square: fetching it from relays wasn't tried.
