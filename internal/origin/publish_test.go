@@ -183,7 +183,10 @@ func TestRetriesRevertsAndNoOps(t *testing.T) {
 			t.Fatal(landed, err)
 		}
 		_, err = change{Request: request{ID: id}, Files: files{"late": "x"}}.Send(ctx, client)
-		wantError(t, err, nil)
+		wantError(t, err, fail.ErrUnavailable)
+		if _, decided := errors.AsType[control.Decided](err); !decided {
+			t.Fatalf("a withdrawn request is still open: %v", err)
+		}
 	})
 }
 

@@ -93,7 +93,8 @@ func (s *State) MayPublish(by credential.Identity) error {
 	return nil
 }
 
-var errWithdrawn = errors.New("the request was withdrawn by a later run")
+// A run that has settled its own unanswered request may send it again, with a later key list.
+var errWithdrawn = fail.As(fail.ErrUnavailable, "nothing was published, because the request went unanswered and was withdrawn: run this again")
 
 // settle returns a request's outcome, and refuses it for good if it has none yet.
 func (s *State) settle(by credential.Identity, id string) Result {
