@@ -27,6 +27,12 @@ The lab delivered 17 to 43% of packets late, so only large differences mean anyt
 Both rules read `/status`, so the protocol is unchanged. A relay's word is bounded: the wait before a move doubles with each, a transfer that has run for a minute keeps its target,
 and nobody joins a version that was superseded 15 s ago.
 
+A model's independent test found two holes in that:
+
+- The doubled wait ran from the job's start, and the mirror then moved whatever it had fetched. With one relay that always skips, a change that a 1 Mbit/s link carries in 34 s took 5.0 times that (two simulated runs).
+  The wait now counts from the last object, which gives 2.0 to 2.3 (five runs). With no moves at all it is 1.8, since that relay's refusals leave the link idle in spells.
+- A mirror took the root of a version that it had not heard of from the relay, without the takedowns that an announcement brings first. It now moves only up to the newest that it knows.
+
 **Wrong guess:** that any relay's word would do. A spare in another region is often on another version, and one holder that heeded it drew its whole cell along. So a spare counts only while nothing arrives.
 The same now holds for a planned relay, after the first half second: a trace with kills showed one restarted holder making its cell drop a version that was nine tenths there.
 Two runs with that change and two without were too noisy to compare.

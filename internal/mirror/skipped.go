@@ -31,8 +31,8 @@ const (
 	jobStart     = 500 * time.Millisecond
 	plannedStall = 500 * time.Millisecond
 	spareStall   = 1500 * time.Millisecond
-	// firstMoveAfter is how long a job runs before it moves on a relay's word. That doubles with each
-	// move since the last switch, so that no relay can keep a mirror from ever finishing.
+	// firstMoveAfter is how long a job waits before it moves on a relay's word. That doubles with each move since
+	// the last switch, and past jobStart it counts from the last object. So no relay can keep undoing a transfer.
 	firstMoveAfter = 25 * time.Millisecond
 	// askRefuserEvery spaces the questions to one relay.
 	askRefuserEvery = 250 * time.Millisecond
@@ -82,10 +82,10 @@ func (s *sources) plannedRelays() []*wire.Client {
 // A skipWatch asks the relays that refuse a job's objects whether they have skipped its target.
 type skipWatch struct {
 	*Mirror
-	target    uint64
-	fetched   *atomic.Uint64
-	started   time.Time
-	notBefore time.Time
+	target   uint64
+	fetched  *atomic.Uint64
+	started  time.Time
+	patience time.Duration
 	// A long transfer keeps its target, since a version that is days newer may cost far more than it has left.
 	notAfter time.Time
 	stop     func() // ends the sync
@@ -101,8 +101,8 @@ type skipWatch struct {
 func (m *Mirror) watchForSkips(ctx context.Context, job *syncJob, stop func()) (context.Context, *skipWatch) {
 	w := &skipWatch{
 		Mirror: m, target: job.target.Version, fetched: &job.fetched, started: job.started, stop: stop, asking: map[fetch.Source]bool{},
-		notBefore: job.started.Add(firstMoveAfter << min(job.moves, 16)),
-		notAfter:  time.Now().Add(longSync - job.longestRun),
+		patience: firstMoveAfter << min(job.moves, 16),
+		notAfter: time.Now().Add(longSync - job.longestRun),
 	}
 	return fetch.OnRefusal(ctx, func(source fetch.Source) { w.refused(ctx, source) }), w
 }
@@ -133,12 +133,15 @@ func (w *skipWatch) ask(ctx context.Context, source fetch.Source) {
 	if i < 0 {
 		return
 	}
-	if !slices.ContainsFunc(w.sources.plannedRelays(), named(source.String())) {
-		w.awaitStall(ctx, spareStall)
-	} else if time.Since(w.started) > jobStart {
-		w.awaitStall(ctx, plannedStall)
+	switch {
+	case !slices.ContainsFunc(w.sources.plannedRelays(), named(source.String())):
+		w.awaitStall(ctx, max(spareStall, w.patience))
+	case max(time.Since(w.started), w.patience) > jobStart:
+		w.awaitStall(ctx, max(plannedStall, w.patience))
+	default:
+		delay.For(ctx, time.Until(w.started.Add(w.patience)))
 	}
-	if !delay.For(ctx, time.Until(w.notBefore)) || time.Now().After(w.notAfter) {
+	if ctx.Err() != nil || time.Now().After(w.notAfter) {
 		return
 	}
 	root, ok := w.versionInstead(ctx, relays[i])
@@ -172,7 +175,8 @@ func (w *skipWatch) versionInstead(ctx context.Context, relay *wire.Client) (_ t
 	if version < w.target {
 		version, holders = targetOf(status), w.sources.origins()
 	}
-	if version <= w.target {
+	// A version above the newest must be announced first, since that brings the takedowns which precede it.
+	if version <= w.target || version > w.board.State().Newest.Version {
 		return trust.SignedRoot{}, false
 	}
 	note := w.board.Recent(version, time.Time{})
@@ -181,7 +185,7 @@ func (w *skipWatch) versionInstead(ctx context.Context, relay *wire.Client) (_ t
 			return trust.SignedRoot{}, false
 		}
 	}
-	root, err := w.board.PostRoot(note)
+	root, err := w.board.Chain().OpenRoot(note)
 	return root, err == nil && root.Version == version
 }
 

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -97,6 +98,53 @@ func TestARelayThatAlwaysSkipsDoesNotKeepASlowMirrorFromFinishing(t *testing.T) 
 			}
 			u.publish(files{"file": noise(i, 200<<10)})
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAMirrorThatHasOftenMovedKeepsItsTargetWhileObjectsArrive(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		m := must(Open(u.config(), logTo(t)))
+		defer m.Close()
+		u.publish(files{"file": {1}})
+		job := &syncJob{target: u.head, started: time.Now(), moves: 7}
+		later := u.publish(files{"file": {2}})
+		u.hear(m)
+		m.sources.advise([]string{claiming(t, func() uint64 { return later })}, nil)
+		ctx, stop := context.WithCancel(t.Context())
+		_, w := m.watchForSkips(ctx, job, stop)
+		w.refused(ctx, m.sources.relays()[0])
+		for range 10 {
+			time.Sleep(2 * time.Second) // for each object, on a slow link
+			job.fetched.Add(1)
+		}
+		if ctx.Err() != nil {
+			t.Error("it gave up a transfer that was under way")
+		}
+		time.Sleep(10 * time.Second)
+		if stop(); w.close().Version != later {
+			t.Error("it never moved")
+		}
+	})
+}
+
+// Only an announcement brings the orders that must be in force before its version is.
+func TestAMirrorDoesNotMoveToAVersionThatItHasNotHeardOf(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		m := must(Open(u.config(), logTo(t)))
+		defer m.Close()
+		u.publish(files{"file": {1}})
+		u.publish(files{"file": {2}})
+		u.hear(m)
+		unheard := u.publish(files{"file": {3}})
+		relay := wire.NewClient(claiming(t, func() uint64 { return unheard }), http.DefaultClient)
+		w := &skipWatch{Mirror: m, target: 1}
+		if _, moves := w.versionInstead(t.Context(), relay); moves || m.board.State().Newest.Version == unheard {
+			t.Error("it took the version without asking for takedowns")
+		}
+		u.hear(m)
+		if root, _ := w.versionInstead(t.Context(), relay); root.Version != unheard {
+			t.Errorf("once it had heard of it, it moved to version %d", root.Version)
 		}
 	})
 }
