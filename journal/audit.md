@@ -276,3 +276,26 @@ to 2 s, and it turns to the origin after 1.5. In 7 runs of 33 a leaf was 0.6 s l
 **A node on 0.3.0 that was down during a takedown** comes back, stops at the order, and goes on serving the file. The manual now says so.
 
 The fault runner, the drills and the upgrades also passed on `5804b7f`, from seed 52001. [Testing](../docs/testing.md) has the counts of the run after the last fixes.
+
+## The changes for 0.6.0
+
+By a model that wrote none of them. It read each existing test that lost or changed a line since `cd9b408`, up to `0396ce0b`.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| A mirror may know no tags after a rotation or a recovery | **Looser than its reason.** It lasted to the run's end, covered origin nodes, and began at any origin node's lost disk, which random runs have all the time. | Only mirrors, only once a key has retired, and only within 10 s of a fault. Three new forgeries passed the old rule. |
+| The judge's other rules for tags | Stricter. | Unchanged. |
+| Two takedown tests wait 40 s before the order | **Looser**: neither gave an order while uploads lingered. The wait itself is [documented](../docs/takedowns.md). | One waits after the order. The other still wants prompt compliance. |
+| One publisher goes on until a run ends | As strict, and more of the run has a publish that can stall. | Unchanged. |
+| A read of a stage may exit 3 | Stricter: each refusal needs a landing that overlaps it. | Unchanged. |
+| The stage model claims a deletion of what is absent, and mends a full disk after 10 s across a restart | As exact. It follows the product, and the disk was meant to be mended then. | Unchanged. |
+| The store's fault model lets a chunk list take its chunks along | Wider by one file's chunks, and only for those that are also out of sight. | Unchanged. |
+| A sync's order is judged by the times of its requests | Stricter: every step, where it was the first request. | Unchanged. |
+| Bug 046's tests | Stricter: a known failure became a required refusal. | Unchanged. |
+| The wrong-bytes fixture and `trust-the-patch` mend the CRC | Needed, or the CRC would stop the bug first. The runner caught it in seed 1, by wrong bytes too, and missed it in seed 2. | Unchanged. |
+| A mirror with frozen peers may first ask the origin politely | It must insist within the same time. | Unchanged. |
+| The other tests of the scheduler, the planner and the simulated fleet | As strict or stricter. Three relays must now fetch three copies. | Unchanged. |
+| Mass deletes use larger trees | The same boundaries, above the new allowance for a handful, which has its own test. | Unchanged. |
+| Signed endorsements became a handshake | Gone with the mechanism. The new cases cover a stale, unlisted, silent or removed node. | Unchanged. |
+
+`slow limits` failed its one run. It wants the words "disk limit" as soon as `/status` says that the disk is full, and met the store's own wording, which comes just before the mirror's. Both are true. The scenario is unchanged.

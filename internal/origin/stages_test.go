@@ -242,8 +242,8 @@ func TestAFileIsStagedAgainAfterItsTakedownIsLifted(t *testing.T) {
 		client, bad := c.Client(c.AdminKey), files{"staged/bad": noise(7, 900_000)}
 		c.Publish(files{"bad": bad["staged/bad"]})
 		at := stageFiles(t, client, "s", bad)
+		order := takeDownBad(t, c) // while the uploads linger
 		time.Sleep(uploadsLinger)
-		order := takeDownBad(t, c)
 		wantErased(t, c, bad["staged/bad"][:64])
 		again := change{Request: request{Stage: "s"}, Files: bad}
 		for range 2 { // in force, and then lifted with no version since

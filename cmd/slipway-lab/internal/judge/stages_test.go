@@ -133,6 +133,15 @@ func TestTags(t *testing.T) {
 			r.Tag, r.Error = "t", `this server knows no tag "t"`
 		}
 	}
+	unknownAfter := func(kind history.FaultKind, struck, server string) func(*story) {
+		return func(s *story) {
+			s.TagKeepers = s.Mirrors
+			s.fault(at(5, 6), kind, struck)
+			s.read(4, server, named, 2, ok, nil).Tag = "t"
+			r := s.read(7, server, named, 0, history.NotHeld, nil)
+			r.Tag, r.Error = "t", `this server knows no tag "t"`
+		}
+	}
 	judgeEach(t, tagged, []forgery{
 		{"sound", "", func(s *story) {
 			s.read(30, "o1", named, 2, ok, files{"b": "b1"}).Tag = "t"
@@ -169,6 +178,10 @@ func TestTags(t *testing.T) {
 		}},
 		{"unknown to a keeper after a recovery", "", unknownAt(7)},
 		{"unknown to it before", judge.Tags, unknownAt(4.5)},
+		{"unknown to it long after", judge.Tags, unknownAt(17)},
+		{"unknown to a keeper after a rotation", "", unknownAfter(history.Rotate, "", "m")},
+		{"unknown to an origin node after a rotation", judge.Tags, unknownAfter(history.Rotate, "", "o1")},
+		{"unknown to a keeper after an origin node lost its disk", judge.Tags, unknownAfter(history.Wipe, "o1", "m")},
 		{"forgotten by a recovery", "", forgetAt(7)},
 		{"forgotten before the disaster", judge.Tags, forgetAt(4)},
 		{"gone at the end", judge.Tags, func(s *story) {

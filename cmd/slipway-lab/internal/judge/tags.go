@@ -91,13 +91,23 @@ func (t *trial) checkTagHeld(tag history.Tagging, deletedAt time.Duration) {
 		if !asked || r.End >= deletedAt || (r.Outcome != history.NotHeld && r.Outcome != history.Expired) {
 			continue
 		}
-		if strings.Contains(r.Error, "knows no tag") && (t.originLostBy(r.End) || t.faulted("", history.Span{End: r.End}, history.Rotate)) {
-			continue // the key of a mirror's checkpoint has retired, and the next one takes a moment to come
+		if t.awaitsCheckpoint(r) {
+			continue
 		}
 		if last, gave := given.of(r.Server).before(r.Start).each[tag.Version]; gave && !t.forgot(r, last) {
 			t.fail(r.End, Tags, "%s has dropped %s, which it gave at %.3f s: %s", r.Server, tag.Name, last.End.Seconds(), r.Error)
 		}
 	}
+}
+
+// awaitsCheckpoint reports whether a mirror may know no tags because the key of its checkpoint has
+// retired. The next checkpoint is due as soon as a version would be.
+func (t *trial) awaitsCheckpoint(r history.Read) bool {
+	retired := (t.Drill != "" && t.originLostBy(r.End)) || t.faulted("", history.Span{End: r.End}, history.Rotate)
+	lately := func(f history.Fault) bool {
+		return f.Kind != history.Jump && f.Start <= r.End && r.Start-CatchUpLimit <= f.End
+	}
+	return strings.Contains(r.Error, "knows no tag") && t.isMirror(r.Server) && retired && slices.ContainsFunc(t.Faults, lately)
 }
 
 // checkTagsKept wants the audit to have read each tag that was never deleted, wherever it tried.
