@@ -92,6 +92,8 @@ Tests were shuffled, on 1, 4 or 32 threads. Some rounds left out the slowest tes
 | `cmd/slipway-lab` | 3 | 3 | 1, from a check that had just been added |
 | The others | 7,935 | 617 | 0 |
 
+A last pass over the tests that were new since cd9b408 ran 922 more, 351 of them under the detector, with no failure. `TestStagesAgainstAModel` was 45 of those.
+
 | Test | Failed | Cause |
 |---|---|---|
 | The first files | 4 of 120 under the detector, 0 of 120 without | The test's, as above |
