@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/progress"
@@ -31,8 +32,9 @@ func newMirrorCommand() *cobra.Command {
 		Short: "Keep a copy of the repository up to date, and serve it",
 		Long: `Keep a copy of the repository up to date, and serve it over HTTP.
 
-Anyone may run a mirror. With --key and --advertise it also joins the fleet:
-clients are sent to it, and so are other mirrors unless --no-relay is given.
+Anyone may run a mirror. With a mirror's --key and --advertise it also joins
+the fleet: clients are sent to it, and so are other mirrors unless --no-relay
+is given.
 
 A config file holds the same settings, with _ for -, as in
   download_limit = "50Mbit"
@@ -114,8 +116,24 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 		}
 	})
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
-	c.Key = cmp.Or(shared.key, c.Key, os.Getenv("SLIPWAY_KEY"))
+	c.Key = cmp.Or(shared.key, c.Key)
+	if c.Key == "" {
+		c.Key = mirrorKeyInEnvironment(c)
+	}
 	return c, errors.Join(err, parseRepeated(given, "source", &c.Source), applyServingFlags(given, &c.Settings))
+}
+
+// mirrorKeyInEnvironment passes over an admin's or a publisher's key, which is there for other commands.
+func mirrorKeyInEnvironment(c mirror.Config) string {
+	path := os.Getenv("SLIPWAY_KEY")
+	key, err := credential.Load(path)
+	if err != nil || key.Role == credential.Mirror { // the mirror reports a fault, if it needs a key
+		return path
+	}
+	if c.Advertise != "" {
+		newLogger().Warn("SLIPWAY_KEY is not a mirror's key, so this mirror stays out of the fleet; give --key one from slipway grant mirror", "role", key.Role)
+	}
+	return ""
 }
 
 // reloadOn has each signal give the mirror its settings anew.
@@ -167,6 +185,9 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 		return err
 	}
 	defer m.Close()
+	if m.NothingPublished(cmd.Context()) {
+		return fail.As(fail.ErrUnavailable, "nothing is published yet, so there is no copy to measure; run this again after the first publish")
+	}
 	head, err := m.Head(cmd.Context(), timeout())
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func (l Limits) newGrant(role credential.Role, name string) (control.Grant, erro
 // Grant makes a credential, writes it to a new file, and has the origin accept it.
 func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, limits Limits, file string) error {
 	grant, err := limits.newGrant(role, name)
-	if err := errors.Join(err, checkAbsent(file)); err != nil {
+	if err := errors.Join(err, checkNewOutput(file)); err != nil {
 		return err
 	}
 	key, err := a.key.Issue(role, name)

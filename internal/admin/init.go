@@ -121,6 +121,15 @@ func nodeConfig(authority *credential.Credential, repo config.Repo, cluster cont
 	return node, node.Validate()
 }
 
+// checkNewOutput is checkAbsent for a file that the user has named.
+func checkNewOutput(path string) error {
+	err := checkAbsent(path)
+	if errors.Is(err, fail.ErrUsage) {
+		return fmt.Errorf("%w; give -o a new name", err)
+	}
+	return err
+}
+
 // checkAbsent refuses a path that holds something.
 func checkAbsent(path string) error {
 	_, err := os.Lstat(path)

@@ -29,7 +29,7 @@ func (a *Admin) AddMember(ctx context.Context, address, file string) error {
 	member := control.Member{ID: 1 + rand.Uint64N(math.MaxInt64), Address: address}
 	cluster.Members = append(cluster.Members, member)
 	node, err := nodeConfig(a.key, a.repoOf(cluster), cluster, member.ID)
-	if err = errors.Join(err, checkAbsent(file)); err != nil {
+	if err = errors.Join(err, checkNewOutput(file)); err != nil {
 		return err
 	}
 	if err := a.saveAndRegister(ctx, file, node.Save, func() error {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -114,7 +115,10 @@ func (r *Register) settled(now time.Time) bool { return now.Sub(r.started) > rou
 
 // age applies the passing of time.
 func (r *Register) age(now time.Time) {
-	r.drop(func(m *member) bool { return now.Sub(m.seen) > forgetAfter })
+	r.drop(func(m *member) bool {
+		irrevocable := m.name == string(credential.Admin) // so nothing else would end a wait for it
+		return now.Sub(m.seen) > forgetAfter || (irrevocable && !m.alive(now))
+	})
 	if now.Sub(r.started) > forgetAfter {
 		for name := range r.unheard {
 			r.planner.forget(name)

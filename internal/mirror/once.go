@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,6 +87,16 @@ func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
 		return err
 	}
 	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
+}
+
+// NothingPublished reports whether every origin node says that it has no version. One alone may be new.
+func (m *Mirror) NothingPublished(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return m.sources.fixed == nil && !slices.ContainsFunc(m.sources.origins(), func(origin *wire.Client) bool {
+		version, err := m.announcedVersion(ctx, origin)
+		return err != nil || version > 0
+	})
 }
 
 // Head asks the origin, or the fixed sources, for the newest version, for up to timeout.
