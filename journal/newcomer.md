@@ -16,7 +16,8 @@ reprepro repository, ran a staged release, took a backup, deleted every origin d
 | `member add -o origin-1.toml` refused the lost node's file name. | The example uses new names. |
 | The next backup refused its old folder. | It is a step of a recovery. |
 
-The second, third, sixth and seventh are also faults of the program, which a sentence doesn't mend.
+The second, third, sixth, seventh and ninth were also faults of the program, which a sentence doesn't mend. The second and ninth now get a clear error.
+The others are fixed, and their warnings have left the manual: [the key](bugs/v6-mirror-joins-as-admin.md), [the prefix](bugs/v6-staged-tree-forgets-prefix.md) and [the conflict](bugs/v6-own-stage-conflicts.md).
 
 *Scrub*, *found*, *online key*, *head*, *collection*, *vouch* and *embargo* were used before they were explained. The glossary now has them, and the cache and the redirector.
 Notes on earlier releases moved from the guides and references to [one page](../docs/upgrading.md). In the deb and the rpm, links to the journal and the source were dead; the build now turns them into paths.

@@ -55,7 +55,12 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 	if err := s.refuseUnknownDeletions(ctx, d, ticket.Version); err != nil {
 		return err
 	}
-	if err := s.guardStaged(ctx, s.outbox.Staged(s.copyAt(s.tree.name)), d, ticket.Version); err != nil {
+	staged := s.outbox.Staged(s.copyAt(s.tree.name))
+	if err := s.buildOnLanded(ctx, staged, d, ticket.Version); err != nil {
+		return err
+	}
+	d.forRecord = s.Request.Stage == "" || s.Request.DryRun
+	if err := s.guardStaged(ctx, staged, d, ticket.Version); err != nil {
 		return err
 	}
 	// A recovery may have lost what the record takes as published.

@@ -31,7 +31,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	if err != nil {
 		return err
 	}
-	if place.Known {
+	var box outbox = o
+	if place.Known || p.Request.Stage != "" {
 		wc, err := workcopy.Open(ctx, p.copyAt(tree))
 		if err != nil {
 			return err
@@ -48,7 +49,9 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 				return err
 			}
 		}
-		if wc.Recorded() && p.Request.Stage == "" {
+		if p.Request.Stage != "" {
+			box = stageOutbox{o, wc}
+		} else if wc.Recorded() {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
 		place = wc.Place
@@ -58,7 +61,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 	o.tree = p.newTreeSource(tree, place.Tree, only, func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) })
 	defer o.tree.close()
 	defer o.dropRecordEdits()
-	return p.run(ctx, source{o.read, o.compare}, o)
+	return p.run(ctx, source{o.read, o.compare}, box)
 }
 
 // An overlay is both the source and the outbox of [Publisher.Overlay].

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
 )
@@ -16,10 +17,18 @@ import (
 // what it sent. Then it notes this request's own. That precedes the request, which may be saved even if this run never hears so.
 func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
 	err := staged.Sift(ctx, []string{p.Request.Stage, p.Request.FromStage.Name}, func(list workcopy.StagedList, waiting *workcopy.Edits) error {
-		if err := p.findWaiting(ctx, list, version, waiting); err != nil {
+		landed := workcopy.NewEdits(p.StateDir)
+		defer landed.Close()
+		if err := p.sortStaged(ctx, list, version, waiting, landed); err != nil {
 			return err
 		}
-		return p.refuseWaiting(ctx, d.edits.Shared(waiting), list.Stage, version)
+		if err := p.refuseWaiting(ctx, d.edits.Shared(waiting), list.Stage, version); err != nil {
+			return err
+		}
+		if !d.forRecord || list.Prefix != string(p.Request.Scope) {
+			return nil
+		}
+		return addAll(waiting, "", landed.Shared(d.edits)) // the next run needs them, unless the record has moved on
 	})
 	if err != nil || p.Request.Stage == "" || p.Request.DryRun {
 		return err
@@ -31,15 +40,50 @@ func (p *Publisher) allowsStaged(path string) bool {
 	return slices.ContainsFunc(p.AllowStaged, func(allowed string) bool { return manifest.Within(path, allowed) })
 }
 
-// findWaiting collects the changes of a list that a version lacks, but for those that the user now lets go.
-func (p *Publisher) findWaiting(ctx context.Context, list workcopy.StagedList, version uint64, into *workcopy.Edits) error {
+// sortStaged divides a list into the changes that a version lacks, but for those that the user now lets go, and those that it has.
+func (p *Publisher) sortStaged(ctx context.Context, list workcopy.StagedList, version uint64, waiting, landed *workcopy.Edits) error {
 	return p.withFolder(ctx, version, list.Prefix, func(folder manifest.Tree) error {
 		return lookUpAll(ctx, folder, list.Changes, func(c manifest.Change, published manifest.Entry) error {
-			if published.Same(c.New) || (p.allowsStaged(c.Path) && !p.Request.DryRun) {
+			if published.Same(c.New) {
+				return landed.Add(c)
+			}
+			if p.allowsStaged(c.Path) && !p.Request.DryRun {
 				return nil
 			}
-			return into.Add(c)
+			return waiting.Add(c)
 		})
+	})
+}
+
+// buildOnLanded is for paths that a working copy has staged and then edited again. Its record knows nothing
+// of the stage, so where a version has just what was staged, the edits are made to start from that.
+func (p *Publisher) buildOnLanded(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
+	return staged.Each(ctx, func(list workcopy.StagedList) error {
+		if list.Prefix != string(p.Request.Scope) {
+			return nil
+		}
+		sent, edited, landed := workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir)
+		defer sent.Close()
+		defer edited.Close()
+		defer landed.Close()
+		if err := addAll(sent, "", list.Changes); err != nil {
+			return err
+		}
+		if err := addAll(edited, "", sent.Superseded(d.edits)); err != nil || !edited.Changed() {
+			return err
+		}
+		err := p.withScope(ctx, version, func(scope manifest.Tree) error {
+			return lookUpAll(ctx, scope, edited.Changes(""), func(c manifest.Change, published manifest.Entry) error {
+				if !published.Same(c.New) {
+					return nil
+				}
+				return landed.Add(c)
+			})
+		})
+		if err != nil || !landed.Changed() {
+			return err
+		}
+		return d.edits.Rebase(landed, p.StateDir)
 	})
 }
 
@@ -60,5 +104,28 @@ func (p *Publisher) refuseWaiting(ctx context.Context, shared changes, stage str
 	}
 	return workcopy.Refuse(unpublished.Changes(""), anyChange,
 		"nothing was published, because this tree has sent changes to these paths to stage %s, and the head lacks them; leave them out with --exclude or --paths-from, "+
-			"or land them with --from-stage, or to publish them as they are now give --allow-staged PATH", stage)
+			"or land them with --from-stage, or to publish them as they are now give --allow-staged PATH; "+
+			"if that has landed and others have changed them since, move yours aside and run checkout", stage)
+}
+
+// stageOutbox keeps a tree's request to a stage. That may never land, so the tree's record stays as it is, and only its prefix is kept.
+type stageOutbox struct {
+	outbox
+	copy *workcopy.Copy
+}
+
+func (box stageOutbox) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
+	if err := box.copy.Staging(ticket.Version); err != nil {
+		return nil, err
+	}
+	return box.outbox.save(ctx, ticket, d)
+}
+
+func (box stageOutbox) remove(edits *workcopy.Edits, applied bool) error {
+	if applied {
+		if err := box.copy.WasStaged(); err != nil {
+			return err
+		}
+	}
+	return box.outbox.remove(edits, applied)
 }

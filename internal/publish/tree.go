@@ -45,11 +45,16 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 	from := source{s.read, s.compare}
-	if p.Request.Stage != "" { // which may never land, so the record stays as it is
+	if p.Request.Stage != "" {
 		if wc.Recorded() && p.Request.Overwrite {
 			from.compare = s.compareToOverwrite
 		}
-		return p.runOnce(ctx, from)
+		receipts, err := p.newReceiptOutbox()
+		if err != nil {
+			return err
+		}
+		defer receipts.unlock()
+		return p.run(ctx, from, stageOutbox{receipts, wc})
 	}
 	if wc.Recorded() {
 		err = p.overwriteSafely(ctx, from, source{s.read, s.compareToOverwrite}, box)

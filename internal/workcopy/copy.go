@@ -57,6 +57,7 @@ const (
 	outcomeName   = "resumed.json"
 	deletedName   = "resumed-deletions" // followed by .REQUEST.LIST
 	sparedName    = "spared.json"
+	stagedName    = "staged.json" // there once a stage has taken something from the copy
 )
 
 // Options say which working copy to open.

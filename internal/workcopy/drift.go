@@ -123,6 +123,21 @@ func (s *Edits) With(other *Edits, prefix string) iter.Seq2[manifest.Change, err
 // Shared yields the changes whose paths the other set changes too.
 func (s *Edits) Shared(other *Edits) iter.Seq2[manifest.Change, error] { return s.against(other, true) }
 
+// Superseded yields the changes whose paths a later set changes to something else.
+func (s *Edits) Superseded(later *Edits) iter.Seq2[manifest.Change, error] {
+	return func(yield func(manifest.Change, error) bool) {
+		for pair, err := range align(s, later) {
+			if err != nil {
+				yield(manifest.Change{}, err)
+				return
+			}
+			if pair.left.changes() && pair.right.changes() && !pair.left.New.Same(pair.right.New) && !yield(pair.left.Change, nil) {
+				return
+			}
+		}
+	}
+}
+
 // changes reports whether there is an edit, and one for the origin to take.
 func (e *Edit) changes() bool { return e != nil && !e.fingerprintOnly() }
 

@@ -67,6 +67,33 @@ func (s *Edits) add(e Edit) error {
 	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendState(value[:0], e.New, e.seen), e.Old))
 }
 
+// Rebase has each change of a file or symlink start from what another set leaves at its path.
+// It drops the short form, which starts from the record.
+func (s *Edits) Rebase(onto *Edits, scratch string) error {
+	rebased := NewEdits(scratch)
+	defer rebased.Close()
+	for pair, err := range align(s, onto) {
+		if err != nil {
+			return err
+		}
+		e := pair.left
+		if e == nil {
+			continue
+		}
+		if pair.right != nil && e.changes() && e.Old.Kind != manifest.Dir {
+			e.Old = pair.right.New
+		}
+		if err := rebased.add(*e); err != nil {
+			return err
+		}
+	}
+	s.sorter, rebased.sorter = rebased.sorter, s.sorter
+	s.added.Store(rebased.added.Load())
+	s.deleted.Store(rebased.deleted.Load())
+	s.folding = nil
+	return nil
+}
+
 // Empty reports whether there is nothing for a record to take.
 func (s *Edits) Empty() bool { return s.edits.Load() == 0 }
 

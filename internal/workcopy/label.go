@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -76,6 +77,24 @@ func (c *Copy) begin(version uint64, partial bool) error {
 		}
 	}
 	return c.remember()
+}
+
+// Staging comes before a request to a stage is sent. That changes no record, but the tree keeps its prefix.
+func (c *Copy) Staging(version uint64) error {
+	former, used := c.uses[c.Prefix]
+	if used && (former == c.Tree || inUse(c.options.recordDir(former, c.Prefix))) { // the name stays with its record
+		return nil
+	}
+	return c.begin(version, true)
+}
+
+// WasStaged notes that the stage has taken the request.
+func (c *Copy) WasStaged() error {
+	dir := c.options.recordDir(cmp.Or(c.uses[c.Prefix], c.Tree), c.Prefix)
+	if prefixUsed(dir) {
+		return nil
+	}
+	return durable.WriteJSON(filepath.Join(dir, stagedName), true)
 }
 
 // Partial reports whether the tree may hold published files that no record has ever had.

@@ -113,6 +113,9 @@ func inUse(dir string) bool {
 	return exists(filepath.Join(dir, recordName)) || exists(filepath.Join(dir, pendingName))
 }
 
+// prefixUsed reports whether a record's folder stands for more than a publish that was refused.
+func prefixUsed(dir string) bool { return inUse(dir) || exists(filepath.Join(dir, stagedName)) }
+
 // choosePrefix takes the prefix from the options, the name or the directory, in that order.
 func (p Place) choosePrefix(o Options) (string, error) {
 	if o.Prefix != nil {
@@ -133,9 +136,9 @@ func (p Place) choosePrefix(o Options) (string, error) {
 		return all[0], nil
 	}
 	// A publish that was refused leaves a label and no record.
-	recorded := slices.DeleteFunc(slices.Clone(all), func(prefix string) bool { return !inUse(o.recordDir(uses[prefix], prefix)) })
-	if len(recorded) == 1 {
-		return recorded[0], nil
+	used := slices.DeleteFunc(slices.Clone(all), func(prefix string) bool { return !prefixUsed(o.recordDir(uses[prefix], prefix)) })
+	if len(used) == 1 {
+		return used[0], nil
 	}
 	all[0] = cmp.Or(all[0], ".")
 	return "", fail.As(fail.ErrUsage, "%q has been used with the prefixes %q; choose with --prefix", o.Tree, all)
@@ -146,7 +149,7 @@ func refuseIfInsideCopy(o Options, tree string) error {
 	for dir := filepath.Dir(tree); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		copies, _ := os.ReadDir(o.stateFor("copies", dir)) // most have none
 		for _, entry := range copies {
-			if inUse(filepath.Join(o.stateFor("copies", dir), entry.Name())) {
+			if prefixUsed(filepath.Join(o.stateFor("copies", dir), entry.Name())) {
 				return fail.As(fail.ErrUsage, "%q lies inside the working copy %q; give that as the tree, or give --prefix, which is . for the root", o.Tree, dir)
 			}
 		}

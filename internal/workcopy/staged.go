@@ -73,8 +73,21 @@ func (s Staged) Add(ctx context.Context, stage string, edits *Edits) error {
 	return nil
 }
 
+// Each shows every list.
+func (s Staged) Each(ctx context.Context, visit func(StagedList) error) error {
+	return s.eachFile(nil, func(path string) error {
+		return s.open(ctx, path, func(list StagedList, _ *cursor) error { return visit(list) })
+	})
+}
+
 // Sift shows each list but those of some stages, and forgets the changes that sift doesn't keep, unless it fails.
 func (s Staged) Sift(ctx context.Context, except []string, sift func(_ StagedList, keep *Edits) error) error {
+	return s.eachFile(except, func(path string) error {
+		return s.rewrite(ctx, path, func(list StagedList, _ *cursor, into *Edits) error { return sift(list, into) })
+	})
+}
+
+func (s Staged) eachFile(except []string, visit func(path string) error) error {
 	for _, folder := range s.folders() {
 		files, err := os.ReadDir(folder)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -84,8 +97,7 @@ func (s Staged) Sift(ctx context.Context, except []string, sift func(_ StagedLis
 			if stage, _, isList := strings.Cut(file.Name(), "@"); !isList || slices.Contains(except, stage) {
 				continue
 			}
-			err := s.rewrite(ctx, filepath.Join(folder, file.Name()), func(list StagedList, _ *cursor, into *Edits) error { return sift(list, into) })
-			if err != nil {
+			if err := visit(filepath.Join(folder, file.Name())); err != nil {
 				return err
 			}
 		}
@@ -93,8 +105,23 @@ func (s Staged) Sift(ctx context.Context, except []string, sift func(_ StagedLis
 	return nil
 }
 
-// rewrite replaces a list, which need not exist. fill sees those of its changes at whose paths the record is as it was.
+// rewrite replaces a list.
 func (s Staged) rewrite(ctx context.Context, path string, fill func(_ StagedList, recorded *cursor, into *Edits) error) error {
+	return s.open(ctx, path, func(list StagedList, recorded *cursor) error {
+		next := NewEdits(s.options.StateDir)
+		defer next.Close()
+		if err := cmp.Or(fill(list, recorded, next), recorded.err); err != nil {
+			return err
+		}
+		if !next.Changed() {
+			return os.RemoveAll(path)
+		}
+		return writeStagedList(path, list.Prefix, next)
+	})
+}
+
+// open locks a list, which need not exist. use sees those of its changes at whose paths the record is as it was.
+func (s Staged) open(ctx context.Context, path string, use func(_ StagedList, recorded *cursor) error) error {
 	lock, err := Lock(ctx, filepath.Join(filepath.Dir(path), "lock"), s.options.Patience)
 	if err != nil {
 		return err
@@ -128,15 +155,7 @@ func (s Staged) rewrite(ctx context.Context, path string, fill func(_ StagedList
 			}
 		}
 	}
-	next := NewEdits(s.options.StateDir)
-	defer next.Close()
-	if err := cmp.Or(fill(list, recorded, next), recorded.close()); err != nil {
-		return err
-	}
-	if !next.Changed() {
-		return os.RemoveAll(path)
-	}
-	return writeStagedList(path, list.Prefix, next)
+	return cmp.Or(use(list, recorded), recorded.close())
 }
 
 func writeStagedList(path, prefix string, edits *Edits) error {
