@@ -34,9 +34,7 @@ const (
 	stagedEvery = 800 * time.Microsecond
 	minStaged   = 32
 	maxStaged   = 192
-	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits,
-	// but only while some batch for a stage reaches them in each stragglerPause.
-	stragglerPause  = 2 * time.Second
+	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits, unless they stall.
 	stragglerFactor = 3
 	minStraggling   = 10 * time.Second
 	maxStraggling   = 2 * time.Minute
@@ -77,10 +75,10 @@ type Leader struct {
 	// MakeRoom is told of the bytes for the lanes, so that mirrors and readers make way on a full link.
 	MakeRoom func(bytes int)
 
-	backlog atomic.Int64 // the batches that have yet to reach the end of the chain
-	bulk    sync.Map     // of *bulkRoute, by follower
-	staged  sync.Map     // of *semaphore.Weighted, by follower and rough size
-	arrived sync.Map     // the time.Time at which a batch for a stage last did, by follower
+	backlog  atomic.Int64 // the batches that have yet to reach the end of the chain
+	bulk     sync.Map     // of *bulkRoute, by follower
+	staged   sync.Map     // of *semaphore.Weighted, by follower and rough size
+	progress sync.Map     // of *progress, by follower
 }
 
 // chain lists the followers in the order in which bytes pass through them.
@@ -271,43 +269,65 @@ func (f *Forwarder) push() {
 }
 
 // sendBatch takes one batch down the chain. Each follower is told of it only once
-// the one before holds it, so none has cause to turn to the leader.
+// the one before holds it, so none has cause to turn to the leader. A stage's
+// batch goes round one that has stalled, as no tree follows it until it has arrived.
 func (f *Forwarder) sendBatch(batch Batch, hops []hop) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
 	leader := f.leader.Members.Self
 	from := []uint64{leader}
 	for _, hop := range hops {
-		if err := f.sendHop(batch, hop, from); err != nil {
-			hop.window.failed.Store(true)
-			continue
+		var holds atomic.Bool
+		ended := make(chan struct{})
+		sources := from
+		sending.Go(func() {
+			defer close(ended)
+			holds.Store(f.sendHop(batch, hop, sources) == nil)
+		})
+		if f.staged {
+			f.leader.progressOf(hop.to.ID).await(ended)
+		} else {
+			<-ended
 		}
-		from = []uint64{hop.to.ID, leader}
+		if holds.Load() {
+			from = []uint64{hop.to.ID, leader}
+		}
 	}
 }
 
-func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) error {
+func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) (err error) {
+	if !hop.pushed {
+		defer hop.window.owed.Release(1)
+	}
+	defer func() {
+		if err != nil {
+			hop.window.failed.Store(true)
+		}
+	}()
 	request := Request{Upload: f.upload, Objects: batch.IDs, From: from}
 	if hop.pushed {
 		request.Pushed = batch.IDs
 		request.PushedBytes = batch.Bytes
 		return f.leader.send(f.sending, hop.to, request)
 	}
-	defer hop.window.owed.Release(1)
 	if err := hop.window.inFlight.Acquire(f.queueing, 1); err != nil {
 		return err
 	}
 	defer hop.window.inFlight.Release(1)
-	if f.staged {
-		shared := f.leader.stagedWindow(hop.to.ID)
-		if err := shared.Acquire(f.queueing, 1); err != nil {
-			return err
-		}
-		defer shared.Release(1)
+	if !f.staged {
+		return f.leader.send(f.sending, hop.to, request)
 	}
-	err := f.leader.send(f.sending, hop.to, request)
-	if f.staged && err == nil {
-		f.leader.arrived.Store(hop.to.ID, time.Now())
+	shared := f.leader.stagedWindow(hop.to.ID)
+	if err := shared.Acquire(f.queueing, 1); err != nil {
+		return err
 	}
-	return err
+	defer shared.Release(1)
+	return f.leader.progressOf(hop.to.ID).track(func() error { return f.leader.send(f.sending, hop.to, request) })
+}
+
+func (l *Leader) progressOf(follower uint64) *progress {
+	found, _ := l.progress.LoadOrStore(follower, new(progress))
+	return found.(*progress)
 }
 
 // stagedWindow counts the batches of all uploads to stages that are on their way to a follower.
@@ -397,8 +417,14 @@ func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end fu
 	began := time.Now()
 	chain, needed := f.leader.quorum()
 	results := make(chan bool, len(chain))
+	ended := map[uint64]chan struct{}{}
 	for _, m := range chain {
-		go func() { results <- f.awaitBatches(ctx, m.ID) }()
+		done := make(chan struct{})
+		ended[m.ID] = done
+		go func() {
+			defer close(done)
+			results <- f.awaitBatches(ctx, m.ID)
+		}()
 	}
 	if !peer.AwaitQuorum(ctx, results, len(chain), needed) {
 		return
@@ -406,24 +432,8 @@ func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end fu
 	defer waitsForStragglers()()
 	enough := time.AfterFunc(min(max(stragglerFactor*time.Since(began), minStraggling), maxStraggling), cancel)
 	defer enough.Stop()
-	var all sync.WaitGroup
 	for _, m := range chain {
-		all.Go(func() { f.awaitStraggler(ctx, m.ID) })
-	}
-	all.Wait()
-}
-
-// awaitStraggler is awaitBatches that gives up on a follower which is getting nowhere.
-func (f *Forwarder) awaitStraggler(ctx context.Context, follower uint64) {
-	for {
-		pause, cancel := context.WithTimeout(ctx, stragglerPause)
-		f.awaitBatches(pause, follower)
-		stillOwed := pause.Err() != nil && ctx.Err() == nil
-		cancel()
-		last, ever := f.leader.arrived.Load(follower)
-		if !stillOwed || !ever || time.Since(last.(time.Time)) > stragglerPause {
-			return
-		}
+		f.leader.progressOf(m.ID).await(ended[m.ID])
 	}
 }
 
