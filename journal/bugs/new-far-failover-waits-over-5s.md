@@ -20,7 +20,21 @@ The last was at first taken for the whole cause, since the times fitted. The nex
 as a far follower that had been cut off took 14 to 26 s to catch up with 3 s of retention. Looking beneath the nodes that it had been pushed cut a test's 300 requests to under 50, but did not end that.
 
 With `--far --afar --stages --seed 5`, additions to stages waited 6 to 8 s over a failover, in two runs of two. The build before lanes failed that seed too, with one publish at 5.6 s, but none of its additions did.
-So they may have become slower: their uploads are no longer pushed. That was not traced.
+A later run passed, with three additions of 6 to 7 s. Each was 2.2 to 2.5 s old when the leader was killed, and ended 3.4 to 5.0 s after that; the election took 0.5 s. The wait for the slower follower is an unlikely cause, since
+[a dead one costs nothing](new-stalled-follower-holds-up-builders.md). Their uploads are no longer pushed, and so may have to be sent again from afar. That was not traced.
+
+The slow catch-up was traced in one run of seed 3, with timings added to the log. The host took about half of the cores' time, and other tests shared them: 9.5 s of the 28 were hiccups.
+
+| Step | Took |
+|---|---|
+| Entries, until the leader had compacted its log and sent a snapshot | About 10 s; the last fetch took 3.9 s, at 0.4 to 1.2 s for each level of a tree |
+| 3.9 MB in 226 objects, for that snapshot's 87 versions | 8.3 s |
+| Its oldest version had expired by then, and the 5 s for which objects linger had passed. The members and then the mirrors were asked in turn, three times. | 3.8 s |
+| Until the leader sent a newer snapshot, which it does after 30 ticks in which nobody works on one | 5.9 s |
+| That snapshot | 0.3 s |
+
+So one slow fetch loses the race with a retention of 3 s, and losing it costs 10 s more. The 8.3 s fit a window of two requests of 42 kB a round trip. That is what the node's one pool would have after a time of tiny replies, and it doesn't grow while replies start 15 ms late.
+That is a guess from the code. Not yet tried: an eager pool for `gatherLatest`, and having a follower report a failed snapshot at once.
 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
