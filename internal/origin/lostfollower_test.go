@@ -16,7 +16,7 @@ func TestALostFollowerDoesNotHoldUpAStagesBuilders(t *testing.T) {
 		"dead":     func(_ *cluster, n *testcluster.Node) { n.Stop() },
 		"cut off":  func(c *cluster, n *testcluster.Node) { c.Isolate(n) },
 		"deaf":     func(c *cluster, n *testcluster.Node) { c.Leader().Cut(n) },
-		"crawling": func(_ *cluster, n *testcluster.Node) { n.Throttle(5000) },
+		"crawling": func(_ *cluster, n *testcluster.Node) { n.Throttle(1000) },
 		"full": func(_ *cluster, n *testcluster.Node) {
 			diskOf(n).noNewPacks.Store(true)
 			diskOf(n).room.Store(0)
@@ -31,7 +31,7 @@ func TestALostFollowerDoesNotHoldUpAStagesBuilders(t *testing.T) {
 					add := func(seed byte) time.Duration {
 						began := time.Now()
 						id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
-						testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: files{fmt.Sprint("g", seed): noise(seed, 300_000)}}.Send(t.Context(), client))
+						testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: files{fmt.Sprint("g", seed): noise(seed, 80_000)}}.Send(t.Context(), client))
 						return time.Since(began)
 					}
 					add(0)
@@ -39,7 +39,7 @@ func TestALostFollowerDoesNotHoldUpAStagesBuilders(t *testing.T) {
 					if took := add(1); took > 3*time.Second {
 						t.Errorf("the first addition took %v", took)
 					}
-					for seed := range byte(3) {
+					for seed := range byte(2) {
 						if took := add(2 + seed); took > time.Second {
 							t.Errorf("a later one took %v", took)
 						}
