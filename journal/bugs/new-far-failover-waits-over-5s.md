@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (with far publishers it can still take 5.4 s, and a far follower can be slow to catch up)
+State: partly fixed (it can still take 7 s, and a far follower can be slow to catch up)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -35,6 +35,8 @@ The slow catch-up was traced in one run of seed 3, with timings added to the log
 
 So one slow fetch loses the race with a retention of 3 s, and losing it costs 10 s more. The 8.3 s fit a window of two requests of 42 kB a round trip. That is what the node's one pool would have after a time of tiny replies, and it doesn't grow while replies start 15 ms late.
 That is a guess from the code. Not yet tried: an eager pool for `gatherLatest`, and having a follower report a failed snapshot at once.
+
+With `--far --farm 24 --seed 830001` and no hiccups, 29 near publishers waited 5 to 7 s. The leader was cut off from its peers, but not from them, and nothing was acknowledged for 3 s after the election. That was not traced.
 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
