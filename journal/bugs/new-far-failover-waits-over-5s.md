@@ -36,7 +36,10 @@ The slow catch-up was traced in one run of seed 3, with timings added to the log
 So one slow fetch loses the race with a retention of 3 s, and losing it costs 10 s more. The 8.3 s fit a window of two requests of 42 kB a round trip. That is what the node's one pool would have after a time of tiny replies, and it doesn't grow while replies start 15 ms late.
 That is a guess from the code. Not yet tried: an eager pool for `gatherLatest`, and having a follower report a failed snapshot at once.
 
-With `--far --farm 24 --seed 830001` and no hiccups, 29 near publishers waited 5 to 7 s. The leader was cut off from its peers, but not from them, and nothing was acknowledged for 3 s after the election. That was not traced.
+With `--far --farm 24 --seed 830001` and no hiccups, 29 near publishers waited 5 to 7 s. The leader was cut off from its peers, but not from them, and nothing was acknowledged for 3 s after the election.
+Two shorter runs of that seed, with every process's stacks sampled each second, did not repeat the 3 s of silence, but one waited 5.0 s. There the builders went through four steps in a row after the election, each seen in one sample:
+finding the leader; waiting in `InterruptedUpload` for what only the old leader had, which takes at least 0.7 s; settling the request; and publishing again. In the third the follower was waiting for a push in `FetchEntries`, which can take 1 s.
+Not yet tried: settling beside the wait for the old leader, and not waiting for a push that the leader won't make.
 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
