@@ -85,7 +85,19 @@ relays would have to help, which is a fifth more, or the first hop would need pa
 We took the slow acknowledgements in the second run for the stage's doing. They were exactly the 77 s in which the lead was away from the publishers.
 With fixes no longer held up, no burst of versions came again, so these runs don't show that the mirrors' part of the collapse is mended.
 
+## The second answer, with 600 again
+
+[Performance](../docs/performance.md#real-machines) has the figures: a p99 of 2.12 s over 100 publishes, and a release day that finishes. So real machines now agree that holders beat the mesh. What is left, largest first:
+
+- **A routine fix while a stage spreads** has a p99 of 3 to 6 s, with an acknowledgement of 0.85 s. Keeping the stage's pace and debts out of the version took the median from 3.9 s to 2.7, in fleets of different sizes, and left the tail. We have no trace of it.
+- **After the kill `asia` won the election,** in both runs, and led until `eu` was back. Acknowledgements took 1.9 to 3.0 s meanwhile. `us` would have been nearer.
+- The first fix among the builders is served in 1 to 2 s, but acknowledged only after 3.6 to 4.7.
+- A stage moves at about 8 MB/s on every class of link, so something at the top paces it. One killed mirror was 103 s late with a version.
+- A release that is already held takes 1.3 s after its acknowledgement, where a small fix takes 0.4.
+- An origin node uses half as much CPU again as 0.5.0's, probably for its pushes.
+
 ## Our mistakes
 
 - We deleted the publisher's results of the first run before seeing that they hadn't been copied, and had to run it again for the traces. The second campaign made the same mistake, and we made it once more, with release day's traces.
 - In that run the clients started before the import had ended, so 40 of their 5,594 sessions failed, and by the rules it doesn't count. In the traced run none of 3,340 failed.
+- In the last release day the clients stopped about 20 s before the landing, since the stage took longer than we had allowed. So no client read the release there.

@@ -1,6 +1,62 @@
 # Real machines
 
-The figures and the set-up are in [Performance](../docs/performance.md#real-machines). This page is what happened on the way to them, in two campaigns.
+This page has 0.4.0's figures, and what happened in the two campaigns before them. [Holders](holders-on-real-machines.md) have a page of their own.
+
+## The mesh on 248 machines
+
+The [Internet fleet](../docs/lab.md#the-internet-fleet) of 248 mirrors ran `6ae42e3`, each with the whole stand-in on the disk of its own VM: two cores for a gigabit mirror, and one for the rest.
+Hosts ran CUBIC with 1,500-byte packets, and each origin node's public port was capped at 500 Mbit/s. Retention was two minutes, so clean-up ran throughout. Clients opened 80,000 sessions
+an hour. Lag runs from when a publish is due until a mirror on 100 Mbit/s or more serves it. The floor for a routine change is 1.35 s. Each row is one run.
+
+    slipway-lab tree | slipway publish --tar -
+    slipway-lab load --repo repo.toml --mirrors mirrors.txt --region eu --for 625s
+    slipway-lab lag --repo repo.toml --key admin.key --mirrors mirrors.txt --binary ./slipway --warm-up 2 --count 100
+
+| A routine change of 10 MB | Publishes | p50, s | p99, s | p99 in `eu`, `us`, `asia` | Copies from the origin | Copies received |
+|---|---|---|---|---|---|---|
+| **Slipway 0.4.0** | 100 | 1.67 | **2.48** | 1.97, 2.75, 2.59 | 3.6 | 1.09; gigabit relays 1.24 |
+| A BitTorrent swarm, with no clients | 9 | 3.26 | 4.25 | 4.01, 4.25, 4.27 | 9.3 | 1.89 |
+| Release 0.3.0, with no clients and a small tree | 5 | 2.59 | 37.4 | 3.3, 4.8, unfinished | 4.8 | |
+
+That is 0.58 of the swarm's p99, so **both targets are missed**: 2.0 s, and a half. Of 13,939 sessions none failed, mixed versions or went back. Copies received include headers and requests.
+The machines' network is tunnelled, which takes much of a core, so mirrors are short of CPU while a change spreads. [The journal](mesh.md) has the roofline.
+
+Rows marked ‡ ran after faults, which left as few as 35 of the 50 gigabit relays as the mesh's seeds. The median was then about 2.1 s, probably for that reason.
+
+| Work (publishes) | p50, s | p99, s | Target | Result |
+|---|---|---|---|---|
+| The first two publishes after every link changed, with no clients | 2.9, 2.2 | 4.8, 4.5 | 1.5 times the routine figure | **Missed** |
+| No loss ‡ (6) | 2.07 | 2.54 | 1.8 s | **Missed** |
+| Four times the loss ‡ (6) | 2.09 | 2.58 | | |
+| BBR on every host, with loss, on a small tree (6) | 1.86 | 2.64 | no worse than CUBIC | **Missed** |
+| After a gap of over two minutes ‡ (1) | 2.23 | 2.47 | within 15% | Met |
+| Busy hosts ‡ (9) | 2.12 | 2.74 | 3 s | Met |
+| Three gigabit relays trickle ‡ (7) | 2.17 | 2.54 | 1.5 times | Met |
+| The leader and a tenth of the fast mirrors are killed: survivors ‡ (1) | 2.22 | 2.49 | 10 s | Met |
+| They freeze ‡ (1) | 2.59 | 3.50 | 4 s | Met |
+| `asia` is cut off for 20 s: `eu`; `us`; `asia` ‡ (7) | 1.6; 2.2; 5.0 | 2.2; 2.8; 23.4 | | |
+| A small change ‡ (6) | 0.63 | 0.99 | 0.7 s | **Missed** |
+| The same with `Packages.gz` ‡ (4) | 1.23 | 2.50; 1.75 without the first | 1.2 s | **Missed** |
+| That, at 1 Mbit/s | 11.9 | 12 of 48 unfinished | 8 s | **Missed** |
+| The large change and the small one behind it ‡; acknowledged in 12 s | 143 | 150 | 110 s | **Missed** |
+| A lone routine publish at 10 Mbit/s ‡ | 10.8 | 11.9 | 14.6 s | Met |
+| The same at 1 Mbit/s | | 91 to 98 for five; seven unfinished at 105 | 101 s | **Missed** |
+
+The origin sent over five copies in the first five publishes after the links changed (6.0), after the gap (5.1, with check-ins), in the freeze (6.2), round the cut (11.7), and for the large change (6.9).
+A second publish overlapped the kill. The cut began while a fifth of the fast mirrors were returning from an earlier fault. In it, 23 of `asia`'s sessions failed, having been assigned
+mirrors that they could not reach. No other session of about 18,000 failed while the servers ran, and none mixed versions or went back.
+
+**Seeding all 248 from cold took 1,440 s,** unshaped, against 657 s for 0.3.0 in another run. All moved at one pace, about 15 MB/s, with one-core mirrors 60 to 100% busy. The origin was restarted twice meanwhile with
+fixes to its choice of seeds; after them it sent about 4.5 copies. A lone copy was not timed. The import took 217 s.
+
+| In the 100 publishes: median (most) | CPU a publish, s | Memory, MiB | Open files |
+|---|---|---|---|
+| Origin nodes | 0.86 (1.23) | 239 (271) | 1,417 (1,699) |
+| Gigabit relays | 0.67 (1.18) | 132 (175) | 879 (943) |
+| 100 Mbit/s relays | 0.25 (0.37) | 73 (91) | 316 (466) |
+
+On a small tree, all three origin nodes and all 62 gigabit mirrors lost power together, amid publishes and clients, and were restarted about 3 s later. All 45 acknowledged publishes read back right,
+one of them having waited 5 s. None of 1,110 sessions failed, mixed versions or went back.
 
 ## The second campaign: the whole tree on 186 machines
 

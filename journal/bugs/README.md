@@ -459,7 +459,7 @@ Those that had no page above.
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
 | [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
-| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | fixed |
+| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed |
 | [A recovery drops one of two stages with one name, and doesn't say so](recovery-drops-stage-unnamed.md) | fixed |
@@ -510,6 +510,12 @@ Those that had no page above.
 | [The manual's way to leave an export can delete the only copy](v6-leaving-an-export-deletes-the-tree.md) | fixed |
 | [The redirector goes on linking to a taken-down file](v6-redirector-is-late-for-takedowns.md) | fixed |
 | [Odd requests fill the redirector's disk, and close a cache's version](v6-requests-exhaust-redirector-and-cache.md) | fixed |
+| [A job whose stage has landed adds again after a recovery from mirrors](limit-staged-id-is-lost-in-a-recovery.md) | open |
+| [A follower that answers but gets nowhere holds up every addition to a stage](new-stalled-follower-holds-up-builders.md) | fixed |
+| [A publish that withdrew its own request exits 1](new-withdrawn-request-exits-1.md) | fixed |
+| [A mirror joins the fleet as the admin, and can't be removed](v6-mirror-joins-as-admin.md) | fixed |
+| [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
+| [A staged tree's next publish goes to the root](v6-staged-tree-forgets-prefix.md) | fixed |
 
 ## Limits, and what was once taken for one
 
