@@ -50,3 +50,41 @@ func TestAFolderThatIsOnlyStagedNeverDeletesItsEarlierFiles(t *testing.T) {
 	s.sh("mkdir out; echo x >out/a; slipway publish out --prefix pool --stage s; slipway publish --from-stage s; slipway publish out --dry-run")
 	s.want("2\na\nb", "rm out/a; echo x >out/b; slipway publish out --stage s >built; slipway publish --from-stage s; slipway ls --version 2 pool")
 }
+
+func TestUndoingWhatATreeHasStagedAndLandedIsRefusedUntilACheckout(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("mkdir tree/d; echo 1 | tee tree/index tree/back tree/o tree/d/o; ln -s o tree/link; slipway publish tree")
+	s.sh("echo 2 | tee tree/index tree/d/new; rm tree/back; slipway publish tree --stage s; slipway publish --from-stage s")
+
+	// Publishes that leave those paths out go ahead, and don't make the tree forget them.
+	s.sh("echo 1 | tee tree/index tree/back; rm tree/d/new")
+	s.want("3", "echo fix >tree/o; echo o | slipway publish tree --paths-from -")
+	s.want("4", "echo again >tree/o; slipway publish tree --exclude /index --exclude /back --exclude /d")
+	s.wantExit(3, `"d/new"`, "echo d | slipway publish tree --paths-from -")
+	for _, path := range []string{`"index"`, `"back"`, `"d/new"`} {
+		s.wantExit(3, path, "slipway publish tree")
+	}
+	for _, flags := range []string{"--dry-run", "--overwrite", "--stage s", "--stage t"} {
+		s.wantExit(3, "run checkout", "slipway publish tree "+flags)
+	}
+	s.sh("slipway checkout tree; echo 1 | tee tree/index tree/back; rm tree/d/new")
+	s.want("5\n1\n1\no\n5", "slipway publish tree; for f in index back; do slipway cat --version 5 $f; done; slipway ls --version 5 d; slipway publish tree")
+
+	// --base deletes nothing. What it stages unchanged is not undone.
+	s.sh("echo 2 >tree/new; slipway publish tree --base 5 --stage s; slipway publish --from-stage s; slipway publish tree --dry-run")
+	s.wantExit(3, `"new"`, "rm tree/new; slipway publish tree --base 6; slipway publish tree")
+
+	// With no record.
+	s.sh("mkdir r; echo x >r/a; slipway publish r --prefix r --stage r; slipway publish --from-stage r; rm r/a; echo y >r/b")
+	s.wantExit(3, `"a"`, "slipway publish r")
+}
+
+func TestAnEditDoesNotOverrideTheRevertOfALandedStage(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo 1 | tee tree/f tree/o; slipway publish tree; echo 2 >tree/f; slipway publish tree --stage s; slipway publish --from-stage s")
+	s.want("3\n4", "echo fix >tree/o; slipway publish tree --exclude /f; slipway revert 2")
+	s.wantExit(3, `"f"`, "echo 3 >>tree/f; slipway publish tree")
+	s.want("5", "slipway publish tree --allow-staged f")
+}

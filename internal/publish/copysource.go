@@ -59,7 +59,7 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 	if err := s.buildOnLanded(ctx, staged, d, ticket.Version); err != nil {
 		return err
 	}
-	d.forRecord = s.Request.Stage == "" || s.Request.DryRun
+	d.forRecord = s.Request.Stage == "" || s.Request.DryRun || s.outbox.Recorded()
 	if err := s.guardStaged(ctx, staged, d, ticket.Version); err != nil {
 		return err
 	}

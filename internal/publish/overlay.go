@@ -54,7 +54,7 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		} else if wc.Recorded() {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
-		place = wc.Place
+		place, o.recorded = wc.Place, wc.Recorded()
 	}
 	p.Prefix = &place.Prefix
 	o.staged = place.Staged(p.copyAt(tree))
@@ -67,8 +67,9 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 // An overlay is both the source and the outbox of [Publisher.Overlay].
 type overlay struct {
 	*receiptOutbox
-	tree   *treeSource
-	staged workcopy.Staged
+	tree     *treeSource
+	staged   workcopy.Staged
+	recorded bool
 	// These are nil for a tree with no record.
 	copy        *copyOutbox
 	recordEdits *workcopy.Edits
@@ -100,6 +101,7 @@ func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 	if err := o.compareList(ctx, o.tree, d, ticket.Version); err != nil {
 		return err
 	}
+	d.forRecord = o.recorded
 	if err := o.guardStaged(ctx, o.staged, d, ticket.Version); err != nil {
 		return err
 	}

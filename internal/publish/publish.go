@@ -151,7 +151,7 @@ type draft struct {
 	estimate *estimate // in a dry run
 	// deletesListed says that the edits delete listed paths of which no record knows.
 	deletesListed bool
-	// forRecord says that the edits are a working copy's, and will be found again until its record has taken them.
+	// forRecord says that the tree has a record or is about to, and must remember its landed stages until that has taken them.
 	forRecord bool
 	// exclusionsChanged is for [control.Exclusions].
 	exclusionsChanged []control.Path

@@ -28,7 +28,7 @@ func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *
 		if !d.forRecord || list.Prefix != string(p.Request.Scope) {
 			return nil
 		}
-		return addAll(waiting, "", landed.Shared(d.edits)) // the next run needs them, unless the record has moved on
+		return addAll(waiting, "", landed.Changes("")) // later runs need them, until the record has moved on
 	})
 	if err != nil || p.Request.Stage == "" || p.Request.DryRun {
 		return err
@@ -55,36 +55,79 @@ func (p *Publisher) sortStaged(ctx context.Context, list workcopy.StagedList, ve
 	})
 }
 
-// buildOnLanded is for paths that a working copy has staged and then edited again. Its record knows nothing
-// of the stage, so where a version has just what was staged, the edits are made to start from that.
-func (p *Publisher) buildOnLanded(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
+// buildOnLanded is for paths that a working copy has staged and then changed again. Its record knows nothing of the stage,
+// so where a version has just what was staged, the edits are made to start from that, and a return to the record is refused.
+func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
 	return staged.Each(ctx, func(list workcopy.StagedList) error {
-		if list.Prefix != string(p.Request.Scope) {
+		if list.Prefix != string(s.Request.Scope) {
 			return nil
 		}
-		sent, edited, landed := workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir), workcopy.NewEdits(p.StateDir)
+		sent := workcopy.NewEdits(s.StateDir)
 		defer sent.Close()
-		defer edited.Close()
-		defer landed.Close()
 		if err := addAll(sent, "", list.Changes); err != nil {
 			return err
 		}
-		if err := addAll(edited, "", sent.Superseded(d.edits)); err != nil || !edited.Changed() {
+		if err := s.refuseUndone(ctx, sent.Without(d.edits), list.Stage, version); err != nil {
 			return err
 		}
-		err := p.withScope(ctx, version, func(scope manifest.Tree) error {
-			return lookUpAll(ctx, scope, edited.Changes(""), func(c manifest.Change, published manifest.Entry) error {
-				if !published.Same(c.New) {
-					return nil
-				}
-				return landed.Add(c)
-			})
-		})
-		if err != nil || !landed.Changed() {
+		landed := workcopy.NewEdits(s.StateDir)
+		defer landed.Close()
+		if err := s.findLanded(ctx, sent.Superseded(d.edits), version, landed); err != nil || !landed.Changed() {
 			return err
 		}
-		return d.edits.Rebase(landed, p.StateDir)
+		return d.edits.Rebase(landed, s.StateDir)
 	})
+}
+
+// findLanded collects the staged changes that a version has.
+func (p *Publisher) findLanded(ctx context.Context, staged changes, version uint64, landed *workcopy.Edits) error {
+	wanted := workcopy.NewEdits(p.StateDir)
+	defer wanted.Close()
+	if err := addAll(wanted, "", staged); err != nil || !wanted.Changed() {
+		return err
+	}
+	return p.withScope(ctx, version, func(scope manifest.Tree) error {
+		return lookUpAll(ctx, scope, wanted.Changes(""), func(c manifest.Change, published manifest.Entry) error {
+			if !published.Same(c.New) {
+				return nil
+			}
+			return landed.Add(c)
+		})
+	})
+}
+
+// refuseUndone is for staged changes that a scan no longer finds. Once they have landed, the user may
+// mean to take them back, or may only have returned to the old release to make a fix.
+func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage string, version uint64) error {
+	if s.Request.Stage != "" && !s.outbox.Recorded() { // a builder's folder holds only its last build
+		return nil
+	}
+	landed, undone := workcopy.NewEdits(s.StateDir), workcopy.NewEdits(s.StateDir)
+	defer landed.Close()
+	defer undone.Close()
+	if err := s.findLanded(ctx, missing, version, landed); err != nil {
+		return err
+	}
+	listed := landed.Changes("")
+	if s.tree.only != nil {
+		listed = landed.Within(s.tree.only)
+	}
+	filter := workcopy.Filter(s.tree.dir, s.Exclude)
+	for c, err := range listed {
+		if err != nil {
+			return err
+		}
+		excluded, err := filter.Excludes(c.Path, c.Old.Kind == manifest.Dir)
+		if err == nil && !excluded && !c.Old.Same(c.New) {
+			err = undone.Add(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return workcopy.Refuse(undone.Changes(""), anyChange,
+		"nothing was published, because this tree sent changes to these paths to stage %s, which has landed, and no longer has them; "+
+			"run checkout, which brings them back, and then undo them again if you mean to; or leave them out with --exclude or --paths-from", stage)
 }
 
 // refuseWaiting names the request's changes to paths that wait in a stage, unless a version has them already.

@@ -123,6 +123,26 @@ func (s *Edits) With(other *Edits, prefix string) iter.Seq2[manifest.Change, err
 // Shared yields the changes whose paths the other set changes too.
 func (s *Edits) Shared(other *Edits) iter.Seq2[manifest.Change, error] { return s.against(other, true) }
 
+// Within yields the changes at or beneath the paths of another set.
+func (s *Edits) Within(paths *Edits) iter.Seq2[manifest.Change, error] {
+	return func(yield func(manifest.Change, error) bool) {
+		var outer *Edit
+		covered := func(e *Edit) bool { return outer != nil && manifest.Within(e.Path, outer.Path) }
+		for pair, err := range align(s, paths) {
+			if err != nil {
+				yield(manifest.Change{}, err)
+				return
+			}
+			if pair.right != nil && !covered(pair.right) {
+				outer = pair.right
+			}
+			if pair.left.changes() && covered(pair.left) && !yield(pair.left.Change, nil) {
+				return
+			}
+		}
+	}
+}
+
 // Superseded yields the changes whose paths a later set changes to something else.
 func (s *Edits) Superseded(later *Edits) iter.Seq2[manifest.Change, error] {
 	return func(yield func(manifest.Change, error) bool) {

@@ -11,6 +11,10 @@ State: fixed
 **Fix** Where the head has exactly what the tree staged, an edit of that path starts from there. The origin still checks it. If the head has something else, the refusal names the stage and the ways on.
 To enter the landed changes in the record was weighed. A tree that had gone back to the old release, to make fixes, would then revert the new one with its next fix.
 
-**Test** `TestATreeBuildsOnItsOwnStageOnceThatHasLanded`, seen to fail without the fix.
+That left two silent results. A landed change that was undone in the tree was no change to the record, so the publish exited 0 and the head kept it. It is now refused until a `checkout`, since a return to the old release looks the same.
+And a publish that left a landed path out made the tree forget it, so a later edit went over a revert of the landing. The tree now remembers a path until its record has moved on there.
 
-**Cost** A path that is put back as the record has it is no change, until a `checkout`. A file that was put back and then edited replaces the staged one, since nothing shows which of the two the edit began from.
+**Test** `TestATreeBuildsOnItsOwnStageOnceThatHasLanded`, `TestUndoingWhatATreeHasStagedAndLandedIsRefusedUntilACheckout` and `TestAnEditDoesNotOverrideTheRevertOfALandedStage`, each seen to fail without its fix.
+
+**Cost** A file that was put back in the tree and then edited replaces the tree's own staged one, since nothing shows which of the two the edit began from.
+A tree remembers one content for each path and stage name. If it stages a landed path again under the same name, and puts the path back before that lands, a publish sees no change.

@@ -13,4 +13,4 @@ It still makes no record, or a builder's fresh folder would stage the deletion o
 
 **Test** `TestATreeRemembersThePrefixThatItWasStagedUnder` and `TestAFolderThatIsOnlyStagedNeverDeletesItsEarlierFiles`, seen to fail without the fix.
 
-**Cost** Two staged publishes of one folder take turns, also with `--base`. A folder that has only been staged, and is then renamed, has no record to be recognised by, and needs its `--prefix` again.
+**Cost** Two staged publishes of one folder take turns, also with `--base`. A folder that has only been staged, and is then renamed, has no record to be recognised by, and needs its `--prefix` again, like any folder that is new to Slipway.
