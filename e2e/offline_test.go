@@ -34,7 +34,7 @@ func TestACarriedDiskUpdatesASiteAgainAndAgain(t *testing.T) {
 		stop()
 	}
 
-	s.wantExit(2, "--key", page[0])
+	s.wantExit(2, "--key", "SLIPWAY_KEY=mirror0.key "+page[0])
 	stopSite := s.serve("%s", inside+page[0])
 	s.fill(1)
 	s.write("tree/bad", "malware")
