@@ -276,3 +276,16 @@ A delaying proxy hides this, since it ends each connection nearby. [Several conn
 ## A wrong figure
 The first quiet run said that an update moved 19 MB. A count for each update showed 100 MB in the first three and the usual amount after: the mirror
 had joined the fleet and was measuring its link. The benchmark's mirror now stays out of the fleet. The 100 MB are real for a member on a very fast link.
+
+## What the later fixes cost
+
+Making each CRC before the hash, and sending uploads in pieces, might have slowed the plain case. `cd9b408` and `c0368f17` took turns on an idle 32-core VM, with `slipway-lab bench import copy publish update --files 200000 --repeat 15 --seed 11`.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Import, s | 3.04, 3.43, 2.59 | 3.56, 3.02, 2.52 |
+| Cold copy, s | 2.01, 2.19, 1.77 | 2.34, 2.24, 1.84 |
+| Small publish, ms | 100, 108, 93 | 105, 110, 95 |
+| Mirror update, ms | 8.4, 10.1, 7.9 | 9.1, 9.6, 7.3 |
+
+The copy was 2 to 16% slower in each pair, which is less than its runs differ. The rest shows no change.
