@@ -56,7 +56,7 @@ func (t *trial) checkLedger() {
 			if p.Outcome != history.OK || p.Version > r.Version || lost[p.Tag] || t.mayLack(r.Version, p) {
 				continue
 			}
-			if path := missing(r, p.New, deletions); path != "" {
+			if path := t.missing(r, p.New, deletions); path != "" {
 				lost[p.Tag] = true
 				t.fail(r.End, Saved, "%s was acknowledged as version %d at %.3f s, but %s found no %s in version %d",
 					p.Tag, p.Version, p.End.Seconds(), reader(r), path, r.Version)
@@ -81,9 +81,9 @@ func undeleted(r history.Read, files history.Files) string {
 
 // missing returns one of a change's files that a read shows to be absent, and that no deletion
 // explains, or "".
-func missing(r history.Read, files history.Files, deletions map[string][]history.Publish) string {
+func (t *trial) missing(r history.Read, files history.Files, deletions map[string][]history.Publish) string {
 	explains := func(p history.Publish) bool {
-		return p.Start < r.End && (p.Outcome != history.OK || p.Version <= r.Version)
+		return p.Start < r.End && (p.Outcome != history.OK || p.Version <= r.Version || t.spansRecovery(p, r.Version))
 	}
 	for path, digest := range files {
 		if digest == "" || slices.ContainsFunc(deletions[path], explains) {
@@ -95,6 +95,14 @@ func missing(r history.Read, files history.Files, deletions map[string][]history
 		}
 	}
 	return ""
+}
+
+// spansRecovery reports whether one run of a publish began at the origin that made a version, and
+// ended at its successor. It may have landed at the first, which was lost before it could answer.
+func (t *trial) spansRecovery(p history.Publish, version uint64) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Recover && p.Start < f.Start && version < f.Fresh && f.Fresh <= p.Version
+	})
 }
 
 // mayLack reports whether a recovery between a publish and a version was entitled to lose the publish.

@@ -46,6 +46,16 @@ func TestDrills(t *testing.T) {
 			s.Publishes[2].New["a"] = ""
 			s.read(2.5, "m", history.Named, 2, history.OK, files{"a": ""})
 		}, []judge.Promise{judge.Saved}},
+		"a deletion lands as the origin is lost, and is answered after the recovery": {func(s *story) {
+			s.publish(at(2.6, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""}).Client = ""
+			s.read(3.5, "m", history.Named, 3, history.OK, files{"a": ""})
+			delete(s.Reads[0].Files, "a")
+		}, nil},
+		"a file is gone before a deletion that began after the recovery": {func(s *story) {
+			s.publish(at(6.5, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""}).Client = ""
+			s.read(8, "m", history.Named, 2, history.OK, files{"a": ""})
+			delete(s.Reads[0].Files, "a")
+		}, []judge.Promise{judge.Saved}},
 		"wrong bytes": {func(s *story) { s.Reads[0].Files["a"] = "a2" }, []judge.Promise{judge.RightBytes}},
 		"a kept version has expired": {func(s *story) {
 			s.read(8, "o1", history.Named, 2, history.Expired, nil).Final = true
