@@ -229,3 +229,4 @@ One `backup-expired` drill reported a lost publish: a file that was added in ver
 The likely cause is the judge's. The deleter removes each file about 25 versions after adding it, and no publish of that run failed, so those under way at the cut were answered after the recovery.
 A deletion that had landed would then find nothing to change, and print the current number. The judge took that number for the version that deleted the file.
 It now accepts the absence if one run of a deletion began before a recovery and was answered after it. That this is what happened in that run is inferred, not seen.
+A second model saw a landed deletion print the fresh number when it was run again after such a recovery, and deletions span the recovery in four drills of eight. It had the allowance narrowed to versions after the deletion's base.

@@ -516,6 +516,7 @@ Those that had no page above.
 | [A mirror joins the fleet as the admin, and can't be removed](v6-mirror-joins-as-admin.md) | fixed |
 | [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
 | [A staged tree's next publish goes to the root](v6-staged-tree-forgets-prefix.md) | fixed |
+| [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | open |
 
 ## Limits, and what was once taken for one
 

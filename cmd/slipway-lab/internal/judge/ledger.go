@@ -101,7 +101,7 @@ func (t *trial) missing(r history.Read, files history.Files, deletions map[strin
 // ended at its successor. It may have landed at the first, which was lost before it could answer.
 func (t *trial) spansRecovery(p history.Publish, version uint64) bool {
 	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
-		return f.Kind == history.Recover && p.Start < f.Start && version < f.Fresh && f.Fresh <= p.Version
+		return f.Kind == history.Recover && p.Start < f.Start && p.Base < version && version < f.Fresh && f.Fresh <= p.Version
 	})
 }
 

@@ -51,6 +51,12 @@ func TestDrills(t *testing.T) {
 			s.read(3.5, "m", history.Named, 3, history.OK, files{"a": ""})
 			delete(s.Reads[0].Files, "a")
 		}, nil},
+		"a file is gone from the base of such a deletion": {func(s *story) {
+			p := s.publish(at(2.6, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""})
+			p.Client, p.Base = "", 3
+			s.read(3.5, "m", history.Named, 3, history.OK, files{"a": ""})
+			delete(s.Reads[0].Files, "a")
+		}, []judge.Promise{judge.Saved}},
 		"a file is gone before a deletion that began after the recovery": {func(s *story) {
 			s.publish(at(6.5, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""}).Client = ""
 			s.read(8, "m", history.Named, 2, history.OK, files{"a": ""})
