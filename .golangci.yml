@@ -5,7 +5,7 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
-    rules: [{ path: internal/testnet/bubble.go, linters: [forbidigo] }]
+    rules: [{ path: internal/testutil/testnet/bubble.go, linters: [forbidigo] }]
   settings:
     forbidigo:
       forbid: [{ pattern: '^synctest\.Test$', msg: "use testnet.Bubble, which doesn't crash the race detector" }]
@@ -121,7 +121,7 @@ linters:
           files: ["**/cmd/slipway/*.go", "!$test"]
           deny:
             - { pkg: github.com/harborline/slipway/cmd/slipway-lab, desc: "the lab is outside the product" }
-            - { pkg: github.com/harborline/slipway/internal/test, desc: "only tests use these" }
+            - { pkg: github.com/harborline/slipway/internal/testutil, desc: "only tests use these" }
 formatters:
   enable: [gofmt, goimports]
   settings:

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/client"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func must[T any](value T, err error) T { return testrepo.Must(value, err) }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/client"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestGlobTellsAnOutageFromNoMatches(t *testing.T) {

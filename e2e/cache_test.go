@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // addMirrorBehindCache starts nginx with the shipped set-up, and returns its URL.

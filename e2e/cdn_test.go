@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testport"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // addMirrorBehindCDN puts a mirror behind an nginx that takes only GET and caches by URL. It logs each answer to cdn.log.

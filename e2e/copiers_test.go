@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // fill writes a release of a folder with awkward names. Every release has the

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // A drill is three origin nodes and three mirrors, each a process, with something of every kind to lose.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/trust"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // losingVersionOne returns the URL of a proxy for the mirror. From the first request for objects it

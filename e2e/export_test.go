@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testport"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testport"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // An exportSite has an ordinary user with no key, whose /srv is $W/srv.

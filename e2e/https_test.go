@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testnet"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestAMirrorSpeaksHTTPSAndRereadsItsCertificate(t *testing.T) {

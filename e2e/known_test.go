@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // unless returns what was seen as a fault, unless it is what the promise calls for.

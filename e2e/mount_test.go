@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func newMountSite(t *testing.T, programs ...string) *site {

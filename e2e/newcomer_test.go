@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestAMirrorLeavesTheAdminsKeyInTheEnvironmentAlone(t *testing.T) {

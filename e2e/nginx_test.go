@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // nginxConf has the blocks of docs/mirroring.md.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestACarriedDiskUpdatesASiteAgainAndAgain(t *testing.T) {

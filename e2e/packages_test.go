@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 const (

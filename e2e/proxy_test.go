@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // pass carries one direction of a connection to its end.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // recipe returns the manual's block of commands that runs a program on pinned URLs.

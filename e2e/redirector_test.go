@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testport"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // expiredSite has a pin of release 1, whose package is unchanged in a later version.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // newTaggedSite has the tag "first" on version 1, whose files no other version has. All from there to the head, 80, have expired.

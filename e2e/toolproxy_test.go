@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestAPinGoesThroughTheToolsOwnProxy(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestAPlainAptLineInstallsWhatItsIndexNames(t *testing.T) {

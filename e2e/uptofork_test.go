@@ -3,8 +3,8 @@ package e2e
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/testport"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testport"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestUpToReportsAForkBelowIt(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // startWatcher watches a server from any free port. It returns the URL of a

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func TestNoInputShowsASecret(t *testing.T) {

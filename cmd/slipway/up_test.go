@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/localcluster"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func portsFree(first, count int) (err error) {

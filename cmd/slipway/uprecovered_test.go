@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/localcluster"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func TestUpResumesAfterARecoveryThatFindsItsSampleBehind(t *testing.T) {

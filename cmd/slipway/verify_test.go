@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func TestVerifyRefusesASpoiltBackupOfAnOriginNode(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )

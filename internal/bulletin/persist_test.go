@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/trust"
 )
 

@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // list is a state machine that keeps every entry.

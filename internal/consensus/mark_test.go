@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 var markedDisk = replica.Image{HardState: replica.HardState{Term: 2}, Entries: entries(1, 1, 2)}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAMirrorCannotRedirectTheQuestionOfARecovery(t *testing.T) {

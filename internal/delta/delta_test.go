@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testindex"
+	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 
 type objects map[object.ID]object.Object

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func (s *site) wantGone(content string) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // silentUntil holds back every record until then, as a lost packet would.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // starved returns a fleet of 48 whose relays can each send only a hundredth of what they could.

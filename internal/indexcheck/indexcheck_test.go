@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testindex"
-	"github.com/harborline/slipway/internal/testnet"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testindex"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // Package e2e has the tests with the real tools' indexes.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
 

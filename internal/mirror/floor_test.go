@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // TestMain keeps the mirrors' marks out of the host's own directory for them.

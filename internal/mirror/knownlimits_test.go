@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/wire"
 )
 

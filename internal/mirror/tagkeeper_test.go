@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func TestATagIsFetchedSoonAfterAPassingShortage(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )

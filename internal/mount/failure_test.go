@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAFailedReadIsAnErrorAndLeavesNoTrace(t *testing.T) {

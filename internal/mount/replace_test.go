@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestStoppingAMountLeavesItsSuccessor(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/recovery"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // recoverFromBeforeMembers grows a one-node origin to three, and recovers a backup from before that.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestOneWrongClockMovesNoStamp(t *testing.T) {

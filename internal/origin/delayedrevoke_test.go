@@ -13,8 +13,8 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // A lateLink keeps back all that its connection sends from when holds first says so.

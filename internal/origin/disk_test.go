@@ -24,9 +24,9 @@ import (
 	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // A disk lies under a node's store, and runs a hook before each write.

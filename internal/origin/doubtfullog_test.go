@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/recovery/plan"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // A backup may have missed the election of a leader that gave the entry's number to other content.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestARecoveryOnANodeThatWasLeftBehindReusesNoNumber(t *testing.T) {

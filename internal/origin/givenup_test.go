@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestRecoveryGivesLaterTimesToWhatTheVersionsThatItGivesUpReplaced(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/recovery/plan"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // haltOnBackup starts a one-node origin on a backup from before lose, beside a mirror that

@@ -19,8 +19,8 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func awaitAnotherLeader(t *testing.T, c *cluster, not *testcluster.Node) {

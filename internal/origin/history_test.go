@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func TestTimesAreKeptOnlyInFoldersThatNoVersionHasFilled(t *testing.T) {

@@ -3,7 +3,7 @@ package origin_test
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestTheRerunOfAnInterruptedRecoveryNamesTheWayThatKeepsALaterVersion(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // recoverWithoutNotes recovers a node with a copy of admin.key that has none beside it.

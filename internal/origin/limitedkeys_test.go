@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 const year = 365 * 24 * time.Hour

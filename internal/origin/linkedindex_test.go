@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // It costs 2 s once, to notice. After that the next in the chain waits 0.2 s for it, as in any large publish.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestMetricsTellOfPublishesAndStages(t *testing.T) {

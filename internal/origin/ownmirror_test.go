@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
 

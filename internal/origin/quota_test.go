@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // limit gives a node's disk room for so many bytes of packs, and returns its measure.

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/recovery/plan"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/trust"
 )
 

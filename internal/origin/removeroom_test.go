@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // No entry has failed on the full disk, so the log knows nothing of it.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAnIDStandsForOneChangeAfterItsVersionHasExpired(t *testing.T) {

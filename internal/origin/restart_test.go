@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func otherNodes(c *cluster, not *testcluster.Node) []*testcluster.Node {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // A start reads no content, so nothing tells the operator that only one sound copy is left.

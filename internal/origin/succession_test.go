@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // onFive runs a test on a cluster at version 1, with its followers in the order of the chain.

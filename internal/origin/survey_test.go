@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // vouchForOldMajority starts two nodes on disks that lack version 2, which a mirror has.

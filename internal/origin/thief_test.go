@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/recovery/plan"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // startThief runs a copy of a one-node origin at an address that nothing names, and returns it with a client.

@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // askStore returns the status that a backup gets for an object. The public gets 404 for a private one, stored or not.

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testindex"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testindex"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 

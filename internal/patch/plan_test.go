@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testindex"
+	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/trust"
 )
 

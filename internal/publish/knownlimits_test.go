@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 

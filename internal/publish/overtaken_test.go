@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // A busyOrigin has forgotten the first request by the time that it is sent.

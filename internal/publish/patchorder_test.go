@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testindex"
+	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 
 func TestAPatchIsSentFromTheTopDown(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // followed does something as soon as the origin has answered a publish.

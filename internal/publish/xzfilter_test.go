@@ -4,7 +4,7 @@ import (
 	"encoding/base64"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestKnownAnXzTarWithAFilterIsAccepted(t *testing.T) {

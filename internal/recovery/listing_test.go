@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/testnet"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )

@@ -24,8 +24,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/testnet"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestFirstCopyAtHalfAMegabitMeetsItsTarget(t *testing.T) {

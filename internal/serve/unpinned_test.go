@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 func withAliases(texts ...string) func(*Config) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
 

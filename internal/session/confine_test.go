@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAReaderAsksALoopbackMirrorOfAPublicOriginOnlyIfItIsNamed(t *testing.T) {

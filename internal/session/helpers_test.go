@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 type files = testrepo.Files

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // A node that is cut off from the others answers, but can't pass the hold on.

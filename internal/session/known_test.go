@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestKnownAMirrorThatSkippedTheVersionGivesAnUnchangedFile(t *testing.T) {

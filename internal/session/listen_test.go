@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestListenHearsOfAnOrderPastSilentMirrors(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testindex"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testindex"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAReturningClientPatchesItsIndex(t *testing.T) {

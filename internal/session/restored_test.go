@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAnOutageIsNotBlamedOnALiftedOrder(t *testing.T) {

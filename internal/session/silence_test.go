@@ -11,7 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func openPatient(t *testing.T, repo *testrepo.Repo, timeout time.Duration, mirrors ...string) *Reader {

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testcluster"
-	"github.com/harborline/slipway/internal/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func writeFile(path, text string) { testrepo.Must(0, os.WriteFile(path, []byte(text), 0o640)) }

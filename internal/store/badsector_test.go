@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/trust"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 

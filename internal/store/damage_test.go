@@ -14,8 +14,8 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 var unthrottled = rate.NewLimiter(rate.Inf, 1)

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/store/disk"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 )
 
 // faultFS is a crashable file system that asks a hook before each operation.

@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 

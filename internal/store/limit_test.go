@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testbug"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 )
 
 func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 func TestWriterSharesWritesAndTheyReplay(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 	"github.com/harborline/slipway/internal/trust"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // laggard takes a while to answer each request, and lacks one object.

@@ -19,7 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // outageFS fails every read of a pack while down is set, after a wait.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // The origin is never contacted: its address only sets the rule.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // pretend returns a network in memory on which every address leads to handler.

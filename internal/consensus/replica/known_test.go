@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testbug"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // In this history, the nodes that are up at the end can't tell it from a harmless one.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 const roundTrip = 100 * time.Millisecond

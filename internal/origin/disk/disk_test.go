@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // In a cluster, others would wait for the store's locks and so stop the clock.

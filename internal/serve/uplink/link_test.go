@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/units"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/harborline/slipway/internal/store/disk"
-	"github.com/harborline/slipway/internal/testfs"
+	"github.com/harborline/slipway/internal/testutil/testfs"
 )
 
 const slack = 16 << 10

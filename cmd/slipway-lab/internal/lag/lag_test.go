@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/testnet"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // timed is a system whose publishes and mirrors each take a fixed time.

@@ -22,8 +22,8 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
-	"github.com/harborline/slipway/internal/testfs"
-	"github.com/harborline/slipway/internal/testport"
+	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
 
