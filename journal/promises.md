@@ -65,7 +65,7 @@ other tests shared it, its host took up to half of each core, and too many of th
 | 820002, 820003, 860001, 860011 | The last audit didn't finish in its minute. Every file that it had read was right. | The machine. The first two passed later with less load. |
 | Upgrade 850031 | 22,483 violations, nearly all of "saved" | The judge. Roots 39, 41 and 42 expired before the starved recorder fetched them, so its chain ended at 38. With those three taken from their acknowledgements, a separate replay agreed with all 49,944 later reads of files. Not mended. |
 | `--stages`, drill `origin-down`, 840003 | Two mirrors had dropped tags. | The lab. They had been restored from backups, which that drill records as kills. Not mended. |
-| Outside 720010 | For 36 s three mirrors took over 2 s to give `/latest`, though they went on updating. | **Likely, not reproduced in six more runs:** the recorder keeps marks on a disk, which was busy, and `floor.raise` writes the mark again for each reader that waited for its lock. By default marks are in memory. Not fixed. A rerun overwrote the record. |
+| Outside 720010 | For 36 s three mirrors took over 2 s to give `/latest`, though they went on updating. | **Likely, not reproduced in six more runs:** the recorder keeps marks on a disk, which was busy, and `floor.raise` wrote the mark again for each reader that waited for its lock. By default marks are in memory. It now writes once. A rerun overwrote the record. |
 | Outside 700001, 700002, 710003, 710005 | `Last-Modified` after a recovery; a key granted after one; a mirror's 409 for a tagged version that had expired there; a first checkout's exit 3 | The checker. The product's answers were right, and the patch now expects them. |
 
 Data stored by 0.3.0, 0.4.0 and 0.5.0 opened whole in ten runs: three nodes, one node after a crash, and a recovered origin, from each. Eight were on `64e98150`, and one on the last commit.

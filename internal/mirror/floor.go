@@ -67,7 +67,9 @@ func (f *floor) raise(version uint64) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.save(version)
+	if f.version.Load() < version { // or every reader that waited would sync the mark in turn
+		f.save(version)
+	}
 }
 
 // noteHeld raises the floor to the disk's newest version, which may end the doubt.

@@ -3,7 +3,9 @@ package mirror
 import (
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,5 +70,28 @@ func TestAReaderThatIsOvertakenByASwitchIsNotRefused(t *testing.T) {
 	}
 	if _, err := f.admit(func() uint64 { return 1 }); err == nil {
 		t.Error("a later reader was given the older version")
+	}
+}
+
+func TestAReaderThatWaitedForTheMarkDoesNotWriteItAgain(t *testing.T) {
+	f := openFloor("key", t.TempDir(), logTo(t))
+	f.bound(1)
+	f.noteHeld(1)
+
+	f.mu.Lock() // as the first reader of version 2 does
+	var second sync.WaitGroup
+	second.Go(func() { f.raise(2) })
+	for stacks := new(strings.Builder); !strings.Contains(stacks.String(), "(*Mutex).Lock") || !strings.Contains(stacks.String(), "(*floor).raise"); {
+		stacks.Reset()
+		check(t, pprof.Lookup("goroutine").WriteTo(stacks, 2))
+	}
+	f.save(2)
+	written := must(os.Open(f.mark))
+	defer written.Close()
+	f.mu.Unlock()
+	second.Wait()
+
+	if !os.SameFile(must(written.Stat()), must(os.Stat(f.mark))) {
+		t.Error("the mark was written again")
 	}
 }
