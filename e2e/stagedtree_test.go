@@ -88,3 +88,27 @@ func TestAnEditDoesNotOverrideTheRevertOfALandedStage(t *testing.T) {
 	s.wantExit(3, `"f"`, "echo 3 >>tree/f; slipway publish tree")
 	s.want("5", "slipway publish tree --allow-staged f")
 }
+
+func TestUndoingALandedChangeIsRefusedAfterStagingUnderTheSameNameAgain(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo 1 | tee tree/index tree/back tree/o; slipway publish tree")
+	s.sh("echo 2 | tee tree/index tree/new; rm tree/back; slipway publish tree --stage s; slipway publish --from-stage s")
+	s.sh("echo 3 | tee tree/index tree/new tree/back; slipway publish tree --stage s")
+	const undo = "echo 1 | tee tree/index tree/back; rm tree/new"
+	s.sh(undo)
+	for _, path := range []string{`"index"`, `"back"`, `"new"`} {
+		s.wantExit(3, path, "slipway publish tree")
+	}
+	s.sh("slipway checkout tree; " + undo)
+	s.want("3\n1\nback\nindex\no", "slipway publish tree; slipway cat --version 3 index; slipway ls --version 3")
+}
+
+func TestAWorkingCopyRemembersAStagedFileThatLeftItBeforeTheLanding(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo 1 >tree/o; slipway publish tree; echo 2 >tree/new; slipway publish tree --stage s")
+	s.sh("rm tree/new; echo 2 >tree/o; slipway publish tree --stage s; slipway publish --from-stage s")
+	s.wantExit(3, `"new"`, "slipway publish tree")
+	s.want("3\no", "slipway checkout tree >/dev/null; rm tree/new; slipway publish tree; slipway ls --version 3")
+}

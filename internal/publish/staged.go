@@ -33,7 +33,7 @@ func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *
 	if err != nil || p.Request.Stage == "" || p.Request.DryRun {
 		return err
 	}
-	return staged.Add(ctx, p.Request.Stage, d.edits)
+	return staged.Add(ctx, p.Request.Stage, d.edits, d.forRecord)
 }
 
 func (p *Publisher) allowsStaged(path string) bool {
@@ -72,15 +72,24 @@ func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, 
 		}
 		landed := workcopy.NewEdits(s.StateDir)
 		defer landed.Close()
-		if err := s.findLanded(ctx, sent.Superseded(d.edits), version, landed); err != nil || !landed.Changed() {
+		if err := s.collectStaged(ctx, sent.Superseded(d.edits), version, hasLanded, landed); err != nil || !landed.Changed() {
 			return err
 		}
 		return d.edits.Rebase(landed, s.StateDir)
 	})
 }
 
-// findLanded collects the staged changes that a version has.
-func (p *Publisher) findLanded(ctx context.Context, staged changes, version uint64, landed *workcopy.Edits) error {
+func hasLanded(staged manifest.Change, published manifest.Entry) bool {
+	return published.Same(staged.New)
+}
+
+// mayHaveLanded allows for what the tree sent earlier, since it remembers only a path's last change.
+func mayHaveLanded(staged manifest.Change, published manifest.Entry) bool {
+	return !published.Same(staged.Old)
+}
+
+// collectStaged picks staged changes by what a version has at their paths.
+func (p *Publisher) collectStaged(ctx context.Context, staged changes, version uint64, pick func(manifest.Change, manifest.Entry) bool, into *workcopy.Edits) error {
 	wanted := workcopy.NewEdits(p.StateDir)
 	defer wanted.Close()
 	if err := addAll(wanted, "", staged); err != nil || !wanted.Changed() {
@@ -88,10 +97,10 @@ func (p *Publisher) findLanded(ctx context.Context, staged changes, version uint
 	}
 	return p.withScope(ctx, version, func(scope manifest.Tree) error {
 		return lookUpAll(ctx, scope, wanted.Changes(""), func(c manifest.Change, published manifest.Entry) error {
-			if !published.Same(c.New) {
+			if !pick(c, published) {
 				return nil
 			}
-			return landed.Add(c)
+			return into.Add(c)
 		})
 	})
 }
@@ -105,7 +114,7 @@ func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage st
 	landed, undone := workcopy.NewEdits(s.StateDir), workcopy.NewEdits(s.StateDir)
 	defer landed.Close()
 	defer undone.Close()
-	if err := s.findLanded(ctx, missing, version, landed); err != nil {
+	if err := s.collectStaged(ctx, missing, version, mayHaveLanded, landed); err != nil {
 		return err
 	}
 	listed := landed.Changes("")
@@ -126,8 +135,8 @@ func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage st
 		}
 	}
 	return workcopy.Refuse(undone.Changes(""), anyChange,
-		"nothing was published, because this tree sent changes to these paths to stage %s, which has landed, and no longer has them; "+
-			"run checkout, which brings them back, and then undo them again if you mean to; or leave them out with --exclude or --paths-from", stage)
+		"nothing was published, because this tree sent changes to these paths to stage %s, which may have landed, and no longer has them; "+
+			"run checkout, which brings what the head has there, and then undo them again if you mean to; or leave them out with --exclude or --paths-from", stage)
 }
 
 // refuseWaiting names the request's changes to paths that wait in a stage, unless a version has them already.

@@ -40,8 +40,8 @@ func (s Staged) folders() []string {
 	return slices.Compact([]string{s.options.stateFor("staged", s.place.Tree), s.options.stateFor("staged", s.place.name)})
 }
 
-// Add notes the files and symlinks among some edits. It forgets the earlier ones that have left the tree.
-func (s Staged) Add(ctx context.Context, stage string, edits *Edits) error {
+// Add notes the files and symlinks among some edits. It forgets the earlier ones that have left the tree, unless they are kept for its record.
+func (s Staged) Add(ctx context.Context, stage string, edits *Edits, forRecord bool) error {
 	for _, folder := range s.folders() {
 		if err := durable.MkdirAll(folder, 0o700); err != nil {
 			return err
@@ -57,7 +57,7 @@ func (s Staged) Add(ctx context.Context, stage string, edits *Edits) error {
 				}
 			}
 			for c, err := range earlier.Changes {
-				if err == nil && (c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path))) {
+				if err == nil && (forRecord || c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path))) {
 					err = into.Add(c)
 				}
 				if err != nil {

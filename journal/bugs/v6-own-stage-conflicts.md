@@ -14,7 +14,11 @@ To enter the landed changes in the record was weighed. A tree that had gone back
 That left two silent results. A landed change that was undone in the tree was no change to the record, so the publish exited 0 and the head kept it. It is now refused until a `checkout`, since a return to the old release looks the same.
 And a publish that left a landed path out made the tree forget it, so a later edit went over a revert of the landing. The tree now remembers a path until its record has moved on there.
 
-**Test** `TestATreeBuildsOnItsOwnStageOnceThatHasLanded`, `TestUndoingWhatATreeHasStagedAndLandedIsRefusedUntilACheckout` and `TestAnEditDoesNotOverrideTheRevertOfALandedStage`, each seen to fail without its fix.
+A third remained, because a tree remembers one content for each path and stage name. A landed path that was staged again under that name, and put back, no longer matched the head.
+The refusal now asks only whether the head has left the record there. Keeping the landed content too would have missed a landing of an earlier revision.
+A working copy also forgot a staged file that was deleted before its next addition to the stage. Now only a folder with no record does.
+
+**Test** `TestUndoingALandedChangeIsRefusedAfterStagingUnderTheSameNameAgain`, `TestAWorkingCopyRemembersAStagedFileThatLeftItBeforeTheLanding`, `TestATreeBuildsOnItsOwnStageOnceThatHasLanded`, `TestUndoingWhatATreeHasStagedAndLandedIsRefusedUntilACheckout` and `TestAnEditDoesNotOverrideTheRevertOfALandedStage`, each seen to fail without its fix.
 
 **Cost** A file that was put back in the tree and then edited replaces the tree's own staged one, since nothing shows which of the two the edit began from.
-A tree remembers one content for each path and stage name. If it stages a landed path again under the same name, and puts the path back before that lands, a publish sees no change.
+A tree that has put a staged path back also needs a `checkout` when it was someone else who changed that path.
