@@ -28,10 +28,7 @@ func (b *Board) loadTakedowns() error {
 	if err != nil {
 		return fmt.Errorf("saved takedowns: %w", err)
 	}
-	b.update(func(s *State) bool {
-		s.Takedowns = saved
-		return true
-	})
+	b.show(saved)
 	return nil
 }
 

@@ -8,7 +8,7 @@
 //   - An object is fetched once, however many are waiting for it.
 //   - What can't be had is a 503. Only a verified manifest gives a 404.
 //   - A read of what is cached never waits for a read of what isn't.
-//   - Every object at hand came from a source that had all the takedowns that the cache has.
+//   - Every object at hand came from a source that obeyed all the takedowns that the cache has.
 package cache
 
 import (
@@ -188,7 +188,6 @@ func (c *Cache) loadDocuments(dir string) (err error) {
 	if c.board, err = bulletin.Open(documents, c.reader.Chain()); err != nil {
 		return err
 	}
-	documents.Withhold(c.board.State().Takedowns.Takedowns)
 	c.obey(context.Background()) // which asks no server, since none has spoken yet
 	return nil
 }

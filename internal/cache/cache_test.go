@@ -473,6 +473,29 @@ func TestNoChunkComesFromAMirrorThatLacksATakedown(t *testing.T) {
 	})
 }
 
+func TestNoChunkComesFromAMirrorThatShowsATakedownBeforeObeyingIt(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		bad, good := testrepo.Binary(1, 1<<20), testrepo.Binary(2, 1<<20)
+		slow := s.NewMirror()
+		s.Publish(testrepo.Files{"bad": bad, "good": good}, slow)
+		s.config.Sources = []string{slow.URL, s.Origin.URL}
+		s.start()
+		s.TakeDown(bad, false)
+		settle()
+		serial := fmt.Sprint(s.cache.takedownSerial.Load())
+		slow.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			w.Header().Set(wire.HeaderTakedowns, serial)
+			honest.ServeHTTP(w, r)
+		})
+		s.wantFile("/v/1/good", good)
+		s.Origin.Break(refuse)
+		s.wantStatus("/objects/"+s.chunksOf("bad")[1].String(), http.StatusServiceUnavailable)
+		if s.onDisk(bad) {
+			t.Error("its bytes are back on disk")
+		}
+	})
+}
+
 func TestAnObjectOnItsWayDuringATakedownIsNotKept(t *testing.T) {
 	o := must(openObjects(t.TempDir(), 1<<20))
 	chunk, asked := object.New([]byte("bad")), o.currentGeneration()

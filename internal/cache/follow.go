@@ -121,14 +121,14 @@ func (c *Cache) watch(ctx context.Context, source *wire.Client, last wire.Announ
 	return news
 }
 
-// upToDate is a transport that takes no object from a server that lacks a takedown,
-// since that would give the withdrawn chunks to whoever asks by hash.
+// upToDate is a transport that takes objects only from a reply that says it obeys every takedown.
+// Any other might hold withdrawn chunks, which the cache can't tell from the rest.
 type upToDate struct {
 	http.RoundTripper
 	serial *atomic.Uint64
 }
 
-var errLacksTakedown = errors.New("it lacks a takedown")
+var errLacksTakedown = errors.New("it doesn't show that it obeys every takedown; it is behind, or needs an upgrade")
 
 func (t upToDate) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.RoundTripper.RoundTrip(request)
@@ -137,7 +137,7 @@ func (t upToDate) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	path := request.URL.Path
 	byHash := strings.HasSuffix(path, wire.PathObjects) || strings.Contains(path, wire.PathObject) || strings.Contains(path, wire.PathParts)
-	serial, _ := strconv.ParseUint(response.Header.Get(wire.HeaderTakedowns), 10, 64) // there is usually none
+	serial, _ := strconv.ParseUint(response.Header.Get(wire.HeaderWithheld), 10, 64) // there is usually none
 	if byHash && response.StatusCode == http.StatusOK && serial < t.serial.Load() {
 		_ = response.Body.Close()
 		return nil, fmt.Errorf("%s: %w", request.URL.Host, errLacksTakedown)

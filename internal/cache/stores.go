@@ -87,7 +87,7 @@ const erasedKey = "erased"
 type documents struct {
 	content
 	dir string
-	// serial is that of the orders which a source of objects must have.
+	// serial is that of the orders which a source of objects must obey.
 	serial *atomic.Uint64
 
 	mu sync.Mutex

@@ -338,6 +338,9 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 			return unavailable{err}
 		}
 	}
+	if byHash {
+		s.setSerial(w.Header(), wire.HeaderWithheld) // the board shows no order before the store obeys it
+	}
 	return rt.handle(s, w, r, rest)
 }
 

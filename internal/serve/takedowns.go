@@ -23,9 +23,12 @@ func (s *Server) takedowns(w *reply, r *http.Request, _ string) error {
 
 // mentionTakedowns tells every client of the orders, since one with a file in its
 // own cache would never ask for the bytes.
-func (s *Server) mentionTakedowns(h http.Header) {
+func (s *Server) mentionTakedowns(h http.Header) { s.setSerial(h, wire.HeaderTakedowns) }
+
+// setSerial puts the serial of the orders, if there are any, in a header.
+func (s *Server) setSerial(h http.Header, name string) {
 	if serial := s.Board.State().Takedowns.Serial; serial > 0 && s.silenced() == nil {
-		h.Set(wire.HeaderTakedowns, strconv.FormatUint(serial, 10))
+		h.Set(name, strconv.FormatUint(serial, 10))
 	}
 }
 

@@ -121,3 +121,22 @@ func TestNoChunkIsGivenWhileAnOrderIsBeingSaved(t *testing.T) {
 		t.Error("the order wasn't saved")
 	}
 }
+
+// stoppedDisk saves the note of an order, and stops before the store hears of it.
+type stoppedDisk struct{ *store.Store }
+
+func (stoppedDisk) Withhold(trust.Takedowns)     {}
+func (stoppedDisk) Withdraw([]trust.Order) error { return nil }
+
+func TestNoChunkIsGivenAfterAStopBetweenSavingAnOrderAndObeyingIt(t *testing.T) {
+	s := newSite(t, func(c *Config) {
+		c.Board = must(bulletin.Open(stoppedDisk{c.Store.(*store.Store)}, c.Board.Chain()))
+	})
+	s.board = s.server.Board
+	s.publish(files{"bad": noise(2 << 20)})
+	file := must(s.server.find(t.Context(), s.head, "bad"))
+	chunk := "/objects/" + s.chunks("bad")[1].ID.String()
+	s.order(trust.Order{File: file.Sum, Objects: []object.ID{file.Tree}, Versions: []uint64{1}})
+	must(bulletin.Open(s.store, s.board.Chain())) // as at the next start
+	s.want(s.do(chunk), 404)
+}

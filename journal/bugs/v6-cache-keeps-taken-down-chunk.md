@@ -18,4 +18,11 @@ In the second case, a note with no orders left in place the cache's digest of th
 
 **Test** `TestNoChunkIsGivenWhileAnOrderIsBeingSaved` and `TestAnOrderThatWasDroppedAndIsGivenAgainIsErasedAgain`, seen to fail without the fix. On the real programs the chunk stayed in the one run before, and in none of three after.
 
-**What is left** A source on 0.5.0 or earlier still has the gap.
+**Two gaps were left,** and closed later.
+
+- A source on 0.5.0 or earlier still shows the serial too soon. So "I have the orders" and "this reply obeys them" are now two headers, and a cache takes objects only
+  with the second, `Slipway-Withheld`. The cost is that it fetches nothing from those releases once there has been a takedown. Waiting for the source's erasure would have
+  left an emptied cache with no source for minutes, and distrusting a source for some seconds is a guess at its disk.
+  The test is `TestNoChunkComesFromAMirrorThatShowsATakedownBeforeObeyingIt`.
+- A server that was killed between saving the note and the store's own write showed the serial at its next start, a moment before the store withheld the chunks.
+  A start now takes the same path as a new order. A model found this by reading; the test is `TestNoChunkIsGivenAfterAStopBetweenSavingAnOrderAndObeyingIt`.
