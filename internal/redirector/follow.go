@@ -49,6 +49,7 @@ func (r *Redirector) follow(ctx context.Context) {
 			_ = s.Close()
 		}
 	}()
+	defer r.orders.Close()
 	var patienceEnds time.Time // while a newer version is spreading
 	unsettled := 0             // rounds in a row
 	for ctx.Err() == nil {
@@ -86,13 +87,10 @@ func (r *Redirector) awaitNews(ctx context.Context, newest *session.Session, dea
 	}
 }
 
-// listen fetches each order as it is given, until ctx ends. Surveys find those that it misses.
-func (r *Redirector) listen(ctx context.Context) {
-	for ctx.Err() == nil {
-		r.reader.AwaitTakedowns(ctx)
-		if wake := r.wake.Load(); wake != nil && r.lacksOrders(r.table.Load()) {
-			(*wake)()
-		}
+// ordersChanged brings the next survey forward.
+func (r *Redirector) ordersChanged() {
+	if wake := r.wake.Load(); wake != nil && r.lacksOrders(r.table.Load()) {
+		(*wake)()
 	}
 }
 
@@ -150,6 +148,7 @@ func (r *Redirector) offer(ctx context.Context, s *session.Session, found sessio
 		servers = found.Origins
 	}
 	t.regions = groupByRegion(servers, r.geo.locate(ctx, servers))
+	r.orders.Update(ctx)
 	close(r.table.Swap(t).replaced)
 	if old.session != nil && old.session != s {
 		_ = old.session.Close()

@@ -49,6 +49,7 @@ type Config struct {
 type Redirector struct {
 	Config
 	reader *session.Reader
+	orders *session.TakedownWatch // on every server that the table names
 	paths  *pathlist.Rules
 	geo    *geoIP // or nil
 	served *servedFiles
@@ -89,6 +90,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	if err := durable.MkdirAll(r.served.dir, 0o700); err != nil {
 		return nil, errors.Join(err, r.reader.Close())
 	}
+	r.orders = r.reader.WatchTakedowns(r.ordersChanged)
 	r.table.Store(&table{replaced: make(chan struct{})})
 	return r, nil
 }
@@ -102,7 +104,6 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	r.searching = ctx
 	following.Go(func() { r.follow(ctx) })
-	following.Go(func() { r.listen(ctx) })
 	r.Logger.Info("redirector listening", "address", listener.Addr().String())
 	// Half of the files are left for surveys.
 	port := conns.NewPort(conns.Options{Connections: min(serve.OpenFileLimit()/2, maxConnections), HeadMemory: 4 << 20, Logger: r.Logger})

@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func must[T any](value T, err error) T { return testrepo.Must(value, err) }
@@ -216,6 +217,36 @@ func TestATakedownCountsAsSoonAsTheOriginHasIt(t *testing.T) {
 			if waited := time.Since(began); waited > 2*leastPause {
 				t.Errorf("other files waited %v", waited)
 			}
+		})
+	}
+}
+
+func TestWithNoOriginATakedownCountsAsSoonAsAnyMirrorHasIt(t *testing.T) {
+	for first := range 2 {
+		simulate(t, func(s *site) {
+			mirrors := []*testrepo.Server{s.a, s.b}
+			s.start()
+			s.wantServers(1, "/iso/x.iso", mirrors...)
+			s.Origin.Break(refuse)
+			s.start() // without its polls on the origin
+			settle()
+			time.Sleep(surveyEvery / 2)
+			// The other mirror announces orders, but never gives them.
+			mirrors[1-first].Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				if r.URL.Path == wire.PathTakedowns {
+					<-r.Context().Done()
+					return
+				}
+				honest.ServeHTTP(w, r)
+			})
+			s.TakeDown("odd", false, mirrors[first])
+			time.Sleep(time.Millisecond)
+			s.wantStatus(http.StatusUnavailableForLegalReasons, "/iso/a%20b%2B%3F.iso")
+			s.TakeDown("one", false, mirrors[1-first])
+			time.Sleep(time.Millisecond)
+			s.TakeDown("one", false, mirrors[first])
+			time.Sleep(time.Millisecond)
+			s.wantStatus(http.StatusUnavailableForLegalReasons, "/iso/x.iso")
 		})
 	}
 }

@@ -35,7 +35,8 @@ var errNoNewerOrders = errors.New("it has no newer takedowns")
 // serial that servers put on their replies.
 type takedowns struct {
 	http.RoundTripper
-	known atomic.Pointer[trust.SignedTakedowns]
+	known    atomic.Pointer[trust.SignedTakedowns]
+	adopting sync.Mutex // held to change known, whose serial only rises
 	// heard is the last serial above the known one that a server has claimed.
 	heard atomic.Uint64
 	// listened is when Listen last asked.
@@ -111,8 +112,7 @@ func (r *Reader) orders(ctx context.Context, servers func() serverSet) trust.Tak
 	return t.known.Load().Takedowns
 }
 
-// fetchTakedowns adopts the first newer orders that a server gives, and empties the
-// disk cache: it can't tell whose chunks it holds.
+// fetchTakedowns adopts the first newer orders that a server gives.
 //
 // Once a server has said that it has none, the others get only hedgeDelay more. So a
 // false claim holds reads up little, and the client gives nothing that server wouldn't.
@@ -120,11 +120,8 @@ func (r *Reader) fetchTakedowns(ctx context.Context, set serverSet) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var denied atomic.Bool
-	orders, _, err := first(asking, set.wavesFrom(2), func(ctx context.Context, c server) (orders trust.SignedTakedowns, err error) {
-		note, err := c.Takedowns(ctx)
-		if err == nil {
-			orders, err = verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
-		}
+	orders, _, err := first(asking, set.wavesFrom(2), func(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+		orders, err := r.askTakedowns(ctx, c)
 		if errors.Is(err, fail.ErrNotFound) || (err == nil && orders.Serial <= r.takedowns.known.Load().Serial) {
 			if !denied.Swap(true) {
 				time.AfterFunc(hedgeDelay, cancel)
@@ -138,6 +135,26 @@ func (r *Reader) fetchTakedowns(ctx context.Context, set serverSet) error {
 	}
 	if err != nil {
 		return err
+	}
+	return r.adoptTakedowns(orders)
+}
+
+// askTakedowns returns one server's orders, verified.
+func (r *Reader) askTakedowns(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+	note, err := c.Takedowns(ctx)
+	if err != nil {
+		return trust.SignedTakedowns{}, err
+	}
+	return verify(ctx, r, c, note, (*trust.Chain).OpenTakedowns)
+}
+
+// adoptTakedowns puts orders in force if they are newer, and empties the disk cache: it
+// can't tell whose chunks it holds.
+func (r *Reader) adoptTakedowns(orders trust.SignedTakedowns) error {
+	r.takedowns.adopting.Lock()
+	defer r.takedowns.adopting.Unlock()
+	if orders.Serial <= r.takedowns.known.Load().Serial {
+		return nil
 	}
 	r.takedowns.known.Store(&orders)
 	if err := r.cache.empty(); err != nil {

@@ -14,4 +14,4 @@ State: fixed
 
 **Test** `TestATakedownCountsAsSoonAsTheOriginHasIt`, seen to fail without the fix.
 
-**What is left** One that can't reach the origin hears only from the mirrors, in up to 7 s.
+**Second fix** One that couldn't reach the origin still heard up to 7 s late. It now polls every listed mirror too, which costs each a connection and a request every 25 s, beside the survey's five. A sample of mirrors would be cheaper, but all of it may be cut off or behind. No poll holds a lock while it fetches, so a mirror that announces an order and withholds it delays no other. `TestWithNoOriginATakedownCountsAsSoonAsAnyMirrorHasIt` was seen to fail without it.
