@@ -41,7 +41,7 @@ linters:
               &schedule github.com/harborline/slipway/internal/schedule,
             ]
         parts:
-          files: ["**/internal/{config,credential,pathlist,pinlist,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{config,credential,pathlist,pinlist,symlinks,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -52,6 +52,7 @@ linters:
               &credential github.com/harborline/slipway/internal/credential,
               &pathlist github.com/harborline/slipway/internal/pathlist,
               &pinlist github.com/harborline/slipway/internal/pinlist,
+              &symlinks github.com/harborline/slipway/internal/symlinks,
               &store github.com/harborline/slipway/internal/store,
               &fetch github.com/harborline/slipway/internal/fetch,
               &wire github.com/harborline/slipway/internal/wire,
@@ -65,7 +66,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -79,7 +80,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -92,7 +93,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &recovery github.com/harborline/slipway/internal/recovery,
               &backup github.com/harborline/slipway/internal/backup,

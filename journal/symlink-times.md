@@ -27,3 +27,17 @@ so the first version is read whole, and later ones by their diffs.
 
 The first wait grows with the tree, and is a download of all its listings. A copy of the whole tree also compares the old and the new target once more after each
 repointing, with all that their symlinks lead to. A count of symlinks in each manifest node would end the first cost, and is a change of format.
+
+## In an export
+nginx and `rsync -L` have the same fault on an export, and the rule is the same (`internal/symlinks`). But a time belongs to an inode, and the trees share those.
+
+| Option | Verdict |
+|---|---|
+| Set the time in place | Wrong. If one version moves `oldstable` to `r1` and `stable` from `r1` to `r2`, the tree in service shows the new time on `stable/VERSION` before it has the new bytes. |
+| Copy only the files whose size and time collide with the last version's | A client that skips a version, or that changes servers, collides with one that the export never compared. |
+| Copy whenever the rule's time changes | Also copies the folder that a symlink has left, to make it older. |
+| **Copy when the time rises** | Chosen. A time that stays too high is still below that of any later change. Going back with `--version` compares everything, and sets exact times. |
+
+The symlinks are saved beside the log, so an update reads them and not the whole log. A first export reads the version's listings twice.
+Two traps were found by reading, and have tests. A raised time made an erased file look published anew after a lift. And adoption sets times in the copy that is being served,
+so it copies the files behind a symlink that is stale there. The cost of a repointing was not measured at full size.

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/symlinks"
 )
 
 const (
@@ -32,6 +32,8 @@ type adoption struct {
 	copy *cursor
 	// lent has the time and mode given to each file that has several names.
 	lent map[inode]manifest.Entry
+	// behindStale is above 0 for the files that a symlink leads to in the copy, but not in the version.
+	behindStale symlinks.Times
 }
 
 func (a *adoption) close() {
@@ -75,14 +77,15 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 	if err := e.checkMovable(path); err != nil {
 		return nil, fail.As(fail.ErrUsage, "can't adopt %s: %w", e.opts.Adopt, err)
 	}
-	if err := e.checkExtras(ctx, path); err != nil {
+	links := symlinks.Set{}
+	if err := e.checkExtras(ctx, path, links); err != nil {
 		return nil, err
 	}
 	old, err := openCursor(path)
 	if err != nil {
 		return nil, err
 	}
-	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}}, nil
+	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}, behindStale: links.Times()}, nil
 }
 
 // checkMovable finds, before hours of reading, what would fail at the end or break the site's service.
@@ -122,7 +125,8 @@ func (e *Export) checkMovable(old string) error {
 
 // checkExtras refuses a copy with paths that the export lacks, unless they may be set aside. Nothing
 // tells a site's own files from those that were deleted since its last rsync.
-func (e *Export) checkExtras(ctx context.Context, old string) error {
+// It adds the copy's symlinks to links, with a stamp only if the version's differ.
+func (e *Export) checkExtras(ctx context.Context, old string, links symlinks.Set) error {
 	listing, err := e.log.net(0, e.state.Head.Seq)
 	if err != nil {
 		return err
@@ -138,6 +142,12 @@ func (e *Export) checkExtras(ctx context.Context, old string) error {
 	for c, err := range align(asChanges(walk(old)), asChanges(listing.present)) {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
+		}
+		if c.Old.Kind == manifest.Symlink {
+			if !c.Old.Same(c.New) {
+				c.Old.Stamp = 1
+			}
+			links.Add(c.Path, c.Old)
 		}
 		if c.Old.Kind != manifest.Absent && c.Old.Kind != c.New.Kind {
 			extras.add(fmt.Sprintf("%q", c.Path))
@@ -159,7 +169,7 @@ func (e *Export) checkExtras(ctx context.Context, old string) error {
 		e.opts.Adopt, extras.count, e.state.Head.Version, list.Name(), strings.Join(extras.first, "\n  "), e.path(adoptedName))
 }
 
-// walk yields the path and kind of everything beneath a folder, in tree order. A device or pipe passes for a file.
+// walk yields the path, kind and target of everything beneath a folder, in tree order. A device or pipe passes for a file.
 func walk(dir string) iter.Seq2[manifest.Item, error] {
 	return func(yield func(manifest.Item, error) bool) {
 		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
@@ -172,6 +182,7 @@ func walk(dir string) iter.Seq2[manifest.Item, error] {
 				item.Kind = manifest.Dir
 			case entry.Type()&fs.ModeSymlink != 0:
 				item.Kind = manifest.Symlink
+				item.Target, err = os.Readlink(path)
 			default:
 				item.Kind = manifest.File
 			}
@@ -195,6 +206,10 @@ func (a *adoption) lend(ctx context.Context, here *place, want manifest.Entry) (
 	if earlier, shared := a.lent[file.inode()]; shared && (earlier.Stamp != want.Stamp || earlier.Exec != want.Exec) {
 		return false, nil
 	}
+	// Its readers would see the new time on the old bytes, and keep those once the symlink has moved.
+	if a.behindStale.At(here.path) > 0 {
+		return here.copyIfRight(ctx, file, want)
+	}
 	// The link comes first, so that the file that is read is the one that is kept.
 	if err := here.linkTo(file); errors.Is(err, unix.EMLINK) {
 		return false, nil
@@ -205,14 +220,7 @@ func (a *adoption) lend(ctx context.Context, here *place, want manifest.Entry) (
 		return false, errors.Join(err, here.clear())
 	}
 	a.note(file, want)
-	mode := uint32(0o644)
-	if want.Exec {
-		mode = 0o755
-	}
-	if err := unix.Fchmodat(here.dirfd, here.name, mode, 0); err != nil {
-		return false, here.failure("set the mode of", err)
-	}
-	return true, here.setTime(want.Stamp)
+	return true, here.setModeAndTime(want)
 }
 
 // note remembers what a file has been given, if it may be met under another name.
@@ -223,7 +231,7 @@ func (a *adoption) note(file *place, given manifest.Entry) {
 }
 
 // finishAdoption puts a symlink to current in the copy's place.
-func (e *Export) finishAdoption(ctx context.Context, a *adoption) error {
+func (e *Export) finishAdoption(a *adoption) error {
 	if a == nil {
 		return nil
 	}
@@ -249,56 +257,6 @@ func (e *Export) finishAdoption(ctx context.Context, a *adoption) error {
 		return err
 	}
 	e.logger.Info("adopted the copy, whose path is now a symlink; delete the old folder once its transfers have ended", "path", a.path, "old_folder", adopted)
-	return e.sweepAdopted(ctx)
-}
-
-// sweepAdopted removes withheld files from the adopted folder. The log doesn't
-// describe that, so it reads each file that isn't one with the current tree's.
-func (e *Export) sweepAdopted(ctx context.Context) error {
-	orders := e.state.Orders
-	adopted := e.path(adoptedName)
-	if info, _ := os.Lstat(adopted); info == nil || !info.IsDir() || orders.Swept == orders.Serial || len(orders.Withheld) == 0 {
-		return nil
-	}
-	old, err := openCursor(adopted)
-	if err != nil {
-		return err
-	}
-	defer old.close()
-	current, err := openCursor(e.path(currentName))
-	if errors.Is(err, fs.ErrNotExist) {
-		current, err = openCursor(e.log.dir) // which shares no file with it
-	}
-	if err != nil {
-		return err
-	}
-	defer current.close()
-	p := purge{withheld: orders.Withheld, sums: map[inode]object.ID{}}
-	check := func(path string) error {
-		file, err := old.at(path)
-		if err != nil || !file.isFile() {
-			return err
-		}
-		if kept, err := current.at(path); err != nil || kept.inode() == file.inode() {
-			return err
-		}
-		return p.check(ctx, file)
-	}
-	var failure error
-	for item, err := range walk(adopted) {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err == nil && item.Kind == manifest.File {
-			err = check(item.Path)
-		}
-		if err != nil && failure == nil {
-			failure = fmt.Errorf("a taken-down file may be left in %s; mend this, or delete that folder: %w", adopted, err)
-		}
-	}
-	e.report(p)
-	if failure != nil {
-		return failure
-	}
-	return e.change(func(s *state) { s.Orders.Swept = orders.Serial })
+	e.startSweep()
+	return nil
 }

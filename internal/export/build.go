@@ -215,10 +215,17 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 	downloads := newPathSet(b.log.dir)
 	defer downloads.Close()
 	for file, err := range b.equal.all {
-		if err == nil && file.original == "" && !file.present {
-			err = downloads.add(logged{Item: file.Item})
-		}
 		if err != nil {
+			return err
+		}
+		if file.original != "" || file.present {
+			continue
+		}
+		if copied, err := b.copyFromSource(ctx, file.Item); err != nil {
+			return err
+		} else if copied {
+			b.placed.Add(1)
+		} else if err := downloads.add(logged{Item: file.Item}); err != nil {
 			return err
 		}
 	}
@@ -252,6 +259,25 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 		}
 	}
 	return nil
+}
+
+// copyFromSource copies a file that has changed only in time or mode. A hard link would change those in the older trees too.
+func (b *builder) copyFromSource(ctx context.Context, file manifest.Item) (copied bool, _ error) {
+	if b.source == nil {
+		return false, nil
+	}
+	original, err := b.source.at(file.Path)
+	if err != nil || !original.hasSize(file.Entry) {
+		return false, err
+	}
+	if sum, err := original.sum(ctx); err != nil || sum != file.Sum {
+		return false, ctx.Err() // one that can't be read is downloaded
+	}
+	here, err := b.work.at(file.Path)
+	if err != nil {
+		return false, err
+	}
+	return here.copyIfRight(ctx, original, file.Entry)
 }
 
 // offerOlderFiles lets new files be links to those that the tree had already. A

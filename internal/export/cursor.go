@@ -177,6 +177,49 @@ func (p *place) linkTo(file *place) error {
 	return p.failure("look at", unix.Fstatat(p.dirfd, p.name, &p.stat, unix.AT_SYMLINK_NOFOLLOW))
 }
 
+// copyIfRight fills an empty place with a copy of a file, if that has an entry's bytes.
+func (p *place) copyIfRight(ctx context.Context, file *place, want manifest.Entry) (copied bool, _ error) {
+	if err := p.copyFrom(ctx, file); err != nil {
+		return false, errors.Join(err, p.clear())
+	}
+	if sum, err := p.sum(ctx); err != nil || sum != want.Sum {
+		return false, errors.Join(err, p.clear())
+	}
+	return true, p.setModeAndTime(want)
+}
+
+// copyFrom fills an empty place with a file's bytes. The two share their blocks if the file system can do that.
+func (p *place) copyFrom(ctx context.Context, file *place) error {
+	from, err := file.open()
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := p.cursor.root.OpenFile(p.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	err = unix.Fstat(int(to.Fd()), &p.stat)
+	for err == nil && ctx.Err() == nil {
+		_, err = io.CopyN(to, from, 64<<20)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, ctx.Err(), to.Close())
+}
+
+func (p *place) setModeAndTime(file manifest.Entry) error {
+	mode := uint32(0o644)
+	if file.Exec {
+		mode = 0o755
+	}
+	if err := unix.Fchmodat(p.dirfd, p.name, mode, 0); err != nil {
+		return p.failure("set the mode of", err)
+	}
+	return p.setTime(file.Stamp)
+}
+
 func (p *place) setTime(stamp int64) error {
 	at := unix.NsecToTimespec(stamp * 1e9)
 	return p.failure("set the time of", unix.UtimesNanoAt(p.dirfd, p.name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW))

@@ -90,6 +90,7 @@ type Export struct {
 
 	state state
 	trees []tree // lowest first
+	sweep *sweep // nil if none is under way
 
 	placed atomic.Uint64 // paths, in this update
 	// settled, if set, is called once the tree in service may have changed.
@@ -195,7 +196,10 @@ func realPath(path string) (string, error) {
 }
 
 // Close lets another process open the export. The trees stay as they are.
-func (e *Export) Close() error { return errors.Join(e.reader.Close(), e.lock.Close()) }
+func (e *Export) Close() error {
+	e.stopSweep()
+	return errors.Join(e.reader.Close(), e.lock.Close())
+}
 
 // Progress describes the update under way.
 func (e *Export) Progress() string { return fmt.Sprintf("%d paths placed", e.placed.Load()) }
@@ -213,9 +217,9 @@ func (e *Export) Update(ctx context.Context) (Result, error) {
 
 // update also returns the session that it read, if it got one. It makes another
 // attempt after new orders, and after freeing space on a full disk.
-func (e *Export) update(ctx context.Context, ahead bool) (*session.Session, Result, error) {
+func (e *Export) update(ctx context.Context, following bool) (*session.Session, Result, error) {
 	for {
-		s, result, err := e.attempt(ctx, ahead)
+		s, result, err := e.attempt(ctx, following)
 		again := errors.Is(err, errNewOrders)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			again = e.makeRoom()
@@ -227,7 +231,7 @@ func (e *Export) update(ctx context.Context, ahead bool) (*session.Session, Resu
 	}
 }
 
-func (e *Export) attempt(ctx context.Context, ahead bool) (s *session.Session, result Result, err error) {
+func (e *Export) attempt(ctx context.Context, following bool) (s *session.Session, result Result, err error) {
 	if err := e.load(); err != nil {
 		return nil, result, err
 	}
@@ -237,12 +241,17 @@ func (e *Export) attempt(ctx context.Context, ahead bool) (s *session.Session, r
 	if err := e.comply(ctx, orders); err != nil {
 		return s, result, err
 	}
-	sweepErr := e.untilNewOrders(ctx, orders.Serial, e.sweepAdopted)
-	if errors.Is(sweepErr, errNewOrders) {
-		return s, result, sweepErr
-	}
+	e.startSweep()
+	defer func() {
+		if errors.Is(err, errNewOrders) {
+			return
+		}
+		err = errors.Join(err, e.untilNewOrders(ctx, orders.Serial, func(ctx context.Context) error {
+			return e.finishSweep(ctx, !following)
+		}))
+	}()
 	if err := cmp.Or(e.settle(), pinErr); err != nil {
-		return s, result, errors.Join(sweepErr, err)
+		return s, result, err
 	}
 	err = e.untilNewOrders(ctx, orders.Serial, func(ctx context.Context) error {
 		if err := e.advance(ctx, s); err != nil {
@@ -251,13 +260,13 @@ func (e *Export) attempt(ctx context.Context, ahead bool) (s *session.Session, r
 		if e.settled != nil {
 			e.settled()
 		}
-		return e.tidy(ctx, s, ahead)
+		return e.tidy(ctx, s, following)
 	})
 	result.Version = e.state.Served.Version
 	if !e.upToDate() {
 		result.Skipped = s.Root().Version
 	}
-	return s, result, errors.Join(sweepErr, err)
+	return s, result, err
 }
 
 func (e *Export) pin(ctx context.Context) (*session.Session, error) {
@@ -306,7 +315,7 @@ func (e *Export) advance(ctx context.Context, s *session.Session) error {
 	if err := e.settle(); err != nil {
 		return err
 	}
-	return e.finishAdoption(ctx, old)
+	return e.finishAdoption(old)
 }
 
 // tidy does what needn't come before a switch. With ahead it gets a tree ready, so

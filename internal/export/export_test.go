@@ -37,6 +37,7 @@ func TestRandomHistories(t *testing.T) {
 				promised := map[string]listing{}
 				until := map[string]time.Time{}
 				var leftOut []string
+				var before listing
 				for range 30 {
 					last := s.Head.Version
 					for range 1 + random.IntN(2) {
@@ -68,11 +69,12 @@ func TestRandomHistories(t *testing.T) {
 					}
 					if err == nil && result.Skipped == 0 {
 						if _, known := promised[s.current()]; !known {
-							s.wantTree(s.current(), s.published(leftOut...))
+							s.wantTree(s.current(), s.publishedAfter(before, leftOut))
 						} else if got, want := slices.Sorted(maps.Keys(onDisk(s.current()))), slices.Sorted(maps.Keys(s.published(leftOut...))); !slices.Equal(got, want) {
 							t.Fatalf("it kept a tree with %v for %v", got, want)
 						}
-						promised[s.current()] = onDisk(s.current())
+						before = onDisk(s.current())
+						promised[s.current()] = before
 					}
 					if len(s.trees()) > s.Trees {
 						t.Fatalf("there are %d trees", len(s.trees()))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/symlinks"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -95,11 +97,43 @@ func describe(e manifest.Entry) string {
 // published lists the head, less the paths that are left out and all beneath them.
 func (s *site) published(leftOut ...string) listing {
 	want := listing{}
+	for path, entry := range s.entries(leftOut) {
+		want[path] = describe(entry)
+	}
+	return want
+}
+
+// entries is what a new export of the head would hold.
+func (s *site) entries(leftOut []string) map[string]manifest.Entry {
+	all, links := map[string]manifest.Entry{}, symlinks.Set{}
 	for item, err := range s.Tree(s.Head).Walk(s.t.Context(), "") {
-		want[item.Path] = describe(must(item.Entry, err))
-		for _, path := range leftOut {
-			if manifest.Within(item.Path, path) {
-				delete(want, item.Path)
+		check(err)
+		if slices.ContainsFunc(leftOut, func(path string) bool { return manifest.Within(item.Path, path) }) {
+			continue
+		}
+		all[item.Path] = item.Entry
+		if item.Kind == manifest.Symlink {
+			links.Add(item.Path, item.Entry)
+		}
+	}
+	times := links.Times()
+	for path, entry := range all {
+		if entry.Kind == manifest.File {
+			entry.Stamp = max(entry.Stamp, times.At(path))
+			all[path] = entry
+		}
+	}
+	return all
+}
+
+// publishedAfter is published, except that a file may keep the later time that it had in the tree before.
+func (s *site) publishedAfter(before listing, leftOut []string) listing {
+	want := listing{}
+	for path, entry := range s.entries(leftOut) {
+		want[path] = describe(entry)
+		if info, err := os.Lstat(filepath.Join(s.current(), path)); err == nil && entry.Kind == manifest.File {
+			if entry.Stamp = max(entry.Stamp, info.ModTime().Unix()); describe(entry) == before[path] {
+				want[path] = before[path]
 			}
 		}
 	}

@@ -26,12 +26,13 @@ var compactAfter uint64 = 1000
 
 const (
 	mergedSuffix = ".merged"
+	linksSuffix  = ".links"
 	draftName    = "draft"
 )
 
 // A changeLog is a folder of numbered entries, from 1 up. Each is a gzip stream, for the
 // checksum, of what some paths now hold, in tree order and with every folder above them.
-// N.merged stands for all the entries up to N.
+// N.merged stands for all the entries up to N, and N.links lists the symlinks as of entry N.
 //
 // At about 50 bytes a path, 2 million take 100 MB.
 type changeLog struct{ dir string }
@@ -171,6 +172,9 @@ func (l changeLog) compact(seq uint64) error {
 	names, err := os.ReadDir(l.dir)
 	for _, name := range names {
 		number, isMerged := strings.CutSuffix(name.Name(), mergedSuffix)
+		if strings.HasSuffix(number, linksSuffix) {
+			continue
+		}
 		if n, _ := strconv.ParseUint(number, 10, 64); n < seq || (n == seq && !isMerged) {
 			err = errors.Join(err, os.Remove(filepath.Join(l.dir, name.Name())))
 		}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -14,10 +15,11 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/symlinks"
 )
 
-// plan brings the log to a session's version. That costs what has changed, while the
-// exclusions are the same and a server has the last version. Otherwise it compares everything.
+// plan brings the log to a session's version. That costs what has changed, while versions
+// rise, the exclusions are the same and a server has the last version. Otherwise it compares everything.
 func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	last := e.state.Head
 	next := last
@@ -26,7 +28,8 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	for _, pattern := range e.opts.Exclude {
 		next.Exclude = append(next.Exclude, []byte(pattern))
 	}
-	sameView := last.Seq > 0 && slices.EqualFunc(last.Exclude, next.Exclude, bytes.Equal) && len(e.state.Orders.Restore) == 0
+	sameView := last.Seq > 0 && next.Version >= last.Version &&
+		slices.EqualFunc(last.Exclude, next.Exclude, bytes.Equal) && len(e.state.Orders.Restore) == 0
 	if sameView && next.Version == last.Version {
 		return nil
 	}
@@ -49,10 +52,61 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 
 	next.Seq++
 	if sameView {
-		err := e.appendToLog(ctx, s, next, s.DiffStamps(ctx, last.Tree, next.Tree))
+		err := e.logDiff(ctx, s, next)
 		if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); !ok || incomplete.Refusals == 0 {
 			return err
 		}
+	}
+	return e.logComparison(ctx, s, next)
+}
+
+// logDiff logs what has been published since the head, and the files that this gives a later time.
+func (e *Export) logDiff(ctx context.Context, s *session.Session, next head) error {
+	last := e.state.Head
+	links, err := e.log.links(last.Links)
+	if err != nil {
+		return err
+	}
+	before := links.Times()
+	diff := s.DiffStamps(ctx, last.Tree, next.Tree)
+	changed, err := e.applyToLinks(links, diff)
+	if err != nil {
+		return err
+	}
+	if !changed {
+		return e.appendToLog(ctx, s, next, e.dated(diff, before, before))
+	}
+
+	next.Links = next.Seq
+	if err := e.log.saveLinks(links, next.Links, last.Links); err != nil {
+		return err
+	}
+	after := links.Times()
+	redated := newPathSet(e.log.dir)
+	defer redated.Close()
+	for _, target := range laterTargets(links, before, after) {
+		if err := e.addSubtree(ctx, s, redated, target); err != nil {
+			return err
+		}
+	}
+	changes := manifest.MergeChanges(diff, asChanges(redated.present), func(published, kept manifest.Change) manifest.Change {
+		kept.Old = kept.New
+		return cmp.Or(published, kept)
+	})
+	return e.appendToLog(ctx, s, next, e.dated(changes, before, after))
+}
+
+// logComparison logs every difference between the log and a version.
+func (e *Export) logComparison(ctx context.Context, s *session.Session, next head) error {
+	last := e.state.Head
+	version := s.DiffStamps(ctx, object.ID{}, next.Tree)
+	links := symlinks.Set{}
+	if _, err := e.applyToLinks(links, version); err != nil {
+		return err
+	}
+	next.Links = next.Seq
+	if err := e.log.saveLinks(links, next.Links, last.Links); err != nil {
+		return err
 	}
 	listing, err := e.log.net(0, last.Seq)
 	if err != nil {
@@ -60,7 +114,7 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	}
 	defer listing.Close()
 	next.Compared = next.Seq
-	return e.appendToLog(ctx, s, next, align(asChanges(listing.present), s.DiffStamps(ctx, object.ID{}, next.Tree)))
+	return e.appendToLog(ctx, s, next, align(asChanges(listing.present), e.dated(version, nil, links.Times())))
 }
 
 // appendToLog makes the entry that leads to a new head. A change's Old is as it was logged if the

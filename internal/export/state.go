@@ -47,6 +47,8 @@ type head struct {
 	Needed uint64 `json:"needed"`
 	// Compared is the last entry that came from comparing everything, and so may add files of any age.
 	Compared uint64 `json:"compared"`
+	// Links is the last entry that changed a symlink, or 0; see [changeLog.links].
+	Links uint64 `json:"links,omitempty"`
 }
 
 // served is the newest version that a tree is known to equal. That is above the

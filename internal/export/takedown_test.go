@@ -186,9 +186,9 @@ func TestATakedownDoesNotWaitForASilentServer(t *testing.T) {
 }
 
 // This is on the real clock, since a simulated one stands still while a file is read.
-func TestATakedownDoesNotWaitForASearchOfTheAdoptedFolder(t *testing.T) {
+func TestNothingWaitsForASearchOfTheAdoptedFolder(t *testing.T) {
 	s := newSite(t, testrepo.New(t))
-	s.Publish(files{"x": "bad", "y": "worse"})
+	s.Publish(files{"x": "bad", "y": "worse", "z": "old"})
 	s.oldCopy(files{"x": "bad", "y": "worse", "huge": ""})
 	s.SetAside = true
 	tree := s.update()
@@ -207,4 +207,7 @@ func TestATakedownDoesNotWaitForASearchOfTheAdoptedFolder(t *testing.T) {
 	awaitGone("x")
 	s.TakeDown("worse", false)
 	awaitGone("y")
+	s.Publish(files{"z": testrepo.Deleted})
+	tree = filepath.Join(s.Dir, currentName)
+	awaitGone("z")
 }

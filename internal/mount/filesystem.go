@@ -203,7 +203,7 @@ func (f *fileSystem) shown(n inode) (manifest.Entry, error) {
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	n.Stamp = max(n.Stamp, times.at(n.path))
+	n.Stamp = max(n.Stamp, times.At(n.path))
 	return n.Entry, nil
 }
 

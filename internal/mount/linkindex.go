@@ -13,32 +13,32 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/symlinks"
 )
 
-// timedVersions is how many versions' [linkTimes] are kept, at about 25 bytes a symlink each.
+// timedVersions is how many versions' [symlinks.Times] are kept, at about 25 bytes a symlink each.
 const timedVersions = 64
 
 // linkIndex knows each version's symlinks, so that a file's time can be no earlier than
-// that of any symlink that leads to it. rsync goes by size and time, and the files of a
-// publish share a time: after current is repointed from r1 to r2, it would keep r1's VERSION.
+// that of any symlink that leads to it.
 //
 // The kernel follows symlinks itself, so the mount can't tell which were on a path's way,
 // as HTTP can. It reads all of one version's folders instead, and from then on the diffs.
 type linkIndex struct {
-	byTree *lru.Cache[object.ID, linkTimes]
+	byTree *lru.Cache[object.ID, symlinks.Times]
 
 	mu    sync.Mutex
-	tree  object.ID // the last that was read
-	links symlinks  // of that tree
-	times linkTimes // of those links
+	tree  object.ID      // the last that was read
+	links symlinks.Set   // of that tree
+	times symlinks.Times // of those links
 }
 
 func newLinkIndex() *linkIndex {
-	byTree, _ := lru.New[object.ID, linkTimes](timedVersions) // fails only for a size below 1
-	return &linkIndex{byTree: byTree, links: symlinks{}}
+	byTree, _ := lru.New[object.ID, symlinks.Times](timedVersions) // fails only for a size below 1
+	return &linkIndex{byTree: byTree, links: symlinks.Set{}}
 }
 
-func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (linkTimes, error) {
+func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (symlinks.Times, error) {
 	tree := s.Root().Tree
 	if times, ok := x.byTree.Get(tree); ok {
 		return times, nil
@@ -60,13 +60,13 @@ func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (linkTimes,
 // A failure changes nothing.
 func (x *linkIndex) read(ctx context.Context, s *session.Session, base object.ID) error {
 	var removed []string
-	added := symlinks{}
+	added := symlinks.Set{}
 	for change, err := range s.DiffTrees(ctx, base, s.Root().Tree) {
 		switch {
 		case err != nil:
 			return err
 		case change.New.Kind == manifest.Symlink:
-			added[change.Path] = newSymlink(change.New)
+			added.Add(change.Path, change.New)
 		case change.Old.Kind == manifest.Symlink:
 			removed = append(removed, change.Path)
 		}
@@ -82,6 +82,6 @@ func (x *linkIndex) read(ctx context.Context, s *session.Session, base object.ID
 		delete(x.links, path)
 	}
 	maps.Copy(x.links, added)
-	x.times = x.links.times()
+	x.times = x.links.Times()
 	return nil
 }

@@ -15,7 +15,6 @@ State: fixed
 **Cause** Only the download and the pause listened for orders, and the pause took those that it found at its start as obeyed.
 
 **Fix** The search and the wait listen too, and new orders outrank any failure. With no file withheld, as after a rotation that drops the only order, `adopted` isn't read at all.
+The search runs beside the updates, so new versions don't wait for it either. A single run of the command switches first, and ends when the search has.
 
-**Test** `TestATakedownDoesNotWaitForASearchOfTheAdoptedFolder`, `TestATakedownDuringAFailedUpdateDoesNotWaitForTheRetry` and `TestATakedownDoesNotWaitForASilentServer`, seen to fail without the fix.
-
-**What is left** New versions wait for the search, since an order gives no size by which to skip files.
+**Test** `TestNothingWaitsForASearchOfTheAdoptedFolder`, `TestATakedownDuringAFailedUpdateDoesNotWaitForTheRetry` and `TestATakedownDoesNotWaitForASilentServer`, seen to fail without the fix.

@@ -1,4 +1,9 @@
-package mount
+// Package symlinks dates files for readers that follow symlinks by themselves, as the kernel does.
+//
+// rsync and web servers go by size and time, and the files of a publish share a time: after
+// current is repointed from r1 to r2, a client would keep r1's VERSION. So a file's time must
+// be no earlier than that of any symlink that leads to it.
+package symlinks
 
 import (
 	"cmp"
@@ -17,15 +22,35 @@ type symlink struct {
 	stamp  int64
 }
 
-// newSymlink copies the target, which may share its memory with a whole manifest node.
-func newSymlink(e manifest.Entry) symlink { return symlink{strings.Clone(e.Target), e.Stamp} }
+// A Set has all the symlinks of a tree, by path.
+type Set map[string]symlink
 
-// symlinks are all those of a tree, by path.
-type symlinks map[string]symlink
+// Add puts a symlink in the set. It copies the strings, which may share their memory with a whole manifest node.
+func (links Set) Add(path string, link manifest.Entry) {
+	links[strings.Clone(path)] = symlink{strings.Clone(link.Target), link.Stamp}
+}
+
+// All yields the symlinks in no order.
+func (links Set) All(yield func(manifest.Item) bool) {
+	for path, link := range links {
+		if !yield(manifest.Item{Path: path, Entry: manifest.Entry{Kind: manifest.Symlink, Target: link.target, Stamp: link.stamp}}) {
+			return
+		}
+	}
+}
+
+// Targets yields the real path that each symlink leads to, whether or not anything is there.
+func (links Set) Targets(yield func(string) bool) {
+	for path := range links {
+		if link, ok := links.resolve(path); ok && !yield(link.target) {
+			return
+		}
+	}
+}
 
 // resolve returns the real path that a path leads to, with the latest stamp of the symlinks
 // on its way. It fails for one that loops or leaves the tree.
-func (links symlinks) resolve(path string) (found symlink, ok bool) {
+func (links Set) resolve(path string) (found symlink, ok bool) {
 	for followed := 0; path != ""; {
 		var name string
 		name, path, _ = strings.Cut(path, "/")
@@ -52,13 +77,13 @@ func (links symlinks) resolve(path string) (found symlink, ok bool) {
 
 func parent(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
 
-// linkTimes holds the latest stamp of the symlinks that lead to each path, by the path's hash.
-type linkTimes map[uint64]int64
+// Times holds the latest stamp of the symlinks that lead to each path, by the path's hash.
+type Times map[uint64]int64
 
 var pathSeed = maphash.MakeSeed()
 
-// times passes each symlink's stamp to its target, and on through the symlinks beneath that.
-func (links symlinks) times() linkTimes {
+// Times passes each symlink's stamp to its target, and on through the symlinks beneath that.
+func (links Set) Times() Times {
 	type resolved struct {
 		path string
 		symlink
@@ -72,7 +97,7 @@ func (links symlinks) times() linkTimes {
 	slices.SortFunc(byPath, func(a, b resolved) int { return strings.Compare(a.path, b.path) })
 	latestFirst := slices.SortedFunc(slices.Values(byPath), func(a, b resolved) int { return cmp.Compare(b.stamp, a.stamp) })
 
-	times := linkTimes{}
+	times := Times{}
 	for _, link := range latestFirst {
 		for targets := []string{link.target}; len(targets) > 0; targets = targets[1:] {
 			key := maphash.String(pathSeed, targets[0])
@@ -90,8 +115,8 @@ func (links symlinks) times() linkTimes {
 	return times
 }
 
-// at returns the latest stamp of the symlinks that lead to a path or to a folder above it.
-func (t linkTimes) at(path string) int64 {
+// At returns the latest stamp of the symlinks that lead to a path or to a folder above it.
+func (t Times) At(path string) int64 {
 	stamp := t[maphash.String(pathSeed, "")]
 	for ; path != ""; path = parent(path) {
 		stamp = max(stamp, t[maphash.String(pathSeed, path)])
