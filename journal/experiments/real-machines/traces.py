@@ -1,25 +1,39 @@
-import glob,re,collections,os,sys
-info={}
-for l in open('mirrors.txt'):
-    u,m,_,k,r=l.split(); info[u[7:]]=(int(m),k,r)
-class X: pass
-X_=collections.defaultdict(dict) # version -> mirror -> X
-plans=collections.defaultdict(list)
-for p in glob.glob('node*/*.trace'):
-    name=p.replace('/',':')[:-6]; x=None; plan=None; ended=None
-    for l in open(p):
-        w=l.split()
-        if len(w)<3: continue
-        t=int(w[0])
-        if w[1]=='P': plan=l.split(' ',2)[2].strip(); plans[name].append((t,plan))
-        elif w[1]=='T':
-            v=int(w[2])
-            if name not in X_[v]:
-                x=X_[v][name]=X(); x.T=t; x.O={}; x.R=[]; x.plan=plan; x.level=int(plan[1:].split('.')[0]) if plan else -1; x.S=x.F=None; x.name=name
-        elif x is None: continue
-        elif w[1]=='O' and len(w)==7: x.O[w[2]]=(t,int(w[3]),w[4],int(w[5]),int(w[6]))
-        elif w[1]=='R' and len(w)==10: x.R.append((t,w[2],w[3],*map(int,w[4:])))
-        elif w[1]=='F': x.F=t
-        elif w[1]=='S': x.S=t
-def q(a,p): a=sorted(a); return a[min(len(a)-1,int(p*len(a)))] if a else None
-t0={v:min(x.T for x in X_[v].values()) for v in X_}
+"""Loads the traces that add-trace.py has servers write, from HOST/PORT.trace in the current folder."""
+import collections, glob
+from types import SimpleNamespace as NS
+
+info = {u[7:]: NS(mbit=int(m), kind=k, region=r) for u, m, _, k, r in map(str.split, open("mirrors.txt"))}
+runs = collections.defaultdict(dict)  # version -> mirror -> its transfer
+lines = collections.defaultdict(lambda: collections.defaultdict(list))  # server -> letter -> (time, words...)
+for path in glob.glob("*/*.trace"):
+    name, x, plan = path.replace("/", ":")[:-6], None, None
+    for line in open(path):
+        w = line.split()
+        if len(w) < 3 or not w[0].isdigit():
+            continue
+        t, letter, w = int(w[0]), w[1], w[2:]
+        lines[name][letter].append((t, *w))
+        if letter == "P":
+            plan = " ".join(w)
+        elif letter == "T" and name not in runs[int(w[0])]:
+            level = int(plan[1:].split(".")[0]) if plan else -1
+            x = runs[int(w[0])][name] = NS(name=name, T=t, rate=int(w[1]), O={}, R=[], F=None, S=None, plan=plan, level=level, **vars(info[name]))
+        elif x and letter == "O" and len(w) == 5:
+            x.O[w[0]] = NS(t=t, kB=int(w[1]), source=w[2], part=int(w[3]), asked=t - int(w[4]) if int(w[4]) >= 0 else None)
+        elif x and letter == "R" and len(w) == 11:
+            count, part, age, replied, outcome, passed, dialled, kB, wait = map(int, w[2:])
+            x.R.append(NS(t=t, began=t - age, source=w[0], id=w[1], count=count, part=part, replied=replied, outcome=outcome, passed=passed, dialled=dialled, kB=kB, wait=wait))
+        elif x and letter in "FS":
+            setattr(x, letter, t)
+
+offered = collections.defaultdict(dict)  # version -> origin node -> time
+for name in lines:
+    if name not in info:
+        for t, v in lines[name]["W"]:
+            offered[int(v)].setdefault(name, t)
+start = {v: min(offered[v].values()) for v in runs if offered[v]}
+
+
+def q(values, p):
+    values = sorted(values)
+    return values[min(len(values) - 1, int(p * len(values)))] if values else None
