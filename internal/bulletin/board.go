@@ -3,7 +3,7 @@
 //
 // Everything on a Board has been verified against its chain, and is replaced
 // only by something newer, or when a key list voids it. Posting a root waits for no disk, so that it crosses
-// a relay at once; only key lists and takedowns are durable on return, and Run saves the rest.
+// a relay at once; only key lists are durable on return, and Run saves the rest.
 //
 // A root is announced with the manifest nodes that are new in it, as a patch
 // against those that they replace. It is made once, and relays pass it on
@@ -87,10 +87,12 @@ type Board struct {
 	nodeSets nodeSetCache
 	saved    checkpointLog
 
-	withdrawing sync.Mutex
-	withdrawn   uint64 // the serial of the orders that the store has
+	showing sync.Mutex // orders reach the store and the state in one sequence
+
+	withdrawing sync.Mutex // held while orders are saved
+	withdrawn   uint64     // the serial of the orders that the store has
 	transfers   map[*transfer]struct{}
-	onTakedown  atomic.Pointer[func()]
+	onTakedown  atomic.Pointer[takedownHooks]
 
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}

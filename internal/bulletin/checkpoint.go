@@ -11,7 +11,7 @@ import (
 )
 
 // AdoptCheckpoint keeps a checkpoint if it is the latest so far. Its takedowns come into force
-// first. It waits for no disk, unless they are new. One under a retired key is ignored.
+// first. It waits for no disk. One under a retired key is ignored.
 //
 // If the Board's own did not lead to it, that becomes [State.Displaced], as it may be the only
 // record of a revocation.

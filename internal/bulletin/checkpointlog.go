@@ -82,6 +82,7 @@ func (l *checkpointLog) write(b *Board, merge bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := b.State()
+	_ = b.SaveTakedowns() // the checkpoint's orders go first; Erase reports a failure
 	if s.Displaced != l.displaced {
 		if err := b.store.SetMeta(displacedKey, s.Displaced.Encode(0)); err != nil {
 			return err

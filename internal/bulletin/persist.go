@@ -104,7 +104,7 @@ func (b *Board) loadMirrors(note []byte) error {
 	return err
 }
 
-// Save makes the key lists and the newest root, heartbeat, mirror list and checkpoint durable.
+// Save makes the key lists, the takedowns and the newest root, heartbeat, mirror list and checkpoint durable.
 func (b *Board) Save() error {
 	s := b.State()
 	if err := b.saveCheckpoint(); err != nil {
@@ -139,11 +139,12 @@ func (b *Board) saveIfChanged(key string, note []byte) error {
 	return nil
 }
 
-// Run saves the Board now and then, at each new mirror list or checkpoint, and when ctx ends, which is when it returns.
+// Run saves the Board now and then, at each new takedown, mirror list or checkpoint, and when ctx ends, which is when it returns.
 // Only that last save's failure is reported: losing one costs only time.
 func (b *Board) Run(ctx context.Context) error {
 	var beside sync.WaitGroup
 	defer beside.Wait()
+	beside.Go(func() { b.keepTakedownsSaved(ctx) })
 	beside.Go(func() { b.saveCheckpoints(ctx) })
 	for {
 		saved := b.State().MirrorsAt()

@@ -28,36 +28,47 @@ func (b *Board) loadTakedowns() error {
 	if err != nil {
 		return fmt.Errorf("saved takedowns: %w", err)
 	}
-	b.show(saved)
+	b.ShowTakedowns(saved)
 	return nil
 }
 
-// PostTakedowns verifies the orders and, if they are the newest so far, adopts them.
+// PostTakedowns verifies the orders, and shows them.
 func (b *Board) PostTakedowns(note []byte) error {
 	orders, err := b.Chain().OpenTakedowns(note)
 	if err != nil {
 		return err
 	}
-	return b.AdoptTakedowns(orders)
+	b.ShowTakedowns(orders)
+	return nil
 }
 
-// AdoptTakedowns puts trusted orders into force, durably, unless the Board has later ones.
+// ShowTakedowns puts trusted orders into force, unless the Board has later ones. It waits for no
+// disk, so whoever listens for orders is free to hear the next. [Board.Run] saves them at once.
+func (b *Board) ShowTakedowns(orders trust.SignedTakedowns) {
+	if !b.replaceTakedowns(orders) {
+		return
+	}
+	if hooks := b.onTakedown.Load(); hooks != nil {
+		hooks.shown()
+	}
+}
+
+// AdoptTakedowns is ShowTakedowns, but waits until new orders are durable.
 func (b *Board) AdoptTakedowns(orders trust.SignedTakedowns) error {
 	if orders.Serial <= b.State().Takedowns.Serial {
 		return nil
 	}
-	b.show(orders)
-	defer b.tellServer(orders.Serial)
-	return b.withdraw()
+	b.ShowTakedowns(orders)
+	return b.SaveTakedowns()
 }
 
-// show puts later orders in the state. The store withholds their chunks first,
-// since a cache keeps whatever comes from a server that shows their serial.
-func (b *Board) show(orders trust.SignedTakedowns) {
-	b.withdrawing.Lock()
-	defer b.withdrawing.Unlock()
+// replaceTakedowns puts the orders in the state, and reports whether they are later than those there. The store
+// withholds their chunks first, since a cache keeps whatever comes from a server that shows their serial.
+func (b *Board) replaceTakedowns(orders trust.SignedTakedowns) bool {
+	b.showing.Lock()
+	defer b.showing.Unlock()
 	if orders.Serial <= b.State().Takedowns.Serial {
-		return
+		return false
 	}
 	b.store.Withhold(orders.Takedowns)
 	b.update(func(s *State) bool {
@@ -65,10 +76,11 @@ func (b *Board) show(orders trust.SignedTakedowns) {
 		s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool { return orders.CoversPatch(p.Version) })
 		return true
 	})
+	return true
 }
 
-// withdraw saves the orders, and has the store follow them.
-func (b *Board) withdraw() error {
+// SaveTakedowns saves the orders, and has the store follow them.
+func (b *Board) SaveTakedowns() error {
 	b.withdrawing.Lock()
 	defer b.withdrawing.Unlock()
 	orders := b.State().Takedowns
@@ -80,6 +92,15 @@ func (b *Board) withdraw() error {
 	}
 	b.withdrawn = orders.Serial
 	return nil
+}
+
+// keepTakedownsSaved saves each new note, even while an earlier one is being erased, until ctx ends.
+func (b *Board) keepTakedownsSaved(ctx context.Context) {
+	for ctx.Err() == nil {
+		serial := b.State().Takedowns.Serial
+		_ = b.SaveTakedowns() // Erase tries again, and reports it
+		_, _ = b.Wait(ctx, func(s *State) bool { return s.Takedowns.Serial > serial })
+	}
 }
 
 // FetchTakedowns posts a server's orders, with any key lists that they need.
@@ -111,15 +132,11 @@ func (b *Board) CatchUpTakedowns(ctx context.Context, serial uint64, source *wir
 	return err
 }
 
-// OnTakedown has the Board call forget when it adopts new orders, and again once it has erased what they name.
-// A server then drops whatever of that it has in memory, or on its way to a client.
-func (b *Board) OnTakedown(forget func()) { b.onTakedown.Store(&forget) }
+type takedownHooks struct{ shown, erased func() }
 
-func (b *Board) tellServer(serial uint64) {
-	if forget := b.onTakedown.Load(); forget != nil && serial > b.State().Erased {
-		(*forget)()
-	}
-}
+// OnTakedown has the Board call shown when new orders come into force, and erased once it has erased what they name.
+// A server then drops whatever of that it has in memory, or on its way to a client. shown must wait for no disk.
+func (b *Board) OnTakedown(shown, erased func()) { b.onTakedown.Store(&takedownHooks{shown, erased}) }
 
 // Erase takes the bytes that the orders name off the disk, and then raises
 // [State.Erased]. sweepPatches shreds the patches that they cover.
@@ -128,10 +145,12 @@ func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
 	if serial == 0 {
 		return nil
 	}
-	if err := errors.Join(b.withdraw(), b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
+	if err := errors.Join(b.SaveTakedowns(), b.stopOlderTransfers(ctx), sweepPatches(), b.store.Erase(ctx)); err != nil {
 		return fmt.Errorf("erase what was taken down: %w", err)
 	}
-	b.tellServer(serial)
+	if hooks := b.onTakedown.Load(); hooks != nil && serial > b.State().Erased {
+		hooks.erased()
+	}
 	b.update(func(s *State) bool {
 		raised := serial > s.Erased
 		s.Erased = max(s.Erased, serial)

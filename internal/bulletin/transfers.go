@@ -16,7 +16,7 @@ type transfer struct {
 // BeginTransfer returns the context for such work, which must skip what the store has withdrawn.
 // [Board.Erase] cancels it when a later order comes, and waits for end before it erases anything.
 func (b *Board) BeginTransfer(ctx context.Context) (_ context.Context, end func()) {
-	_ = b.withdraw() // if that fails, Erase reports it, and cancels this transfer once it has succeeded
+	_ = b.SaveTakedowns() // if that fails, Erase reports it, and cancels this transfer once it has succeeded
 	ctx, cancel := context.WithCancel(ctx)
 	b.withdrawing.Lock()
 	defer b.withdrawing.Unlock()

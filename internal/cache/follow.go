@@ -69,7 +69,7 @@ func (c *Cache) obey(ctx context.Context) {
 	_ = c.board.FetchKeyLists(ctx, chain.Seq(), func(_ context.Context, seq uint64) ([]byte, error) { return chain.Note(seq), nil })
 	if serial > c.board.State().Takedowns.Serial {
 		orders, _ := trust.ParseTakedowns(c.reader.SavedTakedowns()) // the reader has verified it
-		_ = c.board.AdoptTakedowns(orders)
+		c.board.ShowTakedowns(orders)
 	}
 }
 

@@ -52,8 +52,8 @@ type objects struct {
 
 	// writing is held for each change to the folder, and taken before mu. Reads don't wait for it.
 	writing sync.Mutex
-	// stale says that the folder's files have been forgotten. It is under writing.
-	stale bool
+	// folderGeneration is that of the folder's files. It is under writing.
+	folderGeneration uint64
 
 	mu          sync.Mutex
 	policy      *policy
@@ -277,7 +277,7 @@ func (o *objects) save(e *entry, record object.Record, generation uint64) (saved
 	if generation != o.currentGeneration() || o.has(e.id, false) {
 		return true
 	}
-	if err := o.write(e, data); err != nil {
+	if err := o.write(e, data, generation); err != nil {
 		o.failure.Store(&err)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // of inodes, or a quota
 			o.evict(e.cost)
@@ -287,12 +287,14 @@ func (o *objects) save(e *entry, record object.Record, generation uint64) (saved
 	o.failure.Store(nil)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.policy.add(e, false)
+	if generation == o.generation { // otherwise its file is erased with the rest
+		o.policy.add(e, false)
+	}
 	return true
 }
 
-func (o *objects) write(e *entry, data []byte) error {
-	if err := o.setAside(); err != nil {
+func (o *objects) write(e *entry, data []byte, generation uint64) error {
+	if err := o.setAside(generation); err != nil {
 		return err
 	}
 	if !o.makeRoom(e.cost) {
@@ -334,21 +336,19 @@ func (o *objects) yieldRoom() {
 	o.makeRoom(0)
 }
 
-// forget makes every object absent at once. The files stay until erase.
+// forget makes every object absent at once, with no wait for the disk. The files stay until erase.
 func (o *objects) forget() {
-	o.writing.Lock()
-	defer o.writing.Unlock()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.generation++
-	o.stale = true
 	o.policy = newPolicy()
 	o.unsaved.Purge()
 }
 
-// setAside moves any forgotten files out of the way, since deleting them may take minutes. The caller holds writing.
-func (o *objects) setAside() error {
-	if !o.stale {
+// setAside moves the files of earlier generations out of the way, since deleting them may take minutes.
+// The caller holds writing.
+func (o *objects) setAside(generation uint64) error {
+	if o.folderGeneration == generation {
 		return nil
 	}
 	if err := os.Rename(o.dir, o.dir+forgottenSuffix+rand.Text()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -357,14 +357,14 @@ func (o *objects) setAside() error {
 	if err := os.Mkdir(o.dir, 0o700); err != nil {
 		return err
 	}
-	o.stale = false
+	o.folderGeneration = generation
 	return nil
 }
 
 // erase durably deletes the files that were forgotten.
 func (o *objects) erase() error {
 	o.writing.Lock()
-	err := o.setAside()
+	err := o.setAside(o.currentGeneration())
 	o.writing.Unlock()
 	parent := filepath.Dir(o.dir)
 	return errors.Join(eachFile(parent, func(file fs.DirEntry) error {

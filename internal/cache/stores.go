@@ -154,12 +154,13 @@ func (*documents) Withdraw([]trust.Order) error { return nil }
 // Erase deletes what Withhold forgot, and then notes that it has.
 func (d *documents) Erase(context.Context) error {
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	forgotten := d.forgotten
+	d.mu.Unlock() // the next order must not wait for this one's erasure
 	if err := d.objects.erase(); err != nil {
 		return err
 	}
-	if erased, _ := d.Meta(erasedKey); bytes.Equal(erased, d.forgotten) {
+	if erased, _ := d.Meta(erasedKey); bytes.Equal(erased, forgotten) {
 		return nil
 	}
-	return d.SetMeta(erasedKey, d.forgotten)
+	return d.SetMeta(erasedKey, forgotten)
 }

@@ -49,7 +49,7 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 	}
 	defer closeLog()
 	defer s.copies.Clear()
-	s.Board.OnTakedown(s.forgetTakenDown)
+	s.Board.OnTakedown(s.withholdTakenDown, s.forgetTakenDown)
 	return s.port.Serve(ctx, ln, s, func() time.Duration {
 		s.stop()
 		return time.Duration(s.drain.Load())

@@ -59,7 +59,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	st.DiskBytes = uint64(stats.DiskBytes)
 	if stats.Full && !st.DiskFull { // otherwise the node has said so
 		st.DiskFull = true
-		st.Problems = append(st.Problems, "The disk is full, or its limit is reached. The versions that are held are still served.")
+		st.Problems = append(st.Problems, "The disk is full, or the disk limit is reached. The versions that are held are still served.")
 	}
 	st.SentBytes = s.Sent()
 	if problem := s.LinkProblem(); problem != "" {

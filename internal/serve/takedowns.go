@@ -110,7 +110,14 @@ func (s *Server) beginObject(w *reply, id object.ID) error {
 	return s.checkObject(id)
 }
 
-// forgetTakenDown cuts off the responses that a new order forbids, and empties the caches.
+// withholdTakenDown cuts off the responses that a new order forbids, and empties the caches. It waits for no disk.
+func (s *Server) withholdTakenDown() {
+	s.port.CutForbidden()
+	s.cache.clear()
+	go s.copies.Clear()
+}
+
+// forgetTakenDown is withholdTakenDown, but waits until the plain copies have left the disk.
 func (s *Server) forgetTakenDown() {
 	s.port.CutForbidden()
 	s.cache.clear()

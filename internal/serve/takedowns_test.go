@@ -24,7 +24,7 @@ func (s *site) order(order trust.Order) {
 	order.Reason = "bad"
 	order.Stamp = s.head.Stamp
 	signed := must(s.signer.SignTakedowns(trust.Takedowns{Repository: "harborline", Serial: trust.TakedownSerial(1, 1), Orders: []trust.Order{order}}))
-	check(s.board.PostTakedowns(signed.Note))
+	check(s.board.AdoptTakedowns(signed))
 }
 
 // givenBy returns the routes of the batch protocol that give an object.

@@ -175,9 +175,14 @@ func (wh *withholder) Contained(file object.ID) bool {
 }
 
 // withhold hides the orders' files from readers, whether or not the disk takes the orders.
-func (wh *withholder) withhold(orders withdrawals) {
+// It ignores those with a lower serial than the last.
+func (wh *withholder) withhold(serial uint64, orders withdrawals) {
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()
+	if serial < wh.entries.remnants.serial {
+		return
+	}
+	wh.entries.remnants.serial = serial
 	wh.entries.remnants.orders = orders
 	wh.entries.remnants.invalidate()
 }

@@ -78,6 +78,18 @@ func TestChunksAreWithheldBeforeTheOrderIsSaved(t *testing.T) {
 	}
 }
 
+func TestSavingAnEarlierOrderLeavesALaterOneWithheld(t *testing.T) {
+	t.Parallel()
+	earlier, later := noise(7, 3000), noise(8, 300_000)
+	s := open(t, onePack())
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"earlier": earlier, "later": later}))
+	orders := []trust.Order{orderAgainst(t, earlier), orderAgainst(t, later)}
+	s.Withhold(trust.Takedowns{Serial: 2, Orders: orders})
+	check(t, s.Withdraw(orders[:1]))
+	wantPending(t, s, piecesOf(t, later)...)
+}
+
 // A mirror's patch has rebuilt chunks ahead of their list.
 func TestChunksWithoutTheirListArePendingUntilTheTransferEnds(t *testing.T) {
 	t.Parallel()

@@ -27,6 +27,7 @@ type remnants struct {
 
 	// The rest is under [entryTable.mu].
 	orders  withdrawals        // the last that were given, even if they couldn't be saved
+	serial  uint64             // of those, or 0 if it is unknown
 	watched map[object.ID]bool // the entries that the last search read
 	changes int
 	// unlisted has the files of which the last search missed a chunk list.

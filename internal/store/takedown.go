@@ -91,7 +91,9 @@ func (w withdrawals) covers(ref manifest.Ref) bool {
 }
 
 // Withhold hides the orders' chunks from readers, with no write to the disk.
-func (er *eraser) Withhold(t trust.Takedowns) { er.withholder.withhold(withdrawalsOf(t.Orders)) }
+func (er *eraser) Withhold(t trust.Takedowns) {
+	er.withholder.withhold(t.Serial, withdrawalsOf(t.Orders))
+}
 
 // Withdraw durably takes the orders' files out of every tree. Their bytes stay in the
 // packs until [Store.Erase].
@@ -100,7 +102,7 @@ func (er *eraser) Withhold(t trust.Takedowns) { er.withholder.withhold(withdrawa
 // versions that list its file are [Store.Incomplete] until that has been put again.
 func (er *eraser) Withdraw(orders []trust.Order) error {
 	next := withdrawalsOf(orders)
-	er.withholder.withhold(next)
+	er.withholder.withhold(0, next) // unless Withhold has been given these, or later ones
 	if maps.EqualFunc(er.entries.withdrawals(), next, withdrawal.equal) {
 		return nil
 	}

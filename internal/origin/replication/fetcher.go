@@ -43,6 +43,7 @@ func (f *Fetcher) tree(ctx context.Context, tree object.ID, pool *fetch.Pool, wa
 	// The others may lack a file because it has been taken down. A node that is
 	// behind meets the entries that name a file before the one that withdraws it.
 	if Refusals(err) > 0 && f.updateTakedowns(ctx, f.Board.State().Takedowns.Serial+1) {
+		_ = f.Board.SaveTakedowns() // or the sync fails again
 		return transfer.Sync(ctx, f.Store, pool, tree, transfer.SyncOptions{Wait: wait})
 	}
 	return err
@@ -67,6 +68,7 @@ func (f *Fetcher) RequireTakedowns(ctx context.Context, serial uint64) error {
 	if f.Board.State().Takedowns.Serial < serial {
 		return fail.As(fail.ErrUnavailable, "no other member gave the takedown orders")
 	}
+	_ = f.Board.SaveTakedowns() // the erasure tries again, and reports it
 	return nil
 }
 

@@ -19,6 +19,6 @@ func (r *Repo) postOrders(orders []trust.Order, mirrors []*Server) {
 	r.takedowns++
 	signed := Must(r.Signer.SignTakedowns(trust.Takedowns{Repository: name, Serial: trust.TakedownSerial(r.keys.Seq, r.takedowns), Orders: orders}))
 	for _, s := range append(mirrors, r.Origin) {
-		check(s.board.PostTakedowns(signed.Note))
+		check(s.board.AdoptTakedowns(signed))
 	}
 }
