@@ -15,7 +15,7 @@ func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
 				a := newArchive(t)
 				a.sh("tar --no-same-owner -xzf %s", must(filepath.Abs("testdata/releases/"+release+".tar.gz")))
 				a.pointAtOrigin()
-				flags := ""
+				flags := "--without silent-mirrors" // the log has the key of one, which is stopped
 				if from == "mirror" {
 					a.sh("rm -r origin; rm -f admin.key.* root.key.*")
 					a.serve("slipway mirror --config mirror.toml --repo here.toml --listen %s", a.mirrorAddr)

@@ -27,6 +27,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/serve"
@@ -37,6 +38,7 @@ import (
 
 // Mirror is one mirror with its store open. Call either Serve or SyncOnce, and then Close.
 type Mirror struct {
+	name    string // of its key, if it has one
 	config  Config
 	log     *slog.Logger
 	store   *store.Store
@@ -85,6 +87,11 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		m.sources.fix(c.Source)
 	}
 	if c.Key != "" && !c.Once {
+		key, err := credential.Load(c.Key)
+		if err != nil {
+			return nil, err
+		}
+		m.name = key.Name
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
 			return nil, err
@@ -238,6 +245,7 @@ func (m *Mirror) offer() (uint64, error) {
 func (n node) Status() wire.Status {
 	status := n.health.status()
 	status.Role = "mirror"
+	status.Name = n.name
 	status.FetchedBytes = n.sources.pool.Received()
 	for _, source := range n.sources.ranked() {
 		status.Sources = append(status.Sources, source.String())

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -259,7 +260,9 @@ func TestARecoveryRevivesNoKeyAndWidensNone(t *testing.T) {
 		restore := backUp(t, node)
 		time.Sleep(20 * time.Second)
 		restore()
-		testrepo.Must(recoveryOf(c, node).Run(ctx))
+		recovery := recoveryOf(c, node)
+		recovery.Without = append(recovery.Without, plan.SilentMirrors) // no mirror ever ran
+		testrepo.Must(recovery.Run(ctx))
 		setClocks(c, -year)
 		node.Start()
 		wantRefusal(t, errorOf(short.Begin(ctx)), "has expired")

@@ -154,6 +154,7 @@ func TestRecoveryOfAnOldBackupFindsTodaysMembers(t *testing.T) {
 
 		recovery := recoveryOf(c, first)
 		recovery.Mirrors = []string{mirror.url}
+		recovery.Without = append(recovery.Without, plan.SilentMirrors) // the stand-in doesn't say whose key it has
 		_, err := recovery.Run(t.Context())
 		wantRefusal(t, err, "still has a quorum")
 
@@ -161,7 +162,7 @@ func TestRecoveryOfAnOldBackupFindsTodaysMembers(t *testing.T) {
 		survivor.Reboot()
 		survivor.Start()
 		recovery.Mirrors = []string{survivor.URL}
-		recovery.Without = []string{c.Nodes[1].Address}
+		recovery.Without = append(recovery.Without, c.Nodes[1].Address)
 		done, err := recovery.Run(t.Context())
 		if err != nil || done.From != 3 || !slices.Equal(done.Compared, []string{survivor.Address}) || !slices.Equal(done.Unheard, []string{c.Nodes[1].Address}) {
 			t.Fatalf("%+v, %v", done, err)
@@ -183,7 +184,9 @@ func TestARevokedKeyStaysRevokedThroughARecovery(t *testing.T) {
 		restore := backUp(t, node)
 		check(t, c.Admin.Revoke(ctx, "leaked"))
 		restore()
-		_, err := recoveryOf(c, node).Run(ctx)
+		recovery := recoveryOf(c, node)
+		recovery.Without = append(recovery.Without, plan.SilentMirrors) // no mirror ever ran
+		_, err := recovery.Run(ctx)
 		check(t, err)
 		node.Start()
 		_, err = c.Client(leaked).Begin(ctx)

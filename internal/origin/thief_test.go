@@ -87,11 +87,13 @@ func TestARecoveryNamesACutOffVersionOfAnUnlistedMirror(t *testing.T) {
 		node.Stop()
 
 		recovery := recoveryOf(c, node)
+		recovery.Without = append(recovery.Without, plan.SilentMirrors) // the mirror has a key and no URL
 		_, err := recovery.Run(ctx)
 		wantRefusal(t, err, "--without "+plan.AcknowledgedVersions)
 		recovery.Without = slices.Concat(recovery.Without, []string{plan.AcknowledgedVersions})
 		testrepo.Must(recovery.Run(ctx))
-		testrepo.Must(recoveryOf(c, node).Run(ctx)) // which doesn't ask again
+		recovery.Without = []string{plan.SilentMirrors}
+		testrepo.Must(recovery.Run(ctx)) // which doesn't ask again
 	})
 }
 
@@ -139,6 +141,7 @@ func TestARecoveryAsksAboutVersionsThatACompleteLogLacks(t *testing.T) {
 				recovery := recoveryOf(c, node)
 				recovery.Mirrors, recovery.DryRun = []string{mirror.url}, true
 				recovery.Without = []string{other.Address}
+				recovery.Without = append(recovery.Without, plan.SilentMirrors) // the stand-in doesn't say whose key it has
 				done, err := recovery.Run(ctx)
 				if !startedAsCopy {
 					wantRefusal(t, err, "--adopt 2")

@@ -40,7 +40,8 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	if err := r.checkStillAMember(); err != nil {
 		return e, err
 	}
-	if err := r.CheckServers(s.report()); err != nil {
+	unlisted := s.unlistedMirrors(ctx, e.Log)
+	if err := r.CheckServers(append(s.report(), unlisted...)); err != nil {
 		return e, err
 	}
 	saved, stateErr := readState()
@@ -48,7 +49,7 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 		return e, err
 	}
 
-	e.Servers = s.report()
+	e.Servers = append(s.report(), unlisted...)
 	e.Roots = s.allRoots()
 	e.Accounts = slices.Collect(maps.Values(s.accounts))
 	e.Keys = plan.Keys{Announced: s.chain, Sign: r.rootKey.SignKeyList}

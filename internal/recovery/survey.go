@@ -63,6 +63,8 @@ type server struct {
 	http    *http.Client
 	address string // of an origin node; empty for a mirror
 	named   bool   // by --mirror
+	// listedAs are the names that mirror lists give it.
+	listedAs map[string]bool
 
 	asked    bool
 	news     wire.Announcement
@@ -126,7 +128,7 @@ func (s *survey) add(url string, guard wire.Guard) *server {
 	if s.servers[url] == nil {
 		guard.Origins = s.origins
 		client := guard.Client()
-		s.servers[url] = &server{Client: wire.NewClient(url, client), http: client}
+		s.servers[url] = &server{Client: wire.NewClient(url, client), http: client, listedAs: map[string]bool{}}
 	}
 	return s.servers[url]
 }
@@ -163,7 +165,7 @@ func (s *survey) addListed(list trust.MirrorList) {
 		s.addNodes(strings.TrimPrefix(url, "http://"))
 	}
 	for _, m := range list.Mirrors {
-		s.add(m.URL, wire.Guard{})
+		s.add(m.URL, wire.Guard{}).listedAs[m.Name] = true
 	}
 }
 

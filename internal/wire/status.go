@@ -6,7 +6,7 @@ import "time"
 // knows; the HTTP reader adds the fields from Repository on.
 type Status struct {
 	Role string `json:"role"`           // "mirror" or "origin"
-	Name string `json:"name,omitempty"` // an origin node gives its Member.Address
+	Name string `json:"name,omitempty"` // a mirror's key's; an origin node gives its Member.Address
 	// Progress is set while the server is catching up.
 	Progress *Progress `json:"progress,omitempty"`
 	// DiskFull says that syncing has stopped for want of room. Serving goes on.

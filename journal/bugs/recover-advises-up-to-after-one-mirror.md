@@ -1,12 +1,21 @@
 # `recover` advises giving up versions that other mirrors hold
 
-State: open
+State: fixed
 
 **Found by** a model that ran the `backup-expired` drill with twelve deleters, once in eight runs (seed 4).
 
-**How it shows** `recover` ran on a backup of version 12, with one `--mirror`. Only that mirror answered. It had version 43 and knew of 48, so `recover` refused, and advised `--up-to 43`.
+**How it showed** `recover` ran on a backup of version 12, with one `--mirror`. Only that mirror answered. It had version 43 and knew of 48, so `recover` refused, and advised `--up-to 43`.
 The drill obeyed, and acknowledged versions 44 to 46 were lost, though two other mirrors served 46.
 
-**Cause** Not traced. The backup was taken in the run's first seconds, and may have had no list of mirrors. If so, `recover` should take the list from the mirror that answers.
+**Cause** `recover` did take the list of the mirror that answered, and took it for the whole fleet. But a list waits up to 2 s at each hop, or far longer in a large fleet, and it leaves out mirrors that are stopped, private or failing a check.
+That run's record was not kept, and nine more didn't repeat it, so a short list is inferred: a listed mirror that was silent would have been asked about.
+With such a list made on purpose, the real programs did worse. The mirror knew of no later version, so `recover` dropped one and exited 0.
 
-**What to do** Before giving `--up-to`, name every current mirror with `--mirror`.
+**Fix** Grants are in the checkpoint, which travels with the versions. `recover` asks about each mirror's key that no list names, before it advises anything.
+The answer is `--mirror URL`, whose `/status` now gives its key's name, or `--without silent-mirrors`.
+
+**Test** `TestRecoveryAsksAboutAMirrorThatNoListNames`, seen to fail without the fix.
+
+**Cost** A key that was never used, or whose mirror is gone, needs `--without silent-mirrors`. So does an unlisted mirror on 0.5.0, which gives no name. `grant resume --all` then asks for names.
+
+**What remains** A mirror that is in no list, and has no key of its own or was granted after all the evidence, is known to nobody.

@@ -38,7 +38,7 @@ type Evidence struct {
 
 // A Server is another origin node or a mirror. One that is silent may have anything.
 type Server struct {
-	Name   string // an origin node's HOST:PORT, or a mirror's URL
+	Name   string // an origin node's HOST:PORT, or a mirror's URL, or else its key's name
 	Origin bool
 	Named  bool // by --mirror
 	// Answered says that it said anything at all, and Err why it wasn't heard in full.

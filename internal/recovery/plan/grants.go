@@ -4,8 +4,28 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
 )
+
+// GrantedMirrors returns the names of the mirrors' keys that the log or an account has, and none knows to have ended.
+func (l Log) GrantedMirrors(accounts []Account) map[string]bool {
+	grants := slices.Concat(l.Committed.Grants, last(l.Ends).Grants)
+	for _, a := range accounts {
+		grants = append(grants, a.Grants...)
+	}
+	ended := map[checkpoint.KeyHash]bool{}
+	for _, g := range grants {
+		ended[g.Key] = ended[g.Key] || g.State.HasEnded()
+	}
+	names := map[string]bool{}
+	for _, g := range grants {
+		if g.Role == string(credential.Mirror) && !ended[g.Key] {
+			names[g.Name] = true
+		}
+	}
+	return names
+}
 
 // mergeGrants gathers every key that a witness knows. A revocation or an expiry is final, so any believed
 // witness's stands. Any other key waits for the admin, unless it is one that [state.SurvivesRecovery].

@@ -31,7 +31,7 @@ type Choices struct {
 
 // What a recovery can be told to do without, besides single servers.
 const (
-	// SilentMirrors are the listed mirrors that gave no answer.
+	// SilentMirrors are the listed mirrors that gave no answer, and those whose addresses are unknown.
 	SilentMirrors = "silent-mirrors"
 	// AcknowledgedVersions are those that are known to have existed, and that nobody has.
 	AcknowledgedVersions = "acknowledged-versions"

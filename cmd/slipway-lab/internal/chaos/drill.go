@@ -46,6 +46,9 @@ type drill struct {
 // upToAdvice is how "recover" says to go on without a version that nobody has whole.
 var upToAdvice = regexp.MustCompile(`give it up with --up-to (\d+)`)
 
+// addressAdvice is how it asks where a mirror is.
+const addressAdvice = "name it with --mirror URL"
+
 // withoutAdvice is how it says to go on without a server that is lost or cut off, or an earlier version.
 var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
 
@@ -199,7 +202,12 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	// nothing: the judge still asks for all up to kept.
 	given := map[string]bool{}
 	for tries := 1; tries < maxGivenUp && cluster.ExitCode(err) == exitUnavailable; {
-		if advice := upToAdvice.FindStringSubmatch(err.Error()); advice != nil {
+		if strings.Contains(err.Error(), addressAdvice) && !given[addressAdvice] {
+			given[addressAdvice] = true
+			for _, mirror := range d.allMirrors() {
+				command.Args = append(command.Args, "--mirror", mirror.URL)
+			}
+		} else if advice := upToAdvice.FindStringSubmatch(err.Error()); advice != nil {
 			f.Detail = advice[0]
 			command.Args = append(command.Args, "--up-to", advice[1])
 			tries++
@@ -239,6 +247,7 @@ func (d *drill) mayGiveUp(refusal, flags string) bool {
 	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && onlyEarlierVersions}
 	for _, n := range append(slices.Clone(d.takenAway), d.liar) {
 		allowed[n.URL] = true
+		allowed[n.Name] = true
 		allowed[address(n)] = true
 	}
 	for _, server := range unheardServer.FindAllStringSubmatch(refusal, -1) {
