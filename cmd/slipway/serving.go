@@ -20,6 +20,9 @@ func addServingFlags(flags *pflag.FlagSet) {
 func addPortFlags(flags *pflag.FlagSet) {
 	addProxyFlag(flags)
 	flags.String("access-log", "", "append a line for each request to this `file`, or - for standard output")
+	flags.String("name", "", "what the status page calls this server")
+	flags.String("sponsor", "", "who provides this server, for its status page")
+	flags.String("contact", "", "where to report a problem, for its status page")
 }
 
 func addProxyFlag(flags *pflag.FlagSet) {
@@ -28,8 +31,10 @@ func addProxyFlag(flags *pflag.FlagSet) {
 
 // applyServingFlags replaces the settings for which flags were given.
 func applyServingFlags(flags *pflag.FlagSet, s *serve.Settings) error {
-	if flags.Changed("access-log") {
-		s.AccessLog = flags.Lookup("access-log").Value.String()
+	for name, setting := range map[string]*string{"access-log": &s.AccessLog, "name": &s.Name, "sponsor": &s.Sponsor, "contact": &s.Contact} {
+		if flags.Changed(name) {
+			*setting = flags.Lookup(name).Value.String()
+		}
 	}
 	if flags.Changed("redirect-by-hash") {
 		s.RedirectByHash, _ = flags.GetBool("redirect-by-hash") // it is one

@@ -13,9 +13,9 @@ import (
 // wideListing is how many entries, at any depth, a folder may have and be listed without waiting its turn.
 const wideListing = 4096
 
-// listing streams a folder as a page that wget -r and rclone can copy from.
+// listing streams a folder as a page that wget -r, rclone and lftp can copy from.
 // They need each link to be "./" and an escaped name, and a folder's to end in
-// a slash.
+// a slash. Every other link must lead out of the folder.
 func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
 	ctx := r.Context()
 	tree := s.tree(root)
@@ -23,18 +23,24 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 	if err != nil {
 		return err
 	}
-	up := "../"
 	if trail[len(trail)-1] == "" {
 		dir.Count = root.Count
+		dir.Size = root.Size
 	}
+	home, urlPath := s.locate(r)
+	data := pages.ListingData{Frame: s.frame(pages.Visible("/"+path), home), Version: root.Version, Folder: dir, Crumbs: s.crumbs(urlPath), Up: "../"}
 	if path == "" {
-		up = "../../" // the status page
+		data.Up = home
+	}
+	head, tail, err := pages.AroundListing(data)
+	if err != nil {
+		return err
 	}
 	asPage(w.Header())
 	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
 	return s.stream(w, r, dir.Count > wideListing, func(out io.Writer) error {
 		return s.limits.buffered(out, func(out *bufio.Writer) error {
-			_, _ = out.WriteString(pages.ListingHead(root, path, up)) // an error sticks
+			_, _ = out.Write(head) // an error sticks
 			for entry, err := range tree.List(ctx, dir, "") {
 				target := manifest.Item{Entry: entry}
 				if err == nil && entry.Kind == manifest.Symlink {
@@ -47,7 +53,7 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 					return err
 				}
 			}
-			_, err := out.WriteString(pages.ListingTail)
+			_, err := out.Write(tail)
 			return err
 		})
 	})

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/serve/pages"
@@ -16,10 +18,45 @@ const (
 	recentVersions  = 8
 	versionsPerPage = 100
 	changesShown    = 1000
+	maxCrumbs       = 12 // each link is as long as the path is deep
 )
 
 func (s *Server) frame(title, home string) pages.Frame {
 	return pages.Frame{Site: s.Board.Chain().Repository(), Title: title, Home: home}
+}
+
+// locate returns the way from a request's URL up to the status page, and the escaped path from there down.
+func (s *Server) locate(r *http.Request) (home, path string) {
+	path = r.URL.EscapedPath()
+	if strings.HasPrefix(r.URL.Path, s.prefix+"/") {
+		for range strings.Count(s.prefix, "/") {
+			_, path, _ = strings.Cut(path, "/")
+		}
+	}
+	_, path, _ = strings.Cut(path, "/")
+	return cmp.Or(strings.Repeat("../", strings.Count(path, "/")), "./"), path
+}
+
+// crumbs names the last steps of a path from [Server.locate], with links to the folders above its end.
+func (s *Server) crumbs(path string) (crumbs []pages.Link) {
+	steps := strings.Split(strings.TrimSuffix(path, "/"), "/")
+	for i := max(len(steps)-maxCrumbs, 0); i < len(steps); i++ {
+		name, _ := url.PathUnescape(steps[i]) // net/http has checked it
+		folder, _ := url.PathUnescape("/" + strings.Join(steps[:i+1], "/") + "/")
+		crumb := pages.Link{Text: name}
+		if steps[0] == "v" && i == 1 {
+			crumb.Text = "Version " + name
+		}
+		_, alias := s.findAlias(folder)
+		_, prefixedAlias := s.findAlias(s.prefix + folder)
+		if (steps[0] == "v" || alias || prefixedAlias) && i < len(steps)-1 {
+			crumb.URL = cmp.Or(strings.Repeat("../", strings.Count(path, "/")-i-1), "./")
+		}
+		if folder != "/v/" {
+			crumbs = append(crumbs, crumb)
+		}
+	}
+	return crumbs
 }
 
 // render builds a page with build and sends it. A page takes up to about a MiB.
@@ -46,6 +83,9 @@ func (s *Server) homePage(w *reply, r *http.Request, _ string) error {
 		data := pages.HomeData{Frame: s.frame("Status", "./"), Limit: s.port.Link.Limit(), BaseURL: s.baseURL(r)}
 		data.Rate = s.port.Link.Rate()
 		data.Status, data.Root = s.status(r.Context())
+		data.Name = cmp.Or(s.Name, data.Name)
+		data.Sponsor = s.Sponsor
+		data.Contact = s.Contact
 		data.Versions = s.Store.VersionsBefore(math.MaxUint64, recentVersions)
 		if s.Fleet != nil {
 			data.Fleet = pages.Summarize(s.fleetView())

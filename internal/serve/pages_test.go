@@ -157,3 +157,54 @@ func TestTheFleetSaysWhyAMirrorStoppedOrIsUnlisted(t *testing.T) {
 	}}, nil))
 	s.wantText("/", "1 stopped", "no room ", "0.9.1", "1 unlisted", "refused ", "&lt;script&gt;")
 }
+
+const browser = "Accept: text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8"
+
+func wantInPage(t *testing.T, page response, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(page.body, part) {
+			t.Errorf("no %s in:\n%s", part, page.body)
+		}
+	}
+}
+
+func TestThePageNamesTheSiteInText(t *testing.T) {
+	s := newSite(t, func(c *Config) { c.Name, c.Sponsor, c.Contact = "<i>north", "A & B <script>", "x\u202e@example.org" })
+	wantInPage(t, s.do("/"), "&lt;i&gt;north", "A &amp; B &lt;script&gt;", `x\u202e@example.org`)
+}
+
+func TestAListingLinksToTheFoldersAboveIt(t *testing.T) {
+	s := newSite(t, func(c *Config) {
+		c.PublicURL = "http://example.org/pub/harborline"
+		c.Unpinned = []Alias{{"/linux/debian/", "a"}}
+	})
+	s.publish(files{"a/<b>/c/f": noise(1_234_567), "a/<b>/c/g": noise(999_600), "a/<b>/c/h": noise(9_960), "a/<b>/c/i": "12"})
+	for _, prefix := range []string{"", "/pub/harborline"} {
+		wantInPage(t, s.do(prefix+"/v/1/a/%3Cb%3E/c/"), `href="../../../../../">Status`, `href="../../../"><bdi>Version 1`, `href="../"><bdi>&lt;b&gt;`,
+			`1.2 MB  <a href="./f"`, `1.0 MB  <a href="./g"`, ` 10 kB  <a href="./h"`, ` 2  B  <a href="./i"`)
+		wantInPage(t, s.do(prefix+"/linux/debian/%3Cb%3E/"), `href="../../../">Status`, ` <bdi>linux`, `href="../"><bdi>debian`)
+	}
+	if deep := s.want(s.do("/v/1/"+strings.Repeat("./", 2000)), 200); len(deep.body) > 100<<10 {
+		t.Errorf("a deep path made a page of %d bytes", len(deep.body))
+	}
+}
+
+func TestOnlyABrowserGetsAnErrorAsAPage(t *testing.T) {
+	s := newSite(t)
+	wantInPage(t, s.want(s.do("/latest/", browser), 503, "Retry-After: 1"), "no version is held whole yet", `href="../">See`)
+	s.publish(files{"d/f": "1"})
+	for path, c := range map[string]struct {
+		status int
+		want   []string
+	}{
+		"/v/1/d/%3Cb%3E": {404, []string{"&lt;b&gt;", `href="../../../v/1/d/"`}},
+		"/v/9/d/f":       {409, []string{`href="../../../latest/d/"`}},
+		"/v/9/d/":        {409, []string{`href="../../../latest/d/"`}},
+		"/latest/d/f":    {400, []string{`href="../../v/1/d/f"`}},
+		"/nothing":       {404, []string{`href="./latest/">Browse`}},
+	} {
+		wantInPage(t, s.want(s.do(path, browser), c.status, "Content-Type: text/html; charset=utf-8", "Cache-Control: no-store"), c.want...)
+		s.want(s.do(path, "Accept: "+pythonIndex+", text/html; q=0.01"), c.status, "Content-Type: text/plain; charset=utf-8")
+	}
+}

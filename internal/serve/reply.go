@@ -175,7 +175,9 @@ func (s *Server) refuse(w *reply, r *http.Request, err error) {
 		w.status = http.StatusNotFound
 	}
 	if w.status != http.StatusServiceUnavailable {
-		_ = w.send(plainText, []byte(err.Error()+"\n")) // the client has left
+		if !s.sendErrorPage(w, r, err) {
+			_ = w.send(plainText, []byte(err.Error()+"\n")) // the client has left
+		}
 		return
 	}
 	reason := "the server could not read its store"
@@ -189,5 +191,7 @@ func (s *Server) refuse(w *reply, r *http.Request, err error) {
 	quoted := fmt.Sprintf("%+.200q", reason)
 	h.Set(wire.HeaderReason, quoted[1:len(quoted)-1])
 	h.Set("Retry-After", "1")
-	h.Set("Content-Length", "0")
+	if !s.sendErrorPage(w, r, errors.New(reason)) {
+		h.Set("Content-Length", "0")
+	}
 }

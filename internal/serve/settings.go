@@ -26,6 +26,10 @@ type Settings struct {
 	// output. It is off by default because it stores clients' addresses and grows
 	// without limit. Turn it on for download counts. See journal/fair-shares.md.
 	AccessLog string `toml:"access_log,omitempty"`
+	// Name, Sponsor and Contact are shown on the status page, as text.
+	Name    string `toml:"name,omitempty"`
+	Sponsor string `toml:"sponsor,omitempty"`
+	Contact string `toml:"contact,omitempty"`
 }
 
 // ResolvePaths makes relative paths start from a config file's folder.

@@ -40,6 +40,7 @@ func TestStockToolsCopyAFolderExactlyUnderAPrefix(t *testing.T) {
 	for _, command := range [][]string{
 		{"wget", "-q", "-r", "-l", "inf", "-np", "-nH", "--cut-dirs=4", "--default-page=.listing", "-R", ".listing*", source},
 		{"rclone", "copy", "--config=", "--http-url", source, ":http:", "."},
+		{"lftp", "-c", "open " + source + "; mirror . ."},
 	} {
 		t.Run(command[0], func(t *testing.T) {
 			if _, err := exec.LookPath(command[0]); err != nil {

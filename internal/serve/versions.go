@@ -211,8 +211,17 @@ func (s *Server) latestPath(w *reply, r *http.Request, path string) error {
 			return redirect(w, http.StatusFound, strings.Repeat("../", 1+strings.Count(path, "/"))+strings.TrimSuffix(target, "/")+"/")
 		}
 	}
-	return refusal{http.StatusBadRequest, "/latest/ serves no files, since a download could mix versions. Use this version's address:\n" + s.baseURL(r) + "/" + target}
+	text := "/latest/ serves no files, since a download could mix versions. Use this version's address:\n" + s.baseURL(r) + "/" + target
+	return notPinned{refusal{http.StatusBadRequest, text}, target}
 }
+
+// notPinned refuses a path under /latest/. target is the same path in a version.
+type notPinned struct {
+	error
+	target string
+}
+
+func (e notPinned) Unwrap() error { return e.error }
 
 // baseURL is the server's address, as far as it can tell.
 func (s *Server) baseURL(r *http.Request) string {

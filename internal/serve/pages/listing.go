@@ -1,41 +1,60 @@
 package pages
 
 import (
-	"fmt"
+	"bytes"
 	"html"
 	"strconv"
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/trust"
 )
 
-const listingHead = `<!doctype html>
-<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
-<title>%[1]s · version %[2]d</title>
-<style>:root{color-scheme:light dark;font:15px/1.6 system-ui,sans-serif}body{margin:2rem auto;padding:0 1.25rem;max-width:70rem}
-h1{font-size:1.3rem;margin:0;overflow-wrap:anywhere}p{margin:0;opacity:.7}pre{font:13px/1.8 ui-monospace,monospace}
-a{color:light-dark(#0b5cad,#7ab8ff);text-decoration:none}a:hover{text-decoration:underline}</style>
-<h1>%[1]s</h1>
-<p>%[3]s, version %[2]d. Times are UTC.</p>
-<pre>
-                                  <a href="%[4]s">../</a>
-`
+// A Link with no URL is shown as text.
+type Link struct{ Text, URL string }
 
-// ListingHead starts the listing of a folder. up is the link to its parent.
-func ListingHead(root trust.SignedRoot, path, up string) string {
-	return fmt.Sprintf(listingHead, html.EscapeString(Visible("/"+path)), root.Version, html.EscapeString(root.Repository), up)
+// ListingData is what a folder's page shows around its rows.
+type ListingData struct {
+	Frame
+	Version uint64
+	Folder  manifest.Entry
+	Crumbs  []Link
+	Up      string // the link to its parent
 }
 
-// ListingTail ends a listing.
-const ListingTail = "</pre>\n"
+// AroundListing returns what comes before a listing's rows, and after. Those are
+// lines of text, which a browser can show by the hundred thousand.
+func AroundListing(data ListingData) (head, tail []byte, _ error) {
+	page, err := Render("listing.html", data)
+	if err != nil {
+		return nil, nil, err
+	}
+	end := bytes.LastIndex(page, []byte("</pre>"))
+	return page[:end], page[end:], nil
+}
+
+// appendSize appends a size to three figures or fewer. Unlike humanize.Bytes, it allocates nothing.
+func appendSize(text []byte, size uint64) []byte {
+	if size < 1000 {
+		return append(strconv.AppendUint(text, size, 10), "  B"...)
+	}
+	unit := 0
+	for ; size >= 999_500; size /= 1000 {
+		unit++
+	}
+	if tenths := (size + 50) / 100; tenths < 100 {
+		text = append(text, '0'+byte(tenths/10), '.', '0'+byte(tenths%10))
+	} else {
+		text = strconv.AppendUint(text, (size+500)/1000, 10)
+	}
+	return append(text, ' ', "kMGTPE"[unit], 'B')
+}
 
 // AppendRow appends an entry's line. target is the entry itself, or what it
 // leads to if it is a symlink.
 func AppendRow(row []byte, entry, target manifest.Entry) []byte {
-	const blanks = "                "
+	const blanks = "        "
 	var digits [20]byte
-	size := strconv.AppendUint(digits[:0], target.Size, 10)
+	size := appendSize(digits[:0], target.Size)
 	row = time.Unix(max(entry.Stamp, target.Stamp), 0).UTC().AppendFormat(row, "2006-01-02 15:04")
 	row = append(append(append(row, blanks[min(len(size), len(blanks)-1):]...), size...), "  "...)
 

@@ -54,6 +54,8 @@ type Frame struct {
 type HomeData struct {
 	Frame
 	wire.Status
+	Sponsor  string
+	Contact  string
 	Root     trust.SignedRoot
 	Rate     units.Rate
 	Limit    units.Rate
@@ -66,6 +68,14 @@ type HomeData struct {
 func (d HomeData) Ailing() bool {
 	memberDown := slices.ContainsFunc(d.Members, func(m wire.Member) bool { return !m.Healthy })
 	return len(d.Problems) > 0 || d.Damaged > 0 || memberDown
+}
+
+// ErrorData is what a browser shows for a request that failed.
+type ErrorData struct {
+	Frame
+	Status int
+	Reason string
+	WaysOn []Link
 }
 
 // ChangesData is what a version's page shows.

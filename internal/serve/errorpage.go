@@ -1,0 +1,63 @@
+package serve
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/harborline/slipway/internal/serve/pages"
+)
+
+var errorTitles = map[int]string{
+	http.StatusNotFound:                   "Not found",
+	http.StatusConflict:                   "Not on this server",
+	http.StatusGone:                       "No longer kept",
+	http.StatusUnavailableForLegalReasons: "Taken down",
+	http.StatusServiceUnavailable:         "Not available just now",
+}
+
+// sendErrorPage explains a refusal to a browser, and reports whether it did. Tools
+// such as pip accept HTML too, but only a browser names it first.
+func (s *Server) sendErrorPage(w *reply, r *http.Request, reason error) bool {
+	if !strings.HasPrefix(r.Header.Get("Accept"), "text/html,application/xhtml+xml") {
+		return false
+	}
+	home, path := s.locate(r)
+	page, err := pages.Render("error.html", pages.ErrorData{
+		Frame:  s.frame(cmp.Or(errorTitles[w.status], http.StatusText(w.status)), home),
+		Status: w.status,
+		Reason: reason.Error(),
+		WaysOn: waysOn(w.status, reason, home, path),
+	})
+	if err != nil {
+		return false
+	}
+	asPage(w.Header())
+	_ = w.send(w.Header()["Content-Type"], page) // the client has left
+	return true
+}
+
+// waysOn suggests where to go after a refusal. home and path are from [Server.locate].
+func waysOn(status int, reason error, home, path string) (links []pages.Link) {
+	if status == http.StatusServiceUnavailable {
+		return []pages.Link{{Text: "See this server's status", URL: home}}
+	}
+	if e, ok := errors.AsType[notPinned](reason); ok {
+		links = append(links, pages.Link{Text: "Go to that address", URL: home + e.target})
+	}
+	if steps := strings.SplitN(strings.TrimSuffix(path, "/"), "/", 3); len(steps) == 3 && steps[0] == "v" {
+		above := steps[2][:strings.LastIndexByte(steps[2], '/')+1]
+		if status == http.StatusNotFound || status == http.StatusUnavailableForLegalReasons {
+			links = append(links, pages.Link{Text: "Go up a folder", URL: home + "v/" + steps[1] + "/" + above})
+		}
+		folder := above
+		if strings.HasSuffix(path, "/") {
+			folder = steps[2] + "/"
+		}
+		if folder != "" {
+			links = append(links, pages.Link{Text: "Look in this folder of the newest version", URL: home + "latest/" + folder})
+		}
+	}
+	return append(links, pages.Link{Text: "Browse the newest version", URL: home + "latest/"})
+}
