@@ -112,7 +112,7 @@ linters:
             - { pkg: github.com/harborline/slipway/internal/origin/record, desc: *stateless }
             - { pkg: *serve, desc: *stateless }
         readers:
-          files: ["**/client/*.go", "**/internal/{session,fetch,wire,bulletin,fleet,config}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/client/*.go", "**/internal/{session,fetch,wire,bulletin,fleet,config}/*.go", "**/internal/session/*/*.go", "!**/cmd/**", "!$test"]
           deny:
             - { pkg: *store, desc: &light "the public client links no server" }
             - { pkg: *serve, desc: *light }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 )
 
 // Session reads one version. It is safe for concurrent use.
@@ -201,5 +202,5 @@ func (s *Session) Download(dir string, names ...string) error {
 		return err
 	}
 	defer paths.Close()
-	return s.session.Download(s.ctx, dir, s.session.Select(s.ctx, paths), session.Hooks{})
+	return s.session.Download(s.ctx, dir, s.session.Select(s.ctx, paths), download.Hooks{})
 }

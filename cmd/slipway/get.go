@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/progress"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/units"
 )
 
@@ -67,7 +68,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 				return err
 			}
 			var done atomic.Uint64
-			var hooks session.Hooks
+			var hooks download.Hooks
 			if isTerminal(cmd.ErrOrStderr()) {
 				hooks.Done = func(manifest.Item, *unix.Stat_t) error { done.Add(1); return nil }
 			}

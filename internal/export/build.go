@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 )
 
 // syncEachUpTo is the most paths that are synced one by one. Syncing the whole file system
@@ -181,7 +182,7 @@ func (b *builder) removePartials(here *place) error {
 			return err
 		}
 		for _, name := range names {
-			if session.IsPartial(name) {
+			if download.IsPartial(name) {
 				if err := b.removePartial(int(folder.Fd()), here.path, name); err != nil {
 					return here.failure("clean", err)
 				}
@@ -229,7 +230,7 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 			return err
 		}
 	}
-	count := session.Hooks{Done: func(manifest.Item, *unix.Stat_t) error { b.placed.Add(1); return nil }}
+	count := download.Hooks{Done: func(manifest.Item, *unix.Stat_t) error { b.placed.Add(1); return nil }}
 	if err := s.Download(ctx, b.pathOf(b.tree), downloads.present, count); err != nil {
 		return err
 	}

@@ -69,6 +69,12 @@ func Join(dir, name string) string {
 	return dir + "/" + name
 }
 
+// Split cuts a clean path at its last slash.
+func Split(path string) (dir, name string) {
+	slash := strings.LastIndexByte(path, '/')
+	return path[:max(slash, 0)], path[slash+1:]
+}
+
 // Within reports whether path is dir or lies beneath it.
 func Within(path, dir string) bool {
 	rest, ok := strings.CutPrefix(path, dir)

@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/workcopy"
 )
@@ -249,7 +250,7 @@ func (v *flakyVersion) DiffTrees(ctx context.Context, from, to object.ID) change
 	return v.Session.DiffTrees(ctx, from, to)
 }
 
-func (v *flakyVersion) Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks session.Hooks) error {
+func (v *flakyVersion) Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks download.Hooks) error {
 	if v.midway != nil {
 		v.midway()
 	}

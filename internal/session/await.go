@@ -40,10 +40,10 @@ func (r *Reader) WatchTakedowns(notify func()) *TakedownWatch {
 func (w *TakedownWatch) Update(ctx context.Context) {
 	set := w.reader.known()
 	listed := map[string]bool{}
-	for _, url := range set.originURLs {
+	for _, url := range set.OriginURLs {
 		listed[url] = true
 	}
-	for _, m := range set.shuffled {
+	for _, m := range set.Listed {
 		listed[m.URL] = true
 	}
 	for url, stop := range w.polls {
@@ -71,7 +71,7 @@ func (w *TakedownWatch) Close() {
 }
 
 // poll holds no lock while it asks, so a server that stalls delays no other.
-func (w *TakedownWatch) poll(ctx context.Context, c server) {
+func (w *TakedownWatch) poll(ctx context.Context, c *wire.Client) {
 	r := w.reader
 	for ctx.Err() == nil {
 		next, serial := time.Now().Add(time.Second), r.KnownTakedowns().Serial

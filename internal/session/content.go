@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/diskcache"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -20,8 +21,8 @@ const (
 	batchBytes = 4 << 20
 	// A file larger than maxCachedFile bypasses the disk cache, and a session
 	// adds at most cacheAllowance, so that no download flushes the index out.
-	maxCachedFile  = cacheCapacity / 4
-	cacheAllowance = cacheCapacity / 3
+	maxCachedFile  = diskcache.Capacity / 4
+	cacheAllowance = diskcache.Capacity / 3
 )
 
 // span is the chunks of a file that hold a byte in [from, to).
@@ -35,8 +36,8 @@ type piece struct {
 	manifest.Chunk
 	cacheable bool
 	// Set by plan:
-	index  int  // among the caller's pieces
-	cached slot // where the disk cache has it
+	index  int            // among the caller's pieces
+	cached diskcache.Slot // where the disk cache has it
 }
 
 // cacheable reports whether a file goes through the disk cache. Only a file of
@@ -46,7 +47,7 @@ func cacheable(file manifest.Entry) bool { return !file.Tree.IsZero() && file.Si
 // save adds an object to the disk cache, while the session's allowance lasts.
 func (s *Session) save(o object.Object) {
 	if s.cached.Add(int64(o.Size)) <= cacheAllowance {
-		s.reader.cache.put(o.ID, o.Plain)
+		s.reader.cache.Put(o.ID, o.Plain)
 	}
 }
 
@@ -123,7 +124,7 @@ func (s *Session) saveList(ctx context.Context, file manifest.Item) {
 		if !have || err != nil {
 			return
 		}
-		if s.reader.cache.get(o.ID) == nil {
+		if s.reader.cache.Get(o.ID) == nil {
 			s.save(o)
 		}
 		saved = append(saved, o.ID[:]...)
@@ -133,14 +134,14 @@ func (s *Session) saveList(ctx context.Context, file manifest.Item) {
 			}
 		}
 	}
-	if key := listKey(file.Path); !bytes.Equal(s.reader.cache.get(key), saved) {
-		s.reader.cache.put(key, saved)
+	if key := listKey(file.Path); !bytes.Equal(s.reader.cache.Get(key), saved) {
+		s.reader.cache.Put(key, saved)
 	}
 }
 
 // cachedList returns the nodes that saveList stored for path.
 func (r *Reader) cachedList(path string) []object.ID {
-	ids, _ := wire.ParseIDs(r.cache.get(listKey(path)))
+	ids, _ := wire.ParseIDs(r.cache.Get(listKey(path)))
 	return ids
 }
 
@@ -155,7 +156,7 @@ func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
 	for i := range pieces {
 		p := &pieces[i]
 		p.index = i
-		if uint64(p.cached.length) != p.Size {
+		if uint64(p.cached.Length) != p.Size {
 			remote = append(remote, *p)
 			room = 0
 			continue
@@ -176,11 +177,11 @@ func (s *Session) plan(pieces []piece) (remote []piece, runs []run) {
 func (s *Session) findCached(pieces []piece) {
 	const share = 512
 	cache := s.reader.cache
-	cursor := sync.OnceValue(cache.cursor)
+	cursor := sync.OnceValue(cache.Cursor)
 	find := func(pieces []piece) {
 		for i, p := range pieces {
 			if p.cacheable {
-				pieces[i].cached = cache.find(p.ID, cursor())
+				pieces[i].cached = cache.Find(p.ID, cursor())
 			}
 		}
 	}
@@ -200,7 +201,7 @@ func (s *Session) readRun(ctx context.Context, r run, buffer []byte) error {
 	start := 0
 	for _, p := range r {
 		content := buffer[start:][:p.Size]
-		s.reader.cache.read(p.ID, p.cached, content)
+		s.reader.cache.Read(p.ID, p.cached, content)
 		if object.Sum(content) != p.ID {
 			p.index = start
 			lost = append(lost, p)

@@ -15,12 +15,13 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 func get(t *testing.T, s *Session, dir string, paths ...string) error {
-	return s.Download(t.Context(), dir, s.Select(t.Context(), pathsOf(paths...)), Hooks{})
+	return s.Download(t.Context(), dir, s.Select(t.Context(), pathsOf(paths...)), download.Hooks{})
 }
 
 func TestDownloadCopiesExactly(t *testing.T) {
@@ -37,7 +38,7 @@ func TestDownloadCopiesExactly(t *testing.T) {
 		asked := recordRequests(repo, 0)
 		s, dir := pin(t, open(t, repo), 1), t.TempDir()
 		var done []manifest.Item
-		err := s.Download(t.Context(), dir, s.Walk(t.Context(), ""), Hooks{Done: func(item manifest.Item, st *unix.Stat_t) error {
+		err := s.Download(t.Context(), dir, s.Walk(t.Context(), ""), download.Hooks{Done: func(item manifest.Item, st *unix.Stat_t) error {
 			if done = append(done, item); item.Kind == manifest.File && uint64(st.Size) != item.Size {
 				t.Errorf("%s was reported at %d bytes", item.Path, st.Size)
 			}
@@ -87,7 +88,7 @@ func TestDownloadWritesThroughNoSymlink(t *testing.T) {
 		escape := func(yield func(manifest.Item, error) bool) {
 			yield(manifest.Item{Path: "../" + filepath.Base(outside) + "/f", Entry: must(s.Lstat(t.Context(), "file"))}, nil)
 		}
-		if s.Download(t.Context(), dir, escape, Hooks{}) == nil || string(must(os.ReadFile(victim))) != "mine" {
+		if s.Download(t.Context(), dir, escape, download.Hooks{}) == nil || string(must(os.ReadFile(victim))) != "mine" {
 			t.Error("a file outside was written")
 		}
 	})
@@ -118,7 +119,7 @@ func TestFailedDownloadLeavesNoPartialFile(t *testing.T) {
 		intact()
 
 		repo.Origin.Break(nil)
-		veto := Hooks{Before: func(manifest.Item, int, string) error { return fs.ErrExist }}
+		veto := download.Hooks{Before: func(manifest.Item, int, string) error { return fs.ErrExist }}
 		if err := s.Download(t.Context(), dir, s.Walk(t.Context(), ""), veto); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("a veto gave %v", err)
 		}
@@ -129,7 +130,7 @@ func TestFailedDownloadLeavesNoPartialFile(t *testing.T) {
 func TestDownloadClimbsPastTheFoldersThatItKeepsOpen(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		tree := files{}
-		for depth := range 3 * keptAbove {
+		for depth := range 3 * download.KeptOpen {
 			tree[strings.Repeat("deep/", depth)+"file"] = fmt.Sprint(depth)
 		}
 		root, dir := repo.Publish(tree), t.TempDir()

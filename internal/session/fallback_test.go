@@ -14,13 +14,16 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestTheOneLiveMirrorIsFoundHoweverLongTheList(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		var mirrors []*testrepo.Server
-		for range widestWave + sampleSize {
+		for range serverset.WidestWave + serverset.SampleSize {
 			mirrors = append(mirrors, repo.NewMirror())
 		}
 		repo.Publish(files{"f": "1"}, mirrors...)
@@ -28,12 +31,19 @@ func TestTheOneLiveMirrorIsFoundHoweverLongTheList(t *testing.T) {
 		r := open(t, repo)
 		must(r.OriginsList(t.Context()))
 		// Whoever was slow to answer is asked last.
-		samples := []sample{{url: mirrors[0].URL, latency: askTimeout}}
+		set := r.known()
+		var replies []hedge.Reply[offer]
+		answered := func(m *testrepo.Server, latency time.Duration) {
+			c := wire.NewClient(m.URL, nil)
+			set.Mirrors = append(set.Mirrors, c)
+			replies = append(replies, hedge.Reply[offer]{From: c, Answered: true, Latency: latency})
+		}
+		answered(mirrors[0], hedge.Timeout)
 		for _, m := range mirrors[1:] {
-			samples = append(samples, sample{url: m.URL, latency: time.Millisecond})
+			answered(m, time.Millisecond)
 			m.Stop()
 		}
-		r.latencies.record(samples)
+		serverset.Learn(t.Context(), r.chooser, set, replies)
 		repo.Origin.Stop()
 		wantFile(t, pin(t, r, 1), "f", "1")
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/silence"
 )
 
 // fetch calls each once for every distinct item, never concurrently. It is the
@@ -44,22 +45,22 @@ func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(objec
 
 // fetchInTime fetches under the read's clock.
 func (s *Session) fetchInTime(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
-	clock := silenceOf(ctx)
-	ctx, done := clock.wait(ctx)
+	clock := silence.Of(ctx)
+	ctx, done := clock.Wait(ctx)
 	defer done()
 	err := s.fetchInRounds(ctx, items, func(o object.Object) error {
-		clock.pause()
-		defer clock.resume()
+		clock.Pause()
+		defer clock.Resume()
 		return each(o)
 	})
 	if err == nil {
 		return nil
 	}
-	if errors.Is(context.Cause(ctx), errTimedOut) {
+	if errors.Is(context.Cause(ctx), silence.ErrTimedOut) {
 		if errors.Is(err, context.Canceled) {
 			err = fail.As(fail.ErrUnavailable, "nothing came from %s or any other server", s.holder)
 		}
-		return fmt.Errorf("version %d: %w after %v: %w", s.root.Version, errTimedOut, clock.limit, err)
+		return fmt.Errorf("version %d: %w after %v: %w", s.root.Version, silence.ErrTimedOut, clock.Limit, err)
 	}
 	if _, ok := errors.AsType[*fetch.IncompleteError](err); ok {
 		return fmt.Errorf("version %d: %w", s.root.Version, err)
@@ -105,7 +106,7 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 
 // mostTelling returns what the servers last said, if err only means that the clock ran out.
 func mostTelling(ctx context.Context, err error, said *fetch.IncompleteError) error {
-	if said != nil && errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errTimedOut) {
+	if said != nil && errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), silence.ErrTimedOut) {
 		return said
 	}
 	return err
@@ -123,11 +124,11 @@ func among(items []fetch.Item, ids []object.ID) []fetch.Item {
 // findAnotherHolder looks for a server that still holds the version, among other
 // mirrors and through an origin's restart.
 func (s *Session) findAnotherHolder(ctx context.Context) error {
-	_, err := retry(ctx, s.reader, !s.servers.named(), func(ctx context.Context) (struct{}, error) {
+	_, err := retry(ctx, s.reader, !s.servers.Named(), func(ctx context.Context) (struct{}, error) {
 		set := s.reader.known()
 		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
-		if err == nil && !set.named() {
-			set.preferring(holders...).feed(s.reader.pool)
+		if err == nil && !set.Named() {
+			set.Preferring(holders...).Feed(s.reader.pool)
 		}
 		return struct{}{}, err
 	})

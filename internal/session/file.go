@@ -106,7 +106,7 @@ func (f *File) within(offset int64, length uint64, read func(from, to uint64) er
 
 func (f *File) newStream(behind uint64) *stream {
 	clock := f.session.reader.newSilence()
-	clock.pause()
+	clock.Pause()
 	return &stream{File: f, clock: clock, abandon: func() {}, limit: f.MaxAhead, behind: behind}
 }
 

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -121,7 +122,7 @@ func TestACachedTextIsCopiedExactlyFromAnyOffset(t *testing.T) {
 		}
 		dir := t.TempDir()
 		only := func(yield func(manifest.Item, error) bool) { yield(item, nil) }
-		if err := s.Download(t.Context(), dir, only, Hooks{}); err != nil || !bytes.Equal(must(os.ReadFile(dir+"/index")), content) {
+		if err := s.Download(t.Context(), dir, only, download.Hooks{}); err != nil || !bytes.Equal(must(os.ReadFile(dir+"/index")), content) {
 			t.Errorf("a wrong download: %v", err)
 		}
 		if sent := repo.Origin.Sent.Load() - before; sent > 256<<10 {

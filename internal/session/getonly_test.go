@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -33,7 +34,7 @@ func TestAMirrorThatTakesOnlyGETIsRead(t *testing.T) {
 			began, dir := time.Now(), t.TempDir()
 			s := pin(t, open(t, repo), 1, "d/e/big")
 			wantFile(t, s, "d/e/big", tree["d/e/big"])
-			must(dir, s.Download(t.Context(), dir, s.Walk(t.Context(), ""), Hooks{}))
+			must(dir, s.Download(t.Context(), dir, s.Walk(t.Context(), ""), download.Hooks{}))
 			for path, want := range tree {
 				if got := must(os.ReadFile(dir + "/" + path)); string(got) != want {
 					t.Errorf("%s differs", path)

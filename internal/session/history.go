@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -54,17 +55,17 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 // together, and again one at a time for any that a busy server turned away.
 func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
-		replies := make([]reply[trust.SignedRoot], len(versions))
+		replies := make([]hedge.Reply[trust.SignedRoot], len(versions))
 		var asking sync.WaitGroup
 		for i, version := range versions {
-			asking.Go(func() { replies[i].value, replies[i].err = s.earlierRoot(ctx, version) })
+			asking.Go(func() { replies[i].Value, replies[i].Err = s.earlierRoot(ctx, version) })
 		}
 		asking.Wait()
 		for i, r := range replies {
-			if r.err != nil {
-				r.value, r.err = retry(ctx, s.reader, true, func(ctx context.Context) (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
+			if r.Err != nil {
+				r.Value, r.Err = retry(ctx, s.reader, true, func(ctx context.Context) (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
 			}
-			if (r.err != nil || r.value.Version != 0) && !yield(r.value, r.err) {
+			if (r.Err != nil || r.Value.Version != 0) && !yield(r.Value, r.Err) {
 				return
 			}
 		}
@@ -74,16 +75,16 @@ func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2
 // earlierRoot returns a zero root for a version that the servers say they lack.
 func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
 	set := s.servers
-	if !set.named() {
-		set.mirrors = set.mirrors[:min(len(set.mirrors), 2)] // most of the range may be expired
-		set.spares = nil
+	if !set.Named() {
+		set.Mirrors = set.Mirrors[:min(len(set.Mirrors), 2)] // most of the range may be expired
+		set.Spares = nil
 	}
-	root, _, err := first(ctx, set.waves(), s.reader.askRoot(version))
-	said, _ := errors.AsType[refusals](err)
-	lacking := slices.ContainsFunc(said, func(r reply[struct{}]) bool {
-		return lacksVersion(r.err) && (set.named() || (set.isOrigin(r.from) && s.isGone(ctx, r, version)))
+	root, _, err := hedge.First(ctx, set.Waves(), s.reader.askRoot(version))
+	said, _ := errors.AsType[hedge.Refusals](err)
+	lacking := slices.ContainsFunc(said, func(r hedge.Reply[struct{}]) bool {
+		return hedge.LacksVersion(r.Err) && (set.Named() || (set.IsOrigin(r.From) && s.isGone(ctx, r, version)))
 	})
-	if lacking && (!set.named() || !anyBusy(said)) {
+	if lacking && (!set.Named() || !anyBusy(said)) {
 		return trust.SignedRoot{}, nil
 	}
 	if err != nil {
@@ -93,19 +94,19 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 }
 
 // isGone reports whether an origin node that lacked a version is past it. One that is behind says the same of all later versions.
-func (s *Session) isGone(ctx context.Context, said reply[struct{}], version uint64) bool {
-	if !errors.Is(said.err, wire.ErrNotHeld) {
+func (s *Session) isGone(ctx context.Context, said hedge.Reply[struct{}], version uint64) bool {
+	if !errors.Is(said.Err, wire.ErrNotHeld) {
 		return true
 	}
-	ask := func(ctx context.Context, c server) (bool, error) {
+	ask := func(ctx context.Context, c *wire.Client) (bool, error) {
 		status, err := c.Status(ctx)
 		if err != nil || status.Version < version {
 			return false, err
 		}
 		_, err = c.Root(ctx, version) // it may have caught up meanwhile
-		return lacksVersion(err), nil
+		return hedge.LacksVersion(err), nil
 	}
-	gone, _, err := first(ctx, [][]server{{said.from}}, ask)
+	gone, _, err := hedge.First(ctx, [][]*wire.Client{{said.From}}, ask)
 	return err == nil && gone
 }
 
@@ -132,30 +133,30 @@ func (all holdings) highestFrom(version uint64) (highest uint64) {
 
 // holdings returns those of the named servers, or else of the origin.
 func (s *Session) holdings(ctx context.Context) (all holdings, _ error) {
-	servers := s.servers.origins
-	if s.servers.named() {
-		servers = s.servers.mirrors
+	servers := s.servers.Origins
+	if s.servers.Named() {
+		servers = s.servers.Mirrors
 	}
-	ask := func(ctx context.Context, c server) (h holding, _ error) {
+	ask := func(ctx context.Context, c *wire.Client) (h holding, _ error) {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return h, err
 		}
 		return holding{status.Oldest, c.Gaps(ctx)}, nil
 	}
-	replies := hedge(ctx, [][]server{servers}, ask, anyAnswer, hedgeDelay)
+	replies := hedge.Ask(ctx, [][]*wire.Client{servers}, ask, hedge.AnyAnswer, hedge.Delay)
 	for _, r := range replies {
-		if r.err == nil && r.value.oldest > 0 {
-			all = append(all, r.value)
+		if r.Err == nil && r.Value.oldest > 0 {
+			all = append(all, r.Value)
 		}
 	}
-	if all == nil || (s.servers.named() && anyBusy(replies)) {
-		return nil, refused(ctx, slices.DeleteFunc(replies, func(r reply[holding]) bool { return r.err == nil }))
+	if all == nil || (s.servers.Named() && anyBusy(replies)) {
+		return nil, hedge.Refused(ctx, slices.DeleteFunc(replies, func(r hedge.Reply[holding]) bool { return r.Err == nil }))
 	}
 	return all, nil
 }
 
 // anyBusy reports whether a server is up, and asks to be tried again.
-func anyBusy[T any](replies []reply[T]) bool {
-	return slices.ContainsFunc(replies, func(r reply[T]) bool { return errors.Is(r.err, wire.ErrBusy) })
+func anyBusy[T any](replies []hedge.Reply[T]) bool {
+	return slices.ContainsFunc(replies, func(r hedge.Reply[T]) bool { return errors.Is(r.Err, wire.ErrBusy) })
 }

@@ -11,7 +11,10 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // hold keeps a session's version from expiring while the session is in use.
@@ -153,7 +156,7 @@ func (h *hold) renew() <-chan struct{} {
 func (s *Session) renewHold(ctx context.Context) error {
 	r := s.reader
 	version := s.root.Version
-	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedgeDelay))
+	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedge.Delay))
 	o, err := r.askHead(probe, s.holder, false)
 	cancel()
 	if err == nil && o.root.Version == version && young(o.newestAt(), s.root.Retention) {
@@ -162,31 +165,31 @@ func (s *Session) renewHold(ctx context.Context) error {
 
 	// Every origin node is told, since one that is cut off answers but can't pass the hold on.
 	// No server may delay another's hold, nor the next renewal.
-	mirrors := slices.DeleteFunc(slices.Clone(s.servers.mirrors), s.servers.isOrigin)
-	origins := append(slices.DeleteFunc(slices.Clone(s.servers.mirrors), func(c server) bool { return !s.servers.isOrigin(c) }), s.servers.origins...)
+	mirrors := slices.DeleteFunc(slices.Clone(s.servers.Mirrors), s.servers.IsOrigin)
+	origins := append(slices.DeleteFunc(slices.Clone(s.servers.Mirrors), func(c *wire.Client) bool { return !s.servers.IsOrigin(c) }), s.servers.Origins...)
 	groups := append(slices.Collect(slices.Chunk(origins, 1)), mirrors)
 	results := make(chan error, len(groups))
 	for _, servers := range groups {
 		if !r.inBackground(func(ctx context.Context) {
-			_, _, err := first(ctx, growing(servers, 1), r.askRoot(version))
+			_, _, err := hedge.First(ctx, hedge.Waves(servers, 1), r.askRoot(version))
 			results <- err
 		}) {
 			return nil
 		}
 	}
-	var all refusals
+	var all hedge.Refusals
 	for range cap(results) {
-		said, ok := errors.AsType[refusals](<-results)
+		said, ok := errors.AsType[hedge.Refusals](<-results)
 		if !ok {
 			return nil
 		}
 		all = append(all, said...)
 	}
 	// Each server has its own deadline, so the session's mirror may come back with the version.
-	holderDown := slices.ContainsFunc(all, func(r reply[struct{}]) bool {
-		return same(r.from, s.holder) && !s.servers.isOrigin(r.from) && !lacksVersion(r.err)
+	holderDown := slices.ContainsFunc(all, func(r hedge.Reply[struct{}]) bool {
+		return serverset.Same(r.From, s.holder) && !s.servers.IsOrigin(r.From) && !hedge.LacksVersion(r.Err)
 	})
-	if s.servers.expired(all, r.SeemsYoung(version)) && !holderDown {
+	if s.servers.Expired(all, r.SeemsYoung(version)) && !holderDown {
 		return errExpired(version)
 	}
 	return nil

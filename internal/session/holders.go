@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // wantedHolders is how many mirrors a stock tool's list should name.
@@ -15,23 +18,23 @@ const wantedHolders = 4
 // best first, followed by the origin's nodes. If the caller named the servers,
 // it returns those of them that hold it. It returns none if no server does.
 func (s *Session) Holders(ctx context.Context) (urls []string) {
-	var servers []server
-	if s.servers.named() {
+	var servers []*wire.Client
+	if s.servers.Named() {
 		servers = s.namedHolders(ctx)
 	} else {
 		servers = s.listedHolders(ctx)
 	}
 	for _, c := range servers {
-		if s.reader.allows(c.String()) {
+		if s.reader.chooser.Allows(c.String()) {
 			urls = append(urls, c.String())
 		}
 	}
 	return urls
 }
 
-func (s *Session) namedHolders(ctx context.Context) []server {
-	named := s.reader.known().mirrors // in the caller's order
-	replies := hedge(ctx, [][]server{named}, s.reader.askRoot(s.root.Version), anyAnswer, lingerNamed)
+func (s *Session) namedHolders(ctx context.Context) []*wire.Client {
+	named := s.reader.known().Mirrors // in the caller's order
+	replies := hedge.Ask(ctx, [][]*wire.Client{named}, s.reader.askRoot(s.root.Version), hedge.AnyAnswer, lingerNamed)
 	return succeeded(named, replies)
 }
 
@@ -40,12 +43,12 @@ func (s *Session) namedHolders(ctx context.Context) []server {
 //
 // A stock tool may check nothing, so it is sent to a mirror that the signed list
 // doesn't name only if neither the origin nor any listed mirror gave the version.
-func (s *Session) listedHolders(ctx context.Context) []server {
+func (s *Session) listedHolders(ctx context.Context) []*wire.Client {
 	r := s.reader
 	set := s.servers
 	sources := r.listSources(s.lists, set)
 	if len(s.lists) == 0 { // nobody has said how old the cached list is
-		sources = set.waves()
+		sources = set.Waves()
 	}
 	if sources != nil {
 		refreshing, cancel := context.WithTimeout(ctx, 2*s.patience)
@@ -53,57 +56,57 @@ func (s *Session) listedHolders(ctx context.Context) []server {
 		cancel()
 		set = r.known()
 	}
-	listed := func(c server) bool {
-		return slices.ContainsFunc(set.shuffled, func(m trust.Mirror) bool { return m.URL == c.String() })
+	listed := func(c *wire.Client) bool {
+		return slices.ContainsFunc(set.Listed, func(m trust.Mirror) bool { return m.URL == c.String() })
 	}
-	var holders, unlisted []server
+	var holders, unlisted []*wire.Client
 	for _, c := range s.holders {
 		if listed(c) {
 			holders = append(holders, c)
-		} else if slices.Contains(s.servers.spares, c) {
+		} else if slices.Contains(s.servers.Spares, c) {
 			unlisted = append(unlisted, c)
 		}
 	}
 
-	holders = s.addHolders(ctx, holders, slices.DeleteFunc(without(set.mirrors, holders), func(c server) bool { return !listed(c) }))
+	holders = s.addHolders(ctx, holders, slices.DeleteFunc(serverset.Without(set.Mirrors, holders), func(c *wire.Client) bool { return !listed(c) }))
 	if len(holders) == 0 && len(unlisted) > 0 {
 		holders = unlisted
 	} else if len(holders) < wantedHolders {
 		// The cached list, and the mirrors' copies of it, may be out of date.
 		refreshing, cancel := context.WithTimeout(ctx, s.patience)
-		_ = r.refreshList(refreshing, [][]server{set.origins[:1]})
+		_ = r.refreshList(refreshing, [][]*wire.Client{set.Origins[:1]})
 		cancel()
-		asked := slices.Concat(set.mirrors, holders)
+		asked := slices.Concat(set.Mirrors, holders)
 		set = r.known()
-		holders = slices.DeleteFunc(holders, func(c server) bool { return !listed(c) })
-		holders = s.addHolders(ctx, holders, without(set.mirrors, asked))
+		holders = slices.DeleteFunc(holders, func(c *wire.Client) bool { return !listed(c) })
+		holders = s.addHolders(ctx, holders, serverset.Without(set.Mirrors, asked))
 	}
 	if len(holders) == 0 && len(s.holders) == 0 {
 		return nil
 	}
-	return slices.Concat(holders[:min(len(holders), wantedHolders)], set.origins)
+	return slices.Concat(holders[:min(len(holders), wantedHolders)], set.Origins)
 }
 
 // addHolders appends, in order, the candidates that soon say they hold the version.
-func (s *Session) addHolders(ctx context.Context, holders, candidates []server) []server {
+func (s *Session) addHolders(ctx context.Context, holders, candidates []*wire.Client) []*wire.Client {
 	missing := wantedHolders - len(holders)
 	if missing <= 0 {
 		return holders
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.patience-hedgeDelay+lingerNamed)
+	ctx, cancel := context.WithTimeout(ctx, s.patience-hedge.Delay+lingerNamed)
 	defer cancel()
 	enough := func(trust.SignedRoot) bool {
 		missing--
 		return missing == 0
 	}
-	replies := hedge(ctx, [][]server{candidates}, s.reader.askRoot(s.root.Version), enough, lingerListed)
+	replies := hedge.Ask(ctx, [][]*wire.Client{candidates}, s.reader.askRoot(s.root.Version), enough, serverset.Linger)
 	return append(holders, succeeded(candidates, replies)...)
 }
 
 // succeeded returns, in order, the servers that gave a good reply.
-func succeeded[T any](servers []server, replies []reply[T]) []server {
-	return slices.DeleteFunc(slices.Clone(servers), func(c server) bool {
-		return !slices.ContainsFunc(replies, func(r reply[T]) bool { return r.from == c && r.err == nil })
+func succeeded[T any](servers []*wire.Client, replies []hedge.Reply[T]) []*wire.Client {
+	return slices.DeleteFunc(slices.Clone(servers), func(c *wire.Client) bool {
+		return !slices.ContainsFunc(replies, func(r hedge.Reply[T]) bool { return r.From == c && r.Err == nil })
 	})
 }
 

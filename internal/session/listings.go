@@ -31,7 +31,7 @@ type listingRun struct {
 func (w *listingRun) step(dir string, atHand bool) (top string, width int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	parent, _ := splitPath(dir)
+	parent, _ := manifest.Split(dir)
 	follows := w.begun && manifest.ComparePaths(w.last, dir) < 0 && manifest.Within(w.last, parent) && manifest.Within(parent, w.top)
 	w.begun = true
 	w.last = dir
@@ -55,7 +55,7 @@ func (s *Session) prefetchListings(ctx context.Context, dir manifest.Item) {
 	next := []object.ID{dir.Tree}
 	for path := dir.Path; path != top; {
 		var name string
-		path, name = splitPath(path)
+		path, name = manifest.Split(path)
 		_, parent, _ := tree.Resolve(ctx, path)
 		for e, err := range tree.List(ctx, parent, name) {
 			if err != nil || len(next) == width {

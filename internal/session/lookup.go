@@ -7,6 +7,9 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -53,7 +56,7 @@ func (s *Session) lstat(ctx context.Context, path string) (manifest.Entry, error
 	if path == "" {
 		return s.Top(ctx)
 	}
-	dir, name := splitPath(path)
+	dir, name := manifest.Split(path)
 	var entry manifest.Entry
 	_, parent, err := s.Tree().Resolve(ctx, dir)
 	if err == nil {
@@ -123,7 +126,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 	ctx = s.reader.timed(ctx)
 	if early := s.early.Swap(nil); early != nil {
 		// Any other failure may be for its many connections, or for Pin's context.
-		if err := s.await(ctx, early); errors.Is(err, errSilent) {
+		if err := s.await(ctx, early); errors.Is(err, hedge.ErrSilent) {
 			s.backOff(early.server, err)
 		}
 	}
@@ -153,7 +156,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 // mirror that skipped the version lacks it, even if it has all that lies below.
 // This is only a precaution, so it doesn't fail or take long.
 func (s *Session) SaveTop(ctx context.Context) {
-	if s.root.Tree.IsZero() || s.reader.cache.get(s.root.Tree) != nil {
+	if s.root.Tree.IsZero() || s.reader.cache.Get(s.root.Tree) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.reader.timed(ctx), s.patience)
@@ -175,7 +178,7 @@ func (s *Session) loadNodes(ctx context.Context, ids []object.ID) error {
 		if s.recent.has(id) {
 			continue
 		}
-		if o, ok := s.reader.cache.object(id); ok {
+		if o, ok := s.reader.cache.Object(id); ok {
 			s.recent.add(o)
 		} else {
 			remote = append(remote, id)
@@ -188,7 +191,7 @@ func (s *Session) loadNodes(ctx context.Context, ids []object.ID) error {
 // server. It is only a shortcut, and returns the paths that may still lack a node.
 func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) []string {
 	const attempts = 2
-	var failed server
+	var failed *wire.Client
 	for range attempts {
 		paths = s.trace(ctx, s.root.Tree, paths).stuck
 		if len(paths) == 0 {
@@ -197,14 +200,14 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 		sources := s.reader.pool.Sources()
 		c := s.holder
 		if s.holderFailed.Load() {
-			c = sources[0].(server)
+			c = sources[0].(*wire.Client)
 		}
-		if same(c, failed) {
+		if serverset.Same(c, failed) {
 			break
 		}
 		l := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}
 		open := int(s.conns.Load())
-		if !same(c, sources[0].(server)) && depth == wire.Content {
+		if !serverset.Same(c, sources[0].(*wire.Client)) && depth == wire.Content {
 			l.Depth = wire.Lists
 			open = 1 // content is for the first source to give
 		}
@@ -221,20 +224,18 @@ func (s *Session) lookup(ctx context.Context, paths []string, depth wire.Depth) 
 	return paths
 }
 
-func same(a, b server) bool { return a != nil && b != nil && a.String() == b.String() }
-
 // await waits for a lookup, and notes the connections that it leaves open.
 func (s *Session) await(ctx context.Context, q *lookupCall) error {
-	ctx, done := silenceOf(ctx).wait(ctx)
+	ctx, done := silence.Of(ctx).Wait(ctx)
 	defer done()
 	err := q.await(ctx, s.patience)
-	if err == nil && same(q.server, s.reader.pool.Sources()[0].(server)) {
+	if err == nil && serverset.Same(q.server, s.reader.pool.Sources()[0].(*wire.Client)) {
 		s.conns.Store(max(s.conns.Load(), int32(q.conns)))
 	}
 	return err
 }
 
-func (s *Session) backOff(c server, err error) {
+func (s *Session) backOff(c *wire.Client, err error) {
 	s.holderFailed.Store(true)
 	s.conns.Store(0)
 	s.reader.pool.BackOff(c, err)

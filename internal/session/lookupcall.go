@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func connsFor(bytes, open int) int {
 // lookupCall is a lookup under way at one server. What it brings is checked against
 // its hash and put in memory, where only a verified root can lead to it.
 type lookupCall struct {
-	server  server
+	server  *wire.Client
 	into    *memory
 	conns   int
 	cancel  context.CancelFunc
@@ -45,7 +46,7 @@ type lookupCall struct {
 }
 
 // startLookup starts a lookup. Each connection gets neighbouring paths, which share nodes.
-func (r *Reader) startLookup(ctx context.Context, c server, into *memory, l wire.Lookup, conns int) *lookupCall {
+func (r *Reader) startLookup(ctx context.Context, c *wire.Client, into *memory, l wire.Lookup, conns int) *lookupCall {
 	ctx, cancel := context.WithCancel(ctx)
 	paths := slices.Compact(slices.SortedFunc(slices.Values(l.Paths), manifest.ComparePaths))
 	q := &lookupCall{server: c, into: into, conns: min(conns, len(paths)), cancel: cancel, started: time.Now(), done: make(chan struct{})}
@@ -71,7 +72,7 @@ func (r *Reader) startLookup(ctx context.Context, c server, into *memory, l wire
 // startEarlyLookup looks paths up in a version whose root hasn't come yet, or with
 // version 0 in the newest, at the server that will be asked for it first. The
 // connections open beside that request's, so they cost no round trip.
-func (r *Reader) startEarlyLookup(ctx context.Context, c server, version uint64, paths []string) *lookupCall {
+func (r *Reader) startEarlyLookup(ctx context.Context, c *wire.Client, version uint64, paths []string) *lookupCall {
 	into := r.shared
 	if into == nil {
 		into = newMemory()
@@ -108,17 +109,17 @@ func (q *lookupCall) await(ctx context.Context, patience time.Duration) error {
 	defer q.cancel()
 	spell := time.NewTicker(patience)
 	defer spell.Stop()
-	for overdue := time.After(askTimeout); ; {
+	for overdue := time.After(hedge.Timeout); ; {
 		select {
 		case <-q.done:
 			return q.err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-overdue:
-			return errSilent
+			return hedge.ErrSilent
 		case <-spell.C:
 			if q.moved.Swap(0) < firstFlight {
-				return errSilent
+				return hedge.ErrSilent
 			}
 		}
 	}

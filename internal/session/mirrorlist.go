@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // listAgePerMirror sets how old a cached mirror list may grow, so that the
@@ -53,12 +56,12 @@ func (r *Reader) mirrorList() (list mirrorList, have bool) {
 // refreshList fetches the mirror list, and caches it if it is newer. Most callers
 // can do without: the old list and the origin remain. A server that gives an older
 // list than it offered has failed, so that a false offer can't keep the others unasked.
-func (r *Reader) refreshList(ctx context.Context, waves [][]server, offers ...listOffer) error {
+func (r *Reader) refreshList(ctx context.Context, waves [][]*wire.Client, offers ...listOffer) error {
 	type signedList struct {
 		mirrorList
 		note []byte
 	}
-	fetched, from, err := first(ctx, waves, func(ctx context.Context, c server) (got signedList, err error) {
+	fetched, from, err := hedge.First(ctx, waves, func(ctx context.Context, c *wire.Client) (got signedList, err error) {
 		if got.note, err = c.Mirrors(ctx); err != nil {
 			return got, err
 		}
@@ -76,7 +79,7 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server, offers ...li
 	}
 	old, have := r.mirrorList()
 	// The origin may have forgotten a list from the future, and so never pass it.
-	overruled := trust.InFuture(old.Time) && r.known().isOrigin(from)
+	overruled := trust.InFuture(old.Time) && r.known().IsOrigin(from)
 	if have && !old.retired && !fetched.Time.After(old.Time) && !overruled {
 		return nil
 	}
@@ -89,15 +92,15 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]server, offers ...li
 
 // A listOffer is a server's word that it has a mirror list of that time.
 type listOffer struct {
-	from server
+	from *wire.Client
 	at   time.Time // zero if it has none
 }
 
 // listOffers returns the offers that came with the heads, latest first.
-func listOffers(replies []reply[offer]) (offers []listOffer) {
+func listOffers(replies []hedge.Reply[offer]) (offers []listOffer) {
 	for _, reply := range replies {
-		if reply.err == nil {
-			offers = append(offers, reply.value.lists...)
+		if reply.Err == nil {
+			offers = append(offers, reply.Value.lists...)
 		}
 	}
 	offers = slices.DeleteFunc(offers, func(o listOffer) bool { return o.at.IsZero() })
@@ -106,15 +109,15 @@ func listOffers(replies []reply[offer]) (offers []listOffer) {
 }
 
 // listSources returns whom to ask for a better list than the cached one, or nil if the offers show none.
-func (r *Reader) listSources(offers []listOffer, set serverSet) (waves [][]server) {
+func (r *Reader) listSources(offers []listOffer, set serverset.Set) (waves [][]*wire.Client) {
 	list, _ := r.mirrorList()
 	for _, offered := range offers {
 		if list.retired || offered.at.After(list.Time) {
-			waves = append(waves, []server{offered.from})
+			waves = append(waves, []*wire.Client{offered.from})
 		}
 	}
 	if waves != nil || len(offers) > 0 && offers[0].at.Before(list.Time) && trust.InFuture(list.Time) {
-		return append(waves, growing(set.origins, 1)...)
+		return append(waves, hedge.Waves(set.Origins, 1)...)
 	}
 	return nil
 }
@@ -129,7 +132,7 @@ func (r *Reader) listAged() bool {
 // OriginsList returns the mirror list that the origin offers now.
 func (r *Reader) OriginsList(ctx context.Context) (trust.MirrorList, error) {
 	return retry(ctx, r, true, func(ctx context.Context) (trust.MirrorList, error) {
-		err := r.refreshList(ctx, growing(r.servers(r.known().originURLs), 1))
+		err := r.refreshList(ctx, hedge.Waves(r.servers(r.known().OriginURLs), 1))
 		list, _ := r.mirrorList()
 		return list.MirrorList, err
 	})

@@ -13,6 +13,9 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/diskcache"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -37,11 +40,11 @@ func (s *Session) rebuild(ctx context.Context, file manifest.Item) {
 		return
 	}
 	cache := s.reader.cache
-	after, _ := binary.Uvarint(cache.get(versionKey(file.Path)))
+	after, _ := binary.Uvarint(cache.Get(versionKey(file.Path)))
 	if after >= s.root.Version {
 		return
 	}
-	cache.put(versionKey(file.Path), binary.AppendUvarint(nil, s.root.Version))
+	cache.Put(versionKey(file.Path), binary.AppendUvarint(nil, s.root.Version))
 	if after == 0 {
 		return
 	}
@@ -50,7 +53,7 @@ func (s *Session) rebuild(ctx context.Context, file manifest.Item) {
 		return
 	}
 	link := delta.Receiver{Rate: assumedRate, Workers: delta.ApplyWorkers()}
-	fetching, cancel := context.WithTimeout(ctx, link.TimeFor(lacking)+askTimeout)
+	fetching, cancel := context.WithTimeout(ctx, link.TimeFor(lacking)+hedge.Timeout)
 	defer cancel()
 	chain := s.askForChain(fetching, after)
 	// Each step's objects pass through the cache, and mustn't push all else out.
@@ -59,7 +62,7 @@ func (s *Session) rebuild(ctx context.Context, file manifest.Item) {
 	}
 	patches, err := s.fetchPatches(fetching, chain)
 	put := func(o object.Object) error {
-		cache.put(o.ID, o.Plain)
+		cache.Put(o.ID, o.Plain)
 		return nil
 	}
 	for i := 0; i < len(patches) && err == nil; i++ {
@@ -104,7 +107,7 @@ func (s *Session) askForChain(ctx context.Context, after uint64) (chain []trust.
 }
 
 func (s *Session) fetchPatches(ctx context.Context, chain []trust.SignedPatch) ([][]byte, error) {
-	ctx, done := silenceOf(s.reader.timed(ctx)).wait(ctx)
+	ctx, done := silence.Of(s.reader.timed(ctx)).Wait(ctx)
 	defer done()
 	patches := make([][]byte, len(chain))
 	group, ctx := errgroup.WithContext(ctx)
@@ -121,10 +124,10 @@ func (s *Session) fetchPatches(ctx context.Context, chain []trust.SignedPatch) (
 }
 
 // cached is the disk cache as an [object.Getter].
-type cached struct{ *diskCache }
+type cached struct{ *diskcache.Cache }
 
 func (c cached) Get(_ context.Context, id object.ID) (object.Object, error) {
-	if o, ok := c.object(id); ok {
+	if o, ok := c.Object(id); ok {
 		return o, nil
 	}
 	return object.Object{}, fail.ErrNotFound

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -27,7 +28,7 @@ func TestAReturningClientPatchesItsIndex(t *testing.T) {
 		},
 		"download": func(t *testing.T, s *Session, item manifest.Item) []byte {
 			dir := t.TempDir()
-			if err := s.Download(t.Context(), dir, func(yield func(manifest.Item, error) bool) { yield(item, nil) }, Hooks{}); err != nil {
+			if err := s.Download(t.Context(), dir, func(yield func(manifest.Item, error) bool) { yield(item, nil) }, download.Hooks{}); err != nil {
 				t.Fatal(err)
 			}
 			return testrepo.Must(os.ReadFile(filepath.Join(dir, item.Path)))

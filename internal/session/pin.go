@@ -10,6 +10,8 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -17,11 +19,9 @@ import (
 const (
 	// staleAfter is how long proof that a version was the newest stays convincing.
 	staleAfter = 10 * time.Minute
-	// Once one server has made a good offer, the others have this long to beat
-	// it. Servers that the caller named get longer than those picked from the mirror list.
-	lingerListed = 50 * time.Millisecond
-	lingerNamed  = 500 * time.Millisecond
-	retryPause   = 200 * time.Millisecond
+	// lingerNamed is [serverset.Linger] for servers that the caller named.
+	lingerNamed = 500 * time.Millisecond
+	retryPause  = 200 * time.Millisecond
 	// staleOfferWait bounds a pin that has only stale offers, as all are by a wrong clock.
 	staleOfferWait = 7 * time.Second
 )
@@ -57,10 +57,10 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (*Session, error) {
 		set := r.chooseServers(ctx)
-		if set.named() {
-			return r.pin(ctx, set, [][]server{set.mirrors}, false, lingerNamed, expected)
+		if set.Named() {
+			return r.pin(ctx, set, [][]*wire.Client{set.Mirrors}, false, lingerNamed, expected)
 		}
-		return r.pin(ctx, set, set.surveyWaves(), false, lingerListed, expected)
+		return r.pin(ctx, set, set.ExploringWaves(), false, serverset.Linger, expected)
 	})
 }
 
@@ -87,8 +87,8 @@ func (e behindError) Error() string {
 
 // someBehind reports whether a pin failed though a server offered a version.
 func someBehind(err error) bool {
-	said, _ := errors.AsType[refusals](err)
-	return slices.ContainsFunc(said, func(r reply[struct{}]) bool { return errors.As(r.err, new(behindError)) })
+	said, _ := errors.AsType[hedge.Refusals](err)
+	return slices.ContainsFunc(said, func(r hedge.Reply[struct{}]) bool { return errors.As(r.Err, new(behindError)) })
 }
 
 // PinOrigin opens a session on the origin's head: no version acknowledged
@@ -96,26 +96,26 @@ func someBehind(err error) bool {
 func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 	return retry(ctx, r, true, func(ctx context.Context) (*Session, error) {
 		set := r.known()
-		origins := set.origins
-		if set.named() {
-			origins = r.servers(set.originURLs)
+		origins := set.Origins
+		if set.Named() {
+			origins = r.servers(set.OriginURLs)
 		}
 		learnt := slices.DeleteFunc(slices.Clone(origins), r.inRepoFile)
-		return r.pin(ctx, set, growing(slices.Concat(without(origins, learnt), learnt), 1), true, 0, nil)
+		return r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), true, 0, nil)
 	})
 }
 
-func (r *Reader) inRepoFile(origin server) bool {
+func (r *Reader) inRepoFile(origin *wire.Client) bool {
 	return slices.Contains(r.opts.Repo.OriginURLs(), origin.String())
 }
 
 // newestElsewhere returns the highest version that repo.toml's nodes and some mirrors soon offer.
-func (r *Reader) newestElsewhere(ctx context.Context, set serverSet) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+func (r *Reader) newestElsewhere(ctx context.Context, set serverset.Set) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedge.Delay)
 	defer cancel()
-	servers := slices.Concat(r.servers(r.opts.Repo.OriginURLs()), set.mirrors[:min(len(set.mirrors), sampleSize)])
-	ask := func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, false) }
-	best, _ := r.bestOffer(hedge(ctx, [][]server{servers}, ask, func(offer) bool { return false }, 0))
+	servers := slices.Concat(r.servers(r.opts.Repo.OriginURLs()), set.Mirrors[:min(len(set.Mirrors), serverset.SampleSize)])
+	ask := func(ctx context.Context, c *wire.Client) (offer, error) { return r.askHead(ctx, c, false) }
+	best, _ := r.bestOffer(hedge.Ask(ctx, [][]*wire.Client{servers}, ask, func(offer) bool { return false }, 0))
 	return best.root.Version
 }
 
@@ -139,25 +139,27 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 // mayPass reports whether a failure could end by itself. One server's lies don't
 // end the wait for another that is down.
 func mayPass(err error) bool {
-	said, _ := errors.AsType[refusals](err)
-	down := func(r reply[struct{}]) bool { return errors.Is(r.err, fail.ErrUnavailable) && !lacksVersion(r.err) }
+	said, _ := errors.AsType[hedge.Refusals](err)
+	down := func(r hedge.Reply[struct{}]) bool {
+		return errors.Is(r.Err, fail.ErrUnavailable) && !hedge.LacksVersion(r.Err)
+	}
 	return errors.Is(err, fail.ErrUnavailable) || slices.ContainsFunc(said, down)
 }
 
 // pin asks servers for their heads, raises the floor to the highest, and opens a session
-// on it. See [hedge] for waves and linger. If linearizable is set the servers are origin
+// on it. See [hedge.Ask] for waves and linger. If linearizable is set the servers are origin
 // nodes, and each must confirm its head with a quorum.
-func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
+func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Client, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
 	floor, err := r.floor.highest()
 	if err != nil {
 		return nil, err
 	}
-	if set.named() {
-		set.feed(r.pool) // so that the pool hears of those that fail here
+	if set.Named() {
+		set.Feed(r.pool) // so that the pool hears of those that fail here
 	}
 	early := r.startEarlyLookup(ctx, waves[0][0], 0, expected)
 	defer early.cancelIf(&err)
-	ask := func(ctx context.Context, c server) (offer, error) {
+	ask := func(ctx context.Context, c *wire.Client) (offer, error) {
 		seen := floor.Version
 		if linearizable && !r.inRepoFile(c) { // it may have joined since, or a recovery may have left it behind
 			seen = max(seen, r.newestElsewhere(ctx, set))
@@ -165,7 +167,7 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		o, err := r.askHead(ctx, c, linearizable)
 		// A server that fails is also a poor source of content, unless it was only cut short.
 		excused := errors.Is(ctx.Err(), context.Canceled)
-		if set.named() { // one that refuses at once may be restarting, and is cheap to ask again
+		if set.Named() { // one that refuses at once may be restarting, and is cheap to ask again
 			excused = errors.Is(err, syscall.ECONNREFUSED)
 		}
 		if err != nil && !excused {
@@ -187,22 +189,22 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 		time.AfterFunc(time.Until(hopeEnds), giveUp)
 		return false
 	}
-	replies := hedge(hoping, waves, ask, enough, linger)
+	replies := hedge.Ask(hoping, waves, ask, enough, linger)
 	if !linearizable {
-		replies = sweep(ctx, r, set, replies, ask)
+		replies = serverset.Sweep(ctx, r.chooser, set, replies, ask)
 	}
-	set = learn(ctx, r, set, replies)
+	set = serverset.Learn(ctx, r.chooser, set, replies)
 
 	best, holders := r.bestOffer(replies)
 	if len(holders) == 0 {
-		return nil, fmt.Errorf("no server offers a version: %w", refused(ctx, replies))
+		return nil, fmt.Errorf("no server offers a version: %w", hedge.Refused(ctx, replies))
 	}
 	if !linearizable && !best.fresh() {
 		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
 	best.lists = listOffers(replies)
-	if sources := r.listSources(best.lists, set); !set.named() && sources != nil && r.listAged() {
+	if sources := r.listSources(best.lists, set); !set.Named() && sources != nil && r.listAged() {
 		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, sources, best.lists...) })
 	}
 
@@ -218,13 +220,13 @@ func (r *Reader) pin(ctx context.Context, set serverSet, waves [][]server, linea
 
 // bestOffer returns the highest version among the replies, and the servers that
 // offered it. It marks as failed any reply whose key has turned out to be retired.
-func (r *Reader) bestOffer(replies []reply[offer]) (best offer, holders []server) {
+func (r *Reader) bestOffer(replies []hedge.Reply[offer]) (best offer, holders []*wire.Client) {
 	for i, reply := range replies {
-		o := reply.value
-		if reply.err == nil {
-			_, replies[i].err = r.state.chain().OpenRoot(o.root.Note)
+		o := reply.Value
+		if reply.Err == nil {
+			_, replies[i].Err = r.state.chain().OpenRoot(o.root.Note)
 		}
-		if replies[i].err != nil || o.root.Version < best.root.Version {
+		if replies[i].Err != nil || o.root.Version < best.root.Version {
 			continue
 		}
 		if o.root.Version > best.root.Version {
@@ -233,12 +235,12 @@ func (r *Reader) bestOffer(replies []reply[offer]) (best offer, holders []server
 		} else if o.newestAt().After(best.newestAt()) {
 			best = o
 		}
-		holders = append(holders, reply.from)
+		holders = append(holders, reply.From)
 	}
 	return best, holders
 }
 
-func (r *Reader) askHead(ctx context.Context, c server, linearizable bool) (offer, error) {
+func (r *Reader) askHead(ctx context.Context, c *wire.Client, linearizable bool) (offer, error) {
 	head, err := c.Head(ctx, linearizable)
 	if err != nil {
 		return offer{}, err
@@ -265,7 +267,7 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	}
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (_ *Session, err error) {
 		set := r.chooseServers(ctx)
-		early := r.startEarlyLookup(ctx, set.waves()[0][0], version, expected)
+		early := r.startEarlyLookup(ctx, set.Waves()[0][0], version, expected)
 		defer early.cancelIf(&err)
 		root, holders, err := r.findRoot(ctx, &set, version)
 		confirmed := err == nil
@@ -287,20 +289,20 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 // CheckHeld returns nil if one of the caller's servers still has a version. Otherwise
 // the error is fail.ErrExpired if any says so.
 func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
-	var servers []server
+	var servers []*wire.Client
 	for _, url := range urls {
 		servers = append(servers, wire.NewClient(url, r.trusting(url)))
 	}
 	// The time is short, and the origin comes last, so there are only two waves.
 	n := min(len(servers), 1)
-	replies := hedge(ctx, [][]server{servers[:n], servers[n:]}, r.askRoot(version), anyAnswer, 0)
-	if slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return r.err == nil }) {
+	replies := hedge.Ask(ctx, [][]*wire.Client{servers[:n], servers[n:]}, r.askRoot(version), hedge.AnyAnswer, 0)
+	if slices.ContainsFunc(replies, func(r hedge.Reply[trust.SignedRoot]) bool { return r.Err == nil }) {
 		return nil
 	}
-	if slices.ContainsFunc(replies, func(r reply[trust.SignedRoot]) bool { return errors.Is(r.err, fail.ErrExpired) }) {
+	if slices.ContainsFunc(replies, func(r hedge.Reply[trust.SignedRoot]) bool { return errors.Is(r.Err, fail.ErrExpired) }) {
 		return errExpired(version)
 	}
-	return refused(ctx, replies)
+	return hedge.Refused(ctx, replies)
 }
 
 // SeemsYoung reports whether a version that this client has seen is, by its stamp, far from expiring.
@@ -311,34 +313,34 @@ func (r *Reader) SeemsYoung(version uint64) bool {
 
 // findRoot returns a version's root and the servers that gave it, or says why
 // none did. It reorders set by what it learns of the servers' speed.
-func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (root trust.SignedRoot, holders []server, err error) {
-	linger := lingerListed
-	if set.named() {
+func (r *Reader) findRoot(ctx context.Context, set *serverset.Set, version uint64) (root trust.SignedRoot, holders []*wire.Client, err error) {
+	linger := serverset.Linger
+	if set.Named() {
 		linger = 0
 	}
-	replies := hedge(ctx, set.surveyWaves(), r.askRoot(version), anyAnswer, linger)
-	replies = sweep(ctx, r, *set, replies, r.askRoot(version))
-	*set = learn(ctx, r, *set, replies)
+	replies := hedge.Ask(ctx, set.ExploringWaves(), r.askRoot(version), hedge.AnyAnswer, linger)
+	replies = serverset.Sweep(ctx, r.chooser, *set, replies, r.askRoot(version))
+	*set = serverset.Learn(ctx, r.chooser, *set, replies)
 	for _, reply := range replies {
-		if reply.err == nil {
-			root = reply.value
-			holders = append(holders, reply.from)
+		if reply.Err == nil {
+			root = reply.Value
+			holders = append(holders, reply.From)
 		}
 	}
 	if len(holders) > 0 {
 		return root, holders, nil
 	}
 
-	err = refused(ctx, replies)
-	said, ok := errors.AsType[refusals](err)
+	err = hedge.Refused(ctx, replies)
+	said, ok := errors.AsType[hedge.Refusals](err)
 	if !ok {
 		return root, nil, err
 	}
-	if set.expired(said, r.SeemsYoung(version)) {
+	if set.Expired(said, r.SeemsYoung(version)) {
 		return root, nil, errExpired(version)
 	}
-	if origins := set.originsLacking(said); len(origins) > 0 {
-		head, _, err := first(ctx, growing(origins, 1), func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, true) })
+	if origins := set.OriginsLacking(said); len(origins) > 0 {
+		head, _, err := hedge.First(ctx, hedge.Waves(origins, 1), func(ctx context.Context, c *wire.Client) (offer, error) { return r.askHead(ctx, c, true) })
 		if err == nil && head.root.Version < version {
 			return root, nil, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head.root.Version)
 		}
@@ -350,11 +352,11 @@ func (r *Reader) findRoot(ctx context.Context, set *serverSet, version uint64) (
 // own copy of the root, and the servers that are up but lack the version. If
 // there is no such copy or server, or findRoot judged that the version has
 // expired, it returns cause.
-func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, live []server, err error) {
-	said, _ := errors.AsType[refusals](cause)
+func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, live []*wire.Client, err error) {
+	said, _ := errors.AsType[hedge.Refusals](cause)
 	for _, reply := range said {
-		if errors.Is(reply.err, wire.ErrNotHeld) {
-			live = append(live, reply.from)
+		if errors.Is(reply.Err, wire.ErrNotHeld) {
+			live = append(live, reply.From)
 		}
 	}
 	root, err = r.floor.saved(version)
@@ -367,8 +369,8 @@ func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, 
 	return root, live, nil
 }
 
-func (r *Reader) askRoot(version uint64) question[trust.SignedRoot] {
-	return func(ctx context.Context, c server) (trust.SignedRoot, error) {
+func (r *Reader) askRoot(version uint64) hedge.Question[trust.SignedRoot] {
+	return func(ctx context.Context, c *wire.Client) (trust.SignedRoot, error) {
 		note, err := c.Root(ctx, version)
 		if err != nil {
 			return trust.SignedRoot{}, err
@@ -381,12 +383,12 @@ func (r *Reader) askRoot(version uint64) question[trust.SignedRoot] {
 	}
 }
 
-func (r *Reader) openRoot(ctx context.Context, c server, note []byte) (trust.SignedRoot, error) {
+func (r *Reader) openRoot(ctx context.Context, c *wire.Client, note []byte) (trust.SignedRoot, error) {
 	return verify(ctx, r, c, note, (*trust.Chain).OpenRoot)
 }
 
 // verify opens a note, fetching key lists from c for as long as its key is unknown.
-func verify[T any](ctx context.Context, r *Reader, c server, note []byte, open func(*trust.Chain, []byte) (T, error)) (T, error) {
+func verify[T any](ctx context.Context, r *Reader, c *wire.Client, note []byte, open func(*trust.Chain, []byte) (T, error)) (T, error) {
 	for {
 		chain := r.state.chain()
 		document, err := open(chain, note)
@@ -405,7 +407,7 @@ func verify[T any](ctx context.Context, r *Reader, c server, note []byte, open f
 
 func isUnknownKey(err error) bool { return errors.Is(err, trust.ErrUnknownKey) }
 
-func (r *Reader) fetchKeyList(ctx context.Context, c server, seq uint64) error {
+func (r *Reader) fetchKeyList(ctx context.Context, c *wire.Client, seq uint64) error {
 	note, err := c.KeyList(ctx, seq)
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -375,7 +376,7 @@ func TestAPinWithOnlyStaleOffersWaitsLittleForSilentServers(t *testing.T) {
 		}
 		start := time.Now()
 		wantFile(t, pin(t, r, 1), "a", "1")
-		if took := time.Since(start); took >= askTimeout {
+		if took := time.Since(start); took >= hedge.Timeout {
 			t.Errorf("it took %v", took)
 		}
 	})

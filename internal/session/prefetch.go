@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/silence"
 )
 
 const (
@@ -100,7 +101,7 @@ func planRound(pending []pendingNode, nodes int) (now, later, shared []pendingNo
 // directory, and any server with the objects will do.
 type prefetcher struct {
 	session   *Session
-	clock     *silence
+	clock     *silence.Clock
 	recursive bool
 
 	mu       sync.Mutex
@@ -119,7 +120,7 @@ type heldNode struct {
 
 // startPrefetcher starts a prefetcher, which stops when ctx ends.
 func (s *Session) startPrefetcher(ctx context.Context, recursive bool, pending ...pendingNode) *prefetcher {
-	p := &prefetcher{session: s, clock: silenceOf(ctx), recursive: recursive, expected: map[object.ID]int{}, held: map[object.ID]*heldNode{}}
+	p := &prefetcher{session: s, clock: silence.Of(ctx), recursive: recursive, expected: map[object.ID]int{}, held: map[object.ID]*heldNode{}}
 	p.changed.L = &p.mu
 	pending = slices.DeleteFunc(pending, func(l pendingNode) bool { return l.id.IsZero() })
 	p.expect(pending, +1)
@@ -209,12 +210,12 @@ func (p *prefetcher) Load(ctx context.Context, id object.ID) (*manifest.Node, er
 	if err := p.session.hold.touch(ctx); err != nil {
 		return nil, err
 	}
-	p.clock.resume()
-	defer p.clock.pause()
+	p.clock.Resume()
+	defer p.clock.Pause()
 	if node := p.take(id); node != nil {
 		return node, nil
 	}
-	return p.session.Load(p.clock.attach(ctx), id)
+	return p.session.Load(p.clock.Attach(ctx), id)
 }
 
 func (p *prefetcher) take(id object.ID) *manifest.Node {

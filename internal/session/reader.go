@@ -13,7 +13,7 @@
 //     that is near its expiry.
 //
 // Since nothing rests on which server answers, choosing them is only a matter of
-// speed. servers.go explains how it is done.
+// speed. Package serverset explains how it is done.
 package session
 
 import (
@@ -25,13 +25,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/session/diskcache"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -69,17 +72,15 @@ type Reader struct {
 	opts      Options
 	state     *state
 	floor     floor
-	latencies *latencies
-	cache     *diskCache
+	chooser   *serverset.Chooser
+	cache     *diskcache.Cache
 	takedowns *takedowns
 	pool      *fetch.Pool
-	lastByte  *lastByte
+	lastByte  *silence.Transport
 	confined  *http.Client                       // for addresses that mirrors may have chosen
 	named     map[string]*http.Client            // likewise, for each of opts.Mirrors
 	trusting  func(named ...string) *http.Client // makes those
 	shared    *memory                            // nil unless sessions share one
-	// sweepFailed is when the whole mirror list was last asked in vain.
-	sweepFailed atomic.Pointer[time.Time]
 
 	// background is work that no caller waits for.
 	background    sync.WaitGroup
@@ -99,7 +100,7 @@ func Open(o Options) (*Reader, error) {
 		}
 	}
 	if o.HTTPSOnly && len(o.Mirrors) > 0 {
-		o.Mirrors = slices.DeleteFunc(slices.Clone(o.Mirrors), isPlain)
+		o.Mirrors = slices.DeleteFunc(slices.Clone(o.Mirrors), serverset.IsPlain)
 		if len(o.Mirrors) == 0 {
 			return nil, fail.As(fail.ErrUsage, "only HTTPS is allowed, and none of the named mirrors has an HTTPS address")
 		}
@@ -107,7 +108,7 @@ func Open(o Options) (*Reader, error) {
 	o.Timeout = cmp.Or(o.Timeout, defaultTimeout)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	metered := *cmp.Or(o.HTTPClient, sharedHTTPClient())
-	lastByte := newLastByte(cmp.Or(metered.Transport, http.DefaultTransport))
+	lastByte := silence.NewTransport(cmp.Or(metered.Transport, http.DefaultTransport))
 	metered.Transport = fetch.Transport(lastByte, 0)
 	o.HTTPClient = &metered
 	state, err := openState(o.StateDir, o.Repo)
@@ -125,11 +126,11 @@ func Open(o Options) (*Reader, error) {
 		state:     state,
 		takedowns: takedowns,
 		floor:     state.floor(),
-		latencies: loadLatencies(state.path("latency")),
-		cache:     newDiskCache(state.path("cache-1"), cacheCapacity),
+		cache:     diskcache.New(state.path("cache-1"), diskcache.Capacity),
 		pool:      fetch.NewPool(fetch.PoolOptions{Eager: true, Logger: o.Logger}),
 		named:     map[string]*http.Client{},
 	}
+	r.chooser = serverset.NewChooser(state.path("latency"), serverset.Options{Repo: o.Repo, Named: o.Mirrors, HTTPSOnly: o.HTTPSOnly, Connect: r.servers})
 	trusted := slices.Concat(o.Repo.OriginURLs(), wire.Literal(o.Repo.Mirrors))
 	r.trusting = func(named ...string) *http.Client { return wire.Confine(&metered, o.Repo.Origins, trusted, named...) }
 	r.confined = r.trusting()
@@ -151,7 +152,7 @@ func (r *Reader) Close() error {
 	defer time.AfterFunc(closeGrace, r.stop).Stop()
 	r.background.Wait()
 	r.stop()
-	return r.cache.close()
+	return r.cache.Close()
 }
 
 // inBackground runs work in the background, and reports false if the reader is closed.
@@ -173,7 +174,7 @@ func (r *Reader) Floor() (trust.SignedRoot, error) { return r.floor.highest() }
 func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot, error) {
 	root, err := r.state.chain().OpenRoot(note)
 	if isUnknownKey(err) {
-		root, _, err = first(ctx, r.known().waves(), func(ctx context.Context, c server) (trust.SignedRoot, error) {
+		root, _, err = hedge.First(ctx, r.known().Waves(), func(ctx context.Context, c *wire.Client) (trust.SignedRoot, error) {
 			return r.openRoot(ctx, c, note)
 		})
 	}
@@ -188,7 +189,7 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
 	floor, err := r.saveRoot(root)
 	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-	if full && r.cache.empty() == nil {
+	if full && r.cache.Empty() == nil {
 		return r.saveRoot(root)
 	}
 	return floor, err

@@ -17,7 +17,7 @@ func (r *Reader) Reopen(version uint64) (*Session, error) {
 		return nil, err
 	}
 	set := r.known()
-	likeliest := set.waves()[0][:1]
+	likeliest := set.Waves()[0][:1]
 	s := r.newSession(offer{root: root}, set, likeliest, false, r.startEarlyLookup(r.backgroundCtx, likeliest[0], version, nil))
 	s.hold.mu.Lock()
 	defer s.hold.mu.Unlock()

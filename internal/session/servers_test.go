@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -87,7 +87,7 @@ func TestAReturningClientAsksFewAndLosesNoTimeToFrozenOnes(t *testing.T) {
 		pin(t, openWith(t, o), 1)
 		before := requests(slices.Concat(near, far), wire.PathHead)
 		pin(t, openWith(t, o), 1)
-		if asked := requests(slices.Concat(near, far), wire.PathHead) - before; asked > nearAsked+explored {
+		if asked := requests(slices.Concat(near, far), wire.PathHead) - before; asked > serverset.UsualWave {
 			t.Errorf("it asked %d mirrors", asked)
 		}
 
@@ -124,19 +124,6 @@ func TestAClientThatMovesFindsItsNewNeighbours(t *testing.T) {
 			t.Errorf("%d sessions went back to the old region", n)
 		}
 	})
-}
-
-func TestRankPutsCurrentBeforeNearAndNearBeforeHeavy(t *testing.T) {
-	l := loadLatencies("")
-	l.record([]sample{{url: "heavy", latency: distant}, {url: "light", latency: nearby}, {url: "behind", latency: time.Millisecond}})
-	got := l.rank([]trust.Mirror{
-		{URL: "heavy", Uplink: 500e6 / 8, Fresh: true},
-		{URL: "light", Fresh: true},
-		{URL: "behind", Uplink: 500e6 / 8},
-	})
-	if !slices.Equal(got.near, []string{"light"}) || !slices.Equal(got.far, []string{"heavy"}) || !slices.Equal(got.stale, []string{"behind"}) {
-		t.Errorf("ranked %+v", got)
-	}
 }
 
 func TestReadingGoesOnWithTheOriginDown(t *testing.T) {

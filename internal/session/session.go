@@ -10,7 +10,10 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // Session reads one version. It is safe for concurrent use.
@@ -20,9 +23,9 @@ import (
 type Session struct {
 	reader  *Reader
 	root    trust.SignedRoot
-	servers serverSet // those known to hold the version come first
-	holders []server  // those that said so when it was opened, best first
-	holder  server    // the one to ask for lookups, perhaps an origin node
+	servers serverset.Set  // those known to hold the version come first
+	holders []*wire.Client // those that said so when it was opened, best first
+	holder  *wire.Client   // the one to ask for lookups, perhaps an origin node
 	// holderFailed stops lookups from waiting for the holder again.
 	holderFailed atomic.Bool
 	hold         hold
@@ -40,23 +43,23 @@ type Session struct {
 
 // newSession opens a session that turns first to the servers that answered when
 // it was pinned. confirmed says that they hold its version.
-func (r *Reader) newSession(o offer, set serverSet, answered []server, confirmed bool, early *lookupCall) *Session {
-	answered = set.inOrder(answered)
-	s := &Session{reader: r, root: o.root, servers: set.preferring(answered...), holder: answered[0], lists: o.lists, memory: early.into}
+func (r *Reader) newSession(o offer, set serverset.Set, answered []*wire.Client, confirmed bool, early *lookupCall) *Session {
+	answered = set.InOrder(answered)
+	s := &Session{reader: r, root: o.root, servers: set.Preferring(answered...), holder: answered[0], lists: o.lists, memory: early.into}
 	if confirmed {
 		s.holders = answered
 	}
 	// The root took a connection and an exchange, as a lookup may.
-	s.patience = hedgeDelay + min(time.Since(early.started), 2*hedgeDelay)
+	s.patience = hedge.Delay + min(time.Since(early.started), 2*hedge.Delay)
 	if slices.Contains(answered, early.server) && early.conns > 0 {
 		s.early.Store(early)
 	} else {
 		early.cancel()
 	}
-	if set.named() {
-		set.feed(r.pool)
+	if set.Named() {
+		set.Feed(r.pool)
 	} else {
-		s.servers.feed(r.pool)
+		s.servers.Feed(r.pool)
 	}
 	s.hold.start(s, o.newestAt())
 	return s

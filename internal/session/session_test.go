@@ -9,13 +9,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -36,7 +36,7 @@ func TestBadServerCostsSecondsNotCorrectness(t *testing.T) {
 				bad.Break(fault)
 				start := time.Now()
 				wantFile(t, pin(t, open(t, repo, bad, repo.Origin), 1), "dir/file", content)
-				if took := time.Since(start); took >= askTimeout {
+				if took := time.Since(start); took >= hedge.Timeout {
 					t.Errorf("took %v: it waited the bad server out", took)
 				}
 			})
@@ -48,7 +48,7 @@ func TestBadServerCostsSecondsNotCorrectness(t *testing.T) {
 				bad.Break(fault)
 				start := time.Now()
 				wantFile(t, pin(t, open(t, repo, bad, repo.Origin), 1, "dir/file"), "dir/file", small)
-				if took := time.Since(start); took >= askTimeout {
+				if took := time.Since(start); took >= hedge.Timeout {
 					t.Errorf("took %v: it waited the bad server out", took)
 				}
 			})
@@ -167,62 +167,14 @@ func TestReturningClientFetchesOnlyWhatChanged(t *testing.T) {
 			t.Errorf("one new line cost %d bytes", sent)
 		}
 
-		cache := must(os.ReadFile(r.cache.path))
+		cache := must(os.ReadFile(r.state.path("cache-1")))
 		for i := 0; i < len(cache); i += 5003 {
 			cache[i] ^= 0x55
 		}
-		if err := os.WriteFile(r.cache.path, cache, 0o600); err != nil {
+		if err := os.WriteFile(r.state.path("cache-1"), cache, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		wantFile(t, pin(t, openWith(t, o, repo.Origin), 2), "index", index)
-	})
-}
-
-func TestDiskCacheIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
-	t.Parallel()
-	const capacity = 1 << 20
-	path := filepath.Join(t.TempDir(), "cache")
-	a, b := newDiskCache(path, capacity), newDiskCache(path, capacity)
-	defer a.close()
-	defer b.close()
-	used, unused := object.New([]byte("used")), object.New([]byte("unused"))
-	a.put(used.ID, used.Plain)
-	a.put(unused.ID, unused.Plain)
-	for i := range 200 {
-		o := object.New([]byte(testrepo.Binary(byte(i), 20000+i)))
-		a.put(o.ID, o.Plain)
-		for _, id := range []object.ID{o.ID, used.ID} {
-			if _, ok := b.object(id); !ok {
-				t.Fatalf("lost an object in use after %d others", i)
-			}
-		}
-	}
-	if size := must(os.Stat(path)).Size(); b.get(unused.ID) != nil || size > capacity+capacity/100 {
-		t.Errorf("after four times its capacity, it has %d bytes and the oldest object: %v", size, b.get(unused.ID) != nil)
-	}
-}
-
-func TestAClosedDiskCacheMakesNoFile(t *testing.T) {
-	c := newDiskCache(filepath.Join(t.TempDir(), "cache"), bytesPerBucket)
-	_ = c.close()
-	c.put(object.ID{}, []byte("late"))
-	if _, err := os.Stat(c.path); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("the file: %v", err)
-	}
-}
-
-func FuzzDiskCache(f *testing.F) {
-	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, []byte("value"))
-	f.Fuzz(func(t *testing.T, file, value []byte) {
-		c := newDiskCache(filepath.Join(t.TempDir(), "cache"), bytesPerBucket)
-		defer c.close()
-		o := object.New(value)
-		c.put(o.ID, value)
-		must(c.open().WriteAt(file, 0))
-		if got, ok := c.object(o.ID); ok && string(got.Plain) != string(value) {
-			t.Errorf("got %q", got.Plain)
-		}
-		c.put(o.ID, value)
 	})
 }
 

@@ -11,6 +11,9 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/download"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -45,7 +48,7 @@ func TestEveryReadFromFrozenServersEndsAtItsTimeout(t *testing.T) {
 			"cat":      func(s *Session) error { return second(read(t, s, "f")) },
 			"list":     func(s *Session) error { return drain(s.List(ctx, top(s, "d"))) },
 			"walk":     func(s *Session) error { return drain(s.Walk(ctx, "")) },
-			"get":      func(s *Session) error { return s.Download(ctx, t.TempDir(), s.Walk(ctx, ""), Hooks{}) },
+			"get":      func(s *Session) error { return s.Download(ctx, t.TempDir(), s.Walk(ctx, ""), download.Hooks{}) },
 		} {
 			for timeout, named := range map[time.Duration][]string{3 * time.Second: {mirror.URL}, 100 * time.Second: {mirror.URL}, 7 * time.Second: nil, 30 * time.Second: nil} {
 				s := pin(t, openPatient(t, repo, timeout, named...), 1)
@@ -56,7 +59,7 @@ func TestEveryReadFromFrozenServersEndsAtItsTimeout(t *testing.T) {
 				wantKind(t, do(s), fail.ErrUnavailable)
 				want := timeout
 				if named != nil && (name == "pin" || name == "at") {
-					want = min(want, askTimeout) // named servers are asked once
+					want = min(want, hedge.Timeout) // named servers are asked once
 				}
 				if took := time.Since(began); took < want || took > want+time.Second {
 					t.Errorf("%s of %q took %v of its %v", name, named, took, timeout)
@@ -71,7 +74,7 @@ func TestEveryReadFromFrozenServersEndsAtItsTimeout(t *testing.T) {
 func TestTheShortestTimeoutStillGetsPastFrozenMirrors(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		var mirrors []*testrepo.Server
-		for range sampleSize {
+		for range serverset.SampleSize {
 			mirrors = append(mirrors, repo.NewMirror())
 		}
 		repo.Publish(files{"d/f": "content"}, mirrors...)

@@ -40,8 +40,8 @@ func StateDir(chosen string) (string, error) {
 //	keys-N    key list N, from 2 on
 //	mirrors   the newest mirror list
 //	takedowns the newest takedown orders
-//	latency   how quickly mirrors answered; see [latencies]
-//	cache-1   pieces of large files; see [diskCache]
+//	latency   how quickly mirrors answered; see package serverset
+//	cache-1   pieces of large files; see package diskcache
 //
 // Processes share the folder without any lock, so one that is suspended holds
 // up no other.

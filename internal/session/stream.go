@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/silence"
 )
 
 const (
@@ -30,7 +31,7 @@ var cachedAhead = uint64(min(max(runtime.NumCPU(), 8), 16)) * object.MaxSize
 // stream reads ahead of one place in a file.
 type stream struct {
 	*File
-	clock *silence // paused unless a reader is waiting
+	clock *silence.Clock // paused unless a reader is waiting
 	// Under File.mu:
 	from, to uint64 // about what the window holds, or is about to
 	readers  int
@@ -106,14 +107,14 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 // obtain is await with the clock running. What was read ahead in vain is asked for again,
 // since a server may be back by now.
 func (st *stream) obtain(offset, length uint64) (*arrival, error) {
-	st.clock.resume()
-	defer st.clock.pause()
+	st.clock.Resume()
+	defer st.clock.Pause()
 	readAhead := st.indexOf(offset) < len(st.window)
 	a, err := st.await(offset, length)
 	if err == nil {
 		return a, nil
 	}
-	if !readAhead || errors.Is(err, errTimedOut) {
+	if !readAhead || errors.Is(err, silence.ErrTimedOut) {
 		return nil, err
 	}
 	st.reset()
@@ -139,7 +140,7 @@ func (st *stream) reset() {
 func (st *stream) await(offset, length uint64) (*arrival, error) {
 	if len(st.window) == 0 || offset < st.window[0].offset || offset > st.next+keptBehind {
 		st.reset()
-		st.fetching, st.abandon = context.WithCancel(st.clock.attach(st.ctx))
+		st.fetching, st.abandon = context.WithCancel(st.clock.Attach(st.ctx))
 		st.next = offset
 		st.listed = 0
 		st.ahead = min(length, st.limit)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -28,10 +29,10 @@ type Survey struct {
 func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Survey) {
 	set := r.known()
 	var urls []string
-	for _, m := range set.shuffled {
+	for _, m := range set.Listed {
 		urls = append(urls, m.URL)
 	}
-	ask := func(ctx context.Context, c server) (offer, error) {
+	ask := func(ctx context.Context, c *wire.Client) (offer, error) {
 		o, err := r.askHead(ctx, c, false)
 		if err == nil && o.root.Version > root.Version {
 			o.root, err = r.askRoot(root.Version)(ctx, c)
@@ -43,7 +44,7 @@ func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Surve
 	}
 	asking, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
-	replies := hedge(asking, [][]server{append(r.servers(urls), set.origins...)}, ask, func(offer) bool { return false }, 0)
+	replies := hedge.Ask(asking, [][]*wire.Client{append(r.servers(urls), set.Origins...)}, ask, func(offer) bool { return false }, 0)
 
 	// A stock tool checks nothing, so a mirror must drop out as soon as it has left the list.
 	if sources := r.listSources(listOffers(replies), set); sources != nil {
@@ -51,18 +52,18 @@ func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Surve
 		defer cancel()
 		_ = r.refreshList(refreshing, sources, listOffers(replies)...) // the next survey tries again
 	}
-	listed := r.known().shuffled
+	listed := r.known().Listed
 	found.Takedowns = r.Takedowns(ctx)
 	for _, reply := range replies {
-		url := reply.from.String()
-		current := reply.err == nil && reply.value.takedowns >= found.Takedowns.Serial
+		url := reply.From.String()
+		current := reply.Err == nil && reply.Value.takedowns >= found.Takedowns.Serial
 		i := slices.IndexFunc(listed, func(m trust.Mirror) bool { return strings.TrimRight(m.URL, "/") == url })
 		switch {
 		case i >= 0 && current:
 			found.Mirrors = append(found.Mirrors, listed[i])
-		case i >= 0 && (reply.err == nil || lacksVersion(reply.err)):
+		case i >= 0 && (reply.Err == nil || hedge.LacksVersion(reply.Err)):
 			found.Behind = append(found.Behind, listed[i])
-		case current && set.isOrigin(reply.from) && r.allows(url):
+		case current && set.IsOrigin(reply.From) && r.chooser.Allows(url):
 			found.Origins = append(found.Origins, trust.Mirror{URL: url})
 		}
 	}

@@ -9,7 +9,10 @@ import (
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // Tagged returns the version that a tag keeps. A name never means another, so any server's proof will do.
@@ -20,7 +23,7 @@ func (r *Reader) Tagged(ctx context.Context, name string) (version uint64, _ err
 	open := func(chain *trust.Chain, proof []byte) (checkpoint.Tag, error) {
 		return checkpoint.OpenTag(chain, name, proof)
 	}
-	ask := func(ctx context.Context, c server) (checkpoint.Tag, error) {
+	ask := func(ctx context.Context, c *wire.Client) (checkpoint.Tag, error) {
 		proof, err := c.TagProof(ctx, name)
 		if err != nil {
 			return checkpoint.Tag{}, err
@@ -29,22 +32,22 @@ func (r *Reader) Tagged(ctx context.Context, name string) (version uint64, _ err
 	}
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (uint64, error) {
 		set := r.chooseServers(ctx)
-		replies := sweep(ctx, r, set, hedge(ctx, set.waves(), ask, anyAnswer, 0), ask)
+		replies := serverset.Sweep(ctx, r.chooser, set, hedge.Ask(ctx, set.Waves(), ask, hedge.AnyAnswer, 0), ask)
 		for _, reply := range replies {
-			if reply.value.Deleted {
-				return 0, fail.As(fail.ErrExpired, "the tag %s, of version %d, has been deleted", name, reply.value.Number)
+			if reply.Value.Deleted {
+				return 0, fail.As(fail.ErrExpired, "the tag %s, of version %d, has been deleted", name, reply.Value.Number)
 			}
-			if reply.err == nil {
-				return reply.value.Number, nil
+			if reply.Err == nil {
+				return reply.Value.Number, nil
 			}
 		}
-		denies := func(said reply[checkpoint.Tag]) bool {
-			return set.isOrigin(said.from) && errors.Is(said.err, fail.ErrNotFound)
+		denies := func(said hedge.Reply[checkpoint.Tag]) bool {
+			return set.IsOrigin(said.From) && errors.Is(said.Err, fail.ErrNotFound)
 		}
 		if slices.ContainsFunc(replies, denies) {
 			return 0, fail.As(fail.ErrNotFound, "there is no tag %s", name)
 		}
-		return 0, fmt.Errorf("no server knows the tag %s: %w", name, refused(ctx, replies))
+		return 0, fmt.Errorf("no server knows the tag %s: %w", name, hedge.Refused(ctx, replies))
 	})
 }
 
@@ -52,12 +55,12 @@ func (r *Reader) Tagged(ctx context.Context, name string) (version uint64, _ err
 func (r *Reader) Checkpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (*checkpoint.Checkpoint, error) {
 		set := r.known()
-		servers := set.origins
-		if set.named() {
-			servers = set.mirrors
+		servers := set.Origins
+		if set.Named() {
+			servers = set.Mirrors
 		}
 		// Asking for the head brings the key lists, and brings an origin node up to date.
-		_, from, err := first(ctx, growing(servers, 1), func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, !set.named()) })
+		_, from, err := hedge.First(ctx, hedge.Waves(servers, 1), func(ctx context.Context, c *wire.Client) (offer, error) { return r.askHead(ctx, c, !set.Named()) })
 		if err != nil {
 			return nil, fmt.Errorf("no server gives a checkpoint: %w", err)
 		}

@@ -16,6 +16,9 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -86,16 +89,16 @@ func (r *Reader) AskForTakedowns(ctx context.Context) trust.Takedowns {
 }
 
 // hear gets a reply from some server. The transport notes what any reply says.
-func (r *Reader) hear(ctx context.Context, set serverSet) {
-	ask := func(ctx context.Context, c server) (offer, error) { return r.askHead(ctx, c, false) }
-	_, _, _ = first(ctx, set.waves(), ask)
+func (r *Reader) hear(ctx context.Context, set serverset.Set) {
+	ask := func(ctx context.Context, c *wire.Client) (offer, error) { return r.askHead(ctx, c, false) }
+	_, _, _ = hedge.First(ctx, set.Waves(), ask)
 }
 
 func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
-	return s.reader.orders(ctx, func() serverSet { return s.servers })
+	return s.reader.orders(ctx, func() serverset.Set { return s.servers })
 }
 
-func (r *Reader) orders(ctx context.Context, servers func() serverSet) trust.Takedowns {
+func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust.Takedowns {
 	t := r.takedowns
 	if t.heard.Load() <= t.known.Load().Serial {
 		return t.known.Load().Takedowns
@@ -114,17 +117,17 @@ func (r *Reader) orders(ctx context.Context, servers func() serverSet) trust.Tak
 
 // fetchTakedowns adopts the first newer orders that a server gives.
 //
-// Once a server has said that it has none, the others get only hedgeDelay more. So a
+// Once a server has said that it has none, the others get only [hedge.Delay] more. So a
 // false claim holds reads up little, and the client gives nothing that server wouldn't.
-func (r *Reader) fetchTakedowns(ctx context.Context, set serverSet) error {
+func (r *Reader) fetchTakedowns(ctx context.Context, set serverset.Set) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var denied atomic.Bool
-	orders, _, err := first(asking, set.wavesFrom(2), func(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+	orders, _, err := hedge.First(asking, set.WavesFrom(2), func(ctx context.Context, c *wire.Client) (trust.SignedTakedowns, error) {
 		orders, err := r.askTakedowns(ctx, c)
 		if errors.Is(err, fail.ErrNotFound) || (err == nil && orders.Serial <= r.takedowns.known.Load().Serial) {
 			if !denied.Swap(true) {
-				time.AfterFunc(hedgeDelay, cancel)
+				time.AfterFunc(hedge.Delay, cancel)
 			}
 			err = errNoNewerOrders
 		}
@@ -140,7 +143,7 @@ func (r *Reader) fetchTakedowns(ctx context.Context, set serverSet) error {
 }
 
 // askTakedowns returns one server's orders, verified.
-func (r *Reader) askTakedowns(ctx context.Context, c server) (trust.SignedTakedowns, error) {
+func (r *Reader) askTakedowns(ctx context.Context, c *wire.Client) (trust.SignedTakedowns, error) {
 	note, err := c.Takedowns(ctx)
 	if err != nil {
 		return trust.SignedTakedowns{}, err
@@ -157,7 +160,7 @@ func (r *Reader) adoptTakedowns(orders trust.SignedTakedowns) error {
 		return nil
 	}
 	r.takedowns.known.Store(&orders)
-	if err := r.cache.empty(); err != nil {
+	if err := r.cache.Empty(); err != nil {
 		return err
 	}
 	return durable.WriteFile(r.state.path(takedownsFile), orders.Note, 0o644)
@@ -211,7 +214,7 @@ func noServerGave(err error) bool {
 	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok {
 		return incomplete.Refusals > 0
 	}
-	if errors.Is(err, errTimedOut) {
+	if errors.Is(err, silence.ErrTimedOut) {
 		return false
 	}
 	return errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt)

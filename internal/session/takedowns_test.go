@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -73,7 +74,7 @@ func TestAFalseHintOfAnOrderCostsLittle(t *testing.T) {
 		s := pin(t, open(t, repo, liar, honest), 1)
 		start := time.Now()
 		wantFile(t, s, "f", "1")
-		if took := time.Since(start); took > 2*hedgeDelay {
+		if took := time.Since(start); took > 2*hedge.Delay {
 			t.Errorf("the read took %v", took)
 		}
 	})
@@ -87,7 +88,7 @@ func TestAnOrderThatIsSlowToComeIsWaitedFor(t *testing.T) {
 		wantFile(t, s, "f", "bad")
 		repo.TakeDown("bad", false)
 		repo.Origin.Break(on("/takedowns", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-			time.Sleep(askTimeout / 2)
+			time.Sleep(hedge.Timeout / 2)
 			honest.ServeHTTP(w, r)
 		}))
 		pin(t, r, 1)

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/spill"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -19,8 +20,8 @@ func withPrefetch[T any](ctx context.Context, s *Session, recursive bool, pendin
 	return func(yield func(T, error) bool) {
 		ctx, cancel := context.WithCancel(s.reader.timed(ctx))
 		defer cancel()
-		silenceOf(ctx).pause() // except while the traversal waits for a node
-		defer silenceOf(ctx).resume()
+		silence.Of(ctx).Pause() // except while the traversal waits for a node
+		defer silence.Of(ctx).Resume()
 		traverse(s.startPrefetcher(ctx, recursive, append([]pendingNode(nil), pending...)...))(yield)
 	}
 }
@@ -149,7 +150,7 @@ func (s *Session) outermost(ctx context.Context, paths []string, outer *manifest
 
 // checkInside refuses a path that is spelled within a folder, but that a copy of the folder would lack.
 func (s *Session) checkInside(ctx context.Context, folder manifest.Item, path string) error {
-	parent, _ := splitPath(path)
+	parent, _ := manifest.Split(path)
 	_, _, err := manifest.Tree{Nodes: s, Root: folder.Tree}.Resolve(ctx, parent[len(folder.Path):])
 	if _, outside := errors.AsType[*manifest.NoPathError](err); outside {
 		return fail.As(fail.ErrUsage, "%q goes through a symlink that leads out of %q, which is copied too: name the path that it leads to", path, folder.Path)
@@ -202,10 +203,4 @@ func (p *Paths) batches(yield func([]string, error) bool) {
 		}
 	}
 	yield(batch, nil)
-}
-
-// splitPath cuts a clean path at its last slash.
-func splitPath(path string) (dir, name string) {
-	slash := strings.LastIndexByte(path, '/')
-	return path[:max(slash, 0)], path[slash+1:]
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -23,7 +24,7 @@ type Version interface {
 	Tree() manifest.Tree
 	DiffTrees(ctx context.Context, from, to object.ID) iter.Seq2[manifest.Change, error]
 	Open(ctx context.Context, file manifest.Item) *session.File
-	Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks session.Hooks) error
+	Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks download.Hooks) error
 }
 
 // Checkout brings the copy to a version, and keeps its local edits. If an edit

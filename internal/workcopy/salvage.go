@@ -12,7 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 )
 
 // salvage records the steps that an interrupted checkout had done, so that they
@@ -238,7 +238,7 @@ func removePartialsBeside(root *folder, entries *cursor, file string) error {
 			return err
 		}
 		for _, name := range names {
-			if session.IsPartial(name) && entries.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
+			if download.IsPartial(name) && entries.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
 				if err := unix.Unlinkat(dir.fd, name, 0); err != nil {
 					return dir.errorf(name, "cannot be removed: %v", err)
 				}

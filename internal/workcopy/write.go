@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 )
 
 // clears reports whether a step must remove what is there: a rename replaces
@@ -65,7 +65,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 	}
 	var newest fingerprint
 	modesChecked := w.noModes
-	err = v.Download(ctx, c.Tree, items, session.Hooks{
+	err = v.Download(ctx, c.Tree, items, download.Hooks{
 		Before: func(item manifest.Item, dirfd int, name string) error {
 			step := Edit{Change: manifest.Change{Path: item.Path}}
 			if stored, ok := replacing.LoadAndDelete(item.Path); ok {
@@ -101,7 +101,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 			return results.add(result)
 		},
 	})
-	if errors.Is(err, session.ErrCaseClash) {
+	if errors.Is(err, download.ErrCaseClash) {
 		return fail.As(ErrRefused, "conflict: %w; remove one of them with publish --delete PATH --base N and no tree, and run checkout", err)
 	} else if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package session
+package serverset
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -72,23 +73,23 @@ type sample struct {
 	atLeast bool
 }
 
-// record takes in the samples of one wave of requests.
+// add takes in the samples of one wave of requests.
 //
 // If even the quickest answer was much slower than these mirrors had led the
 // client to expect, it has moved to another network. What it knew of the other
 // mirrors is then wrong too, so it starts again as a new client does.
-func (l *latencies) record(samples []sample) {
+func (l *latencies) add(samples []sample) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	expected := askTimeout
-	got := askTimeout
+	expected := hedge.Timeout
+	got := hedge.Timeout
 	for _, s := range samples {
 		if old, ok := l.measured[s.url]; ok {
 			expected = min(expected, old.Latency)
 			got = min(got, s.latency)
 		}
 	}
-	if got < askTimeout && got > expected+2*nearMargin {
+	if got < hedge.Timeout && got > expected+2*nearMargin {
 		clear(l.measured)
 		return
 	}

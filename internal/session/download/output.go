@@ -1,4 +1,4 @@
-package session
+package download
 
 import (
 	"errors"
@@ -29,8 +29,8 @@ func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix)
 // take turns by mu.
 type output struct {
 	manifest.Item
-	rebuilding sync.Once // from patches, before any part is fetched
-	length     uint64    // of its content: 0 for all but files
+	begun  sync.Once // see [Source.Begin]
+	length uint64    // of its content: 0 for all but files
 
 	mu      sync.Mutex
 	temp    string
@@ -46,12 +46,13 @@ type cursor struct {
 	top   *os.File
 	path  string
 	fd    int
-	above []int // at most keptAbove, the parent last; never the top
+	above []int // at most KeptOpen, the parent last; never the top
 }
 
-const keptAbove = 16
+// KeptOpen is how many directories above its own a cursor keeps open.
+const KeptOpen = 16
 
-func (d *download) cursor() *cursor { return &cursor{top: d.top, fd: int(d.top.Fd())} }
+func (d *writer) cursor() *cursor { return &cursor{top: d.top, fd: int(d.top.Fd())} }
 
 // close returns to the top.
 func (c *cursor) close() {
@@ -64,7 +65,7 @@ func (c *cursor) close() {
 func (c *cursor) leave() {
 	_ = unix.Close(c.fd)
 	if last := len(c.above) - 1; last >= 0 {
-		c.path, _ = splitPath(c.path)
+		c.path, _ = manifest.Split(c.path)
 		c.fd = c.above[last]
 		c.above = c.above[:last]
 	} else {
@@ -98,7 +99,7 @@ func (c *cursor) enter(dir string) error {
 		if c.path != "" {
 			c.above = append(c.above, c.fd)
 		}
-		if len(c.above) > keptAbove {
+		if len(c.above) > KeptOpen {
 			_ = unix.Close(c.above[0])
 			c.above = c.above[1:]
 		}
@@ -110,7 +111,7 @@ func (c *cursor) enter(dir string) error {
 
 // beside moves to path's directory, and returns its name there.
 func (c *cursor) beside(path string) (name string, err error) {
-	dir, name := splitPath(path)
+	dir, name := manifest.Split(path)
 	return name, c.enter(dir)
 }
 
@@ -147,7 +148,7 @@ func (c *cursor) stamp(name string, stamp int64) error {
 }
 
 // create makes an output that has no content to fetch.
-func (d *download) create(at *cursor, out *output) error {
+func (d *writer) create(at *cursor, out *output) error {
 	if out.Kind != manifest.Dir {
 		return d.fill(at, out, nil, 0)
 	}
@@ -161,7 +162,7 @@ func (d *download) create(at *cursor, out *output) error {
 
 // fill writes part of an output under its temporary name, and with the last
 // part gives it its own.
-func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) error {
+func (d *writer) fill(at *cursor, out *output, data []byte, offset uint64) error {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	name, err := at.beside(out.Path)
@@ -188,7 +189,7 @@ func (d *download) fill(at *cursor, out *output, data []byte, offset uint64) err
 	return d.finish(at, out, name)
 }
 
-func (d *download) start(at *cursor, out *output) (err error) {
+func (d *writer) start(at *cursor, out *output) (err error) {
 	temp := partialPrefix + strconv.FormatUint(rand.Uint64(), 36)
 	if out.Kind == manifest.Symlink {
 		err = unix.Symlinkat(out.Target, at.fd, temp)
@@ -206,7 +207,7 @@ func (d *download) start(at *cursor, out *output) (err error) {
 	return err
 }
 
-func (d *download) finish(at *cursor, out *output, name string) error {
+func (d *writer) finish(at *cursor, out *output, name string) error {
 	err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp))
 	if err != nil {
 		return at.failure(out.Path, err)
@@ -238,7 +239,7 @@ func (out *output) closeFile() error {
 }
 
 // discardPartials removes what a failed download left unfinished.
-func (d *download) discardPartials() {
+func (d *writer) discardPartials() {
 	at := d.cursor()
 	defer at.close()
 	for key := range d.partials.Range {

@@ -1,4 +1,4 @@
-package session
+package download
 
 import (
 	"errors"
@@ -71,7 +71,7 @@ func (c *cursor) checkCase(path string) error {
 
 // distinct passes items on, and fails at the first whose path isn't clean, or would
 // take another's place on the disk.
-func (d *download) distinct(items iter.Seq2[manifest.Item, error]) iter.Seq2[manifest.Item, error] {
+func (d *writer) distinct(items iter.Seq2[manifest.Item, error]) iter.Seq2[manifest.Item, error] {
 	return func(yield func(manifest.Item, error) bool) {
 		at := d.cursor()
 		defer at.close()
