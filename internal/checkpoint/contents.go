@@ -80,12 +80,16 @@ type ID struct {
 	Made    bool // or else it changed nothing, and Version was the head
 	// Doubtful says that a recovery couldn't tell whether the head descends from Version.
 	Doubtful bool
+	// Staged says that it went to a stage, which was then at Revision, and which Version landed.
+	Staged   bool
+	Revision uint64
 }
 
 // The bits of an id's flags.
 const (
 	idMade = 1 << iota
 	idDoubtful
+	idStaged
 )
 
 func (id ID) encode() []byte {
@@ -96,7 +100,11 @@ func (id ID) encode() []byte {
 	if id.Doubtful {
 		flags |= idDoubtful
 	}
-	return append(binary.AppendUvarint(id.Name[:], id.Version), flags)
+	data := binary.AppendUvarint(id.Name[:], id.Version)
+	if id.Staged {
+		return binary.AppendUvarint(append(data, flags|idStaged), id.Revision)
+	}
+	return append(data, flags)
 }
 
 func readID(in *reader) (id ID) {
@@ -104,6 +112,9 @@ func readID(in *reader) (id ID) {
 	id.Version = in.number()
 	flags := in.number()
 	id.Made, id.Doubtful = flags&idMade != 0, flags&idDoubtful != 0
+	if id.Staged = flags&idStaged != 0; id.Staged {
+		id.Revision = in.number()
+	}
 	return id
 }
 

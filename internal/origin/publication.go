@@ -62,6 +62,9 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 	} else if errors.Is(result.Err, control.ErrForgotten) && p.Name != "" {
 		result = p.recall(ctx, result)
 	}
+	if staged := result.Outcome.Staged; staged != nil && staged.Name == "" { // a recovery restored it from a checkpoint
+		result.Outcome.Staged = &control.StageRevision{Name: cmp.Or(p.Stage, "unknown"), Revision: staged.Revision}
+	}
 	if !result.Outcome.Repeated {
 		result.Outcome.Notes = p.draft.notes()
 		return result

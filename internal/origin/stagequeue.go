@@ -221,6 +221,12 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err != nil {
 		return err
 	}
+	if result.Root.Tree != on.Tree {
+		now := a.now()
+		if err := view(g.replica, func(s *state.State) error { return s.CheckNewName(a.Name, now) }); err != nil {
+			return commit.Refusal{Err: err}
+		}
+	}
 	if !a.grantCoversScope() {
 		result.Notes.StillPublic = control.PathList{} // which could name staged paths outside the grant
 	}

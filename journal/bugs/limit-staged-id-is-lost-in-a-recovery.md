@@ -1,14 +1,19 @@
 # A job whose stage has landed adds again after a recovery from mirrors
 
-State: open
+State: fixed
 
 **Found by** a model, on the real programs.
 
 **How it showed** `publish --stage s --id j2` landed with its stage, and was reverted. The origin was recovered from a mirror alone. Run again, the job staged its file once more, and exited 0,
 even in [the week in which unknown ids are refused](046-id-lands-twice-after-recover.md). The stage's next landing would undo the revert.
 
-**Cause** A checkpoint has no ids of additions to stages, since mirrors could restore such an id but not its changes. For the same reason the guard leaves them alone: the jobs of a stage that was lost must be able to run again.
+**Cause** The origin didn't note which additions had landed. So no checkpoint had their ids, since mirrors could restore such an id but not its changes, and even a recovery from a log freed them. The guard left additions alone.
 
-**Why it is not fixed** A landing would have to put its additions' ids in the checkpoint, up to 50,000 where that keeps 10,000.
+**Fix** A landing marks its additions, and puts their ids in the checkpoint under its own version. From then on they fare like any other id. The stage's name stays out, as checkpoints are public.
+In the week after a recovery that lost ids, an unknown id can't change a stage either.
 
-**The way round** After a recovery with no log, run again only the jobs whose stage had not landed, and read `stage show` before landing.
+**Test** The three in `e2e/stagedid_test.go`, each seen to fail without the fix.
+
+**Cost** Each addition takes one of the checkpoint's 10,000 places, and a landing sends them all at once. One that waits in its stage for over 20,000 requests gets none. In that week, the job of a lost stage needs the recovery's ending on its id.
+
+**Wrong guess** That 50,000 revisions needed 50,000 places. Ordinary ids have the same limit.

@@ -63,7 +63,7 @@ func (s *State) signFirst(r Restart) error {
 
 func (s *State) firstContents(r Restart) checkpoint.Contents {
 	all := checkpoint.Contents{
-		IDs: s.Requests.idsSince(0), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
+		IDs: byVersion(s.Requests.idsSince(0)), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
 		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
 	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
@@ -75,8 +75,12 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 	}
 	all.Versions = union(all.Versions, r.Versions, func(v checkpoint.Version) uint64 { return v.Number })
 	all.Recoveries = union(r.Recoveries, all.Recoveries, func(r checkpoint.Recovery) uint64 { return r.Epoch })
-	slices.SortStableFunc(all.IDs, func(a, b checkpoint.ID) int { return cmp.Compare(a.Version, b.Version) })
 	return all
+}
+
+func byVersion(ids []checkpoint.ID) []checkpoint.ID {
+	slices.SortStableFunc(ids, func(a, b checkpoint.ID) int { return cmp.Compare(a.Version, b.Version) })
+	return ids
 }
 
 // union returns the items of both lists by key. Where keys are equal, it takes the first list's.
@@ -88,7 +92,8 @@ func union[T any](first, second []T, key func(T) uint64) []T {
 
 // unsigned says what has changed since the last checkpoint, so that the next costs only that.
 type unsigned struct {
-	requestsFrom uint64 // see [requests.count]
+	requestsFrom uint64    // see [requests.count]
+	landed       []*record // earlier requests, whose stage has landed
 	grants       bool
 	takedowns    bool
 	tag          *checkpoint.Tag
@@ -113,7 +118,7 @@ func (s *State) signChanges(now time.Time) error {
 	if changed.tag != nil {
 		draft.SetTag(*changed.tag)
 	}
-	for _, id := range s.Requests.idsSince(changed.requestsFrom) {
+	for _, id := range byVersion(append(idsOf(changed.landed), s.Requests.idsSince(changed.requestsFrom)...)) {
 		draft.AddID(id)
 	}
 	if changed.grants {

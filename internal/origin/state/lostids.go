@@ -31,7 +31,7 @@ func lastToLoseIDs(recoveries []checkpoint.Recovery) (last lostIDs) {
 	return last
 }
 
-// CheckNewName reports why a name that has no outcome yet can't make a version at Unix time now.
+// CheckNewName reports why a name that has no outcome yet can't make a version or a revision at Unix time now.
 func (s *State) CheckNewName(name string, now int64) error {
 	if name == "" || s.LostIDs.Epoch == 0 {
 		return nil

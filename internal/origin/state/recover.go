@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -164,13 +165,14 @@ func (s *State) restoreRequests(r Recover) {
 		if request.Refusal != nil {
 			continue
 		}
-		if request.Staged != nil { // its fate is its stage's
+		if request.awaitsLanding() { // its fate is its stage's
 			request.Version = s.Head().Version
 			continue
 		}
+		request.Version = cmp.Or(request.LandedIn, request.Version)
 		switch r.Descent.Of(request.Version) {
 		case Included:
-			request.Version = numberOf(request.Version)
+			request.setVersion(numberOf(request.Version))
 		case Unknown:
 			request.Refusal = doubtOf(request.Version)
 		case Dropped:
@@ -187,6 +189,14 @@ func (s *State) restoreRequests(r Recover) {
 	}
 }
 
+// setVersion says which version has the changes of a request that has landed.
+func (r *record) setVersion(version uint64) {
+	r.Version = version
+	if r.Staged != nil {
+		r.LandedIn = version
+	}
+}
+
 func doubtOf(version uint64) *control.Failure {
 	return &control.Failure{Message: fmt.Sprintf("the request landed as version %d, which may be of a history that a recovery dropped: "+
 		"if the head lacks its changes, publish them again with a new id", version)}
@@ -195,12 +205,16 @@ func doubtOf(version uint64) *control.Failure {
 // restore gives an id an outcome, unless it is known to have landed.
 func (q *requests) restore(id checkpoint.ID, outcome record) {
 	outcome.Name = base64.RawStdEncoding.EncodeToString(id.Name[:])
+	if id.Staged { // a stage's name isn't public
+		outcome.Staged = &control.StageRevision{Revision: id.Revision}
+		outcome.LandedIn = outcome.Version
+	}
 	switch known := q.byDigest[outcome.Name]; {
 	case known == nil:
 		// No request has that ID. It must not be the name, since a refusal is found by its ID alone.
 		outcome.ID = digest("", "restored", outcome.Name)
 		q.add(&outcome)
-	case known.Refusal != nil:
+	case known.Refusal != nil || known.awaitsLanding():
 		outcome.ID = known.ID
 		*known = outcome
 	}

@@ -53,7 +53,13 @@ type record struct {
 	// These are as in [control.Outcome].
 	Staged    *control.StageRevision `json:"staged,omitempty"`
 	FromStage *control.StageRevision `json:"from_stage,omitempty"`
+	// LandedIn is the version that took in a staged request's changes. Until then it is 0, and
+	// no checkpoint has the name, since mirrors could restore that but not the changes.
+	LandedIn uint64 `json:"landed_in,omitempty"`
 }
+
+// awaitsLanding reports whether only a stage has the request's changes.
+func (r *record) awaitsLanding() bool { return r.Staged != nil && r.LandedIn == 0 }
 
 // NewRequestID issues an id. It changes nothing.
 func (s *State) NewRequestID() string {
@@ -150,12 +156,21 @@ func (q *requests) refuse(publisher, id string, why error) {
 func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Records)) }
 
 // idsSince returns the named requests that have landed since count returned that number.
-func (q *requests) idsSince(count uint64) (ids []checkpoint.ID) {
-	for _, r := range q.Records[max(count, q.Forgotten)-q.Forgotten:] {
-		name, _ := base64.RawStdEncoding.DecodeString(r.Name)    // digest made it
-		if len(name) == checkpoint.NameSize && r.Staged == nil { // mirrors could restore the id of a staged one, but not its changes
-			ids = append(ids, checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made, Doubtful: r.Refusal != nil})
+func (q *requests) idsSince(count uint64) []checkpoint.ID {
+	return idsOf(q.Records[max(count, q.Forgotten)-q.Forgotten:])
+}
+
+func idsOf(records []*record) (ids []checkpoint.ID) {
+	for _, r := range records {
+		name, _ := base64.RawStdEncoding.DecodeString(r.Name) // digest made it
+		if len(name) != checkpoint.NameSize || r.awaitsLanding() {
+			continue
 		}
+		id := checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made, Doubtful: r.Refusal != nil}
+		if r.Staged != nil {
+			id.Version, id.Staged, id.Revision = r.LandedIn, true, r.Staged.Revision
+		}
+		ids = append(ids, id)
 	}
 	return ids
 }

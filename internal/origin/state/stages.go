@@ -213,6 +213,12 @@ func (s *State) land(l Landing) {
 	stage := s.Staged.Find(l.Name)
 	stage.Revisions = stage.Revisions[l.Count:]
 	s.setStage(stage)
+	for _, r := range s.Requests.Records {
+		if r.awaitsLanding() && r.Staged.Name == l.Name && r.Staged.Revision <= l.Revision {
+			r.LandedIn = s.Head().Version
+			s.unsigned.landed = append(s.unsigned.landed, r)
+		}
+	}
 }
 
 func (s *State) setStage(stage Stage) {
@@ -264,15 +270,15 @@ func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 // undoStaged lets the requests that made some revisions be made again, under the same names.
 func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool) {
 	for _, r := range q.Records {
-		if r.Staged != nil && gone(*r.Staged) {
+		if r.awaitsLanding() && gone(*r.Staged) {
 			delete(q.byDigest, r.Name)
 			*r = record{ID: r.ID, Refusal: &control.Failure{Message: why}}
 		}
 	}
 }
 
-// restoreStages takes the stages that a recovery has kept. Whether a revision that they lack had landed
-// can't be told, so its request may be made again: on a head that has its changes, that stages nothing.
+// restoreStages takes the stages that a recovery has kept. A request whose revision they lack may be
+// made again, unless it is known to have landed.
 func (s *State) restoreStages(kept Stages) {
 	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
 	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First}

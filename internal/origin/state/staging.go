@@ -61,7 +61,11 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Time: now, Size: a.Size})
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
-		s.Requests.land(a.By.Name, a.ID, a.Name, record{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at})
+		added := record{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
+		if len(stage.Revisions) == 0 { // so the head has its changes
+			added.LandedIn = added.Version
+		}
+		s.Requests.land(a.By.Name, a.ID, a.Name, added)
 		result, _ := s.decision(a.By, a.ID, "")
 		all.Group = append(all.Group, result)
 	}

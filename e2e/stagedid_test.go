@@ -1,0 +1,50 @@
+package e2e
+
+import "testing"
+
+// newRevertedLanding has three jobs' additions: one has landed, one was also reverted, and one is still staged.
+func newRevertedLanding(t *testing.T) *disaster {
+	d := newDisaster(t)
+	d.sh("for job in kept undone open; do mkdir $job; echo $job >$job/$job; " + namedJob + "$job $job --stage s; done")
+	d.sh("slipway publish --from-stage s@1; slipway publish --from-stage s@2; slipway revert 3")
+	d.awaitLatest(d.mirror, 4)
+	return d
+}
+
+func TestARecoveryKeepsTheIDsOfAStageThatHasLanded(t *testing.T) {
+	d := newRevertedLanding(t)
+	wantNothingStagedAgain := func() {
+		t.Helper()
+		d.wantServed("404", "4/undone")
+		d.wantJob("1", "kept kept --stage s")
+		d.wantExit(2, "was used for s@2", namedJob+"undone undone --stage s")
+		d.wantExit(2, "was used for another change", namedJob+"undone undone")
+	}
+	d.origin.Nodes[0].Stop()
+	d.recover(true, "Stages kept: s@3.", "")
+	wantNothingStagedAgain()
+
+	d.awaitLatest(d.mirror, 1000000001)
+	d.loseDisk()
+	d.recover(true, "content of version 1000000001", "--mirror http://"+d.mirror)
+	wantNothingStagedAgain()
+}
+
+func TestAMirrorTellsLandedAdditionsFromLostOnes(t *testing.T) {
+	d := newRevertedLanding(t)
+	d.loseDisk()
+	d.recover(true, "content of version 4", "--mirror http://"+d.mirror)
+	d.wantServed("404", "4/undone")
+	d.wantExit(2, "was used for s@2", namedJob+"undone undone --stage s")
+	d.wantJob("1000000002", "open open --stage s")
+	d.want("A open", "slipway stage show s")
+}
+
+func TestAnUnknownIDStagesNothingAfterARecoveryThatLostIDs(t *testing.T) {
+	d := newRevertedLanding(t)
+	d.loseDisk()
+	d.recover(true, "End each new job's id in @1000000001.", "--mirror "+d.withoutCheckpoint("http://"+d.mirror))
+	d.wantServed("404", "4/undone")
+	d.wantExit(1, "a recovery lost ids", namedJob+"undone undone --stage s")
+	d.wantJob("1000000002", "open@1000000001 open --stage s")
+}
