@@ -133,6 +133,7 @@ type Fleet struct {
 
 	objects  []schedule.Item
 	versions []version // from 0, which is empty
+	stage    stage
 
 	connections  int // ever opened
 	requests     int
@@ -247,6 +248,23 @@ func (f *Fleet) Seeds() (seeds []int) {
 // Publish adds a version with about that many new bytes, and returns how many.
 func (f *Fleet) Publish(bytes int) (added int) {
 	first := len(f.objects)
+	added = f.upload(bytes)
+	number := uint64(len(f.versions))
+	f.versions = append(f.versions, version{objects: len(f.objects), published: f.elapsed})
+	f.inRegister(func() { f.register.Published(number, f.now()) })
+	for _, node := range f.origins {
+		node.newest = number
+		node.whole = number
+		f.announce(node)
+	}
+	for _, m := range f.mirrors {
+		m.push(f.objects[first:])
+	}
+	return added
+}
+
+// upload gives the origin new objects of about that many bytes, and returns how many.
+func (f *Fleet) upload(bytes int) (added int) {
 	objectSize := cmp.Or(f.options.ObjectSize, 256<<10)
 	for added < bytes {
 		item := schedule.Item{Size: min(objectSize/2+f.random.IntN(objectSize), bytes-added)}
@@ -258,20 +276,11 @@ func (f *Fleet) Publish(bytes int) (added int) {
 		f.objects = append(f.objects, item)
 		added += item.Size
 	}
-	number := uint64(len(f.versions))
-	f.versions = append(f.versions, version{objects: len(f.objects), published: f.elapsed})
-	f.inRegister(func() { f.register.Published(number, f.now()) })
 	for _, m := range f.mirrors {
 		m.held = append(m.held, make([]bool, len(f.objects)-len(m.held))...)
 	}
 	for _, node := range f.origins {
 		node.held = slices.Repeat([]bool{true}, len(f.objects))
-		node.newest = number
-		node.whole = number
-		f.announce(node)
-	}
-	for _, m := range f.mirrors {
-		m.push(f.objects[first:])
 	}
 	return added
 }

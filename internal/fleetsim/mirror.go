@@ -48,9 +48,10 @@ type mirror struct {
 	verified   map[string]uint64 // bytes from each source, since the last report
 
 	target   uint64
-	planned  int // objects that have been given to a job
-	jobs     int
+	walks    [2]walk         // by priority
 	switches []time.Duration // when it first held each version, from 1
+	staged   int             // how many of the stage's objects it holds
+	stagedAt time.Duration   // when the last of them came
 
 	running []*request
 	streams []*connection // on which the origin pushes
@@ -58,18 +59,25 @@ type mirror struct {
 	wakeAt  time.Time
 }
 
+// walk is a mirror's way through the versions' objects, or the stages'.
+type walk struct {
+	planned int // objects that have been given to a job, or passed by
+	jobs    int
+}
+
+func (f *Fleet) newScheduler() *schedule.Scheduler {
+	return schedule.New(schedule.Options{IdleTimeout: idleTimeout, Random: rand.New(rand.NewPCG(f.random.Uint64(), 0))})
+}
+
 func (f *Fleet) newMirror(name string, spec Spec) *mirror {
 	return &mirror{
-		Fleet:  f,
-		host:   host{Spec: spec, url: "http://" + name, up: &link{rate: float64(spec.Link) / 2}, down: &link{rate: float64(spec.Link)}},
-		name:   name,
-		number: uint64(len(f.mirrors) + 1),
-		scheduler: schedule.New(schedule.Options{
-			IdleTimeout: idleTimeout,
-			Random:      rand.New(rand.NewPCG(f.random.Uint64(), 0)),
-		}),
-		verified: map[string]uint64{},
-		idle:     map[*host][]*connection{},
+		Fleet:     f,
+		host:      host{Spec: spec, url: "http://" + name, up: &link{rate: float64(spec.Link) / 2}, down: &link{rate: float64(spec.Link)}},
+		name:      name,
+		number:    uint64(len(f.mirrors) + 1),
+		scheduler: f.newScheduler(),
+		verified:  map[string]uint64{},
+		idle:      map[*host][]*connection{},
 	}
 }
 
@@ -200,7 +208,7 @@ func (m *mirror) arrange() {
 }
 
 func (m *mirror) keepWarm(node *host) {
-	for m.jobs == 0 && len(m.idle[node]) < m.scheduler.FeedConnections()/originNodes {
+	for m.walks[schedule.Normal].jobs == 0 && len(m.idle[node]) < m.scheduler.FeedConnections()/originNodes {
 		m.idle[node] = append(m.idle[node], m.connect(node, &m.host))
 	}
 }
@@ -264,7 +272,7 @@ func (m *mirror) advance() {
 	if !m.started {
 		return
 	}
-	if m.jobs == 0 && m.planned == m.versions[m.target].objects {
+	if w := m.walks[schedule.Normal]; w.jobs == 0 && w.planned == m.versions[m.target].objects {
 		for ; m.whole < m.target; m.whole++ {
 			m.switches = append(m.switches, m.elapsed)
 			if m.elapsed > m.promptAt {
@@ -275,20 +283,35 @@ func (m *mirror) advance() {
 		m.wakeParked()
 		m.target = m.newest
 	}
-	end := m.versions[m.target].objects
-	for m.planned < end && m.jobs < min(max(aheadSteps, aheadWindows*m.scheduler.Window()/stepBytes), mostSteps) {
-		first := m.planned
-		for bytes := 0; bytes < stepBytes && m.planned < end; m.planned++ {
-			bytes += m.objects[m.planned].Size
+	m.want(schedule.Batch{Version: m.target}, m.versions[m.target].objects)
+	m.want(schedule.Batch{Priority: schedule.Staging}, m.stage.end)
+}
+
+// want adds batches like that one, of the objects before end that the mirror lacks, until enough are under way.
+func (m *mirror) want(batch schedule.Batch, end int) {
+	w := &m.walks[batch.Priority]
+	for w.planned < end && w.jobs < min(max(aheadSteps, aheadWindows*m.scheduler.Window()/stepBytes), mostSteps) {
+		batch.Items = nil
+		for bytes := 0; bytes < stepBytes && w.planned < end; w.planned++ {
+			if !m.held[w.planned] && m.stage.has(w.planned) == (batch.Priority == schedule.Staging) {
+				batch.Items = append(batch.Items, m.objects[w.planned])
+				bytes += m.objects[w.planned].Size
+			}
 		}
-		m.jobs++
-		m.scheduler.Add(schedule.Batch{Items: m.objects[first:m.planned], Version: m.target}, m.now())
+		if len(batch.Items) > 0 {
+			w.jobs++
+			m.scheduler.Add(batch, m.now())
+		}
 	}
 }
 
 // store keeps an object, and sends it to those who wait for it.
 func (m *mirror) store(want *schedule.Want) {
 	m.held[indexOf(want.ID)] = true
+	if m.stage.has(indexOf(want.ID)) {
+		m.staged++
+		m.stagedAt = m.elapsed
+	}
 	m.wakeParked()
 }
 
@@ -301,7 +324,7 @@ func (m *mirror) wakeParked() {
 
 // retry wants again, after a pause, what a job failed to get.
 func (m *mirror) retry(job *schedule.Job) {
-	batch := schedule.Batch{Version: job.Version}
+	batch := schedule.Batch{Version: job.Version, Priority: job.Priority}
 	for _, want := range job.Wants() {
 		if i := indexOf(want.ID); !m.held[i] {
 			batch.Items = append(batch.Items, m.objects[i])

@@ -100,7 +100,8 @@ func (r *request) sendReady(source *host, header int) {
 		p.end = r.length
 		r.pieces = append(r.pieces, p)
 	}
-	parks := m.elapsed < r.parkedUntil && source.whole < r.Job.Version && source.fault != Withholding
+	coming := r.Job.Priority == schedule.Staging || source.whole < r.Job.Version
+	parks := m.elapsed < r.parkedUntil && coming && source.fault != Withholding
 	r.absent = slices.DeleteFunc(r.absent, func(want *schedule.Want) bool {
 		i := indexOf(want.ID)
 		size := m.objects[i].Size
@@ -162,7 +163,9 @@ func (r *request) take(p piece) {
 		m.scheduler.Refused(r.Request, p.want)
 		return
 	}
-	m.verified[r.Source.Name] += uint64(p.size)
+	if r.Job.Priority != schedule.Staging {
+		m.verified[r.Source.Name] += uint64(p.size)
+	}
 	if r.To > 0 {
 		if _, complete := m.scheduler.GotPart(r.Request, p.part); !complete {
 			return
@@ -174,7 +177,7 @@ func (r *request) take(p piece) {
 	m.store(p.want)
 	if r.Job.Done() {
 		m.remove(r.Job)
-		m.jobs--
+		m.walks[r.Job.Priority].jobs--
 		m.advance()
 	}
 }

@@ -29,16 +29,26 @@ func (r Result) Lag(quantile float64) time.Duration {
 // Spread publishes a change, and runs until the fast mirrors have it or for limit.
 // Then it runs on for rest, in which the slower ones may finish.
 func (f *Fleet) Spread(bytes int, limit, rest time.Duration) Result {
+	number := len(f.versions)
+	return f.measure(func() int { return f.Publish(bytes) }, limit, rest, func(m *mirror) time.Duration {
+		if len(m.switches) < number {
+			return Never
+		}
+		return m.switches[number-1]
+	})
+}
+
+// measure is Spread for the bytes that begin adds. heldAt says when a mirror had them all, or Never.
+func (f *Fleet) measure(begin func() int, limit, rest time.Duration, heldAt func(*mirror) time.Duration) Result {
 	for _, h := range f.byURL {
 		h.sent = 0
 		h.received = 0
 	}
 	f.requests = 0
 	f.connections = 0
-	size := float64(f.Publish(bytes))
-	number := len(f.versions) - 1
+	size := float64(begin())
 	published := f.elapsed
-	lacks := func(m *mirror) bool { return m.counts() && len(m.switches) < number }
+	lacks := func(m *mirror) bool { return m.counts() && heldAt(m) == Never }
 	for f.elapsed < published+limit && slices.ContainsFunc(f.mirrors, lacks) {
 		f.run(100 * ms)
 	}
@@ -51,7 +61,7 @@ func (f *Fleet) Spread(bytes int, limit, rest time.Duration) Result {
 		}
 		lag := Never
 		if !lacks(m) {
-			lag = m.switches[number-1] - published
+			lag = heldAt(m) - published
 		}
 		r.Lags = append(r.Lags, lag)
 		r.Received += float64(m.received) / size
