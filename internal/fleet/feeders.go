@@ -10,8 +10,14 @@ import (
 
 const (
 	// feedersEach is how many feeders a fast mirror has. A slow one has one, since more connections would overrun its link's queue.
-	feedersEach = 4
-	standbyEach = 2
+	feedersEach  = 4
+	standbyEach  = 2
+	partnersEach = 3
+	// holderLoad is what a holder's load counts for. In a long transfer its followers take more than their
+	// part, since it has everything first, and the whole region goes at the pace that they leave it.
+	// It is spared only while the other relays send under fullCopies.
+	holderLoad = 1.25
+	fullCopies = 3.75
 	// A mirror is slow if it receives at under slowRate, and under a slowFactor'th of what its
 	// region's typical relay does. So a fleet that is slow all over has no slow mirrors.
 	slowRate   = units.Rate(2e6)
@@ -83,6 +89,15 @@ func (g *region) weakRelaysFor(n *node) (weak []*node) {
 	return weak
 }
 
+// partnersFor draws some weak relays for n, if it is fast and feeds no fast mirror.
+func (g *region) partnersFor(n *node, level uint8) []*node {
+	if level != fedLevel || g.starved {
+		return nil
+	}
+	unfit := func(relay *node) bool { return relay.level != fedLevel || relay.told.Level != fedLevel }
+	return n.draw(slices.DeleteFunc(slices.Clone(g.relays), unfit), partnersEach)
+}
+
 func (n *node) aheadOf(relay *node) bool { return relay.late && relay.version < n.version }
 
 // choose returns up to count of the candidates: those that n has, and then the least loaded.
@@ -116,7 +131,11 @@ func (n *node) choose(candidates []*node, count int, balance bool) []*node {
 
 // loadWith is how many copies a relay would send for each unit of its weight, if it were a feeder of so many more fast mirrors.
 func (n *node) loadWith(more int) float64 {
-	return (n.copies + float64(more)/feedersEach) / float64(n.weight)
+	copies := n.copies + float64(more)/feedersEach
+	if n.level == holderLevel {
+		copies = max(copies, min(holderLoad*copies, fullCopies))
+	}
+	return copies / float64(n.weight)
 }
 
 // liking gives each mirror a lasting order of the relays that is its own.

@@ -25,6 +25,8 @@ type Plan struct {
 	Feeders []Relay `json:"feeders,omitempty"`
 	// Standby are asked only when all of those have been passed over.
 	Standby []Relay `json:"standby,omitempty"`
+	// Partners are weak relays of the mirror's own level, which add their uplinks to a long transfer.
+	Partners []Relay `json:"partners,omitempty"`
 }
 
 // DrawnPlan is for a mirror that has no advice, and has drawn some relays from the signed
@@ -43,8 +45,8 @@ func DrawnPlan(self string, relays []string) Plan {
 // Route returns the relays to ask for an object, each when those before it have been passed
 // over. After the last comes the origin. All of them are above the mirror.
 func (p Plan) Route(id object.ID) []Relay {
-	route := make([]Relay, 0, len(p.Holders)+len(p.Feeders)+len(p.Standby))
-	for _, relays := range [][]Relay{p.Holders, p.Feeders, p.Standby} {
+	route := make([]Relay, 0, len(p.Holders)+len(p.Feeders)+len(p.Standby)+len(p.Partners))
+	for _, relays := range [][]Relay{p.Holders, p.Feeders, p.Standby, p.Partners} {
 		route = appendRanked(route, relays, id)
 	}
 	return slices.DeleteFunc(route, func(h Relay) bool { return !h.Place.Above(p.Self, id) })

@@ -255,7 +255,7 @@ func (p *planner) plan(n *node, balance bool, now time.Time) (plan *Plan, final 
 		return nil, len(g.relays) == 0
 	}
 
-	plan = &Plan{Self: self, Standby: relaysOf(p.standbyFor(n, self.Level, sources))}
+	plan = &Plan{Self: self, Standby: relaysOf(p.standbyFor(n, self.Level, sources)), Partners: relaysOf(g.partnersFor(n, self.Level))}
 	if divided {
 		plan.Holders = relaysOf(sources)
 	} else {

@@ -475,3 +475,21 @@ func TestADeadHolderIsReplacedAndNoOtherHolderMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestMirrorsThatFeedNobodyHaveWeakRelaysAsPartners(t *testing.T) {
+	w := busyWorld(t, 100)
+	var partnered int
+	for _, m := range w.mirrors {
+		if len(m.plan.Partners) == partnersEach {
+			partnered++
+		}
+		for _, relay := range m.plan.Partners {
+			if p := w.byURL[relay.URL]; p == m || p.region != m.region || p.plan.Self.Level != fedLevel || m.plan.Self.Level != fedLevel {
+				t.Errorf("%s at %s has the partner %s at %s", m.name, m.plan.Self, p.name, p.plan.Self)
+			}
+		}
+	}
+	if partnered < len(w.mirrors)/2 {
+		t.Errorf("%d mirrors have all their partners", partnered)
+	}
+}

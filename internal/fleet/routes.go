@@ -16,7 +16,7 @@ func (p Plan) Routes() schedule.Routes {
 		hops = max(hops, min(int(feeder.Place.Level)-1, mostHops))
 	}
 	rank := (LastLevel-int(p.Self.Level))<<16 + int(p.Self.Weight)
-	return schedule.Routes{Rank: rank, Hops: hops, Relays: relays, Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
+	return schedule.Routes{Rank: rank, Hops: hops, Relays: relays, Holders: urlsIn(p.Holders), Partners: urlsIn(p.Partners), Feeders: urlsIn(p.Feeders), Standby: urlsIn(p.Standby), Direct: p.FromOrigin(), Share: p.Share()}
 }
 
 func urlsIn(relays []Relay) []string {

@@ -191,3 +191,17 @@ func TestAFrozenOriginNodeCostsFarRegionsAMoment(t *testing.T) {
 	expect(t, f.Spread(Routine, time.Minute, silenceFound), 2500*ms, seedCopies+0.5)
 	expect(t, f.Spread(Routine, time.Minute, 0), 2*time.Second, seedCopies+0.5)
 }
+
+func TestAStageFillsLinksThatTheStrongRelaysAloneCannot(t *testing.T) {
+	f := settled(t, evenFleet())
+	for _, m := range f.mirrors {
+		m.up.rate = min(m.up.rate, 30e6) // three of them then need 12.5 s for nine copies
+	}
+	expect(t, f.SpreadStage(longCopy, time.Minute), floor*12/10, seedCopies+0.5)
+}
+
+func TestAStageOutlivesAHoldersRestart(t *testing.T) {
+	f := settled(t, evenFleet())
+	f.After(2*time.Second, func() { f.Restart(f.Seeds()[0], 3*time.Second) })
+	expect(t, f.SpreadStage(longCopy, time.Minute), floor*12/10, seedCopies+0.5)
+}

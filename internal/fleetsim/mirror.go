@@ -62,7 +62,8 @@ type mirror struct {
 // walk is a mirror's way through the versions' objects, or the stages'.
 type walk struct {
 	planned int // objects that have been given to a job, or passed by
-	jobs    int
+	jobs    int // under way
+	done    int // jobs
 }
 
 func (f *Fleet) newScheduler() *schedule.Scheduler {
@@ -156,7 +157,7 @@ func (m *mirror) checkInAfter(wait time.Duration) {
 
 // relays returns those in the plan and the spares, in the order in which they should hear of a version.
 func (m *mirror) relays() (urls []string) {
-	for _, tier := range [][]fleet.Relay{m.plan.Holders, m.plan.Feeders, m.plan.Standby} {
+	for _, tier := range [][]fleet.Relay{m.plan.Holders, m.plan.Feeders, m.plan.Standby, m.plan.Partners} {
 		for i := range tier {
 			if url := tier[(i+int(m.number))%len(tier)].URL; url != "" && url != m.url {
 				urls = append(urls, url)
@@ -290,7 +291,7 @@ func (m *mirror) advance() {
 // want adds batches like that one, of the objects before end that the mirror lacks, until enough are under way.
 func (m *mirror) want(batch schedule.Batch, end int) {
 	w := &m.walks[batch.Priority]
-	for w.planned < end && w.jobs < min(max(aheadSteps, aheadWindows*m.scheduler.Window()/stepBytes), mostSteps) {
+	for w.planned < end && w.jobs < min(max(aheadSteps, aheadWindows*m.scheduler.Window()/stepBytes), mostSteps, aheadSteps+w.done/2) {
 		batch.Items = nil
 		for bytes := 0; bytes < stepBytes && w.planned < end; w.planned++ {
 			if !m.held[w.planned] && m.stage.has(w.planned) == (batch.Priority == schedule.Staging) {

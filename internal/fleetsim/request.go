@@ -178,6 +178,7 @@ func (r *request) take(p piece) {
 	if r.Job.Done() {
 		m.remove(r.Job)
 		m.walks[r.Job.Priority].jobs--
+		m.walks[r.Job.Priority].done++
 		m.advance()
 	}
 }

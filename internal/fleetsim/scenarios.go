@@ -36,6 +36,11 @@ var Scenarios = []Scenario{
 		f.Settle()
 		return f.Spread(int(f.options.Large), 10*time.Minute, 0)
 	}},
+	{"stage", "a stage as large, with a small or a routine change every 10 s", func(f *Fleet, _ int) Result {
+		f.Settle()
+		f.every(10*time.Second, func() { f.Publish([]int{small, Routine}[len(f.versions)%2]) })
+		return f.SpreadStage(int(f.options.Large), 10*time.Minute)
+	}},
 	{"cold", "every mirror starts at once, and copies as much", func(f *Fleet, _ int) Result {
 		return f.Spread(int(f.options.Large), 10*time.Minute, 0)
 	}},

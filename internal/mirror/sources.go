@@ -144,9 +144,9 @@ func (s *sources) spares() []string {
 	return spares
 }
 
-// planned returns the relays in the plan, the standby last. The caller holds mu.
+// planned returns the relays in the plan, the standby and partners last. The caller holds mu.
 func (s *sources) planned() (urls []string) {
-	for _, tier := range [][]fleet.Relay{s.plan.Holders, s.plan.Feeders, s.plan.Standby} {
+	for _, tier := range [][]fleet.Relay{s.plan.Holders, s.plan.Feeders, s.plan.Standby, s.plan.Partners} {
 		start := len(urls)
 		for _, holder := range tier {
 			if holder.URL != "" && holder.Place != s.plan.Self {

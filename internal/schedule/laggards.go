@@ -63,6 +63,7 @@ type transfer struct {
 	moves    int
 	recent   effort // of all sources together, in the last moments
 	flowed   bool   // that has been a good part of the link's rate
+	wasLong  bool   // see [Scheduler.long]
 	origin   effort // of its nodes together
 	search   search
 	judgedAt time.Time // zero between transfers
@@ -168,6 +169,7 @@ func (s *Scheduler) judge(now time.Time) {
 	if s.flowing() {
 		s.transfer.flowed, s.transfer.moves = true, 0
 	}
+	s.transfer.wasLong = s.transfer.wasLong || s.long()
 	moves := s.transfer.moves
 	s.transfer.recent.fade(elapsed, leastGrace)
 	s.watchPlan(elapsed, now)
@@ -264,7 +266,7 @@ func (s *Scheduler) standsFor(sending *Source) float64 {
 // holdsUp reports whether a relay would still be sending long after the transfer could have ended at that rate.
 func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
 	owes := relay.owes
-	if slices.Contains(s.routes.Feeders, relay.Name) { // the others take what is in its line
+	if slices.Contains(s.feeders(), relay.Name) { // the others take what is in its line
 		owes = 0
 		for _, r := range s.requests {
 			if r.Source == relay {

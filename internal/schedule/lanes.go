@@ -40,6 +40,7 @@ const (
 type lanes struct {
 	*choice
 	rate    float64   // of the link
+	most    int       // bytes in one request
 	busy    int       // how many have a request
 	relays  []*Source // that have work
 	owed    int       // bytes, asked of any relay or in line for one
@@ -47,9 +48,13 @@ type lanes struct {
 }
 
 func (s *Scheduler) lanesAt(c *choice) *lanes {
-	l := &lanes{choice: c, rate: min(s.window.rate(), fastLink)}
+	l := &lanes{choice: c, rate: min(s.window.rate(), fastLink), most: s.mostInRequest()}
+	feeders := s.feeders()
 	for _, relay := range s.sources {
-		feeds := slices.Contains(s.routes.Feeders, relay.Name) || s.enlisted(relay)
+		if relay.partnering > 0 && relay.owes <= relay.partnering { // its lanes are extra
+			continue
+		}
+		feeds := slices.Contains(feeders, relay.Name) || s.enlisted(relay)
 		if feeds && relay.bit&(c.stalled|c.backedOff) == 0 {
 			l.feeders |= relay.bit
 		}
@@ -99,7 +104,7 @@ func (s *Scheduler) fillLanes(c *choice) (started []*Request) {
 		}
 	}
 	s.lanesFull = full != 0
-	return started
+	return append(started, s.askPartners(l)...)
 }
 
 // work is how many bytes a relay is likely to send.
@@ -151,7 +156,7 @@ func (l *lanes) newRequest(relay *Source, job *Job) *Request {
 	// With a part of its share each, the quicker lanes take the end of a transfer from the slower.
 	// How late a relay is plays no part, so a fleet that is short of CPU makes no more requests.
 	own, _ := l.count(relay)
-	size := min(max(l.work(relay)/(2*own), leastLaneRequest), maxRequest)
+	size := min(max(l.work(relay)/(2*own), leastLaneRequest), l.most)
 	if l.now.Before(relay.singlyUntil) {
 		size = 0
 	}
@@ -161,18 +166,26 @@ func (l *lanes) newRequest(relay *Source, job *Job) *Request {
 		if r.bytes > 0 && r.bytes+want.size/2 > size {
 			break
 		}
-		if job.lines[from] = job.lines[from][1:]; len(job.lines[from]) == 0 {
-			delete(job.lines, from)
-		}
-		want.open = false
-		if !want.done {
-			want.charge(&relay.owes)
-			want.lane = r
-			r.Wants = append(r.Wants, want)
-			r.bytes += want.size
-		}
+		r.take(from, 0)
 	}
 	return r
+}
+
+// take moves the object at a place in a source's line to a lane's request, if it is still wanted.
+func (r *Request) take(from *Source, place int) {
+	lines := r.Job.lines
+	want := lines[from][place]
+	copy(lines[from][1:], lines[from][:place])
+	if lines[from] = lines[from][1:]; len(lines[from]) == 0 {
+		delete(lines, from)
+	}
+	want.open = false
+	if !want.done {
+		want.charge(&r.Source.owes)
+		want.lane = r
+		r.Wants = append(r.Wants, want)
+		r.bytes += want.size
+	}
 }
 
 // parkingFor is how long a relay may keep a request for an object waiting.
@@ -202,7 +215,7 @@ func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
 		return s.reviewHedge(r, now)
 	}
 	r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
-	return s.lostRace(r, now) || r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+	return s.lostRace(r, now) || s.outstays(r, now) || r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
 }
 
 // lostRace reports whether a laggard's request has long had nothing to bring that isn't asked for elsewhere.

@@ -49,6 +49,9 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	} else {
 		r.giveBack(outcome)
 	}
+	if r.toPartner {
+		r.endPartnering(now)
+	}
 
 	if r.answered > r.lacked && outcome != Lied {
 		r.Job.strikes[source] = strikes{through: r.Job.strikes[source].through}

@@ -45,11 +45,12 @@ type Request struct {
 	// Unfed says that no peer has given anything since the receiver was last idle.
 	Unfed bool
 
-	number  int // among its job's, from 1
-	bytes   int // plain bytes asked for
-	replied bool
-	long    bool // it is meant to take many flights
-	quiet   bool // the link was idle, so the reply's delay is not of this receiver's making
+	number    int // among its job's, from 1
+	bytes     int // plain bytes asked for
+	replied   bool
+	long      bool // it is meant to take many flights
+	toPartner bool
+	quiet     bool // the link was idle, so the reply's delay is not of this receiver's making
 
 	trialOf float64       // if it is a trial, the rate that it puts to the test
 	nominal time.Duration // its source's, when it was made

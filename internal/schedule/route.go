@@ -19,8 +19,12 @@ type Routes struct {
 	Relays func(object.ID) []string
 	// Feeders are peers that each get every object. Whichever has a free lane takes the next that is in line for any.
 	Feeders []string
+	// Holders are the peers that divide the objects, and then get the rest from each other.
+	Holders []string
 	// Standby are peers that become feeders too, for a transfer in which the relays are all slow.
 	Standby []string
+	// Partners are peers that each take a little of a long transfer, from the objects whose Relays name them.
+	Partners []string
 	// Hops is how many relays the objects pass before they reach the furthest feeder.
 	Hops int
 	// Rank grows as the mirror moves up among the relays.

@@ -90,11 +90,12 @@ type Source struct {
 	handicap time.Duration // added to a standby's latency
 
 	// As a relay of trees that are spreading.
-	owes   int // bytes, asked of it or in line for it
-	lanes  int // how many of its requests are in lanes
-	hedges int // and how many are hedges
-	effort effort
-	help   help
+	owes       int // bytes, asked of it or in line for it
+	lanes      int // how many of its requests are in lanes
+	hedges     int // and how many are hedges
+	partnering int // bytes that it is being asked for as a partner
+	effort     effort
+	help       help
 	// laggingSince is when it was first passed over since it last did its part, or zero.
 	laggingSince time.Time
 	frozen       bool // it was passed over for silence, and has shown no life since
@@ -122,6 +123,7 @@ type Source struct {
 	sharesRationedUntil time.Time // not even for a holder's share
 	stalledUntil        time.Time // it is asked only for what no other source holds
 	stagesStalledUntil  time.Time // likewise, but only for stages
+	noPartnerUntil      time.Time // it is not asked as a partner
 	backoffUntil        time.Time // it is asked only after even the last resorts
 	bannedUntil         time.Time // its backoff is for lying, and nothing ends it early
 	shunnedUntil        time.Time // it has lied as a relay, and counts as stalled whatever else it does

@@ -16,7 +16,8 @@ const (
 	minAhead     = 32 << 20
 	aheadWindows = 3
 	// While a tree spreads that is spreadWindows, up to mostAhead. Each relay then sends at its own
-	// pace, and one that fails is found out before it holds up the others.
+	// pace, and one that fails is found out before it holds up the others. It grows to that by half
+	// of what arrives, or the nearest holders would fill the origin's link while the far ones have nothing.
 	spreadWindows = 64
 	mostAhead     = 512 << 20
 	// shortAhead takes the place of minAhead while the tree is changing. What the pool has
@@ -46,6 +47,7 @@ type lookahead struct {
 	mu       sync.Mutex
 	ahead    uint64 // minAhead or shortAhead
 	fetching uint64 // bytes in the steps that have yet to arrive
+	fetched  uint64 // and in the others
 	lead     int    // objects in the steps that are not yet sealed
 }
 
@@ -78,7 +80,7 @@ func (l *lookahead) admit(s step) bool {
 	defer l.mu.Unlock()
 	mostBytes := max(l.ahead, aheadWindows*uint64(window))
 	if l.spreading && l.ahead == minAhead {
-		mostBytes = max(mostBytes, min(spreadWindows*uint64(window), mostAhead))
+		mostBytes = max(mostBytes, min(spreadWindows*uint64(window), mostAhead, minAhead+l.fetched/2))
 	}
 	if l.fetching >= mostBytes || l.lead >= mostLead {
 		return false
@@ -90,7 +92,12 @@ func (l *lookahead) admit(s step) bool {
 
 func (l *lookahead) shorten() { l.change(func() { l.ahead = shortAhead }) }
 
-func (l *lookahead) arrived(s step) { l.change(func() { l.fetching -= s.bytes }) }
+func (l *lookahead) arrived(s step) {
+	l.change(func() {
+		l.fetching -= s.bytes
+		l.fetched += s.bytes
+	})
+}
 
 func (l *lookahead) sealed(s step) { l.change(func() { l.lead -= lead(s) }) }
 

@@ -28,3 +28,17 @@ func TestTheWalkerWaitsForArrivalsAndForTheSealer(t *testing.T) {
 		t.Errorf("sealing one step admitted %d", n)
 	}
 }
+
+func TestTheLeadOfASpreadingTreeGrowsAsItArrives(t *testing.T) {
+	l := newLookahead(func() int { return 4 << 20 }, SyncOptions{Version: 1})
+	full := step{bytes: stepBytes}
+	for arrivals := range 200 {
+		for l.admit(full) {
+			l.sealed(full)
+		}
+		if want := min(minAhead/stepBytes+(arrivals+1)/2, spreadWindows); int(l.fetching/stepBytes) != want {
+			t.Fatalf("after %d steps, %d are under way, and not %d", arrivals, l.fetching/stepBytes, want)
+		}
+		l.arrived(full)
+	}
+}
