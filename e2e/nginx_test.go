@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
-// nginxConf has the blocks of docs/mirroring.md.
+// nginxConf has the blocks of docs/proxies.md.
 const nginxConf = `
 daemon off;
 master_process off;

@@ -29,3 +29,7 @@ curl, wget and aria2 resume with a bare `Range`, and follow the redirect to the 
 
 A request is one lookup in the version's files, and a binary search in a region's weights. `trust.Shuffle` sorts the whole list, so only Metalinks use it.
 It answered 42,400, 45,800 and 48,700 requests a second, and with a GeoIP database 45,400, 44,200 and 45,100. The first try met the target of 20,000, so nothing was tuned.
+
+## In a browser
+
+Headless Chromium downloaded a 30 MB file through a link once, with the right SHA-256. A browser's resume was not tried.

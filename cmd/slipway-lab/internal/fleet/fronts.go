@@ -65,7 +65,7 @@ func makeCertificate(ctx context.Context, site *Site) (string, error) {
 	return path, os.Setenv("SSL_CERT_FILE", path)
 }
 
-// startTLSProxies puts nginx in front of every mirror, as docs/mirroring.md says to, and has the mirror advertise that.
+// startTLSProxies puts nginx in front of every mirror, as docs/proxies.md says to, and has the mirror advertise that.
 func startTLSProxies(ctx context.Context, site *Site, mirrors []*cluster.Server, certificate string) (proxies []*process.Process, err error) {
 	for i, host := range site.Hosts {
 		addr := fmt.Sprintf("%s:%d", host.Addr, tlsPort)

@@ -30,7 +30,7 @@ const (
 	nginxTLSAddress = "127.0.34.1:19721"
 )
 
-// nginxSettings has the proxy block of docs/mirroring.md, and the cipher that Go chooses.
+// nginxSettings has the proxy block of docs/proxies.md, and the cipher that Go chooses.
 const nginxSettings = `daemon off; user root; worker_processes 2; pid nginx.pid; worker_rlimit_nofile %[1]d;
 events { worker_connections %[1]d; }
 http {
