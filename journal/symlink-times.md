@@ -40,4 +40,6 @@ nginx and `rsync -L` have the same fault on an export, and the rule is the same 
 
 The symlinks are saved beside the log, so an update reads them and not the whole log. A first export reads the version's listings twice.
 Two traps were found by reading, and have tests. A raised time made an erased file look published anew after a lift. And adoption sets times in the copy that is being served,
-so it copies the files behind a symlink that is stale there. The cost of a repointing was not measured at full size.
+so it copies the files behind a symlink that is stale there.
+
+With 60,000 symlinks, on two shared cores, a run for a small change took 0.35 to 0.40 s, and one that repoints a symlink 0.72 to 0.81 s (three each). Copying a large target was not timed.
