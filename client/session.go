@@ -70,9 +70,12 @@ func (s *Session) path(name string) (string, error) {
 // With no resolver, a symlink at the end is not followed.
 func (s *Session) find(op, name string, resolve func(context.Context, string) (manifest.Item, error)) (item manifest.Item, err error) {
 	path, err := s.path(name)
-	if err == nil && resolve != nil && path != "" {
+	if err != nil {
+		return manifest.Item{Path: name}, pathError(op, name, err)
+	}
+	if resolve != nil && path != "" {
 		item, err = resolve(s.ctx, path)
-	} else if err == nil {
+	} else {
 		item.Entry, err = s.session.Lstat(s.ctx, path)
 	}
 	item.Path = name
@@ -151,10 +154,13 @@ func info(item manifest.Item, err error) (fs.FileInfo, error) {
 // ReadLink implements [fs.ReadLinkFS].
 func (s *Session) ReadLink(name string) (string, error) {
 	item, err := s.find("readlink", name, nil)
-	if err == nil && item.Kind != manifest.Symlink {
-		err = pathError("readlink", name, fs.ErrInvalid)
+	if err != nil {
+		return item.Target, err
 	}
-	return item.Target, err
+	if item.Kind != manifest.Symlink {
+		return item.Target, pathError("readlink", name, fs.ErrInvalid)
+	}
+	return item.Target, nil
 }
 
 // Prefetch fetches many files together, in one or two exchanges, so that reading

@@ -58,8 +58,11 @@ func newLogCommand() *cobra.Command {
 						return strings.TrimSpace(fmt.Sprintf("%d  %s  %s  %s", row.Version, row.Published, l.quote(row.Publisher), l.quote(row.Message)))
 					})
 					shown++
-					if err != nil || shown == limit {
+					if err != nil {
 						return err
+					}
+					if shown == limit {
+						return nil
 					}
 				}
 				return nil

@@ -83,8 +83,11 @@ func (o *publishOptions) readCopies(cmd *cobra.Command, prefix *string) (_ *cont
 
 func (o *publishOptions) readDeletions(cmd *cobra.Command) ([]string, error) {
 	deletions, err := cleanArgs("--delete", o.delete)
-	if err != nil || o.deleteFrom == "" {
+	if err != nil {
 		return deletions, err
+	}
+	if o.deleteFrom == "" {
+		return deletions, nil
 	}
 	size := 0
 	for path, err := range pathlist.Read(cmd.Context(), o.deleteFrom, cmd.InOrStdin(), o.nul) {

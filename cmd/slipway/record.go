@@ -49,8 +49,11 @@ func (f *recordFlags) show(cmd *cobra.Command, a *admin.Admin, limit uint) error
 			}
 			err = l.row(func() any { return row }, func() string { return describeAct(l, row) })
 			shown++
-			if err != nil || shown == limit {
+			if err != nil {
 				return err
+			}
+			if shown == limit {
+				return nil
 			}
 		}
 		return nil

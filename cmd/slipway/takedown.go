@@ -82,10 +82,13 @@ func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
 		return 0, nil
 	}
 	version, err := new(readFlags).resolve(cmd.Context(), "--version", text)
-	if err == nil && version == 0 {
-		err = fail.As(fail.ErrNotFound, "there is no version 0")
+	if err != nil {
+		return version, err
 	}
-	return version, err
+	if version == 0 {
+		return version, fail.As(fail.ErrNotFound, "there is no version 0")
+	}
+	return version, nil
 }
 
 // takedownStage makes sure that the origin has the stage. One of an earlier release would look in the head instead.

@@ -103,8 +103,11 @@ func printVerdict(cmd *cobra.Command, describe func() store.Stats, verify func(r
 // verifyLog checks the log that must be beside any store that is in use and not a mirror's.
 func verifyLog(data string, s *store.Store, report func(store.Problem)) error {
 	isMirror, err := mirror.Owns(s)
-	if isMirror || err != nil {
+	if err != nil {
 		return err
+	}
+	if isMirror {
+		return nil
 	}
 	problem := store.Problem{File: origin.LogPath, Fault: "damaged"}
 	lacked, err := origin.VerifyLog(data, s)

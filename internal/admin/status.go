@@ -236,8 +236,11 @@ func (s *Status) addProblems(byNode map[string][]string) {
 func askNode(ctx context.Context, url string) (s Status, err error) {
 	node := wire.NewClient(url, http.DefaultClient)
 	s.Status, err = node.Status(ctx)
-	if err != nil || !s.fromLeader() {
+	if err != nil {
 		return s, err
+	}
+	if !s.fromLeader() {
+		return s, nil
 	}
 	list, _ := node.Mirrors(ctx) // a new leader may have none yet
 	s.listed = bytes.Count(list, []byte("\nmirror "))

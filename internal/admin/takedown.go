@@ -76,8 +76,11 @@ func (a *Admin) complianceOnceNone(ctx context.Context, pending func(control.Ser
 	deadline := time.Now().Add(wait)
 	for {
 		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
-		if err != nil || !slices.ContainsFunc(report.Servers, pending) || !time.Now().Before(deadline) {
+		if err != nil {
 			return report, err
+		}
+		if !slices.ContainsFunc(report.Servers, pending) || !time.Now().Before(deadline) {
+			return report, nil
 		}
 		delay.For(ctx, compliancePoll)
 	}

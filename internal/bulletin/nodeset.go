@@ -34,8 +34,11 @@ func newNodeSet(nodes []object.Record, patch object.Patch) nodeSet {
 // if some nodes haven't reached the store yet.
 func (b *Board) buildNodeSet(old, newest object.ID) (p nodeSet, final bool) {
 	added, err := b.newNodes(old, newest)
-	if err != nil || len(added) == 0 {
-		return newNodeSet(added, nil), err == nil
+	if err != nil {
+		return newNodeSet(added, nil), false
+	}
+	if len(added) == 0 {
+		return newNodeSet(added, nil), true
 	}
 	// A follower rebuilds the nodes of a copied directory itself, so they are not sent. An
 	// error here only means that a node hasn't arrived yet.

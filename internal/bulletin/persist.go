@@ -76,8 +76,12 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 // checkOwner refuses a store that holds another repository's versions, whose numbers
 // would mean other bytes at the same URLs.
 func checkOwner(s Store, chain *trust.Chain) error {
-	if first, err := s.Meta(keyListKey(1)); err != nil || bytes.Equal(first, chain.Note(1)) {
+	first, err := s.Meta(keyListKey(1))
+	if err != nil {
 		return err
+	}
+	if bytes.Equal(first, chain.Note(1)) {
+		return nil
 	}
 	if root, held := s.Newest(); held {
 		_, err := chain.OpenRoot(root.Note)

@@ -166,8 +166,11 @@ func (c *Cache) load() (err error) {
 
 func (c *Cache) reopenLatest() error {
 	floor, err := c.reader.Floor()
-	if err != nil || floor.Version == 0 {
+	if err != nil {
 		return err
+	}
+	if floor.Version == 0 {
+		return nil
 	}
 	s, err := c.reader.Reopen(floor.Version)
 	if err == nil {

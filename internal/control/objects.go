@@ -149,11 +149,11 @@ func fromIDs(ids []object.ID) func() io.Reader {
 // readIDs reads up to MaxIDs, which come in groups of the given size.
 func readIDs(from io.ReadCloser, group int) ([]object.ID, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(nil, from, int64(MaxIDs*idSize)))
-	if err == nil && len(body)%(group*idSize) != 0 {
-		err = io.ErrUnexpectedEOF
-	}
 	if err != nil {
 		return nil, malformed(err)
+	}
+	if len(body)%(group*idSize) != 0 {
+		return nil, malformed(io.ErrUnexpectedEOF)
 	}
 	ids := make([]object.ID, len(body)/idSize)
 	for i := range ids {

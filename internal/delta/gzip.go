@@ -41,11 +41,18 @@ func (p Pair) beginsAsGzip(ctx context.Context, objects object.Getter) (bool, er
 // added chunks that are left to be compared by their bytes.
 func (m *maker) patchGzip(ctx context.Context, p Pair, dropped, added []manifest.Chunk, emit func([]made) error) ([]manifest.Chunk, error) {
 	gzip, err := p.beginsAsGzip(ctx, m.objects)
-	if err != nil || !gzip {
+	if err != nil {
 		return added, err
 	}
-	if alike, _, err := sampleBytes(ctx, m.objects, p, dropped, added); err != nil || alike > sameBytes {
+	if !gzip {
+		return added, nil
+	}
+	alike, _, err := sampleBytes(ctx, m.objects, p, dropped, added)
+	if err != nil {
 		return added, err
+	}
+	if alike > sameBytes {
+		return added, nil
 	}
 	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{withMargins(p.Old, dropped), withMargins(p.New, added)}, m.load)
 	if err != nil {

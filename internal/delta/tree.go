@@ -23,8 +23,11 @@ func IsTree(node *manifest.Node) bool {
 // their folder, or the zero ID if the patch is empty.
 func WriteTree(ctx context.Context, patch io.Reader, put func(object.Object) error) (object.ID, error) {
 	file, err := manifest.StreamFile(patch, manifest.PutFunc(put))
-	if err != nil || file.Size == 0 {
+	if err != nil {
 		return object.ID{}, err
+	}
+	if file.Size == 0 {
+		return object.ID{}, nil
 	}
 	onlyFile := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: fileName, New: file}, nil) }
 	folder, err := manifest.Tree{}.Apply(ctx, onlyFile, manifest.ApplyOptions{Stamp: 1, Put: put})

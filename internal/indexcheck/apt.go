@@ -171,10 +171,13 @@ func readAptList(c *checker, index string) error {
 func (s stanza) packageFiles() ([]claim, error) {
 	if s["filename"] == "" {
 		claims, err := s.listed(sourceHashes, s["directory"])
-		if err == nil && len(claims) == 0 {
+		if err != nil {
+			return claims, err
+		}
+		if len(claims) == 0 {
 			return nil, errors.New("it names no file")
 		}
-		return claims, err
+		return claims, nil
 	}
 	size, err := parseSize(s["size"])
 	sum, algorithm := s.strongest(binaryHashes)

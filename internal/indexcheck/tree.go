@@ -79,10 +79,13 @@ func (t *tree) list(dir string) ([]fs.DirEntry, error) {
 // resolve returns the path of the regular file that a name leads to.
 func (t *tree) resolve(name string) (string, error) {
 	at, mode, err := t.follow(name)
-	if err == nil && !mode.IsRegular() {
+	if err != nil {
+		return at, err
+	}
+	if !mode.IsRegular() {
 		return "", errNotAFile
 	}
-	return at, err
+	return at, nil
 }
 
 // follow returns the path and mode of what a name leads to, if every step on the way would be published.

@@ -74,8 +74,12 @@ func Run(ctx context.Context, o Options, ready func(Cluster) error) error {
 		return err
 	}
 	lock := flock.New(filepath.Join(o.Dir, "up.lock"))
-	if locked, err := lock.TryLock(); err != nil || !locked {
-		return cmp.Or(err, fmt.Errorf("the cluster in %s is running already", o.Dir))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return err
+	}
+	if !locked {
+		return fmt.Errorf("the cluster in %s is running already", o.Dir)
 	}
 	defer lock.Close()
 	c := Cluster{

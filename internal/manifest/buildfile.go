@@ -50,8 +50,11 @@ func StreamFile(r io.Reader, sink Sink) (Entry, error) {
 			err = failure
 		}
 	}
-	if err != nil || b.whole == nil {
+	if err != nil {
 		return b.file, err
+	}
+	if b.whole == nil {
+		return b.file, nil
 	}
 	top, err := b.list.finish()
 	b.file.Sum = object.ID(b.whole.Sum(nil))
@@ -154,10 +157,12 @@ func (b *fileBuilder) addChunks(run *object.Run) error {
 }
 
 func (b *fileBuilder) putNode(node object.Object) error {
-	err := b.sink.Put(node)
-	if height := node.Plain[2]; err == nil && height == 0 {
+	if err := b.sink.Put(node); err != nil {
+		return err
+	}
+	if height := node.Plain[2]; height == 0 {
 		b.sink.Leaf(node.ID, !b.sawLeaf)
 		b.sawLeaf = true
 	}
-	return err
+	return nil
 }

@@ -25,8 +25,11 @@ func LikelyCopy(ctx context.Context, nodes Loader, from, to object.ID) (found bo
 		if MostlyNew(c.Old, c.New) {
 			lookalikes, err := Tree{nodes, from}.Lookalikes(ctx, c.New)
 			found = len(lookalikes) > 0
-			if found || err != nil {
+			if err != nil {
 				return err
+			}
+			if found {
+				return nil
 			}
 		}
 		return d.compare(ctx, c.Path, c.Old.subtree(), c.New.Tree)

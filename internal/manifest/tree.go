@@ -35,10 +35,13 @@ func NoSuchPath(path string) error { return &NoPathError{path, "no such file or 
 // only its Kind and Tree.
 func (t Tree) Lookup(ctx context.Context, path string) (Entry, error) {
 	e, err := t.Find(ctx, path)
-	if err == nil && e.Kind == Absent {
-		err = NoSuchPath(path)
+	if err != nil {
+		return e, err
 	}
-	return e, err
+	if e.Kind == Absent {
+		return e, NoSuchPath(path)
+	}
+	return e, nil
 }
 
 // Find is Lookup with an Absent entry in place of the error.
@@ -223,8 +226,11 @@ func (t Tree) Walk(ctx context.Context, path string) iter.Seq2[Item, error] {
 func (t Tree) walk(ctx context.Context, dir Item, emit func(Item) error) error {
 	return t.list(ctx, dir.subtree(), anyHeight, "", func(e Entry) error {
 		item := Item{Join(dir.Path, e.Name), e}
-		if err := emit(item); err != nil || e.Kind != Dir {
+		if err := emit(item); err != nil {
 			return err
+		}
+		if e.Kind != Dir {
+			return nil
 		}
 		return t.walk(ctx, item, emit)
 	})

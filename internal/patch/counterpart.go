@@ -47,8 +47,12 @@ func (c *counterparts) find(ctx context.Context, path string, kind manifest.Kind
 	if dir.Kind != manifest.Dir {
 		return manifest.Entry{}, nil
 	}
-	if same, err := c.before.Child(ctx, dir, name); err != nil || same.Kind == kind {
+	same, err := c.before.Child(ctx, dir, name)
+	if err != nil {
 		return same, err
+	}
+	if same.Kind == kind {
+		return same, nil
 	}
 	if plain := delta.WithoutHash(name); plain != name {
 		return c.closest(ctx, dir, "", name, func(e manifest.Entry) bool {
@@ -61,8 +65,11 @@ func (c *counterparts) find(ctx context.Context, path string, kind manifest.Kind
 		found, err := c.closest(ctx, dir, stem, name, func(e manifest.Entry) bool {
 			return e.Kind == kind && strings.IndexAny(e.Name[len(stem):], "0123456789") == 0
 		})
-		if err != nil || found.Kind != manifest.Absent {
+		if err != nil {
 			return found, err
+		}
+		if found.Kind != manifest.Absent {
+			return found, nil
 		}
 	}
 	return manifest.Entry{}, nil

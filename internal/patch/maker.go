@@ -194,8 +194,11 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 	<-j.made
 	m.store.Disclose(j.result.Tree)
 	outcome, err := post(j.result)
-	if err != nil || outcome.Tree.IsZero() {
+	if err != nil {
 		return err
+	}
+	if outcome.Tree.IsZero() {
+		return nil
 	}
 	return m.keep(outcome)
 }
@@ -226,8 +229,11 @@ func (m *Maker) make(ctx context.Context, pairs []delta.Pair, note func(object.I
 	tree, err := delta.WriteTree(ctx, reader, put)
 	reader.CloseWithError(errors.New("the patch can't be stored"))
 	making.Wait()
-	if err != nil || tree.IsZero() {
+	if err != nil {
 		return trust.Patch{}, err
+	}
+	if tree.IsZero() {
+		return trust.Patch{}, nil
 	}
 	p.Tree = tree
 	p.Replaces = stats.Replaces

@@ -46,8 +46,11 @@ type plan struct {
 func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, error) {
 	candidates, changed, err := findCandidates(ctx, s, from, to)
 	enough := max(minSaving, changed/minShare)
-	if err != nil || totalAdded(candidates) < enough {
+	if err != nil {
 		return plan{}, err
+	}
+	if totalAdded(candidates) < enough {
+		return plan{}, nil
 	}
 	bySize := slices.SortedStableFunc(slices.Values(candidates), func(a, b candidate) int { return cmp.Compare(b.added, a.added) })
 	largest := bySize[:min(samples, len(bySize))]

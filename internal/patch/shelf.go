@@ -103,13 +103,18 @@ func (s shelf) Sweep() error {
 
 // SweepBelow is Sweep, and then lets go of all the patches below a version.
 func (s shelf) SweepBelow(limit uint64) error {
-	err := s.Sweep()
+	if err := s.Sweep(); err != nil {
+		return err
+	}
 	for _, ref := range s.list() {
-		if err == nil && ref.Number() < limit {
-			err = s.drop(ref)
+		if ref.Number() >= limit {
+			continue
+		}
+		if err := s.drop(ref); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func (s shelf) drop(ref refs.Ref) error {

@@ -133,8 +133,11 @@ func (r *Redirector) check(ctx context.Context, t *table, path string, resuming 
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkOrders(t, f); err != nil || !resuming {
+	if err := r.checkOrders(t, f); err != nil {
 		return f, err
+	}
+	if !resuming {
+		return f, nil
 	}
 	if err := r.checkResume(ctx, f); err != nil {
 		return nil, err

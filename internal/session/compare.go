@@ -40,12 +40,14 @@ func (s *Session) compareFolder(ctx context.Context, trail manifest.Trail, dir m
 		return differs(local, fmt.Sprint("can't be listed: ", err))
 	}
 	for entry, err := range s.List(ctx, dir) {
-		item := manifest.Item{Path: manifest.Join(dir.Path, entry.Name), Entry: entry}
-		if err == nil && entry.Kind == manifest.Symlink {
-			item, err = s.Tree().Follow(ctx, trail, entry.Name)
-		}
 		if err != nil {
 			return err
+		}
+		item := manifest.Item{Path: manifest.Join(dir.Path, entry.Name), Entry: entry}
+		if entry.Kind == manifest.Symlink {
+			if item, err = s.Tree().Follow(ctx, trail, entry.Name); err != nil {
+				return err
+			}
 		}
 		if item.Kind == manifest.Absent {
 			continue

@@ -127,10 +127,13 @@ func (s *Session) findAnotherHolder(ctx context.Context) error {
 	_, err := retry(ctx, s.reader, !s.servers.Named(), func(ctx context.Context) (struct{}, error) {
 		set := s.reader.known()
 		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
-		if err == nil && !set.Named() {
+		if err != nil {
+			return struct{}{}, err
+		}
+		if !set.Named() {
 			set.Preferring(holders...).Feed(s.reader.pool)
 		}
-		return struct{}{}, err
+		return struct{}{}, nil
 	})
 	return err
 }

@@ -58,10 +58,13 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 			return nil
 		})
 	})
-	if err == nil && n < len(p) {
-		err = io.EOF
+	if err != nil {
+		return n, err
 	}
-	return n, err
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
 }
 
 // CopyTo writes the file from offset on to w. It has a stream of its own, so that

@@ -83,8 +83,11 @@ func (f floor) highest() (trust.SignedRoot, error) {
 	var vanished uint64
 	for {
 		versions, err := f.versions()
-		if err != nil || len(versions) == 0 {
+		if err != nil {
 			return single, err
+		}
+		if len(versions) == 0 {
+			return single, nil
 		}
 		top := versions[len(versions)-1]
 		if top < single.Version {

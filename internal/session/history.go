@@ -100,8 +100,11 @@ func (s *Session) isGone(ctx context.Context, said hedge.Reply[struct{}], versio
 	}
 	ask := func(ctx context.Context, c *wire.Client) (bool, error) {
 		status, err := c.Status(ctx)
-		if err != nil || status.Version < version {
+		if err != nil {
 			return false, err
+		}
+		if status.Version < version {
+			return false, nil
 		}
 		_, err = c.Root(ctx, version) // it may have caught up meanwhile
 		return hedge.LacksVersion(err), nil

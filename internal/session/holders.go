@@ -116,8 +116,11 @@ var ErrOvertaken = fail.As(fail.ErrConflict, "this client has since seen a highe
 // CheckHighest returns ErrOvertaken if the floor has risen above the session's version.
 func (s *Session) CheckHighest() error {
 	floor, err := s.reader.Floor()
-	if err == nil && floor.Version > s.root.Version {
+	if err != nil {
+		return err
+	}
+	if floor.Version > s.root.Version {
 		return ErrOvertaken
 	}
-	return err
+	return nil
 }

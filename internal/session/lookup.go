@@ -229,10 +229,13 @@ func (s *Session) await(ctx context.Context, q *lookupCall) error {
 	ctx, done := silence.Of(ctx).Wait(ctx)
 	defer done()
 	err := q.await(ctx, s.patience)
-	if err == nil && serverset.Same(q.server, s.reader.pool.Sources()[0].(*wire.Client)) {
+	if err != nil {
+		return err
+	}
+	if serverset.Same(q.server, s.reader.pool.Sources()[0].(*wire.Client)) {
 		s.conns.Store(max(s.conns.Load(), int32(q.conns)))
 	}
-	return err
+	return nil
 }
 
 func (s *Session) backOff(c *wire.Client, err error) {
@@ -265,9 +268,12 @@ func (m *memory) trace(ctx context.Context, tree object.ID, paths []string) *tra
 
 func (t *trail) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	node, err := t.atHand.Load(ctx, id)
-	if err == nil && !t.seen[id] {
+	if err != nil {
+		return node, err
+	}
+	if !t.seen[id] {
 		t.seen[id] = true
 		t.passed = append(t.passed, id)
 	}
-	return node, err
+	return node, nil
 }

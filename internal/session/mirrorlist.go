@@ -69,10 +69,13 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]*wire.Client, offers
 			got.keySeq = chain.Seq()
 			return chain.OpenMirrors(note)
 		})
-		if err == nil && slices.ContainsFunc(offers, func(o listOffer) bool { return o.from == c && got.Time.Before(o.at) }) {
-			err = errors.New("its mirror list is older than it said")
+		if err != nil {
+			return got, err
 		}
-		return got, err
+		if slices.ContainsFunc(offers, func(o listOffer) bool { return o.from == c && got.Time.Before(o.at) }) {
+			return got, errors.New("its mirror list is older than it said")
+		}
+		return got, nil
 	})
 	if err != nil {
 		return fmt.Errorf("no server gave the mirror list: %w", err)

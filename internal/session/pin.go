@@ -170,13 +170,16 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 		if set.Named() { // one that refuses at once may be restarting, and is cheap to ask again
 			excused = errors.Is(err, syscall.ECONNREFUSED)
 		}
-		if err != nil && !excused {
-			r.pool.BackOff(c, err)
+		if err != nil {
+			if !excused {
+				r.pool.BackOff(c, err)
+			}
+			return o, err
 		}
-		if err == nil && o.root.Version < seen {
-			err = behindError{o.root.Version, seen}
+		if o.root.Version < seen {
+			return o, behindError{o.root.Version, seen}
 		}
-		return o, err
+		return o, nil
 	}
 	// A stale offer is kept, but further servers are asked in the hope of a better one.
 	hoping, giveUp := context.WithCancel(ctx)
@@ -376,10 +379,13 @@ func (r *Reader) askRoot(version uint64) hedge.Question[trust.SignedRoot] {
 			return trust.SignedRoot{}, err
 		}
 		root, err := r.openRoot(ctx, c, note)
-		if err == nil && root.Version != version {
-			err = fail.As(fail.ErrCorrupt, "it sent the root of version %d for %d", root.Version, version)
+		if err != nil {
+			return root, err
 		}
-		return root, err
+		if root.Version != version {
+			return root, fail.As(fail.ErrCorrupt, "it sent the root of version %d for %d", root.Version, version)
+		}
+		return root, nil
 	}
 }
 

@@ -34,13 +34,18 @@ func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Surve
 	}
 	ask := func(ctx context.Context, c *wire.Client) (offer, error) {
 		o, err := r.askHead(ctx, c, false)
-		if err == nil && o.root.Version > root.Version {
-			o.root, err = r.askRoot(root.Version)(ctx, c)
+		if err != nil {
+			return o, err
 		}
-		if err == nil && o.root.Root != root.Root {
-			err = wire.ErrNotHeld
+		if o.root.Version > root.Version {
+			if o.root, err = r.askRoot(root.Version)(ctx, c); err != nil {
+				return o, err
+			}
 		}
-		return o, err
+		if o.root.Root != root.Root {
+			return o, wire.ErrNotHeld
+		}
+		return o, nil
 	}
 	asking, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()

@@ -141,10 +141,13 @@ func (c *Chain) openOnline(signed []byte, d document, repository *string, allowe
 		signedIt := func(s note.Signature) bool { return s.Hash == verifier.KeyHash() }
 		if allowed(c.latest.Keys[i]) && slices.ContainsFunc(opened.Sigs, signedIt) {
 			kept, err := withoutUnverified(opened)
-			if _, isRoot := d.(*Root); isRoot && err == nil {
+			if err != nil {
+				return nil, err
+			}
+			if _, isRoot := d.(*Root); isRoot {
 				kept = keepNames(kept, opened, verifier)
 			}
-			return kept, err
+			return kept, nil
 		}
 	}
 	if opened.Sigs[0].Hash == c.online[len(c.online)-1].KeyHash() {

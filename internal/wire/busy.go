@@ -21,8 +21,11 @@ const (
 func (c *Client) sendPatiently(ctx context.Context, req request) (*http.Response, error) {
 	for try := 0; ; try++ {
 		resp, err := c.send(ctx, req)
-		if err != nil || req.once || try == maxRetries || !turnedAway(resp) {
+		if err != nil {
 			return resp, err
+		}
+		if req.once || try == maxRetries || !turnedAway(resp) {
+			return resp, nil
 		}
 		_ = refusal(resp) // reads the body, which keeps the connection
 		resp.Body.Close()

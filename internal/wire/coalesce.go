@@ -63,9 +63,12 @@ func doCoalesced(client *http.Client, r *http.Request, req request) (*http.Respo
 	resp, err := client.Do(r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { got.Store(beginReply(info.Conn)) },
 	})))
-	body := got.Load()
-	if body == nil || err != nil {
+	if err != nil {
 		return resp, err
+	}
+	body := got.Load()
+	if body == nil {
+		return resp, nil
 	}
 	if !body.encrypted && (len(resp.TransferEncoding) > 0 || (req.atOnce && resp.ContentLength > 0)) {
 		body.conn.framed.Store(true)

@@ -161,8 +161,11 @@ func confining(t *http.Transport) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		c, confined := ctx.Value(confinementKey{}).(*confinement)
-		if err != nil || !confined {
+		if err != nil {
 			return conn, err
+		}
+		if !confined {
+			return conn, nil
 		}
 		if proxy, _ := t.Proxy(c.request); proxy != nil { // the transport has met any error
 			return conn, nil

@@ -48,11 +48,13 @@ func (w writer) clearWay(ctx context.Context, root *folder, steps, results *Edit
 		default:
 			leaves = append(leaves, step)
 		}
-		if err == nil && len(leaves)+len(emptied) >= window {
-			err = flush()
-		}
 		if err != nil {
 			return err
+		}
+		if len(leaves)+len(emptied) >= window {
+			if err := flush(); err != nil {
+				return err
+			}
 		}
 	}
 	leave("")

@@ -148,12 +148,16 @@ const lockPoll = 5 * time.Millisecond
 // Lock takes a lock file, waiting at most for patience.
 func Lock(ctx context.Context, path string, patience time.Duration) (*flock.Flock, error) {
 	lock := flock.New(path)
-	if locked, err := lock.TryLock(); locked || err != nil {
+	locked, err := lock.TryLock()
+	if err != nil {
 		return lock, err
+	}
+	if locked {
+		return lock, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := lock.TryLockContext(ctx, lockPoll)
+	_, err = lock.TryLockContext(ctx, lockPoll)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("still in use by another slipway after %v", patience)
 	}

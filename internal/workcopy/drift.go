@@ -57,11 +57,13 @@ func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (e
 		filledFolder := !isLeaf(e.Old) && !isLeaf(e.New) && all.within(e.Path)
 		spared := e.New.Kind == manifest.Absent && settled[e.Path]
 		sparedFolder := spared && e.Old.Kind == manifest.Dir
-		if err == nil && excluded == "" && !filledFolder && !sparedFolder {
-			err = d.add(e)
-		}
 		if err != nil {
 			return err
+		}
+		if excluded == "" && !filledFolder && !sparedFolder {
+			if err := d.add(e); err != nil {
+				return err
+			}
 		}
 		if excluded != "" && !spared && !d.ExcludedOwn {
 			d.ExcludedOwn = e.Old.Kind != manifest.Absent || marks.marked(e.Path)

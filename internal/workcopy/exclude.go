@@ -28,8 +28,11 @@ func (f *folder) enter(name string) (*folder, error) {
 
 // passRules gives a subdirectory, on disk or not, the rules that hold above it.
 func (f *folder) passRules(sub *folder) (err error) {
-	if sub.exclusions.all, err = f.excludes(path.Base(sub.path), manifest.Dir); err != nil || sub.exclusions.all {
+	if sub.exclusions.all, err = f.excludes(path.Base(sub.path), manifest.Dir); err != nil {
 		return err
+	}
+	if sub.exclusions.all {
+		return nil
 	}
 	sub.exclusions.rules, err = f.rules()
 	return err
@@ -59,8 +62,11 @@ func (f *folder) stays() bool { return f.exclusions.staying[f.path] }
 // enterGone stands in for a recorded directory whose place is now empty, or taken by a file or symlink.
 func (w *worker) enterGone(dir *folder, now fileState) (*folder, error) {
 	gone := dir.missing(now.Name)
-	if err := dir.passRules(gone); err != nil || w.Exclude == nil || w.wanted != nil {
+	if err := dir.passRules(gone); err != nil {
 		return gone, err
+	}
+	if w.Exclude == nil || w.wanted != nil {
+		return gone, nil
 	}
 	gone.exclusions.staying = dir.exclusions.staying
 	if gone.exclusions.staying == nil {
@@ -126,8 +132,11 @@ func (w *worker) examine(dir *folder, old *fileState) (now fileState, skip bool,
 		return now, true, nil
 	}
 	excluded, err := dir.excludes(now.Name, cmp.Or(now.Kind, old.Kind))
-	if err != nil || !excluded {
-		return now, false, cmp.Or(err, statErr)
+	if err != nil {
+		return now, false, err
+	}
+	if !excluded {
+		return now, false, statErr
 	}
 	if w.wanted == nil {
 		// A pattern may match what has taken a recorded entry's place, and not that entry.

@@ -21,8 +21,11 @@ func (c *Copy) Fold(edits *Edits, copies *Copies) (err error) {
 	defer func() { err = cmp.Or(err, record.close()) }()
 
 	folds, err := c.chooseFolds(edits, copies, record)
-	if err != nil || len(folds) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(folds) == 0 {
+		return nil
 	}
 	listed := c.NewEdits()
 	edits.listed = listed

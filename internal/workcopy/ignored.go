@@ -88,8 +88,11 @@ func versionFilter(ctx context.Context, v Version, folder string, top object.ID)
 	return &pathlist.Filter{Rules: pathlist.LenientRules(), Enter: func(dir string, rules *pathlist.Rules) (*pathlist.Rules, error) {
 		name := manifest.Join(dir, pathlist.IgnoreFile)
 		e, err := tree.Find(ctx, name)
-		if err != nil || e.Kind != manifest.File {
+		if err != nil {
 			return rules, err
+		}
+		if e.Kind != manifest.File {
+			return rules, nil
 		}
 		file := v.Open(ctx, manifest.Item{Path: manifest.Join(folder, name), Entry: e})
 		defer file.Close()

@@ -56,10 +56,15 @@ func (w *worker) follow(list *queue, dir *folder) (deleted int, err error) {
 			deleted++
 		}
 	}
-	if err == nil && len(batch) > 0 {
-		err = flush()
+	if err != nil {
+		return deleted, err
 	}
-	return deleted, err
+	if len(batch) > 0 {
+		if err := flush(); err != nil {
+			return deleted, err
+		}
+	}
+	return deleted, nil
 }
 
 // nextName returns the name in dir that the list's next path ends in, or else leads through.
@@ -141,12 +146,18 @@ func (w *worker) followParent(list *queue, dir *folder, old fileState) (deleted 
 		return false, err
 	}
 	n, err := w.follow(list, sub)
-	if err != nil || n == 0 || now.Kind != manifest.Absent || w.record.hasMoreThan(sub.path, n) {
+	if err != nil {
 		return false, err
 	}
+	if n == 0 || now.Kind != manifest.Absent || w.record.hasMoreThan(sub.path, n) {
+		return false, nil
+	}
 	gone, err := w.enterGone(dir, now)
-	if err != nil || gone.stays() {
+	if err != nil {
 		return false, err
+	}
+	if gone.stays() {
+		return false, nil
 	}
 	return true, w.addEdit(dir, old, now)
 }

@@ -68,10 +68,13 @@ func CheckOutside(tree, what, path string) error {
 	realTree, treeErr := realPath(tree)
 	target, err := realPath(path)
 	err = errors.Join(treeErr, err)
-	if err == nil && (realTree == "/" || manifest.Within(target, realTree)) {
+	if err != nil {
+		return err
+	}
+	if realTree == "/" || manifest.Within(target, realTree) {
 		return fail.As(fail.ErrUsage, "%s %q is inside %q, and would be published; keep it elsewhere", what, path, tree)
 	}
-	return err
+	return nil
 }
 
 // realPath resolves the symlinks in as much of a path as exists.
@@ -80,8 +83,12 @@ func realPath(path string) (string, error) {
 	if parent := filepath.Dir(filepath.Clean(path)); errors.Is(err, fs.ErrNotExist) && parent != path {
 		resolved, err = realPath(parent)
 		return filepath.Join(resolved, filepath.Base(path)), err
-	} else if err != nil || filepath.IsAbs(resolved) {
+	}
+	if err != nil {
 		return resolved, err
+	}
+	if filepath.IsAbs(resolved) {
+		return resolved, nil
 	}
 	here, err := syscall.Getwd() // unlike os.Getwd, never through a symlink
 	return filepath.Join(here, resolved), err

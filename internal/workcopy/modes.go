@@ -44,8 +44,11 @@ func (c *Copy) checkModes(root *folder, file string) error {
 	}
 	defer unix.Close(fd)
 	var top, before, after unix.Stat_t
-	if err := errors.Join(unix.Fstat(root.fd, &top), unix.Fstat(fd, &before)); err != nil || top.Dev != before.Dev { // another disk is mounted there
+	if err := errors.Join(unix.Fstat(root.fd, &top), unix.Fstat(fd, &before)); err != nil {
 		return err
+	}
+	if top.Dev != before.Dev { // another disk is mounted there
+		return nil
 	}
 	mode := uint32(before.Mode) & 0o777 //nolint:unconvert // it has 16 bits on some systems
 	_ = unix.Fchmod(fd, mode^0o100)     // such a disk may refuse, or do nothing

@@ -34,8 +34,11 @@ type linkUse struct {
 // absoluteName returns the name by which a tree was given, with its symlinks unresolved.
 func absoluteName(tree string) (string, error) {
 	name, err := filepath.Abs(tree)
-	if err != nil || !slices.Contains(strings.Split(tree, "/"), "..") {
+	if err != nil {
 		return name, err
+	}
+	if !slices.Contains(strings.Split(tree, "/"), "..") {
+		return name, nil
 	}
 	meant, err := realPath(tree)
 	if resolved, _ := realPath(name); resolved != meant { // Abs drops "link/.." without following the link

@@ -51,8 +51,11 @@ func summingHasher(progress *atomic.Uint64) fileHasher {
 // file whose fingerprint has moved is read again to tell which it was.
 func (h fileHasher) read(ctx context.Context, dir *folder, file fileState) (fileState, error) {
 	first, steady, err := h.readOnce(ctx, dir, file)
-	if err != nil || steady {
+	if err != nil {
 		return first, err
+	}
+	if steady {
+		return first, nil
 	}
 	file, err = dir.stat(file.Name)
 	if err != nil {
@@ -61,8 +64,11 @@ func (h fileHasher) read(ctx context.Context, dir *folder, file fileState) (file
 	if file.Kind == manifest.File && file.Size == first.Size {
 		h.sink = manifest.Discard
 		second, _, err := h.readOnce(ctx, dir, file)
-		if err != nil || second.Same(first.Entry) {
+		if err != nil {
 			return second, err
+		}
+		if second.Same(first.Entry) {
+			return second, nil
 		}
 	}
 	return fileState{}, dir.errorf(file.Name, "changed while it was being read")

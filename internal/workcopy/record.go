@@ -192,8 +192,11 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 	if err := b.guard(commit); err != nil {
 		return err
 	}
-	if err := b.guard(db.Flush); err != nil || !bulk {
+	if err := b.guard(db.Flush); err != nil {
 		return err
+	}
+	if !bulk {
+		return nil
 	}
 	// Compact now, or the next few small updates would pay for this large one.
 	return b.guard(func() error { return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true) })

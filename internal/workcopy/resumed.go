@@ -54,11 +54,13 @@ func (c *Copy) keepResumed(p pending, outcome control.Outcome, landed *Edits) er
 	deletions := c.NewEdits()
 	defer deletions.Close()
 	for e, err := range landed.all {
-		if err == nil && e.New.Kind == manifest.Absent && list != noList {
-			err = deletions.Add(manifest.Change{Path: e.Path})
-		}
 		if err != nil {
 			return err
+		}
+		if e.New.Kind == manifest.Absent && list != noList {
+			if err := deletions.Add(manifest.Change{Path: e.Path}); err != nil {
+				return err
+			}
 		}
 	}
 	if !deletions.Empty() {
@@ -79,8 +81,11 @@ func (c *Copy) ResumedOutcome() (*control.Outcome, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err != nil || !c.hasList(kept.List) {
+	if err != nil {
 		return nil, err
+	}
+	if !c.hasList(kept.List) {
+		return nil, nil
 	}
 	return &kept.Outcome, nil
 }

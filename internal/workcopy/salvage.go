@@ -179,8 +179,12 @@ func markIfEmpty(root *folder, name string, into *Edits) error {
 		return err
 	}
 	defer dir.release()
-	if empty, err := dir.empty(); err != nil || !empty {
+	empty, err := dir.empty()
+	if err != nil {
 		return err
+	}
+	if !empty {
+		return nil
 	}
 	return into.Add(manifest.Change{Path: name, New: unknownFile})
 }

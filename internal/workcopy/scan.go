@@ -261,8 +261,11 @@ func (w *worker) visitNew(dir *folder, names, visited []string) error {
 
 func (w *worker) visitName(dir *folder, old *pageEntry, beneath page) error {
 	now, skip, err := w.examine(dir, &old.fileState)
-	if skip || err != nil {
+	if err != nil {
 		return err
+	}
+	if skip {
+		return nil
 	}
 	return w.compare(dir, old.fileState, now, beneath, old.omitted)
 }

@@ -93,10 +93,13 @@ func (w *worker) statExactly(dir *folder, old *fileState) (fileState, error) {
 	// With both in the record, the disk could never show both, so it isn't known that either was deleted.
 	publishing := w.wanted == nil
 	bothRecorded := old.Kind != manifest.Absent && w.record.get(manifest.Join(dir.path, twin)).Kind != manifest.Absent
-	if err == nil && publishing && bothRecorded && dir.answersFor(old.Name) {
-		err = dir.caseClash(old.Name, twin)
+	if err != nil {
+		return fileState{Entry: manifest.Entry{Name: old.Name}}, err
 	}
-	return fileState{Entry: manifest.Entry{Name: old.Name}}, err
+	if publishing && bothRecorded && dir.answersFor(old.Name) {
+		return fileState{Entry: manifest.Entry{Name: old.Name}}, dir.caseClash(old.Name, twin)
+	}
+	return fileState{Entry: manifest.Entry{Name: old.Name}}, nil
 }
 
 // A trail opens one folder of a tree after another. It has the spellings of the folders above the last, by path.
@@ -148,8 +151,11 @@ func refuseCaseClashes(tree string, steps *Edits, removalsDone bool) (respelled 
 		}
 	}
 	twins, err := findTwins(root, steps)
-	if err != nil || len(twins) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	if len(twins) == 0 {
+		return nil, nil
 	}
 	respelled = slices.Collect(maps.Values(twins))
 	if !removalsDone {
@@ -186,8 +192,12 @@ func awaitForgotten(ctx context.Context, root *folder, paths []string) error {
 // refuseNewTwins refuses two new names that differ only in case, if the tree's top is seen to ignore case.
 // Where it isn't, as in an empty tree, the download finds out.
 func refuseNewTwins(root *folder, steps *Edits) error {
-	if ignores, err := root.ignoresCase(); err != nil || !ignores {
+	ignores, err := root.ignoresCase()
+	if err != nil {
 		return err
+	}
+	if !ignores {
+		return nil
 	}
 	names := map[string]map[string]string{} // by folder above the last step, and then by folded name
 	for step, err := range steps.all {

@@ -48,20 +48,25 @@ func (s Staged) Add(ctx context.Context, stage string, edits *Edits, forRecord b
 		}
 		err := s.rewrite(ctx, filepath.Join(folder, stage+"@"+ShortHash(s.place.Prefix)), func(earlier StagedList, recorded *cursor, into *Edits) error {
 			for c, err := range edits.Changes("") {
-				if err == nil && c.New.Kind != manifest.Dir {
-					c.Old = recorded.get(c.Path).Entry
-					err = into.Add(c)
-				}
 				if err != nil {
+					return err
+				}
+				if c.New.Kind == manifest.Dir {
+					continue
+				}
+				c.Old = recorded.get(c.Path).Entry
+				if err := into.Add(c); err != nil {
 					return err
 				}
 			}
 			for c, err := range earlier.Changes {
-				if err == nil && (forRecord || c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path))) {
-					err = into.Add(c)
-				}
 				if err != nil {
 					return err
+				}
+				if forRecord || c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path)) {
+					if err := into.Add(c); err != nil {
+						return err
+					}
 				}
 			}
 			return nil

@@ -116,8 +116,11 @@ func (w writer) checkUnedited(ctx context.Context, dir *folder, name string, ste
 	if w.noModes {
 		now.takeMode(step.Old)
 	}
-	if err != nil || (fileState{Entry: step.Old, seen: step.seen}).provesUnchanged(now) {
+	if err != nil {
 		return err
+	}
+	if (fileState{Entry: step.Old, seen: step.seen}).provesUnchanged(now) {
+		return nil
 	}
 	if now.Kind == manifest.File {
 		if now, err = discardingHasher(new(atomic.Uint64)).read(ctx, dir, now); err != nil {

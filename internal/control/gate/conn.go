@@ -36,8 +36,11 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 	c.endTurn()
 	n, err := c.Conn.Read(p)
 	c.allowance.Add(-int64(n))
-	if err != nil || c.answered.Load() {
+	if err != nil {
 		return n, err
+	}
+	if c.answered.Load() {
+		return n, nil
 	}
 	if !c.awaitTurn() {
 		return 0, net.ErrClosed

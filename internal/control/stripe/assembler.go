@@ -63,8 +63,11 @@ func (a *Assembler) place(p Piece) (_ *assembly, data []byte, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	b, err := a.open(p)
-	if err != nil || b.lacking == 0 {
+	if err != nil {
 		return b, nil, err
+	}
+	if b.lacking == 0 {
+		return b, nil, nil
 	}
 	copy(b.data[p.Offset:], p.Data)
 	for i := p.Offset / unit; i < unitsIn(p.Offset+len(p.Data)); i++ {

@@ -152,12 +152,14 @@ func (d *writer) create(at *cursor, out *output) error {
 	if out.Kind != manifest.Dir {
 		return d.fill(at, out, nil, 0)
 	}
-	err := at.enter(out.Path)
-	if err == nil && d.hooks.Done != nil {
-		out.status = new(unix.Stat_t)
-		err = unix.Fstat(at.fd, out.status)
+	if err := at.enter(out.Path); err != nil {
+		return at.failure(out.Path, err)
 	}
-	return at.failure(out.Path, err)
+	if d.hooks.Done == nil {
+		return nil
+	}
+	out.status = new(unix.Stat_t)
+	return at.failure(out.Path, unix.Fstat(at.fd, out.status))
 }
 
 // fill writes part of an output under its temporary name, and with the last
@@ -166,20 +168,25 @@ func (d *writer) fill(at *cursor, out *output, data []byte, offset uint64) error
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	name, err := at.beside(out.Path)
-	if err == nil && out.temp == "" {
-		err = d.start(at, out)
+	if err != nil {
+		return at.failure(out.Path, err)
 	}
-	for err == nil && len(data) > 0 {
-		var n int
-		if n, err = unix.Pwrite(out.fd, data, int64(offset)); err != nil {
-			break
+	if out.temp == "" {
+		if err := d.start(at, out); err != nil {
+			return at.failure(out.Path, err)
+		}
+	}
+	for len(data) > 0 {
+		n, err := unix.Pwrite(out.fd, data, int64(offset))
+		if err != nil {
+			return at.failure(out.Path, err)
 		}
 		data = data[n:]
 		offset += uint64(n)
 		out.written += uint64(n)
 	}
-	if err != nil || out.written < out.length {
-		return at.failure(out.Path, err)
+	if out.written < out.length {
+		return nil
 	}
 	if d.hooks.Before != nil {
 		if err := d.hooks.Before(out.Item, at.fd, name); err != nil {
