@@ -30,10 +30,10 @@ var (
 // As formats an error like [fmt.Errorf] and marks it as being of the given
 // kind, without adding the kind's words to the message.
 func As(kind error, format string, args ...any) error {
-	return &marked{kind: kind, cause: fmt.Errorf(format, args...)}
+	return &kindError{kind: kind, cause: fmt.Errorf(format, args...)}
 }
 
-type marked struct{ kind, cause error }
+type kindError struct{ kind, cause error }
 
-func (m *marked) Error() string   { return m.cause.Error() }
-func (m *marked) Unwrap() []error { return []error{m.kind, m.cause} }
+func (e *kindError) Error() string   { return e.cause.Error() }
+func (e *kindError) Unwrap() []error { return []error{e.kind, e.cause} }

@@ -39,7 +39,7 @@ func (s stanza) strongest(fields []hashField) (value, algorithm string) {
 var listLine = regexp.MustCompile(`^([[:xdigit:]]+)\s+(\d+)\s+(.+)$`)
 
 // listed returns the files of the stanza's strongest list of hashes, each of which is in dir.
-func (s stanza) listed(fields []hashField, dir string) (claims []claim, _ error) {
+func (s stanza) listed(fields []hashField, dir string) (expectations []expectation, _ error) {
 	list, algorithm := s.strongest(fields)
 	for line := range strings.Lines(list) {
 		fields := listLine.FindStringSubmatch(strings.TrimSpace(line))
@@ -50,14 +50,14 @@ func (s stanza) listed(fields []hashField, dir string) (claims []claim, _ error)
 		if err != nil {
 			return nil, err
 		}
-		claims = append(claims, claim{path.Join(dir, fields[3]), size, algorithm, fields[1]})
+		expectations = append(expectations, expectation{path.Join(dir, fields[3]), size, algorithm, fields[1]})
 	}
-	return claims, nil
+	return expectations, nil
 }
 
 // readStanzas visits each stanza of a file in Debian's control format, which may be clearsigned.
 func (c *checker) readStanzas(index string, visit func(stanza) error) error {
-	return c.read(index, func(in *records) error {
+	return c.read(index, func(in *stanzaLimiter) error {
 		paragraphs, err := control.NewParagraphReader(in, nil)
 		if err != nil {
 			return err
@@ -101,24 +101,24 @@ func archiveRoot(index string) (root string, found bool) {
 // readRelease checks the indexes that a Release or InRelease lists. Archives list forms of an index
 // that they don't ship, such as the uncompressed one, so one form of each is enough.
 func readRelease(c *checker, index string) error {
-	var claims []claim
+	var expectations []expectation
 	err := c.readStanzas(index, func(s stanza) (err error) {
-		if claims == nil {
-			claims, err = s.listed(binaryHashes, path.Dir(index))
+		if expectations == nil {
+			expectations, err = s.listed(binaryHashes, path.Dir(index))
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if len(claims) == 0 {
+	if len(expectations) == 0 {
 		if root, inDists := archiveRoot(index); inDists && path.Dir(path.Dir(index)) == path.Join(root, "dists") {
 			return errors.New("it lists no files")
 		}
 		return errNoIndex // as a component's doesn't
 	}
 	shipped := map[string]bool{}
-	for _, want := range claims {
+	for _, want := range expectations {
 		if want.path == index { // apt-ftparchive lists the start of its own output
 			continue
 		}
@@ -150,11 +150,11 @@ func readAptList(c *checker, index string) error {
 		if s["package"] == "" && !rootKnown {
 			return errNoIndex
 		}
-		claims, err := s.packageFiles()
+		expectations, err := s.packageFiles()
 		if err != nil {
 			return fmt.Errorf("package %.100q: %w", s["package"], err)
 		}
-		for _, want := range claims {
+		for _, want := range expectations {
 			if !rootKnown {
 				root, rootKnown = c.flatRoot(index, want.path), true
 			}
@@ -168,20 +168,20 @@ func readAptList(c *checker, index string) error {
 }
 
 // packageFiles returns those of a binary or source package, relative to the archive's root.
-func (s stanza) packageFiles() ([]claim, error) {
+func (s stanza) packageFiles() ([]expectation, error) {
 	if s["filename"] == "" {
-		claims, err := s.listed(sourceHashes, s["directory"])
+		expectations, err := s.listed(sourceHashes, s["directory"])
 		if err != nil {
-			return claims, err
+			return expectations, err
 		}
-		if len(claims) == 0 {
+		if len(expectations) == 0 {
 			return nil, errors.New("it names no file")
 		}
-		return claims, nil
+		return expectations, nil
 	}
 	size, err := parseSize(s["size"])
 	sum, algorithm := s.strongest(binaryHashes)
-	return []claim{{s["filename"], size, algorithm, sum}}, err
+	return []expectation{{s["filename"], size, algorithm, sum}}, err
 }
 
 // flatRoot returns the folder that the paths in a flat repository's index start from. Only a user's sources.list says

@@ -39,7 +39,7 @@ func stateOf(file *os.File) (fileState, error) {
 	return fileState{st.Ino, st.Size, st.Ctim.Nano(), st.Mtim.Nano()}, err
 }
 
-// A cache is the set of claims that files in some state have met. Its file is those digests, so damage only costs time.
+// A cache is the set of expectations that files in some state have met. Its file is those digests, so damage only costs time.
 type cache struct {
 	file    string // or empty
 	settled time.Time
@@ -63,7 +63,7 @@ func openCache(dir, tree string) *cache {
 	return c
 }
 
-func (c *cache) has(state fileState, met claim) bool {
+func (c *cache) has(state fileState, met expectation) bool {
 	id := digestOf(state, met)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -75,7 +75,7 @@ func (c *cache) has(state fileState, met claim) bool {
 }
 
 // add takes the state from before the file was read.
-func (c *cache) add(state fileState, met claim) {
+func (c *cache) add(state fileState, met expectation) {
 	if state.changed > c.settled.UnixNano() {
 		return
 	}

@@ -90,7 +90,7 @@ type checker struct {
 	skip    pathlist.Filter
 	cache   *cache
 	hashers errgroup.Group
-	seen    map[digest]bool // of each claim so far
+	seen    map[digest]bool // of each expectation so far
 
 	mu     sync.Mutex
 	report Report
@@ -183,8 +183,8 @@ func (c *checker) skips(name string, isDir bool) bool {
 	return skipped
 }
 
-// A claim is what an index says of a file.
-type claim struct {
+// An expectation is what an index says of a file.
+type expectation struct {
 	path      string
 	size      int64 // or unknownSize
 	algorithm string
@@ -193,8 +193,8 @@ type claim struct {
 
 const unknownSize = -1
 
-// expect checks a claim of an index, unless another has made the same.
-func (c *checker) expect(index string, want claim) {
+// expect checks an expectation of an index, unless another has the same.
+func (c *checker) expect(index string, want expectation) {
 	id := digestOf(want)
 	if c.seen[id] || c.ctx.Err() != nil {
 		return
@@ -220,7 +220,7 @@ func (c *checker) expect(index string, want claim) {
 	})
 }
 
-func (c *checker) compare(file *os.File, want claim) error {
+func (c *checker) compare(file *os.File, want expectation) error {
 	newHash, known := algorithms[want.algorithm]
 	if !known || want.sum == "" {
 		return errors.New("has no hash of a known kind there")

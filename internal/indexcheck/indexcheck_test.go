@@ -41,7 +41,7 @@ func TestOddIndexesAreProblems(t *testing.T) {
 		"has no hash of a known kind": {list: "Package: p\nFilename: a\n", "a": ""},
 		"is not a size":               {list: "Package: p\nFilename: a\nSize: -1\n"},
 		"it names no file":            {list: "Package: p\n"},
-		"over 16 MiB":                 {list + ".gz": string(testindex.Gzip([]byte(strings.Repeat("x", maxRecord+1<<20))))},
+		"over 16 MiB":                 {list + ".gz": string(testindex.Gzip([]byte(strings.Repeat("x", maxStanza+1<<20))))},
 		"it lists no files":           {"dists/s/Release": ""},
 		`named by "dists/s/Release"`:  {list: "", "dists/s/InRelease": listed(""), "dists/s/Release": listed("earlier")},
 		"by-hash":                     {list: "", "dists/s/Release": listed(""), fmt.Sprintf("dists/s/main/by-hash/SHA256/%x", sha256.Sum256(nil)): "x"},

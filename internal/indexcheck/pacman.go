@@ -19,7 +19,7 @@ func readPacman(c *checker, index string) error {
 	}
 	// Other programs' files end in .db too.
 	namedAsTar := path.Ext(withoutCompression(resolved)) == ".tar"
-	return c.read(index, func(in *records) error {
+	return c.read(index, func(in *stanzaLimiter) error {
 		buffered := bufio.NewReader(in)
 		start, err := buffered.Peek(512)
 		if (err == nil || errors.Is(err, io.EOF)) && !namedAsTar && !strings.Contains(string(start), "ustar") {
@@ -55,10 +55,10 @@ func readPacman(c *checker, index string) error {
 }
 
 // skipMember passes over one of any length, as a large package's list of files is.
-func skipMember(member io.Reader, in *records) error {
+func skipMember(member io.Reader, in *stanzaLimiter) error {
 	for {
 		in.next()
-		_, err := io.CopyN(io.Discard, member, maxRecord/2)
+		_, err := io.CopyN(io.Discard, member, maxStanza/2)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -69,22 +69,22 @@ func skipMember(member io.Reader, in *records) error {
 }
 
 // readDesc reads a package's fields, each of which is a line such as %NAME%, its values, and an empty line.
-func readDesc(desc io.Reader) (claim, error) {
-	text, err := io.ReadAll(io.LimitReader(desc, maxRecord))
+func readDesc(desc io.Reader) (expectation, error) {
+	text, err := io.ReadAll(io.LimitReader(desc, maxStanza))
 	if err != nil {
-		return claim{}, err
+		return expectation{}, err
 	}
 	fields := map[string]string{}
 	for field := range strings.SplitSeq(string(text), "\n\n") {
 		name, value, _ := strings.Cut(strings.Trim(field, "\n"), "\n")
 		fields[name] = value
 	}
-	want := claim{path: fields["%FILENAME%"], algorithm: "sha256", sum: fields["%SHA256SUM%"]}
+	want := expectation{path: fields["%FILENAME%"], algorithm: "sha256", sum: fields["%SHA256SUM%"]}
 	if want.sum == "" {
 		want.algorithm, want.sum = "md5", fields["%MD5SUM%"]
 	}
 	if want.path == "" {
-		return claim{}, errors.New("it names no file")
+		return expectation{}, errors.New("it names no file")
 	}
 	want.size, err = parseSize(fields["%CSIZE%"])
 	return want, err

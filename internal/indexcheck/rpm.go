@@ -51,7 +51,7 @@ func readRepomd(c *checker, index string) error {
 
 // readRPMFiles checks the file of each element with a name. One with a base URL of its own is on another server.
 func (c *checker) readRPMFiles(index, root, element string, visit func(kind, name string)) error {
-	return c.read(index, func(in *records) error {
+	return c.read(index, func(in *stanzaLimiter) error {
 		decoder := xml.NewDecoder(in)
 		for begun := false; ; {
 			in.next()
@@ -84,7 +84,7 @@ func (c *checker) readRPMFiles(index, root, element string, visit func(kind, nam
 				return err
 			}
 			name := path.Join(root, file.Location.Href)
-			c.expect(index, claim{name, size, strings.ToLower(file.Checksum.Type), strings.TrimSpace(file.Checksum.Sum)})
+			c.expect(index, expectation{name, size, strings.ToLower(file.Checksum.Type), strings.TrimSpace(file.Checksum.Sum)})
 			visit(file.Type, name)
 		}
 	})

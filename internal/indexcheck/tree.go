@@ -30,8 +30,8 @@ var algorithms = map[string]func() hash.Hash{
 }
 
 const (
-	// maxRecord bounds one package's record, or a whole Release or repomd.xml.
-	maxRecord = 16 << 20
+	// maxStanza bounds one package's stanza, or a whole Release or repomd.xml.
+	maxStanza = 16 << 20
 	// maxLinks is as many symlinks as Linux follows in one path.
 	maxLinks = 40
 )
@@ -160,7 +160,7 @@ func (t *tree) has(name string) bool {
 }
 
 // read calls parse with the content of an index, which may be compressed.
-func (c *checker) read(index string, parse func(*records) error) error {
+func (c *checker) read(index string, parse func(*stanzaLimiter) error) error {
 	file, err := c.tree.open(index)
 	if errors.Is(err, errNotAFile) { // such as a symlink to an rpm repository's folder "Packages"
 		return errNoIndex
@@ -173,19 +173,19 @@ func (c *checker) read(index string, parse func(*records) error) error {
 	if err != nil {
 		return err
 	}
-	return parse(&records{Reader: plain})
+	return parse(&stanzaLimiter{Reader: plain})
 }
 
-// records bounds the memory of a parser that keeps one record at a time.
-type records struct {
+// stanzaLimiter bounds the memory of a parser that keeps one stanza at a time.
+type stanzaLimiter struct {
 	io.Reader
 	read int // since the last call of next
 }
 
-func (r *records) next() { r.read = 0 }
+func (r *stanzaLimiter) next() { r.read = 0 }
 
-func (r *records) Read(p []byte) (int, error) {
-	if r.read > maxRecord {
+func (r *stanzaLimiter) Read(p []byte) (int, error) {
+	if r.read > maxStanza {
 		return 0, errTooLong
 	}
 	n, err := r.Reader.Read(p)

@@ -40,7 +40,7 @@ const (
 
 // A Follower is a mirror's use of patches.
 type Follower struct {
-	shelf
+	patchStore
 	pool    *fetch.Pool
 	sources func() []*wire.Client // best first
 	log     *slog.Logger
@@ -70,7 +70,7 @@ type attempt struct {
 
 // NewFollower returns a Follower, which must be closed before the store.
 func NewFollower(s *store.Store, board *bulletin.Board, pool *fetch.Pool, sources func() []*wire.Client, log *slog.Logger) (*Follower, error) {
-	shelf, err := openShelf(s, board)
+	patches, err := openPatchStore(s, board)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func NewFollower(s *store.Store, board *bulletin.Board, pool *fetch.Pool, source
 			_ = s.Release(name) // left by a crash; on a full disk, the next start tries again
 		}
 	}
-	f := &Follower{shelf: shelf, pool: pool, sources: sources, log: log, link: delta.Receiver{Rate: assumedRate, Workers: delta.ApplyWorkers()}}
+	f := &Follower{patchStore: patches, pool: pool, sources: sources, log: log, link: delta.Receiver{Rate: assumedRate, Workers: delta.ApplyWorkers()}}
 	f.compressors.New = func() any { return new(object.Compressor) }
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f, nil

@@ -98,7 +98,7 @@ func spoiltPatch(t *testing.T, repo *testrepo.Repo, older, newer []byte, spoil f
 func TestOnlyTheLastPatchesAreKept(t *testing.T) {
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		s := newStore(t)
-		kept := must(openShelf(s, must(bulletin.Open(s, must(repo.Config.Chain())))))
+		kept := must(openPatchStore(s, must(bulletin.Open(s, must(repo.Config.Chain())))))
 		tree := must(delta.WriteTree(t.Context(), bytes.NewReader([]byte("patch")), s.Put))
 		for version := range uint64(wire.MaxPatchNotes + 2) {
 			if err := kept.keep(trust.SignedPatch{Patch: trust.Patch{Version: version + 1, Tree: tree}}); err != nil {

@@ -34,7 +34,7 @@ func makerWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 8) }
 // A Maker makes an origin node's patches, beside publishing and never in its way.
 // Every node of one release makes the same objects, so a mirror may mix sources.
 type Maker struct {
-	shelf
+	patchStore
 	log *slog.Logger
 	// lease shields what is put from now until release.
 	lease func() (release func())
@@ -62,11 +62,11 @@ type job struct {
 
 // NewMaker returns a Maker, which must be closed before the store.
 func NewMaker(s *store.Store, board *bulletin.Board, lease func() (release func()), log *slog.Logger) (*Maker, error) {
-	shelf, err := openShelf(s, board)
+	patches, err := openPatchStore(s, board)
 	if err != nil {
 		return nil, err
 	}
-	m := &Maker{shelf: shelf, log: log, lease: lease, turn: semaphore.NewWeighted(1)}
+	m := &Maker{patchStore: patches, log: log, lease: lease, turn: semaphore.NewWeighted(1)}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
 }

@@ -66,7 +66,7 @@ func (w workshop) adoptOrder() error {
 }
 
 func (w workshop) comply(t *testing.T) {
-	if err := errors.Join(w.adoptOrder(), w.board.Erase(t.Context(), shelf{w.store, w.board}.Sweep)); err != nil {
+	if err := errors.Join(w.adoptOrder(), w.board.Erase(t.Context(), patchStore{w.store, w.board}.Sweep)); err != nil {
 		t.Error(err)
 	}
 }
@@ -140,7 +140,7 @@ func TestAPatchThatAnOrderCoversIsNotKept(t *testing.T) {
 	simulateJob(t, func(t *testing.T, w workshop) {
 		defer w.begin(t, func() {})()
 		<-w.job.made
-		kept, late := shelf{w.store, w.board}, trust.SignedPatch{Patch: w.job.result}
+		kept, late := patchStore{w.store, w.board}, trust.SignedPatch{Patch: w.job.result}
 		late.Version = 2
 		if err := errors.Join(w.adoptOrder(), kept.Sweep(), kept.keep(late)); err != nil || len(kept.list()) > 0 {
 			t.Errorf("kept %v: %v", kept.list(), err)

@@ -17,12 +17,12 @@ type archive struct {
 	spool   *os.File // an unnamed copy of a pipe, or nil
 	// touched, unless nil, reports whether the user's file may have been written since it was opened.
 	touched func() bool
-	survey
+	tarScan
 }
 
 // openArchive reads a tar through once. It copies one that is not in a file to the state folder.
 func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive, error) {
-	a := &archive{survey: survey{rules: p.Exclude, tally: &p.Progress.read}}
+	a := &archive{tarScan: tarScan{rules: p.Exclude, tally: &p.Progress.read}}
 	if err := a.useInPlace(input); err != nil {
 		return nil, err
 	}
@@ -42,15 +42,15 @@ func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive,
 		first = io.TeeReader(input, spoolWriter{spool})
 	}
 	// Nobody waits for this after a signal: it may be blocked on a pipe.
-	surveyed := make(chan error, 1)
-	go func() { surveyed <- a.firstPass(ctx, first) }()
-	surveyErr, _, err := receive(ctx, surveyed)
-	if err == nil && surveyErr == nil && a.spool != nil {
+	scanned := make(chan error, 1)
+	go func() { scanned <- a.firstPass(ctx, first) }()
+	scanErr, _, err := receive(ctx, scanned)
+	if err == nil && scanErr == nil && a.spool != nil {
 		var size int64
 		size, err = a.spool.Seek(0, io.SeekCurrent)
 		a.content = io.NewSectionReader(a.spool, 0, size)
 	}
-	if err = errors.Join(err, surveyErr); err == nil {
+	if err = errors.Join(err, scanErr); err == nil {
 		err = a.findLinkTargets(ctx, a.reader())
 	}
 	if err == nil {

@@ -24,7 +24,7 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 			return
 		}
 		keys := s.reader.state.chain().Latest()
-		var held holdings // nil until a whole batch has been asked for in vain
+		var held versionRanges // nil until a whole batch has been asked for in vain
 		for next := keys.Before(s.root.Version); next > 0; {
 			var versions []uint64
 			for ; len(versions) < rootsAtOnce && next > 0; next = held.highestFrom(keys.Before(next)) {
@@ -41,7 +41,7 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 				continue
 			}
 			var err error
-			held, err = retry(ctx, s.reader, true, s.holdings)
+			held, err = retry(ctx, s.reader, true, s.versionRanges)
 			if err != nil {
 				yield(trust.SignedRoot{}, fmt.Errorf("no server says which version is its oldest: %w", err))
 				return
@@ -113,16 +113,16 @@ func (s *Session) isGone(ctx context.Context, said hedge.Reply[struct{}], versio
 	return err == nil && gone
 }
 
-// A holding says which numbers one server may have.
-type holding struct {
+// A versionRange says which numbers one server may have.
+type versionRange struct {
 	oldest uint64
 	gaps   wire.Gaps
 }
 
-type holdings []holding
+type versionRanges []versionRange
 
 // highestFrom returns the highest number up to a given one that may be held, or 0.
-func (all holdings) highestFrom(version uint64) (highest uint64) {
+func (all versionRanges) highestFrom(version uint64) (highest uint64) {
 	if all == nil {
 		return version
 	}
@@ -134,18 +134,18 @@ func (all holdings) highestFrom(version uint64) (highest uint64) {
 	return highest
 }
 
-// holdings returns those of the named servers, or else of the origin.
-func (s *Session) holdings(ctx context.Context) (all holdings, _ error) {
+// versionRanges returns those of the named servers, or else of the origin.
+func (s *Session) versionRanges(ctx context.Context) (all versionRanges, _ error) {
 	servers := s.servers.Origins
 	if s.servers.Named() {
 		servers = s.servers.Mirrors
 	}
-	ask := func(ctx context.Context, c *wire.Client) (h holding, _ error) {
+	ask := func(ctx context.Context, c *wire.Client) (h versionRange, _ error) {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return h, err
 		}
-		return holding{status.Oldest, c.Gaps(ctx)}, nil
+		return versionRange{status.Oldest, c.Gaps(ctx)}, nil
 	}
 	replies := hedge.Ask(ctx, [][]*wire.Client{servers}, ask, hedge.AnyAnswer, hedge.Delay)
 	for _, r := range replies {
@@ -154,7 +154,7 @@ func (s *Session) holdings(ctx context.Context) (all holdings, _ error) {
 		}
 	}
 	if all == nil || (s.servers.Named() && anyBusy(replies)) {
-		return nil, hedge.Refused(ctx, slices.DeleteFunc(replies, func(r hedge.Reply[holding]) bool { return r.Err == nil }))
+		return nil, hedge.Refused(ctx, slices.DeleteFunc(replies, func(r hedge.Reply[versionRange]) bool { return r.Err == nil }))
 	}
 	return all, nil
 }

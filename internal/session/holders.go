@@ -110,17 +110,17 @@ func succeeded[T any](servers []*wire.Client, replies []hedge.Reply[T]) []*wire.
 	})
 }
 
-// ErrOvertaken says that the client has seen a higher version than a session's.
-var ErrOvertaken = fail.As(fail.ErrConflict, "this client has since seen a higher version")
+// ErrStale says that the client has seen a higher version than a session's.
+var ErrStale = fail.As(fail.ErrConflict, "this client has since seen a higher version")
 
-// CheckHighest returns ErrOvertaken if the floor has risen above the session's version.
+// CheckHighest returns ErrStale if the floor has risen above the session's version.
 func (s *Session) CheckHighest() error {
 	floor, err := s.reader.Floor()
 	if err != nil {
 		return err
 	}
 	if floor.Version > s.root.Version {
-		return ErrOvertaken
+		return ErrStale
 	}
 	return nil
 }

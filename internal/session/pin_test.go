@@ -287,7 +287,7 @@ func TestOvertakenSessionDoesNotWrite(t *testing.T) {
 		older := pin(t, r, 1)
 		repo.Publish(files{"a": "2"})
 		pin(t, r, 2)
-		if err := older.CheckHighest(); !errors.Is(err, ErrOvertaken) {
+		if err := older.CheckHighest(); !errors.Is(err, ErrStale) {
 			t.Errorf("got %v", err)
 		}
 	})

@@ -73,7 +73,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.begin(version, !empty); err != nil { // an adoption is partial until it ends
 		return err
 	}
-	if err := p.saveSpared(); err != nil {
+	if err := p.saveLeftovers(); err != nil {
 		return err
 	}
 	if err := c.forgetOutcome(); err != nil {
@@ -99,8 +99,8 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 		log.seal()
 		return err
 	}
-	newBase := &base{version, top.Tree, p.spared}
-	if len(p.spared) >= maxMarks {
+	newBase := &base{version, top.Tree, p.leftovers}
+	if len(p.leftovers) >= maxDirty {
 		newBase = &base{}
 	}
 	if err := c.recordEdits(results, newBase); err != nil {
@@ -109,7 +109,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.relabel(func(l *label) { l.cure(stale) }); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(c.file(sparedName)); err != nil {
+	if err := os.RemoveAll(c.file(leftoversName)); err != nil {
 		return err
 	}
 	if recoveries == 0 && !partial {
@@ -150,9 +150,9 @@ type planner struct {
 	copiedEdits bool // see [Copy.mayHoldCopiedEdits]
 	tally       *Tally
 
-	ignored ignoredFiles
-	spared  []control.Path  // as in a [base]
-	settled map[string]bool // see [record.settledSpared]
+	ignored   ignoredFiles
+	leftovers []control.Path  // as in a [base]
+	settled   map[string]bool // see [record.settledLeftovers]
 }
 
 // plan returns the steps from what the disk holds, as Old, to what it should.
@@ -171,7 +171,7 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 		}
 		defer rec.close()
 	}
-	if p.settled, err = rec.settledSpared(); err != nil {
+	if p.settled, err = rec.settledLeftovers(); err != nil {
 		return nil, err
 	}
 	if err := p.checkDiscard(ctx); err != nil {
@@ -288,14 +288,14 @@ func sinceBase(ctx context.Context, rec record, entries *cursor, v Version, from
 		}
 		return addIncoming(into, path, entries.get(path), wanted)
 	}
-	for _, path := range from.Spared {
+	for _, path := range from.Leftovers {
 		if err := compare(string(path)); err != nil {
 			return err
 		}
 	}
-	marks := rec.cursor()
-	defer func() { err = errors.Join(err, marks.close()) }()
-	for path := range marks.marks {
+	dirty := rec.cursor()
+	defer func() { err = errors.Join(err, dirty.close()) }()
+	for path := range dirty.dirtyPaths {
 		if err := compare(path); err != nil {
 			return err
 		}

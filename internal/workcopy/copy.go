@@ -56,7 +56,7 @@ const (
 	noModesName   = "no-modes.json"
 	outcomeName   = "resumed.json"
 	deletedName   = "resumed-deletions" // followed by .REQUEST.LIST
-	sparedName    = "spared.json"
+	leftoversName = "spared.json"
 	stagedName    = "staged.json" // there once a stage has taken something from the copy
 )
 

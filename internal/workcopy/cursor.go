@@ -160,15 +160,15 @@ func (c *cursor) beneath(dir string) iter.Seq2[string, fileState] {
 	}
 }
 
-// marked reports whether path has a mark.
-func (c *cursor) marked(path string) bool {
-	c.key = AppendKey(append(c.key[:0], markPrefix...), path)
+// isDirty reports whether path may no longer hold what the base does.
+func (c *cursor) isDirty(path string) bool {
+	c.key = AppendKey(append(c.key[:0], dirtyPrefix...), path)
 	return c.it != nil && c.at(c.it.SeekGE(c.key), c.key) && len(c.it.Key()) == len(c.key)
 }
 
-// marks yields the marked paths in tree order. The cursor has no other use meanwhile.
-func (c *cursor) marks(yield func(string) bool) {
-	prefix := []byte(markPrefix)
+// dirtyPaths yields the dirty paths in tree order. The cursor has no other use meanwhile.
+func (c *cursor) dirtyPaths(yield func(string) bool) {
+	prefix := []byte(dirtyPrefix)
 	for valid := c.it != nil && c.at(c.it.SeekGE(prefix), prefix); valid; valid = c.at(c.it.Next(), prefix) {
 		if !yield(KeyPath(c.it.Key()[len(prefix):])) {
 			return

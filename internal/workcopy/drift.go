@@ -14,11 +14,11 @@ import (
 
 // A Drift is the changes from the record to a version, but for excluded paths. They are
 // what others have done since, or what a recovery has lost. A folder that is made or
-// deleted with something in it counts only through that, and one that a checkout has spared not at all.
+// deleted with something in it counts only through that, and one that a checkout has left behind not at all.
 type Drift struct {
 	*Edits
 	// ExcludedOwn says that the record has one of the changed and excluded paths, or has published its deletion.
-	// One that an earlier checkout spared doesn't count.
+	// One that an earlier checkout left behind doesn't count.
 	ExcludedOwn bool
 }
 
@@ -43,30 +43,30 @@ func (c *Copy) Drift(ctx context.Context, v Version, exclude *pathlist.Rules) (*
 }
 
 func (d *Drift) collect(incoming *Edits, filter *pathlist.Filter, rec record) (err error) {
-	settled, err := rec.settledSpared()
+	settled, err := rec.settledLeftovers()
 	if err != nil {
 		return err
 	}
-	marks := rec.cursor()
-	defer func() { err = errors.Join(err, marks.close()) }()
+	dirty := rec.cursor()
+	defer func() { err = errors.Join(err, dirty.close()) }()
 	all := newQueue(incoming)
 	defer all.stop()
 	for all.more {
 		e := all.take()
 		excluded, err := filter.Outermost(e.Path, e.Old.Kind == manifest.Dir || e.New.Kind == manifest.Dir)
 		filledFolder := !isLeaf(e.Old) && !isLeaf(e.New) && all.within(e.Path)
-		spared := e.New.Kind == manifest.Absent && settled[e.Path]
-		sparedFolder := spared && e.Old.Kind == manifest.Dir
+		leftover := e.New.Kind == manifest.Absent && settled[e.Path]
+		leftoverFolder := leftover && e.Old.Kind == manifest.Dir
 		if err != nil {
 			return err
 		}
-		if excluded == "" && !filledFolder && !sparedFolder {
+		if excluded == "" && !filledFolder && !leftoverFolder {
 			if err := d.add(e); err != nil {
 				return err
 			}
 		}
-		if excluded != "" && !spared && !d.ExcludedOwn {
-			d.ExcludedOwn = e.Old.Kind != manifest.Absent || marks.marked(e.Path)
+		if excluded != "" && !leftover && !d.ExcludedOwn {
+			d.ExcludedOwn = e.Old.Kind != manifest.Absent || dirty.isDirty(e.Path)
 		}
 	}
 	return all.err

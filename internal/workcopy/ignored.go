@@ -20,7 +20,7 @@ import (
 
 // ignoredFiles are the ignored paths that a checkout would otherwise remove or replace. A path
 // counts if the ignore files on disk name it, or the version's, or if an interrupted checkout
-// spared it, since that may have changed the ignore files already.
+// left it behind, since that may have changed the ignore files already.
 type ignoredFiles struct {
 	paths map[string]bool // each stands for all beneath it
 	// neededFiles are the ignore files above a path that only the disk's rules name.
@@ -42,11 +42,11 @@ func (f ignoredFiles) covers(p string) bool {
 func (p *planner) findIgnored(ctx context.Context, pairs iter.Seq2[pairing, error]) error {
 	p.ignored = ignoredFiles{paths: map[string]bool{}, neededFiles: map[string]bool{}, holders: map[string]bool{}}
 	var earlier []control.Path
-	if err := durable.ReadJSON(p.file(sparedName), &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.ReadJSON(p.file(leftoversName), &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, spared := range earlier {
-		p.ignored.paths[string(spared)] = true
+	for _, leftover := range earlier {
+		p.ignored.paths[string(leftover)] = true
 	}
 	onDisk := Filter(p.Tree, pathlist.LenientRules())
 	inVersion := versionFilter(ctx, p.version, p.Prefix, p.top)
@@ -104,14 +104,14 @@ func versionFilter(ctx context.Context, v Version, folder string, top object.ID)
 	}}
 }
 
-// saveSpared keeps the ignored paths for a run that resumes this one.
-func (p *planner) saveSpared() error {
+// saveLeftovers keeps the ignored paths for a run that resumes this one.
+func (p *planner) saveLeftovers() error {
 	if len(p.ignored.paths) == 0 {
 		return nil
 	}
-	var spared []control.Path
+	var leftovers []control.Path
 	for _, name := range slices.Sorted(maps.Keys(p.ignored.paths)) {
-		spared = append(spared, control.Path(name))
+		leftovers = append(leftovers, control.Path(name))
 	}
-	return durable.WriteJSON(p.file(sparedName), spared)
+	return durable.WriteJSON(p.file(leftoversName), leftovers)
 }

@@ -35,7 +35,7 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit
 				ignoredInTheWay.addOutermost(step.Path)
 			}
 			if incoming {
-				p.spared = append(p.spared, control.Path(step.Path))
+				p.leftovers = append(p.leftovers, control.Path(step.Path))
 			}
 			continue
 		}
@@ -60,7 +60,7 @@ func (p *planner) reconcile(pairs iter.Seq2[pairing, error], emit func(step Edit
 			if beneath(step.Path, addedDir) { // a record has no entry without its parents
 				continue
 			}
-			p.spared = append(p.spared, control.Path(step.Path))
+			p.leftovers = append(p.leftovers, control.Path(step.Path))
 			step.New = step.Old
 		}
 		if step.New.Kind != manifest.Absent && beneath(step.Path, obstacle) {
@@ -112,10 +112,10 @@ func (p *planner) discards(step Edit) bool {
 }
 
 // refuseDifferences refuses steps that would change the disk, other than those to discard.
-// A newly spared path counts, since a later checkout may remove it.
+// A new leftover counts, since a later checkout may remove it.
 func (p *planner) refuseDifferences(steps iter.Seq2[Edit, error]) error {
 	var differing conflicts
-	for _, path := range p.spared {
+	for _, path := range p.leftovers {
 		if !p.settled[string(path)] && !withinAny(string(path), p.discard) {
 			differing.addOutermost(string(path))
 		}

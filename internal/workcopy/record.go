@@ -22,27 +22,27 @@ import (
 //
 //	"\x00name\x00name"   what the path last held, as a fileState
 //	"base"               the version last checked out
-//	"m\x00name\x00name"  a mark: the path may no longer hold what the base does
+//	"m\x00name\x00name"  the path is dirty: it may no longer hold what the base does
 //
 // Every entry's parents are entries too. The zero record is empty.
 type record struct{ db *pebble.DB }
 
 const (
-	baseKey    = "base"
-	markPrefix = "m"
-	marksEnd   = "n"
-	// maxMarks is the number of marks past which looking each one up costs more than comparing
+	baseKey     = "base"
+	dirtyPrefix = "m"
+	dirtyEnd    = "n"
+	// maxDirty is the number of dirty paths past which looking each one up costs more than comparing
 	// the whole record. An update that reaches it drops the base.
-	maxMarks = 20_000
+	maxDirty = 20_000
 )
 
-// A base is the version that a working copy's unmarked entries agree with.
+// A base is the version that a working copy's clean entries agree with.
 type base struct {
 	Version uint64    `json:"version"`
 	Tree    object.ID `json:"tree"` // of the prefix
-	// Spared are the recorded paths that the version lacks, and that stay on disk for being ignored
+	// Leftovers are the recorded paths that the version lacks, and that stay on disk for being ignored
 	// or for holding something that is. Out of the record they would pass for local additions.
-	Spared []control.Path `json:"spared,omitempty"`
+	Leftovers []control.Path `json:"spared,omitempty"`
 }
 
 // readRecord opens a record without writing or syncing anything.
@@ -108,23 +108,23 @@ func (r record) base() (b base, err error) {
 	return b, json.Unmarshal(value, &b)
 }
 
-// settledSpared returns the paths that the last checkout spared, and that haven't been published since.
+// settledLeftovers returns the paths that the last checkout left behind, and that haven't been published since.
 // The repository had deleted them by then, so a recovery can't have lost them.
-func (r record) settledSpared() (map[string]bool, error) {
+func (r record) settledLeftovers() (map[string]bool, error) {
 	from, err := r.base()
 	if err != nil {
 		return nil, err
 	}
 	settled := map[string]bool{}
-	marks := r.cursor()
-	for _, path := range from.Spared {
-		settled[string(path)] = !marks.marked(string(path))
+	dirty := r.cursor()
+	for _, path := range from.Leftovers {
+		settled[string(path)] = !dirty.isDirty(string(path))
 	}
-	return settled, marks.close()
+	return settled, dirty.close()
 }
 
 // updateRecord writes each edit's New into the record, durably. It is not
-// atomic, but may be repeated. With no new base, the paths are marked.
+// atomic, but may be repeated. With no new base, the paths become dirty.
 func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error {
 	b := newBreaker()
 	options := recordOptions()
@@ -149,29 +149,29 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 	if err := b.guard(func() (err error) { old, err = record{db}.base(); return err }); err != nil {
 		return err
 	}
-	marking := newBase == nil && old.Version != 0
-	marks := 0
+	tracking := newBase == nil && old.Version != 0
+	dirty := 0
 	bulk := false
 	batch := db.NewBatch() // a batch that isn't indexed fails only in Commit
 	commit := func() error { return batch.Commit(pebble.NoSync) }
-	key := []byte(markPrefix)
+	key := []byte(dirtyPrefix)
 	value := []byte(nil)
 	for e, err := range edits {
 		if err != nil {
 			return err
 		}
-		key = AppendKey(key[:len(markPrefix)], e.Path)
+		key = AppendKey(key[:len(dirtyPrefix)], e.Path)
 		if e.New.Kind == manifest.Absent {
-			_ = batch.Delete(key[len(markPrefix):], nil)
+			_ = batch.Delete(key[len(dirtyPrefix):], nil)
 		} else {
 			value = appendState(value[:0], e.New, e.seen)
-			_ = batch.Set(key[len(markPrefix):], value, nil)
+			_ = batch.Set(key[len(dirtyPrefix):], value, nil)
 		}
-		if marking && !e.fingerprintOnly() {
+		if tracking && !e.fingerprintOnly() {
 			_ = batch.Set(key, nil, nil)
-			marks++
-			if marks == maxMarks {
-				marking = false
+			dirty++
+			if dirty == maxDirty {
+				tracking = false
 				newBase = &base{}
 				_ = batch.Delete([]byte(baseKey), nil)
 			}
@@ -187,7 +187,7 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 	if newBase != nil {
 		value, _ = json.Marshal(newBase) // it has no way to fail
 		_ = batch.Set([]byte(baseKey), value, nil)
-		_ = batch.DeleteRange([]byte(markPrefix), []byte(marksEnd), nil)
+		_ = batch.DeleteRange([]byte(dirtyPrefix), []byte(dirtyEnd), nil)
 	}
 	if err := b.guard(commit); err != nil {
 		return err
@@ -199,5 +199,5 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 		return nil
 	}
 	// Compact now, or the next few small updates would pay for this large one.
-	return b.guard(func() error { return db.Compact(context.Background(), []byte{0}, []byte(marksEnd), true) })
+	return b.guard(func() error { return db.Compact(context.Background(), []byte{0}, []byte(dirtyEnd), true) })
 }

@@ -86,20 +86,21 @@ func (f *folder) listFolded() (map[string][]string, error) {
 
 // statExactly is stat, to which a name in another case is absent.
 func (w *worker) statExactly(dir *folder, old *fileState) (fileState, error) {
+	absent := fileState{Entry: manifest.Entry{Name: old.Name}}
 	twin, err := dir.spellings.twin(dir, old.Name)
-	if err == nil && twin == "" {
+	if err != nil {
+		return absent, err
+	}
+	if twin == "" {
 		return dir.stat(old.Name)
 	}
 	// With both in the record, the disk could never show both, so it isn't known that either was deleted.
 	publishing := w.wanted == nil
 	bothRecorded := old.Kind != manifest.Absent && w.record.get(manifest.Join(dir.path, twin)).Kind != manifest.Absent
-	if err != nil {
-		return fileState{Entry: manifest.Entry{Name: old.Name}}, err
-	}
 	if publishing && bothRecorded && dir.answersFor(old.Name) {
-		return fileState{Entry: manifest.Entry{Name: old.Name}}, dir.caseClash(old.Name, twin)
+		return absent, dir.caseClash(old.Name, twin)
 	}
-	return fileState{Entry: manifest.Entry{Name: old.Name}}, nil
+	return absent, nil
 }
 
 // A trail opens one folder of a tree after another. It has the spellings of the folders above the last, by path.

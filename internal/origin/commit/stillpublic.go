@@ -23,7 +23,7 @@ func newlyExcludedPathsAreNamed(t *trial) rule {
 	if t.intent.Exclusions == nil {
 		return rule{}
 	}
-	s := &survey{trial: t, given: *t.intent.Exclusions, edited: pathSet{}}
+	s := &exclusionSearch{trial: t, given: *t.intent.Exclusions, edited: pathSet{}}
 	s.already = t.newFilter(&s.budget, control.Exclusions{}, t.before)
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
@@ -33,8 +33,8 @@ func newlyExcludedPathsAreNamed(t *trial) rule {
 	return rule{ownOnly: true, changed: s.noteEdit, last: s.search, moved: s.moved}
 }
 
-// A survey looks for the published paths that a source has newly excluded.
-type survey struct {
+// A exclusionSearch looks for the published paths that a source has newly excluded.
+type exclusionSearch struct {
 	*trial
 	given                control.Exclusions
 	budget               pathlist.Budget
@@ -46,7 +46,7 @@ type survey struct {
 }
 
 // moved has the request judged again if its new rules exclude a path that somebody has added.
-func (s *survey) moved(ctx context.Context, m move) error {
+func (s *exclusionSearch) moved(ctx context.Context, m move) error {
 	return m.overlaps(ctx, func(ctx context.Context, c manifest.Change) (bool, error) {
 		if c.Old.Kind == c.New.Kind || !s.edited.covers(c.Path) {
 			return false, nil
@@ -56,7 +56,7 @@ func (s *survey) moved(ctx context.Context, m move) error {
 	})
 }
 
-func (s *survey) noteEdit(_ context.Context, c manifest.Change) error {
+func (s *exclusionSearch) noteEdit(_ context.Context, c manifest.Change) error {
 	// The source has no more files than it gives, which bounds the set.
 	if c.New.Kind == manifest.File && path.Base(c.Path) == pathlist.IgnoreFile && len(s.edited) < len(s.given.Files) {
 		s.edited[parentOf(c.Path)] = true
@@ -65,7 +65,7 @@ func (s *survey) noteEdit(_ context.Context, c manifest.Change) error {
 }
 
 // note takes an outermost excluded path that stays.
-func (s *survey) note(ctx context.Context, item manifest.Item) error {
+func (s *exclusionSearch) note(ctx context.Context, item manifest.Item) error {
 	isDir := item.Kind == manifest.Dir
 	excluded, err := s.already.outermost(ctx, item.Path, isDir)
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *survey) note(ctx context.Context, item manifest.Item) error {
 	return nil
 }
 
-func (s *survey) refuseSync(context.Context) error {
+func (s *exclusionSearch) refuseSync(context.Context) error {
 	paths := slices.DeleteFunc(s.byFiles.Paths, func(path control.Path) bool { return !s.edited.covers(string(path)) })
 	if len(paths) == 0 {
 		return nil
@@ -95,7 +95,7 @@ func (s *survey) refuseSync(context.Context) error {
 }
 
 // search goes through the folders whose rules have changed.
-func (s *survey) search(ctx context.Context) error {
+func (s *exclusionSearch) search(ctx context.Context) error {
 	for _, dir := range s.given.Changed {
 		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
 	}
@@ -115,7 +115,7 @@ func (s *survey) search(ctx context.Context) error {
 	return nil
 }
 
-func (s *survey) searchFolder(ctx context.Context, source *filter, dir string) error {
+func (s *exclusionSearch) searchFolder(ctx context.Context, source *filter, dir string) error {
 	folder, err := s.before.Folder(ctx, dir)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (s *survey) searchFolder(ctx context.Context, source *filter, dir string) e
 	return nil
 }
 
-func (s *survey) visit(ctx context.Context, source *filter, item manifest.Item) error {
+func (s *exclusionSearch) visit(ctx context.Context, source *filter, item manifest.Item) error {
 	excluded, err := source.outermost(ctx, item.Path, item.Kind == manifest.Dir)
 	if err != nil {
 		return err

@@ -133,7 +133,7 @@ func TestAStaleSmoothedRoundTripIsNotAQueue(t *testing.T) {
 
 func TestReadersBehindAProxyMakeWayBriefly(t *testing.T) {
 	const usual = 8_000_000
-	var c courtesy
+	var c fallbackLimit
 	run := func(ticks, readers int, urgent units.Rate) (slowed int) {
 		for range ticks {
 			if rate := c.observe(readers, usual, urgent); rate > usual/8 {

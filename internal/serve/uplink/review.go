@@ -20,7 +20,7 @@ type reviewer struct {
 	stageGovernor governor
 	cpuGovernor   cpuGovernor
 	backlog       backlogProbe
-	courtesy      courtesy
+	fallback      fallbackLimit
 	peak          peakMeter
 	timer         *time.Timer
 	stopped       bool
@@ -83,7 +83,7 @@ func (l *Link) review() {
 	r.replicated = max(rates[Replicating], inbound, r.replicated/2)
 
 	readers := int(l.flows.busy[Reading].Load())
-	l.proxiedPace.set(r.courtesy.observe(readers, rates[Reading], r.relayed+r.replicated))
+	l.proxiedPace.set(r.fallback.observe(readers, rates[Reading], r.relayed+r.replicated))
 	l.reviewCPU(readers, rates[Reading])
 	var relays int
 	if r.governor.dedicated {

@@ -101,7 +101,7 @@ func (f *Folder) Raise(ctx context.Context, file string, choose Choice) (List, e
 			return List{}, err
 		}
 		err = f.write(file, list, list.checkHighest)
-		if !errors.Is(err, session.ErrOvertaken) && !errors.Is(err, pinlist.ErrSuperseded) {
+		if !errors.Is(err, session.ErrStale) && !errors.Is(err, pinlist.ErrSuperseded) {
 			return list, err
 		}
 	}

@@ -18,9 +18,9 @@ import (
 // Each counts for its path too.
 const maxIgnoreBytes = 16 << 20
 
-// A survey is what must be known of a whole tar before its first member is uploaded. An
+// A tarScan is what must be known of a whole tar before its first member is uploaded. An
 // ignore file may come after the members that it names.
-type survey struct {
+type tarScan struct {
 	rules *pathlist.Rules
 	tally *workcopy.Tally
 
@@ -34,7 +34,7 @@ type survey struct {
 	linkTargets map[string]bool
 }
 
-func (s *survey) firstPass(ctx context.Context, r io.Reader) error {
+func (s *tarScan) firstPass(ctx context.Context, r io.Reader) error {
 	s.ignoreFiles = map[string][]byte{}
 	commandLine := pathlist.Filter{Rules: s.rules.CommandLine()}
 	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
@@ -60,7 +60,7 @@ func (s *survey) firstPass(ctx context.Context, r io.Reader) error {
 	})
 }
 
-func (s *survey) keepIgnoreFile(dir string, m member, content io.Reader) error {
+func (s *tarScan) keepIgnoreFile(dir string, m member, content io.Reader) error {
 	if targetDir, name := path.Split(m.Target); m.Kind == manifest.Absent && name == pathlist.IgnoreFile { // a hard link to another
 		if text, kept := s.ignoreFiles[strings.TrimSuffix(targetDir, "/")]; kept {
 			m.Kind = manifest.File
@@ -81,7 +81,7 @@ func (s *survey) keepIgnoreFile(dir string, m member, content io.Reader) error {
 }
 
 // findLinkTargets reads the tar once more, if a hard link could lead to an excluded member.
-func (s *survey) findLinkTargets(ctx context.Context, r io.Reader) error {
+func (s *tarScan) findLinkTargets(ctx context.Context, r io.Reader) error {
 	if !s.hardLinks {
 		return nil
 	}
@@ -102,14 +102,14 @@ func (s *survey) findLinkTargets(ctx context.Context, r io.Reader) error {
 	})
 }
 
-func (s *survey) notePermissions(m member, p workcopy.Permissions) {
+func (s *tarScan) notePermissions(m member, p workcopy.Permissions) {
 	isDir := m.Kind == manifest.Dir
 	s.anyOpen = s.anyOpen || ((isDir || m.Kind == manifest.File) && p.Open())
 	s.anyClosed = s.anyClosed || (isDir && m.path != "" && p.Closed())
 }
 
 // refusePrivate reads the tar once more, if it may publish a closed folder and isn't private throughout.
-func (s *survey) refusePrivate(ctx context.Context, r io.Reader, allowed workcopy.PrivateFolders) error {
+func (s *tarScan) refusePrivate(ctx context.Context, r io.Reader, allowed workcopy.PrivateFolders) error {
 	if !s.anyOpen || !s.anyClosed {
 		return nil
 	}
@@ -131,7 +131,7 @@ func (s *survey) refusePrivate(ctx context.Context, r io.Reader, allowed workcop
 }
 
 // filter returns all the rules, for one goroutine.
-func (s *survey) filter() *pathlist.Filter {
+func (s *tarScan) filter() *pathlist.Filter {
 	compiled := map[string]*pathlist.Rules{} // since a tar's members come in any order
 	return &pathlist.Filter{Rules: s.rules, Enter: func(dir string, rules *pathlist.Rules) (_ *pathlist.Rules, err error) {
 		text, ok := s.ignoreFiles[dir]

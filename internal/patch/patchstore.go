@@ -36,34 +36,34 @@ const (
 
 func nameOf(version uint64) string { return prefix + strconv.FormatUint(version, 10) }
 
-// A shelf keeps each patch, across restarts, until its version expires.
-type shelf struct {
+// A patchStore keeps each patch, across restarts, until its version expires.
+type patchStore struct {
 	store *store.Store
 	board *bulletin.Board
 }
 
-// openShelf posts the notes of the patches that a store holds.
-func openShelf(s *store.Store, board *bulletin.Board) (shelf, error) {
-	sh := shelf{s, board}
-	for _, ref := range sh.list() {
+// openPatchStore posts the notes of the patches that a store holds.
+func openPatchStore(s *store.Store, board *bulletin.Board) (patchStore, error) {
+	patches := patchStore{s, board}
+	for _, ref := range patches.list() {
 		note, err := s.Meta(nameOf(ref.Number()))
 		if err != nil {
-			return sh, err
+			return patches, err
 		}
 		_, _ = board.PostPatch(note) // a crash may have kept it from being saved
 	}
-	return sh, nil
+	return patches, nil
 }
 
 // list returns the patches, oldest first.
-func (s shelf) list() []refs.Ref {
+func (s patchStore) list() []refs.Ref {
 	patches := s.store.Refs(refs.Patch)
 	slices.Reverse(patches)
 	return patches
 }
 
 // keep takes a patch whose objects are all in the store, unless an order has come to cover it.
-func (s shelf) keep(p trust.SignedPatch) error {
+func (s patchStore) keep(p trust.SignedPatch) error {
 	_, end := s.board.BeginTransfer(context.Background())
 	defer end()
 	if s.board.State().Takedowns.CoversPatch(p.Version) {
@@ -77,7 +77,7 @@ func (s shelf) keep(p trust.SignedPatch) error {
 
 // Sweep lets go of the patches whose versions have expired or are too far back for
 // any chain, and shreds those that may hold bytes which have been taken down.
-func (s shelf) Sweep() error {
+func (s patchStore) Sweep() error {
 	patches := s.list()
 	for i, ref := range patches {
 		version := ref.Number()
@@ -102,7 +102,7 @@ func (s shelf) Sweep() error {
 }
 
 // SweepBelow is Sweep, and then lets go of all the patches below a version.
-func (s shelf) SweepBelow(limit uint64) error {
+func (s patchStore) SweepBelow(limit uint64) error {
 	if err := s.Sweep(); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (s shelf) SweepBelow(limit uint64) error {
 	return nil
 }
 
-func (s shelf) drop(ref refs.Ref) error {
+func (s patchStore) drop(ref refs.Ref) error {
 	version := ref.Number()
 	s.board.DropPatches(version)
 	// The ref goes last, since it is how the rest is found.
@@ -128,7 +128,7 @@ func (s shelf) drop(ref refs.Ref) error {
 }
 
 // Run sweeps until ctx ends. It sleeps while there is no patch.
-func (s shelf) Run(ctx context.Context) {
+func (s patchStore) Run(ctx context.Context) {
 	for delay.For(ctx, sweepEvery) {
 		_ = s.Sweep() // the next one tries again
 		if len(s.list()) == 0 {
