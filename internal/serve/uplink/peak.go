@@ -14,7 +14,8 @@ type peakMeter struct {
 	counted map[*Flow]uint64 // bytes, of each connection that has more on their way
 	bytes   uint64           // in the last review's span
 	span    time.Duration
-	peak    atomic.Uint64
+	peak    atomic.Uint64 // since it was last taken
+	best    units.Rate    // ever
 }
 
 // watch counts what is delivered of a connection's bytes from that offset on.
@@ -40,9 +41,11 @@ func (p *peakMeter) review(span time.Duration, last bool, delivered func(*Flow) 
 			delete(p.counted, f)
 		}
 	}
-	if rate := uint64(float64(p.bytes+bytes) / (max(p.span, tick) + span).Seconds()); rate > p.peak.Load() {
+	rate := uint64(float64(p.bytes+bytes) / (max(p.span, tick) + span).Seconds())
+	if rate > p.peak.Load() {
 		p.peak.Store(rate)
 	}
+	p.best = max(p.best, units.Rate(rate))
 	p.bytes, p.span = bytes, span
 }
 

@@ -1,6 +1,9 @@
 package uplink
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestThePeakCountsOnlyWhatWasDeliveredMeanwhile(t *testing.T) {
 	l := New(Options{})
@@ -13,5 +16,19 @@ func TestThePeakCountsOnlyWhatWasDeliveredMeanwhile(t *testing.T) {
 	}
 	if got, want := float64(l.TakePeak()), 0.6e6/tick.Seconds(); got != want || l.TakePeak() != 0 {
 		t.Errorf("the peak is %v, want %v and then none", got, want)
+	}
+}
+
+func TestStagesMakeWayForAVersionOnALinkWithNoLimit(t *testing.T) {
+	for class, paced := range map[Class]bool{Relaying: true, Reading: false, Staging: false} {
+		l := New(Options{})
+		l.Stop()
+		l.reviewer.peak.best = 40e6
+		l.reviewer.at = time.Now().Add(-time.Hour)
+		l.sent[class].Add(3600 * 30e6)
+		l.review()
+		if got := l.stageShare.step.Load() > 0; got != paced || (paced && l.stageShare.limiter.Limit() != 40e6/leastShare) {
+			t.Errorf("beside class %d, stages are held to %v", class, l.stageShare.limiter.Limit())
+		}
 	}
 }

@@ -111,7 +111,7 @@ func (l *Link) review() {
 	l.lastRate.Store(uint64(rates[Reading] + rates[Relaying] + rates[Announcing] + rates[Monitoring] + rates[Staging]))
 	l.readerShare.set(yield(l.Limit(), r.relayed))
 	l.relayShare.set(yield(link, r.replicated))
-	l.stageShare.set(yield(cmp.Or(link, l.Limit()), r.read+r.relayed+r.replicated))
+	l.stageShare.set(yield(cmp.Or(link, l.Limit(), r.contested()), r.read+r.relayed+r.replicated))
 
 	again := active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.read > 0
 	r.peak.review(now.Sub(r.at), !again, deliveredOf)
@@ -130,6 +130,15 @@ func (l *Link) reviewCPU(readers int, read units.Rate) {
 		backlog = r.backlog.measure()
 	}
 	l.cpuPace.set(r.cpuGovernor.observe(urgent, backlog, read))
+}
+
+// contested is the most that the link has carried, or 0 unless a version is being passed on.
+// That is over long before a governor would find the link full.
+func (r *reviewer) contested() units.Rate {
+	if r.relayed <= r.peak.best/trickle {
+		return 0
+	}
+	return r.peak.best
 }
 
 // yield is [leftOver], or no limit if nothing is ahead.
