@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// A relay's rate means something once its followers have had tellingTotal from it, or it has been sending to each for tellingTime.
+	// A relay's rate means something once its followers have had tellingTotal from it, or it has been sending to each for
+	// longTime, or for tellingTime if they passed it over. A small change is bound by round trips, and says nothing.
 	tellingTotal = 3e6
 	tellingTime  = 400 * time.Millisecond
+	longTime     = time.Second
 	// A relay was asked for all that it can send if it was sending for busyShare of the time
 	// that its followers waited, and gave under saturatedShare of what they need. With
 	// manyFollowers it was whenever it had something to send.
@@ -107,14 +109,15 @@ func (e *evidence) add(follower *node, s sample, followers int, round time.Durat
 	all := slices.Collect(maps.Values(*e))
 	sound := slices.DeleteFunc(slices.Clone(all), sample.failed)
 	return finding{
-		followers: median(mapped(all, func(s sample) int { return s.most })),
-		overall:   median(mapped(all, func(s sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) })),
-		pace:      median(mapped(all, func(s sample) units.Rate { return s.pace })),
-		failed:    2*(len(all)-len(sound)) > max(followers, len(all)),
-		bytes:     median(mapped(all, func(s sample) float64 { return s.bytes })),
-		waited:    median(mapped(all, func(s sample) time.Duration { return s.waited })),
-		sending:   median(mapped(all, func(s sample) time.Duration { return s.sending })),
-		need:      median(mapped(all, func(s sample) units.Rate { return s.need })),
+		followers:  median(mapped(all, func(s sample) int { return s.most })),
+		overall:    median(mapped(all, func(s sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) })),
+		pace:       median(mapped(all, func(s sample) units.Rate { return s.pace })),
+		failed:     2*(len(all)-len(sound)) > max(followers, len(all)),
+		passedOver: 2*len(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return !s.passedOver })) > len(all),
+		bytes:      median(mapped(all, func(s sample) float64 { return s.bytes })),
+		waited:     median(mapped(all, func(s sample) time.Duration { return s.waited })),
+		sending:    median(mapped(all, func(s sample) time.Duration { return s.sending })),
+		need:       median(mapped(all, func(s sample) units.Rate { return s.need })),
 	}, 2*len(all) > followers
 }
 
@@ -122,6 +125,7 @@ func (e *evidence) add(follower *node, s sample, followers int, round time.Durat
 type finding struct {
 	followers       int
 	failed          bool
+	passedOver      bool       // by most followers
 	overall         units.Rate // which the relay can surely send at
 	bytes           float64
 	waited, sending time.Duration
@@ -136,7 +140,7 @@ func rateOf(bytes float64, took time.Duration) units.Rate {
 func (f finding) whileSending() units.Rate { return rateOf(f.bytes*float64(f.followers), f.sending) }
 
 func (f finding) telling() bool {
-	return f.bytes*float64(f.followers) >= tellingTotal || f.sending >= tellingTime
+	return f.bytes*float64(f.followers) >= tellingTotal || f.sending >= longTime || (f.passedOver && f.sending >= tellingTime)
 }
 
 // fair reports whether the relay had enough followers, and the version soon enough, to show what it can send.

@@ -26,9 +26,10 @@ type rating struct {
 	savedRating
 	uploadLimit units.Rate
 	measures    bool // it can tell how fast it sends, which one behind a proxy can't
+	lately      Link // the most that it has claimed since it last lagged
 	penalty     time.Duration
 	judgedAt    time.Time // when the penalty last grew or shrank
-	failedAt    time.Time // when it first gave nothing, since it last gave much
+	failedAt    time.Time // when it first fell short, since it last kept pace
 	evidence    evidence
 	// promisedDown, unless zero, is the downlink that alone makes it promising.
 	promisedDown units.Rate
@@ -44,6 +45,8 @@ type savedRating struct {
 	Failed bool `json:"failed,omitempty"`
 	// Tried says that it has had followers who were fed at a fair pace, and so a chance to show its strength.
 	Tried bool `json:"tried,omitempty"`
+	// LaggedDown, unless zero, is the downlink that it had when its own measure showed its uplink to be weak.
+	LaggedDown units.Rate `json:"lagged_down,omitempty"`
 	// Promising says that it claims to have sent or received unusually fast since then.
 	Promising bool `json:"promising,omitempty"`
 }
@@ -64,6 +67,10 @@ func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trial
 func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	r.uploadLimit = link.Up
 	r.measures = r.measures || link.Sent > 0
+	r.lately = Link{Down: max(r.lately.Down, link.Down), Sent: max(r.lately.Sent, link.Sent)}
+	if r.LaggedDown > 0 { // only a better link is news
+		promising = Link{Down: max(promising.Down, 2*r.LaggedDown), Sent: max(promising.Sent, ampleRate)}
+	}
 	r.judgePromise(link, promising)
 	wait := max(r.penalty, firstPenalty)
 	switch {
@@ -100,6 +107,7 @@ func (r *rating) hear(follower *node, latest sample, followers int, holder bool,
 	switch {
 	case !ok:
 	case seen.failed && !holder && !r.failedBefore(latest.at): // a feeder may only have been kept waiting itself
+	case !seen.failed && seen.saturated() && r.disputes(seen) && !r.failedBefore(latest.at):
 	case seen.failed || seen.saturated():
 		r.lag(seen, latest.at)
 		return true
@@ -113,7 +121,11 @@ func (r *rating) hear(follower *node, latest sample, followers int, holder bool,
 	return false
 }
 
-// failedBefore notes that the relay has given nothing, and reports whether that was so in an earlier transfer too.
+// disputes reports whether the relay's own measure speaks against a finding that nobody acted on.
+// Followers can't tell a weak uplink from a lost packet, or from a holder's small share.
+func (r *rating) disputes(seen finding) bool { return r.lately.Sent >= ampleRate && !seen.passedOver }
+
+// failedBefore notes that the relay has fallen short, and reports whether that was so in an earlier transfer too.
 func (r *rating) failedBefore(now time.Time) bool {
 	if r.failedAt.IsZero() {
 		r.failedAt = now
@@ -127,7 +139,10 @@ func (r *rating) lag(seen finding, now time.Time) {
 		r.penalty = min(max(firstPenalty, r.penalty*penaltyFactor), longestPenalty)
 	}
 	r.Limit, r.Failed, r.Promising, r.judgedAt = max(seen.whileSending(), 1), seen.failed, false, now
-	r.promisedDown = 0
+	if r.measures && r.lately.Sent < ampleRate && !seen.failed && r.Proven <= trialRate {
+		r.LaggedDown = max(r.LaggedDown, r.lately.Down)
+	}
+	r.promisedDown, r.lately = 0, Link{}
 	clear(r.evidence)
 }
 

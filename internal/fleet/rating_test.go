@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/units"
 )
 
 // feeds returns how many mirrors have m among their holders or feeders.
@@ -105,4 +107,60 @@ func TestAFewFollowersCannotTalkARelayDown(t *testing.T) {
 		}
 	})
 	w.wantEveryStrongRelayAtWork()
+}
+
+// transfer has 20 followers each say that they got so many bytes from a holder in that time. It reports whether that made it lag.
+func (r *rating) transfer(at time.Time, bytes float64, took time.Duration, passedOver bool) (lags bool) {
+	const followers = 20
+	clear(r.evidence)
+	for range followers {
+		s := sample{at: at, bytes: bytes, waited: took, sending: took, need: ampleRate / 8, pace: ampleRate, passedOver: passedOver, fewest: followers, most: followers}
+		lags = r.hear(new(node), s, followers, true, time.Minute) || lags
+	}
+	return lags
+}
+
+func TestOnlyTellingEvidenceLowersARating(t *testing.T) {
+	for name, c := range map[string]struct {
+		sent       units.Rate
+		bytes      float64
+		passedOver bool
+		lagsIn     int // which of three transfers, from 1; or 0
+	}{
+		"a small change":                          {0, 20e3, false, 0},
+		"a small change that it holds up":         {0, 20e3, true, 1},
+		"a weak uplink":                           {6e6, 200e3, false, 1},
+		"a small share, at a relay that is quick": {40e6, 200e3, false, 2},
+		"one that says so, and is passed over":    {40e6, 200e3, true, 1},
+	} {
+		var r rating
+		now := time.Unix(1e9, 0)
+		r.claim(Link{Sent: c.sent}, Link{}, 0, now)
+		lagsIn := 0
+		for i := 1; i <= 3 && lagsIn == 0; i++ {
+			if r.transfer(now.Add(time.Duration(i)*time.Minute), c.bytes, 600*time.Millisecond, c.passedOver) {
+				lagsIn = i
+			}
+		}
+		if lagsIn != c.lagsIn {
+			t.Errorf("%s: it lagged in transfer %d, want %d", name, lagsIn, c.lagsIn)
+		}
+	}
+}
+
+func TestAQuickDownlinkEarnsAWeakUplinkOneTrial(t *testing.T) {
+	var r rating
+	now := time.Unix(1e9, 0)
+	cable := Link{Down: 30e6, Sent: 6e6}
+	r.claim(cable, Link{}, 1, now)
+	if !r.Promising || !r.transfer(now, 200e3, time.Second, false) {
+		t.Fatalf("it had no trial: %+v", r)
+	}
+	now = now.Add(time.Minute)
+	if r.claim(cable, Link{}, 1, now); r.Promising || r.rate() >= ampleRate {
+		t.Errorf("the same link earned another: %+v", r)
+	}
+	if r.claim(Link{Down: 100e6}, Link{}, 1, now); !r.Promising || r.rate() < trialRate {
+		t.Errorf("a better link earned none: %+v", r)
+	}
 }
