@@ -70,6 +70,8 @@ func (p *Pool) SetRelays(relays bool) { p.relays.Store(relays) }
 type SourceStats struct {
 	Source     Source
 	RoundTrip  time.Duration // zero until one has been seen
+	Distance   time.Duration // the least of those ever
+	Remote     bool          // it is an origin node, and another is much nearer
 	Latency    time.Duration // how long a small request is expected to take
 	Verified   uint64        // bytes of right objects
 	Staged     uint64        // the part of that which relays gave of stages
@@ -89,6 +91,8 @@ func (p *Pool) Stats() (stats []SourceStats) {
 			stats = append(stats, SourceStats{
 				Source:     p.sources[s.Name],
 				RoundTrip:  s.RoundTrip(),
+				Distance:   s.Distance(),
+				Remote:     p.scheduler.Remote(s),
 				Latency:    s.Latency(now),
 				Verified:   s.Verified,
 				Staged:     s.Staged,

@@ -51,6 +51,7 @@ func (r Report) bounded() (Report, error) {
 	r.Left = min(r.Left, maxLeft)
 	r.Held = min(max(r.Held, 0), maxHeld)
 	r.OriginRTT = min(max(r.OriginRTT, 0), farthest)
+	r.Site = min(max(r.Site, 0), mostSites-1)
 	r.Link = Link{Down: min(r.Link.Down, maxRate), Up: min(r.Link.Up, maxRate), Sent: min(r.Link.Sent, maxRate)}
 	return r, nil
 }

@@ -47,7 +47,7 @@ func (saved remembered) restore(n *node) {
 	n.rating.savedRating = saved.savedRating
 	n.url, n.relay = saved.URL, saved.URL != ""
 	n.plans = saved.Place != Place{}
-	n.roundTrip = min(max(saved.RoundTrip, 0), farthest)
+	n.roundTrip = min(max(saved.RoundTrip, 0), lastPosition)
 	n.told, n.group = saved.Place, max(saved.Group, 0)
 	if n.told != (Place{}) {
 		n.level, n.weight, n.slow = n.told.Level, n.told.Weight, n.told.Level == LastLevel

@@ -68,6 +68,8 @@ type Report struct {
 	// OriginRTT is the shortest round trip that it has lately had to the origin.
 	// Zero is unknown.
 	OriginRTT time.Duration `json:"origin_rtt,omitempty"`
+	// Site is the first of the origin's nodes that are nearest to it, counted from 0 in the order of their URLs.
+	Site int `json:"site,omitempty"`
 	// SparesSum is [SumOf] the spares that it was last advised.
 	SparesSum uint64 `json:"sources_sum,omitempty"`
 	// Received counts the verified bytes from each source, by URL, since its last report.

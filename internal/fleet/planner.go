@@ -38,7 +38,7 @@ type node struct {
 
 	url       string
 	plans     bool          // its release follows plans
-	roundTrip time.Duration // to the origin; zero if unknown
+	roundTrip time.Duration // to the origin, as a [Report.position]
 	version   uint64
 	down      units.Rate // the last that it knew
 	peak      Link       // the highest that it has reported
@@ -123,7 +123,7 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 	}
 	n.relay = n.relay && report.URL == n.url
 	n.url, n.version, n.plans = report.URL, report.Version, report.PlanSum != 0
-	n.roundTrip = cmp.Or(report.OriginRTT, n.roundTrip)
+	n.roundTrip = cmp.Or(report.position(), n.roundTrip)
 	n.down = cmp.Or(report.Link.Down, n.down)
 	n.rating.claim(report.Link, p.regionOf(n).promising, uniform(0, n.seed), now)
 	n.overdueAt = now.Add(lateAfter)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Mirrors that are about equally far from the origin make a region. That is
+// Mirrors that are about equally far from the same node of the origin make a region. That is
 // all that the register knows of where they are. It is often wrong about two
 // of them, which costs little: a mirror takes less from a feeder that proves slow.
 const (
@@ -13,6 +13,9 @@ const (
 	rttStep = 5 * time.Millisecond
 	// farthest caps a round trip, so that a few full links make no region.
 	farthest = 250 * time.Millisecond
+	// Round trips to different sites are laid end to end, on a line that reaches lastPosition.
+	mostSites    = 5
+	lastPosition = mostSites * farthest
 	// regionGap is the least distance between the centres of two regions.
 	regionGap = 30 * time.Millisecond
 	// smallestRegion is the least share of the relays that makes a region. A few
@@ -22,6 +25,14 @@ const (
 	// before they replace the old ones.
 	worthMoving = 2 * time.Millisecond
 )
+
+// position is the mirror's place on that line, or zero if it doesn't know.
+func (r Report) position() time.Duration {
+	if r.OriginRTT == 0 {
+		return 0
+	}
+	return time.Duration(r.Site)*farthest + r.OriginRTT
+}
 
 // centres are the regions' typical round trips, in rising order.
 type centres []time.Duration
@@ -38,7 +49,7 @@ func (c centres) nearest(rtt time.Duration) int {
 }
 
 // rttCounts is a histogram of round trips, in steps of rttStep.
-type rttCounts [farthest/rttStep + 1]int
+type rttCounts [lastPosition/rttStep + 1]int
 
 // distance adds up how far each round trip is from its nearest centre.
 func (h *rttCounts) distance(c centres) time.Duration {

@@ -19,7 +19,7 @@ const (
 func (s *sources) byNews() []fetch.SourceStats {
 	order := slices.Concat(s.peers, s.originNodes)
 	if s.plan.FromOrigin() {
-		order = slices.Concat(s.originNodes, s.peers)
+		order = slices.Concat(s.nearNodes(), s.originNodes, s.peers)
 	}
 	if slices.Contains(order, s.quicker) && slices.Contains(s.originNodes, s.quicker) == s.plan.FromOrigin() {
 		order = slices.Insert(order, 0, s.quicker)

@@ -201,6 +201,9 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
 	}
+	if m.fleet != nil {
+		tasks = append(tasks, m.timeNodes)
+	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -38,6 +38,17 @@ func (s *sources) origins() []*wire.Client {
 	return s.originNodes
 }
 
+// nearNodes returns the origin's nodes, without those that are much further away than another. The caller holds mu.
+func (s *sources) nearNodes() []*wire.Client {
+	near := slices.Clone(s.originNodes)
+	for _, stat := range s.pool.Stats() {
+		if stat.Remote {
+			near = slices.DeleteFunc(near, named(stat.Source.String()))
+		}
+	}
+	return near
+}
+
 func (s *sources) isOrigin(url string) bool {
 	return s.fixed == nil && slices.ContainsFunc(s.origins(), func(node *wire.Client) bool { return node.String() == url })
 }

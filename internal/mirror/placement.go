@@ -15,6 +15,7 @@ import (
 type placement struct {
 	Sources []string    `json:"sources,omitempty"`
 	Plan    *fleet.Plan `json:"plan,omitempty"`
+	Site    site        `json:"site,omitzero"`
 
 	advised bool // since the mirror started
 }
@@ -28,7 +29,8 @@ func (m *Mirror) applyPlacement(advice fleet.Advice) {
 		next.Sources = f.place.Sources
 	}
 	next.Plan = cmp.Or(advice.Plan, f.place.Plan)
-	moved := next.Plan != f.place.Plan || !slices.Equal(next.Sources, f.place.Sources)
+	next.Site = m.sources.locate(f.place.Site)
+	moved := next.Site != f.place.Site || next.Plan != f.place.Plan || !slices.Equal(next.Sources, f.place.Sources)
 	f.place = next
 	f.mu.Unlock()
 	if moved {
@@ -50,7 +52,8 @@ func (m *Mirror) describeLink(report *fleet.Report) {
 	report.Link = fleet.Link{Down: m.sources.pool.Rate(), Up: m.server.CurrentUploadLimit(), Sent: m.server.TakePeak()}
 	plan := cmp.Or(f.place.Plan, &fleet.Plan{})
 	report.PlanSum, report.Sources = plan.Sum(), plan.Sources()
-	report.OriginRTT = f.roundTrips.least()
+	site := m.sources.locate(f.place.Site)
+	report.Site, report.OriginRTT = site.Node, cmp.Or(site.RoundTrip, f.roundTrips.least())
 	report.Received = map[string]uint64{}
 	report.Waited = map[string]time.Duration{}
 	report.Sending = map[string]time.Duration{}

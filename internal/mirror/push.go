@@ -39,7 +39,7 @@ func (s *sources) subscription(rate units.Rate) subscription {
 	if streams == 0 {
 		return subscription{}
 	}
-	sub := subscription{wire.Push{Place: s.plan.Self.String(), Streams: streams}, s.originNodes}
+	sub := subscription{wire.Push{Place: s.plan.Self.String(), Streams: streams}, s.nearNodes()}
 	for _, holder := range s.plan.Holders {
 		sub.Cell = append(sub.Cell, holder.Place.String())
 	}

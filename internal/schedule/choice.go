@@ -32,6 +32,7 @@ type choice struct {
 	failing         sourceSet // those that haven't answered well since an outage
 	rationing       sourceSet // last resorts that have lately refused a copy
 	rationingShares sourceSet // those that have refused a holder's share
+	remote          sourceSet // see [Scheduler.Remote]
 	mute            sourceSet // last resorts that are silent while others work
 }
 
@@ -39,6 +40,9 @@ func (s *Scheduler) choose(now time.Time) *choice {
 	c := &choice{now: now, supply: &s.supply, mute: s.muteNodes()}
 	for _, source := range s.sources {
 		c.add(source)
+		if s.Remote(source) {
+			c.remote |= source.bit
+		}
 		if s.stagesAlone() && now.Before(source.stagesStalledUntil) {
 			c.stalled |= source.bit
 		}
@@ -152,7 +156,11 @@ func (c *choice) holders(w *Want) sourceSet {
 	if working&^c.mute != 0 {
 		working &^= c.mute
 	}
-	if prompt := working &^ c.stalled &^ w.sending; prompt != 0 {
+	prompt := working &^ c.stalled &^ w.sending
+	if near := prompt &^ c.remote; near != 0 && w.job.spreading() {
+		return near
+	}
+	if prompt != 0 {
 		return prompt
 	}
 	if working != 0 {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -19,6 +20,10 @@ const (
 	// PushRate, in bytes a second, is how fast a version is pushed to one cell. Three cells then fit in
 	// the origin's link, where all of their streams at once would overrun its queue.
 	PushRate = 40e6
+	// A holder has a feed from feedFrom away. One under fullFeedFrom away needs only part of one.
+	feedFrom, fullFeedFrom = 15 * time.Millisecond, 75 * time.Millisecond
+	// siteGap is the least by which a node in another region is further away than one in the mirror's own.
+	siteGap = 25 * time.Millisecond
 	// frozenTime is how long a node that has frozen is left alone, unless it shows life.
 	frozenTime = 20 * time.Second
 	// pushHeadStart is how long a holder that has heard of a version waits for the first pushed part.
@@ -28,23 +33,39 @@ const (
 // PartsOf is how many parts an object of that size is cut into.
 func PartsOf(size int) int { return ceilDiv(size, partSize) }
 
-// originDistance is the round trip to the origin's nearest node, or zero if none has been seen.
-func (s *Scheduler) originDistance() (least time.Duration) {
+// originDistance is the round trip to the nearest of the origin's nodes that work, or of all if
+// none does. It is zero if none has been seen.
+func (s *Scheduler) originDistance() time.Duration {
+	var working, all time.Duration
 	for _, node := range s.sources {
-		if node.Role == LastResort && node.nearest > 0 && (least == 0 || node.nearest < least) {
-			least = node.nearest
+		if node.Role != LastResort || node.nearest == 0 {
+			continue
+		}
+		all = min(cmp.Or(all, node.nearest), node.nearest)
+		if node.failures == 0 {
+			working = min(cmp.Or(working, node.nearest), node.nearest)
 		}
 	}
-	return least
+	return cmp.Or(working, all)
+}
+
+// MuchFurther reports whether an origin node at one distance is in another region than one at a lesser.
+func MuchFurther(distance, least time.Duration) bool { return distance > least*3/2+siteGap }
+
+// Remote reports whether a source is an origin node that is much further away than another. A holder
+// leaves it to its own region while the nearer one works.
+func (s *Scheduler) Remote(node *Source) bool {
+	return node.Role == LastResort && MuchFurther(node.nearest, s.originDistance())
 }
 
 // FeedConnections is how many connections a holder on a fast link needs to the origin's nodes
 // together. It is 0 if one of them is near.
 func (s *Scheduler) FeedConnections() int {
-	if !s.routes.Direct || 2*s.originDistance() <= shortFlight {
+	distance := s.originDistance()
+	if !s.routes.Direct || distance < feedFrom {
 		return 0
 	}
-	return min(int(s.routes.Share*cellFeed), MostFeed)
+	return min(int(s.routes.Share*cellFeed*min(distance.Seconds()/fullFeedFrom.Seconds(), 1)), MostFeed)
 }
 
 // widenFeed lets a distant holder use all those connections from the start, as far as its window allows.
@@ -53,7 +74,7 @@ func (s *Scheduler) widenFeed(now time.Time) {
 	if connections == 0 {
 		return
 	}
-	nodes := slices.DeleteFunc(slices.Clone(s.sources), func(source *Source) bool { return source.Role != LastResort })
+	nodes := slices.DeleteFunc(slices.Clone(s.sources), func(source *Source) bool { return source.Role != LastResort || s.Remote(source) })
 	for _, node := range nodes {
 		node.feed = connections / len(nodes)
 		node.limit = min(max(node.feed, firstLimit), node.mostRequests(now))
@@ -69,7 +90,7 @@ func (s *Scheduler) shareRequestSize(origin *Source, usual int, choice *choice) 
 	if !origin.distant() {
 		return usual, false
 	}
-	connections := bits.OnesCount64(choice.lastResorts) * origin.limit
+	connections := bits.OnesCount64(choice.lastResorts&^choice.remote) * origin.limit
 	if size := min(2*int(s.transfer.origin.bytes), s.originOwes/2) / connections; size > usual {
 		return min(size, object.MaxSize), true
 	}

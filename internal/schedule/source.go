@@ -286,6 +286,9 @@ func (s *Source) sawDistance(roundTrip time.Duration) {
 	s.nearest = max(min(cmp.Or(s.nearest, roundTrip), roundTrip), time.Microsecond)
 }
 
+// Distance is the least round trip that has ever been seen, or zero.
+func (s *Source) Distance() time.Duration { return s.nearest }
+
 // RoundTrip is the lowest that has lately been seen, or zero if none has.
 func (s *Source) RoundTrip() time.Duration { return s.roundTrip.get() }
 

@@ -418,3 +418,20 @@ func TestAVersionIsNoSlowerAfterAStageThatCrawled(t *testing.T) {
 	c.expect(len(c.asked) >= len(usual)-len(rates), "it made %d requests, and alone %d", len(c.asked), len(usual))
 	c.expect(len(to(c.relays[0], c.asked)) > 0, "a relay that had kept the stage waiting wasn't asked")
 }
+
+func TestAHolderLeavesRemoteOriginNodesAloneWhileANearOneWorks(t *testing.T) {
+	c := newCell(t)
+	c.SetRoutes(Routes{Direct: true, Share: 1})
+	remote := c.source("remote", LastResort, 150*ms)
+	c.rates[remote] = fastLink
+	c.play(c.await(640, chunk), time.Minute)
+	c.expect(len(to(remote, c.asked)) == 0, "the remote node was asked %d times", len(to(remote, c.asked)))
+	nearFeed := c.FeedConnections()
+
+	c.originNode.Failed(c.now)
+	delete(c.rates, c.originNode)
+	c.expect(!c.Remote(remote) && c.FeedConnections() > nearFeed, "the feed stayed at the node that is down")
+	job := c.await(64, chunk)
+	c.play(job, 2*time.Second)
+	c.expect(job.Done(), "the remote node didn't take over")
+}
