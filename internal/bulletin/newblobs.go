@@ -1,8 +1,6 @@
 package bulletin
 
 import (
-	"context"
-
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 )
@@ -30,15 +28,9 @@ func (b *Board) NewBlobs(from, to uint64) (blobs []manifest.Ref) {
 
 func (b *Board) blobsInNewNodes(from, to object.ID) (blobs []manifest.Ref) {
 	records, _ := b.newNodes(from, to) // any that can be read will do
-	for _, record := range records {
-		node, err := b.store.Nodes().Load(context.Background(), record.ID)
-		if err != nil {
-			break
-		}
-		for ref := range node.Refs() {
-			if !ref.Node {
-				blobs = append(blobs, ref)
-			}
+	for ref := range b.refsIn(records) {
+		if !ref.Node {
+			blobs = append(blobs, ref)
 		}
 	}
 	return blobs

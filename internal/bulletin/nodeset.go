@@ -2,10 +2,19 @@ package bulletin
 
 import (
 	"context"
+	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
+)
+
+// An announcement crosses each hop whole, on one cold connection. That carries topBytes in two round trips and
+// longBytes in three. More nodes come sooner by hash, over many connections and all hops at once.
+const (
+	topBytes  = 40_000
+	longBytes = 96_000
 )
 
 // nodeSet is the nodes that are new in a version, in the two forms that may
@@ -35,7 +44,7 @@ func newNodeSet(nodes []object.Record, patch object.Patch) nodeSet {
 func (b *Board) buildNodeSet(old, newest object.ID) (p nodeSet, final bool) {
 	added, err := b.newNodes(old, newest)
 	if err != nil {
-		return newNodeSet(added, nil), false
+		return b.shortened(added, nil), false
 	}
 	if len(added) == 0 {
 		return newNodeSet(added, nil), true
@@ -46,7 +55,46 @@ func (b *Board) buildNodeSet(old, newest object.ID) (p nodeSet, final bool) {
 		return nodeSet{}, true
 	}
 	dropped, _ := b.newNodes(newest, old) // any bases will do
-	return newNodeSet(added, object.NewPatch(added, dropped)), true
+	return b.shortened(added, object.NewPatch(added, dropped)), true
+}
+
+// shortened returns the node set of some nodes, of which the first is the top one. If they are long, and
+// the patch saves little, it has only the levels that fit in topBytes.
+func (b *Board) shortened(nodes []object.Record, patch object.Patch) nodeSet {
+	all := newNodeSet(nodes, patch)
+	if len(all.records) <= longBytes || (all.patch != nil && 2*len(all.patch) <= len(all.records)) {
+		return all
+	}
+	var top nodeSet
+	reached := map[object.ID]bool{nodes[0].ID: true}
+	for {
+		levels := slices.DeleteFunc(slices.Clone(nodes), func(node object.Record) bool { return !reached[node.ID] })
+		deeper := newNodeSet(levels, nil)
+		if len(deeper.records) > topBytes || len(deeper.records) == len(top.records) {
+			return top
+		}
+		top = deeper
+		for ref := range b.refsIn(levels) {
+			reached[ref.ID] = true
+		}
+	}
+}
+
+// refsIn yields the references in some nodes, up to one that can't be read.
+func (b *Board) refsIn(nodes []object.Record) iter.Seq[manifest.Ref] {
+	return func(yield func(manifest.Ref) bool) {
+		for _, record := range nodes {
+			node, err := b.store.Nodes().Load(context.Background(), record.ID)
+			if err != nil {
+				return
+			}
+			for ref := range node.Refs() {
+				if !yield(ref) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // newNodes returns the nodes that are new in one tree since another, or none if

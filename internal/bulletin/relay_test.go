@@ -222,3 +222,36 @@ func TestALiarIsBlamedAndItsRelayIsNot(t *testing.T) {
 		}
 	}
 }
+
+// manyFiles returns every nth of 5,000 files in 50 folders.
+func manyFiles(nth int, content string) files {
+	many := files{}
+	for i := 0; i < 5000; i += nth {
+		many[fmt.Sprintf("pool/%d/%d", i/100, i)] = fmt.Append(nil, content, i)
+	}
+	return many
+}
+
+func TestOnlyTheTopOfALongChangeIsAnnounced(t *testing.T) {
+	c := newChange(t, files{"file": {1}}, manyFiles(1, "new"))
+	a, size := c.ask(t, true)
+	follower := c.follower()
+	check(follower.Relay(t.Context(), a, 1))
+	if kept := len(follower.objects) - len(c.before); size > topBytes || kept != len(a.Nodes) || kept < 50 {
+		t.Errorf("%d bytes had %d nodes, of which %d were of use", size, len(a.Nodes), kept)
+	}
+	if pushed := len(c.NewBlobs(1, 2)); pushed != 5000 {
+		t.Errorf("%d files can be pushed", pushed)
+	}
+}
+
+func TestAScatteredChangeIsAnnouncedWholeAsAPatch(t *testing.T) {
+	c := newChange(t, manyFiles(1, "old"), manyFiles(20, "new"))
+	a, size := c.ask(t, true)
+	follower := c.follower()
+	check(follower.Relay(t.Context(), a, 1))
+	_, whole := c.ask(t, false)
+	if nodes, _ := c.lacks(follower); nodes > 0 || whole <= longBytes {
+		t.Errorf("%d nodes are lacking after a patch of %d bytes, for %d", nodes, size, whole)
+	}
+}
