@@ -32,3 +32,18 @@ func TestStagesMakeWayForAVersionOnALinkWithNoLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestIdlePushStreamsAreNotSlowedForOthersQueue(t *testing.T) {
+	for class, paced := range map[Class]bool{Relaying: true, Reading: false, Staging: false} {
+		l := New(Options{Received: func() uint64 { return 0 }})
+		l.Stop()
+		l.flows.busy[Relaying].Store(300)
+		l.reviewer.relayGovernor = governor{dedicated: true, standing: standingTicks, link: 40e6}
+		l.reviewer.at = time.Now().Add(-time.Hour)
+		l.sent[class].Add(3600 * 40e6)
+		l.review()
+		if got := l.relayPace.step.Load() > 0; got != paced {
+			t.Errorf("with a link full of class %d, relaying is paced: %t", class, got)
+		}
+	}
+}

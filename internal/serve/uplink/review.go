@@ -86,7 +86,7 @@ func (l *Link) review() {
 	l.proxiedPace.set(r.fallback.observe(readers, rates[Reading], r.relayed+r.replicated))
 	l.reviewCPU(readers, rates[Reading])
 	var relays int
-	if r.governor.dedicated {
+	if r.governor.dedicated && r.relayingWeighs(rates[Staging]) {
 		relays = int(l.flows.busy[Relaying].Load())
 	}
 	stages := int(l.flows.busy[Staging].Load())
@@ -130,6 +130,13 @@ func (l *Link) reviewCPU(readers int, read units.Rate) {
 		backlog = r.backlog.measure()
 	}
 	l.cpuPace.set(r.cpuGovernor.observe(urgent, backlog, read))
+}
+
+// relayingWeighs reports whether mirrors' versions are a good part of what is sent. Their responses alone don't
+// show that, since hundreds of push streams wait idle, and would be slowed for a queue that others made.
+func (r *reviewer) relayingWeighs(staged units.Rate) bool {
+	const chatter = 64e3
+	return r.relayed > chatter && leastShare*r.relayed >= r.read+staged
 }
 
 // contested is the most that the link has carried, or 0 unless a version is being passed on.
