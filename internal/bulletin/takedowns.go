@@ -139,7 +139,7 @@ type takedownHooks struct{ shown, erased func() }
 func (b *Board) OnTakedown(shown, erased func()) { b.onTakedown.Store(&takedownHooks{shown, erased}) }
 
 // Erase takes the bytes that the orders name off the disk, and then raises
-// [State.Erased]. sweepPatches shreds the patches that they cover.
+// [State.Erased]. sweepPatches purges the patches that they cover.
 func (b *Board) Erase(ctx context.Context, sweepPatches func() error) error {
 	serial := b.State().Takedowns.Serial
 	if serial == 0 {

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // readableSets is how many keys' views of a stage are remembered. Each takes 8 bytes for an object: 32 MB for 250 GB.
@@ -110,7 +110,7 @@ func (s *stageReader) readableBy(ctx context.Context, grant control.Grant, found
 	if known {
 		return readable, nil
 	}
-	withdrawn := store.WithdrawnBy(orders.Orders)
+	withdrawn := takedown.Of(orders.Orders).Covers
 	for c, err := range s.stageObjects().Changes(ctx, found) {
 		if err != nil {
 			return nil, err

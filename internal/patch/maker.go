@@ -162,7 +162,7 @@ func (m *Maker) work(ctx context.Context, j *job) {
 	<-ctx.Done()
 	// An order can't find a patch that it broke off, since the folder is written last.
 	if len(written) > 0 && m.board.State().Takedowns.Serial > erased {
-		if err := m.store.ShredLoose(written); err != nil {
+		if err := m.store.PurgeLoose(written); err != nil {
 			m.log.Warn("an unused patch can't be erased", "error", err)
 		}
 	}

@@ -81,7 +81,7 @@ func (w workshop) hasTree(t *testing.T) bool {
 	return err == nil
 }
 
-func TestAPatchThatAnOrderOvertookIsShredded(t *testing.T) {
+func TestAPatchThatAnOrderOvertookIsPurged(t *testing.T) {
 	for _, overtaken := range []bool{true, false} {
 		simulateJob(t, func(t *testing.T, w workshop) {
 			end := w.begin(t, func() {})

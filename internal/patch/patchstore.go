@@ -76,13 +76,13 @@ func (s patchStore) keep(p trust.SignedPatch) error {
 }
 
 // Sweep lets go of the patches whose versions have expired or are too far back for
-// any chain, and shreds those that may hold bytes which have been taken down.
+// any chain, and purges those that may hold bytes which have been taken down.
 func (s patchStore) Sweep() error {
 	patches := s.list()
 	for i, ref := range patches {
 		version := ref.Number()
 		if s.board.State().Takedowns.CoversPatch(version) {
-			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Shred(ref)); err != nil {
+			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Purge(ref)); err != nil {
 				return err
 			}
 			continue

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -58,7 +59,7 @@ func newSalvage(objects *store.Store, sources []fetch.Source, log *slog.Logger) 
 
 // begin hashes the store, which from then on denies having any damaged object.
 func (s *salvage) begin(ctx context.Context, orders []trust.Order) error {
-	s.withdrawn = store.WithdrawnBy(orders)
+	s.withdrawn = takedown.Of(orders).Covers
 	for _, order := range orders {
 		s.banned[order.File] = !order.Lifted && len(order.Objects) > 0 // the first leader replaces one with none
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -66,12 +67,7 @@ func (s *Server) orderAgainst(id object.ID) (trust.Order, bool) {
 	takedowns := s.Board.State().Takedowns
 	current := s.bans.Load()
 	if current == nil || current.serial != takedowns.Serial {
-		current = &bans{takedowns.Serial, map[object.ID]trust.Order{}}
-		for _, order := range takedowns.Orders {
-			for _, named := range append([]object.ID{order.File}, order.Objects...) {
-				current.orders[named] = order // a file's last order decides
-			}
-		}
+		current = &bans{takedowns.Serial, takedown.ByObject(takedowns.Orders)}
 		s.bans.Store(current)
 	}
 	order, named := current.orders[id]

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/overlap"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // A tree that arrives or is freed is compared with a counted one, its base (package overlap). An
@@ -63,14 +64,14 @@ func (rd *objectReader) loadBaseNode(ctx context.Context, id object.ID) (*manife
 }
 
 // forgetBases starts the comparisons afresh, since the trees now need other objects.
-func (rd *objectReader) forgetBases(withdrawn withdrawals) {
-	rd.overlap.Store(overlap.NewFinder(loaderFunc(rd.loadBaseNode), withdrawn.covers, rd.budget/4))
+func (rd *objectReader) forgetBases(withdrawn takedown.Set) {
+	rd.overlap.Store(overlap.NewFinder(loaderFunc(rd.loadBaseNode), withdrawn.Covers, rd.budget/4))
 }
 
 // isCountedBy reports whether a base vouches for an object beneath it: that it is sound, and has a
 // count above zero. The caller holds mu.
 func (t *entryTable) isCountedBy(base *object.ID, id object.ID) bool {
-	if base == nil || t.miscounted || len(t.overcounted) > 0 || len(t.uncensused) > 0 {
+	if base == nil || t.miscounted || len(t.overcounted) > 0 || len(t.unrecounted) > 0 {
 		return false
 	}
 	return t.counted.has(*base) && !t.damage.mayInclude(id) && !t.remnants.watched[id]

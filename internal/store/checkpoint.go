@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // replayLimit is how many bytes may be put between checkpoints, and so about how
@@ -31,18 +32,18 @@ type checkpointState struct {
 	Miscounted   bool `json:"Forgetting"`
 	Lost         lostNodes
 
-	Withdrawals withdrawals `json:",omitempty"`
-	Erasing     []object.ID `json:",omitempty"` // the files whose dead copies have yet to be searched for
-	Carriers    []object.ID `json:",omitempty"`
-	Overcounted []object.ID `json:",omitempty"`
-	Uncensused  []object.ID `json:",omitempty"`
-	ListMissed  bool        `json:",omitempty"`
-	CutShort    bool        `json:",omitempty"`
+	Withdrawals takedown.Set `json:",omitempty"`
+	Erasing     []object.ID  `json:",omitempty"` // the files whose dead copies have yet to be searched for
+	Carriers    []object.ID  `json:",omitempty"`
+	Overcounted []object.ID  `json:",omitempty"`
+	Unrecounted []object.ID  `json:"Uncensused,omitempty"`
+	ListMissed  bool         `json:",omitempty"`
+	CutShort    bool         `json:",omitempty"`
 	// Packs and Counted are saved as rows. Releases up to 0.5.0 have them here.
 	Packs   []packState `json:",omitempty"`
 	Counted []object.ID `json:",omitempty"`
-	// MarksScraps is false for release 0.4.0, any of whose dead frames may be scraps.
-	MarksScraps bool
+	// MarksOrphans is false for release 0.4.0, any of whose dead frames may be orphans.
+	MarksOrphans bool `json:"MarksScraps"`
 	// OldWithdrawals are only read. Release 0.4.0 may have miscounted those objects.
 	OldWithdrawals map[object.ID]struct{} `json:"Withdrawn,omitempty"`
 }
@@ -129,14 +130,14 @@ func (cp *checkpointer) freeze() snapshot {
 		Miscounted:   cp.entries.miscounted,
 		Lost:         cp.entries.spares.lost.clone(),
 
-		Withdrawals: cp.entries.withdrawals(),
-		Overcounted: slices.Collect(maps.Keys(cp.entries.overcounted)),
-		Uncensused:  slices.Collect(maps.Keys(cp.entries.uncensused)),
-		MarksScraps: true,
-		Carriers:    slices.Collect(maps.Keys(cp.entries.carriers)),
-		Erasing:     slices.Collect(maps.Keys(cp.entries.erasure.files)),
-		ListMissed:  cp.entries.erasure.listMissed,
-		CutShort:    cp.entries.erasure.cutShort,
+		Withdrawals:  cp.entries.withdrawals(),
+		Overcounted:  slices.Collect(maps.Keys(cp.entries.overcounted)),
+		Unrecounted:  slices.Collect(maps.Keys(cp.entries.unrecounted)),
+		MarksOrphans: true,
+		Carriers:     slices.Collect(maps.Keys(cp.entries.carriers)),
+		Erasing:      slices.Collect(maps.Keys(cp.entries.erasure.files)),
+		ListMissed:   cp.entries.erasure.listMissed,
+		CutShort:     cp.entries.erasure.cutShort,
 	}
 	for _, p := range cp.entries.packs.all() {
 		if cp.entries.isDead(p) && !cp.gate.rebuilding.Load() {

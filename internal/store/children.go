@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // child is a node's reference with the entry that it leads to.
@@ -25,7 +26,7 @@ func (c *child) needsSeal() bool { return c.ref.Node && !c.Sealed && c.base == n
 type nodeContent struct {
 	*manifest.Node
 	children  []child
-	withdrawn *withdrawals
+	withdrawn *takedown.Set
 }
 
 // contentOf is children, but doesn't look up those that a base vouches for.
@@ -46,10 +47,10 @@ func (rd *objectReader) children(node *manifest.Node) ([]child, error) {
 	return children, nil
 }
 
-func childrenOf(node *manifest.Node, withdrawn withdrawals) []child {
+func childrenOf(node *manifest.Node, withdrawn takedown.Set) []child {
 	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
 	for ref := range node.Refs() {
-		if !withdrawn.covers(ref) {
+		if !withdrawn.Covers(ref) {
 			refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})
 		}
 	}

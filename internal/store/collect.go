@@ -159,11 +159,11 @@ func (gc *collector) uncountReleased() error {
 
 // freeGarbage frees the objects in s.garbage, and then, depth first, the children that this
 // leaves unreferenced. Protected objects stay listed for a later collection.
-// scraps says that they were found by a search, and so may never have been in a version.
-func (gc *collector) freeGarbage(ctx context.Context, scraps bool) error {
+// orphans says that they were found by a search, and so may never have been in a version.
+func (gc *collector) freeGarbage(ctx context.Context, orphans bool) error {
 	var deferred []object.ID
 	var unsaved bool
-	banned := gc.entries.withdrawals().contents()
+	banned := gc.entries.withdrawals().Contents()
 	defer func() {
 		gc.entries.mu.Lock()
 		defer gc.entries.mu.Unlock()
@@ -172,7 +172,7 @@ func (gc *collector) freeGarbage(ctx context.Context, scraps bool) error {
 	}()
 	for ctx.Err() == nil {
 		gc.entries.mu.Lock()
-		// A census must see the nodes that count a newly withdrawn file.
+		// A partial recount must see the nodes that count a newly withdrawn file.
 		if len(gc.entries.garbage) == 0 || gc.entries.miscounted || len(gc.entries.overcounted) > 0 {
 			gc.entries.mu.Unlock()
 			return nil
@@ -188,7 +188,7 @@ func (gc *collector) freeGarbage(ctx context.Context, scraps bool) error {
 			continue
 		}
 
-		protected, err := gc.free(ctx, id, scraps)
+		protected, err := gc.free(ctx, id, orphans)
 		if err != nil {
 			return err
 		}
@@ -211,7 +211,7 @@ func (gc *collector) freeGarbage(ctx context.Context, scraps bool) error {
 // node, its children's counts fall in the same step.
 //
 // The node is read without the lock, so everything is checked again once the lock is held.
-func (gc *collector) free(ctx context.Context, id object.ID, scrap bool) (protected bool, err error) {
+func (gc *collector) free(ctx context.Context, id object.ID, orphan bool) (protected bool, err error) {
 	found, err := gc.index.Get(id)
 	if err != nil || !found.Exists() || found.Refs > 0 {
 		return false, err
@@ -247,10 +247,10 @@ func (gc *collector) free(ctx context.Context, id object.ID, scrap bool) (protec
 		return true, nil
 	}
 	switch p := gc.entries.packs.get(found.Pack); {
-	case scrap && gc.options.TakesUploads && gc.entries.withdrawals().inForce():
+	case orphan && gc.options.TakesUploads && gc.entries.withdrawals().InForce():
 		p.markToErase()
-	case scrap || p.Suspect:
-		p.markScrap()
+	case orphan || p.Suspect:
+		p.markOrphan()
 	}
 	return false, gc.counter.delete(found.Item, distinct(children))
 }
@@ -317,7 +317,7 @@ func (gc *collector) sweep(ctx context.Context, quietSince uint32) error {
 			defer gc.entries.mu.Unlock()
 			if !gc.entries.isSpared(found.Item) {
 				gc.entries.garbage = append(gc.entries.garbage, item.ID)
-				p.Scraps = true // even if a lease keeps it for now
+				p.Orphans = true // even if a lease keeps it for now
 			}
 			return nil
 		})

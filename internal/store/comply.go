@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // [Store.Erase] removes what it can tie to an order, and waits for no writer. Two things may be left:
@@ -38,7 +39,7 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 	if wh.currentRemnants()[id] {
 		return true
 	}
-	if !wh.entries.withdrawals().inForce() || wh.entries.Needed(id) {
+	if !wh.entries.withdrawals().InForce() || wh.entries.Needed(id) {
 		return false
 	}
 	wh.entries.mu.Lock()
@@ -60,7 +61,7 @@ func (wh *withholder) awaitsSuspects() bool {
 		return false
 	}
 	for file := range wh.entries.remnants.unlisted {
-		if shredded, begun := wh.entries.erasure.files[file]; wh.entries.overcounted[file] > 0 || (begun && !shredded) {
+		if purged, begun := wh.entries.erasure.files[file]; wh.entries.overcounted[file] > 0 || (begun && !purged) {
 			return true
 		}
 	}
@@ -75,14 +76,14 @@ func (wh *withholder) Complied() bool {
 	}
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()
-	if !wh.entries.remnants.orders.inForce() {
+	if !wh.entries.remnants.orders.InForce() {
 		return true
 	}
 	if wh.gate.rebuilding.Load() || len(wh.entries.overcounted) > 0 || wh.entries.erasure.cutShort {
 		return false
 	}
 	for file := range wh.entries.erasure.files {
-		if w, ordered := wh.entries.withdrawals()[file]; ordered && !w.Lifted {
+		if wh.entries.withdrawals().Forbids(file) {
 			return false
 		}
 	}
@@ -171,12 +172,12 @@ func (wh *withholder) Contained(file object.ID) bool {
 	if !ordered || w.Lifted {
 		return false
 	}
-	return slices.ContainsFunc(w.content(file), func(ref manifest.Ref) bool { return wh.entries.Needed(ref.ID) && !wh.currentRemnants()[ref.ID] })
+	return slices.ContainsFunc(w.Content(file), func(ref manifest.Ref) bool { return wh.entries.Needed(ref.ID) && !wh.currentRemnants()[ref.ID] })
 }
 
 // withhold hides the orders' files from readers, whether or not the disk takes the orders.
 // It ignores those with a lower serial than the last.
-func (wh *withholder) withhold(serial uint64, orders withdrawals) {
+func (wh *withholder) withhold(serial uint64, orders takedown.Set) {
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()
 	if serial < wh.entries.remnants.serial {

@@ -3,43 +3,36 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // Only the index says which packs an erasure has yet to rewrite. If it is lost meanwhile, a rebuild
-// brings the shredded objects back as loose ones, perhaps without the nodes that led to them.
-// Nothing tells them from the other loose objects, so all are shredded.
+// brings the purged objects back as loose ones, perhaps without the nodes that led to them.
+// Nothing tells them from the other loose objects, so all are purged.
 
 // erasedKey is the catalog's key for the digest of the last withdrawals that were wholly erased.
 const erasedKey = "erased-files"
 
-// errAwaitsRepair says that a loose object may be either a shredded one, or the last copy of one beneath a lost node.
+// errAwaitsRepair says that a loose object may be either a purged one, or the last copy of one beneath a lost node.
 var errAwaitsRepair = errors.New("the index was lost during the erasure, which can't end until the damaged versions are repaired or have expired")
 
-func (w withdrawals) digest() []byte {
-	encoded, _ := json.Marshal(w) // which can't fail, and sorts the keys
-	sum := object.Sum(encoded)
-	return sum[:]
-}
-
 // wasErased reports whether an erasure of just these withdrawals has ever ended.
-func (er *eraser) wasErased(w withdrawals) bool {
-	return len(w) == 0 || bytes.Equal(er.catalog.Get(erasedKey), w.digest())
+func (er *eraser) wasErased(w takedown.Set) bool {
+	return len(w) == 0 || bytes.Equal(er.catalog.Get(erasedKey), w.Digest())
 }
 
-func (er *eraser) noteErased(w withdrawals) {
+func (er *eraser) noteErased(w takedown.Set) {
 	if !er.wasErased(w) {
-		_ = er.space.writeCatalog(er.catalog.Set, erasedKey, w.digest()) // without it, a rebuild only shreds more than it must
+		_ = er.space.writeCatalog(er.catalog.Set, erasedKey, w.Digest()) // without it, a rebuild only purges more than it must
 	}
 }
 
-// shredRevived shreds the loose objects, if an erasure was cut short. Like [eraser.shred] it heeds no lease.
+// purgeRevived purges the loose objects, if an erasure was cut short. Like [eraser.purge] it heeds no lease.
 // The collector must be kept out.
-func (er *eraser) shredRevived(ctx context.Context) error {
+func (er *eraser) purgeRevived(ctx context.Context) error {
 	er.entries.mu.Lock()
 	er.entries.erasure.cutShort = er.entries.erasure.cutShort && len(er.entries.withdrawals()) > 0
 	due := er.entries.erasure.cutShort

@@ -17,8 +17,8 @@ import (
 // dead space: up to 16 MB for 2M objects.
 type extent struct{ from, to uint32 }
 
-// searchDeadSpace marks each pack that has a dead copy of a part of a newly shredded file.
-// The index knows nothing of those copies, and nothing tells what a scrap or a failed write holds.
+// searchDeadSpace marks each pack that has a dead copy of a part of a newly purged file.
+// The index knows nothing of those copies, and nothing tells what an orphan or a failed write holds.
 // The collector must be kept out.
 func (er *eraser) searchDeadSpace(ctx context.Context) error {
 	er.entries.mu.Lock()
@@ -38,7 +38,7 @@ func (er *eraser) searchDeadSpace(ctx context.Context) error {
 		case p.attempted > p.Size:
 			p.markToErase()
 		case p.Withdrawn || p.waste() == 0:
-		case er.entries.erasure.partsUnknown || p.Scraps:
+		case er.entries.erasure.partsUnknown || p.Orphans:
 			p.markToErase()
 		default:
 			sizes[p.Number] = p.Size
@@ -73,7 +73,7 @@ func (er *eraser) searchDeadSpace(ctx context.Context) error {
 
 // markGivenUpWrites is for those that came after the search, such as a refused upload's.
 func (er *eraser) markGivenUpWrites() {
-	if !er.entries.withdrawals().inForce() {
+	if !er.entries.withdrawals().InForce() {
 		return
 	}
 	er.entries.mu.Lock()

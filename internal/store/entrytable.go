@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // The entryTable is the index, and all that is derived from its entries. They change together, under
@@ -33,9 +34,9 @@ type entryTable struct {
 	unreadableNode *unreadableNode
 	miscounted     bool               // the counts and seals may be untrue; see recount.go
 	undercounted   bool               // and a count may be too low
-	overcounted    map[object.ID]int  // the changes to each withdrawal that no census has covered
-	census         *census            // nil unless one is under way
-	uncensused     map[object.ID]bool // the sealed nodes that a census couldn't read
+	overcounted    map[object.ID]int  // the changes to each withdrawal that no partial recount has covered
+	partialRecount *partialRecount    // nil unless one is under way
+	unrecounted    map[object.ID]bool // the sealed nodes that a partial recount couldn't read
 	// carriers are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.
 	carriers   map[object.ID]bool
@@ -45,7 +46,7 @@ type entryTable struct {
 	damage     damage
 	spares     spares
 	arrivals   map[object.ID]*arrival
-	withdrawn  atomic.Pointer[withdrawals] // may be read without mu
+	withdrawn  atomic.Pointer[takedown.Set] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
 }
@@ -75,7 +76,7 @@ func (t *entryTable) pointAt(old index.Item, stored index.Entry) {
 	stored.Private = old.Private || (t.keepsPrivate && !old.Exists())
 	stored.Seen = t.epoch.Load()
 	t.set(old, stored)
-	if t.uncensused[old.ID] {
+	if t.unrecounted[old.ID] {
 		t.gate.wakeMaintenance()
 	}
 	if a := t.arrivals[old.ID]; a != nil {

@@ -20,16 +20,16 @@ import (
 
 // A withdrawn file leaves the disk in three steps:
 //
-//  1. Shred: free its objects, but for those that another file needs, and mark their packs.
+//  1. Purge: free its objects, but for those that another file needs, and mark their packs.
 //  2. Search the packs' dead space for copies that were freed or replaced earlier, and mark those
 //     packs too (deadspace.go).
 //  3. Compaction rewrites the marked packs.
 
 // erasure is the work left before step 3. It is under [entryTable.mu].
 type erasure struct {
-	// files are those not yet searched for. Each is true once it has been shredded.
+	// files are those not yet searched for. Each is true once it has been purged.
 	files map[object.ID]bool
-	// parts are the objects of the shredded ones.
+	// parts are the objects of the purged ones.
 	parts map[object.ID]struct{}
 	// partsUnknown says that a chunk list could not be read, so any dead frame may be a part.
 	partsUnknown bool
@@ -48,7 +48,7 @@ func (e *erasure) begin(file object.ID) {
 }
 
 func (e *erasure) endSearch() {
-	maps.DeleteFunc(e.files, func(_ object.ID, shredded bool) bool { return shredded })
+	maps.DeleteFunc(e.files, func(_ object.ID, purged bool) bool { return purged })
 	e.parts = map[object.ID]struct{}{}
 	e.partsUnknown = false
 }
@@ -79,17 +79,17 @@ func (er *eraser) Erase(ctx context.Context) error {
 		return err
 	}
 	return er.compactor.asCollector(func() error {
-		if err := er.shredWithdrawn(ctx); err != nil {
+		if err := er.purgeWithdrawn(ctx); err != nil {
 			return err
 		}
-		if err := er.shredLoosePatches(ctx); err != nil {
+		if err := er.purgeLoosePatches(ctx); err != nil {
 			return err
 		}
 		if err := er.searchDeadSpace(ctx); err != nil {
 			return err
 		}
 		er.markGivenUpWrites()
-		if err := errors.Join(er.shredRevived(ctx), er.rewriteMarked(ctx)); err != nil {
+		if err := errors.Join(er.purgeRevived(ctx), er.rewriteMarked(ctx)); err != nil {
 			return err
 		}
 		er.noteErased(withdrawn)
@@ -121,9 +121,9 @@ func (p *packFile) markToErase() {
 	p.Withdrawn = true
 }
 
-// markScrap notes that a scrap is freed. The caller holds mu.
-func (p *packFile) markScrap() {
-	p.Scraps = true
+// markOrphan notes that an orphan is freed. The caller holds mu.
+func (p *packFile) markOrphan() {
+	p.Orphans = true
 	if p.Suspect {
 		p.markToErase()
 	}
@@ -183,12 +183,12 @@ func (er *eraser) isRotten(item index.Item) bool {
 	return err != nil
 }
 
-// Shred is RemoveRef for a tree that may hold withdrawn bytes. What only it used is
+// Purge is RemoveRef for a tree that may hold withdrawn bytes. What only it used is
 // freed at once, and leaves the packs at the next [Store.Erase].
-func (er *eraser) Shred(ref refs.Ref) error { return er.removeAndFree(ref, forTakedown) }
+func (er *eraser) Purge(ref refs.Ref) error { return er.removeAndFree(ref, forTakedown) }
 
-// ShredLoose is [Store.Shred] for objects that were put and may be in no tree. It spares those that a held tree needs.
-func (er *eraser) ShredLoose(ids []object.ID) error {
+// PurgeLoose is [Store.Purge] for objects that were put and may be in no tree. It spares those that a held tree needs.
+func (er *eraser) PurgeLoose(ids []object.ID) error {
 	loose := make([]manifest.Ref, len(ids))
 	for i, id := range ids {
 		loose[i].ID = id
@@ -196,13 +196,13 @@ func (er *eraser) ShredLoose(ids []object.ID) error {
 	if err := er.settleCounts(context.Background()); err != nil {
 		return err
 	}
-	return er.compactor.asCollector(func() error { return er.shred(context.Background(), loose, forTakedown) })
+	return er.compactor.asCollector(func() error { return er.purge(context.Background(), loose, forTakedown) })
 }
 
-// shredLoosePatches shreds the patches that nothing holds, once for each new order. One that a
+// purgeLoosePatches purges the patches that nothing holds, once for each new order. One that a
 // publisher uploaded, or that was made for a tree which never became a version, may have any file's
 // bytes, and a lease may keep it for an hour. Whoever still needs one does without it.
-func (er *eraser) shredLoosePatches(ctx context.Context) error {
+func (er *eraser) purgeLoosePatches(ctx context.Context) error {
 	er.entries.mu.Lock()
 	due := len(er.entries.erasure.parts) > 0
 	er.entries.mu.Unlock()
@@ -222,15 +222,15 @@ func (er *eraser) shredLoosePatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return er.shred(ctx, patches, forTakedown)
+	return er.purge(ctx, patches, forTakedown)
 }
 
-func (er *eraser) removeAndFree(ref refs.Ref, why shredReason) error {
+func (er *eraser) removeAndFree(ref refs.Ref, why purgeReason) error {
 	if err := er.settleCounts(context.Background()); err != nil {
 		return err
 	}
 	return er.compactor.asCollector(func() error {
-		// Only the ref tells what its objects are, so it stays for as long as shred would have to wait.
+		// Only the ref tells what its objects are, so it stays for as long as purge would have to wait.
 		if err := er.spareUncounted(context.Background(), map[object.ID]bool{{}: true}); err != nil {
 			return err
 		}
@@ -248,60 +248,39 @@ func (er *eraser) removeAndFree(ref refs.Ref, why shredReason) error {
 		if err != nil {
 			return err
 		}
-		return er.shred(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, why)
+		return er.purge(context.Background(), []manifest.Ref{{ID: ref.Tree, Node: true}}, why)
 	})
 }
 
 // settleCounts recounts if that is due, or if the collector is about to find that it is.
 func (er *eraser) settleCounts(ctx context.Context) error {
-	return errors.Join(er.compactor.asCollector(func() error { return er.checkUncensused(ctx) }), er.counter.recount(ctx))
+	return errors.Join(er.compactor.asCollector(func() error { return er.checkUnrecounted(ctx) }), er.counter.recount(ctx))
 }
 
-// contents returns what the withdrawn entries point to, and whether an order against it is in force.
-// The collector leaves those to be shredded.
-func (w withdrawals) contents() map[object.ID]bool {
-	ids := map[object.ID]bool{}
-	for file, one := range w {
-		for _, ref := range one.content(file) {
-			ids[ref.ID] = ids[ref.ID] || !one.Lifted
-		}
-	}
-	return ids
-}
-
-// content returns what a file's entries may point to.
-func (w withdrawal) content(file object.ID) []manifest.Ref {
-	refs := []manifest.Ref{{ID: file}}
-	for _, list := range w.Lists {
-		refs = append(refs, manifest.Ref{ID: list, Node: true})
-	}
-	return refs
-}
-
-// shredWithdrawn shreds the withdrawn files. One whose order is lifted is shredded only once,
+// purgeWithdrawn purges the withdrawn files. One whose order is lifted is purged only once,
 // since a publish may be bringing it back, and only when the counts can tell whether one has.
 // The collector must be kept out.
-func (er *eraser) shredWithdrawn(ctx context.Context) error {
+func (er *eraser) purgeWithdrawn(ctx context.Context) error {
 	er.entries.mu.Lock()
 	begun := maps.Clone(er.entries.erasure.files)
 	er.entries.mu.Unlock()
 	counted := len(er.entries.uncounted()) == 0
 	var roots, fresh []manifest.Ref
 	for file, w := range er.entries.withdrawals() {
-		shredded, pending := begun[file]
+		purged, pending := begun[file]
 		switch {
 		case w.Lifted && !counted:
 			delete(begun, file)
-		case pending && !shredded:
-			fresh = append(fresh, w.content(file)...)
+		case pending && !purged:
+			fresh = append(fresh, w.Content(file)...)
 		case !w.Lifted:
-			roots = append(roots, w.content(file)...)
+			roots = append(roots, w.Content(file)...)
 		}
 	}
 	if err := er.noteParts(ctx, fresh); err != nil {
 		return err
 	}
-	if err := er.shred(ctx, append(roots, fresh...), forTakedown); err != nil {
+	if err := er.purge(ctx, append(roots, fresh...), forTakedown); err != nil {
 		return err
 	}
 	er.entries.mu.Lock()
@@ -326,24 +305,24 @@ func (er *eraser) noteParts(ctx context.Context, content []manifest.Ref) error {
 	return err
 }
 
-// A shredReason says why objects are freed ahead of the collector.
-type shredReason int
+// A purgeReason says why objects are freed ahead of the collector.
+type purgeReason int
 
 const (
 	// forTakedown has their packs rewritten, and doesn't wait to learn what a lost node needs.
-	forTakedown shredReason = iota
+	forTakedown purgeReason = iota
 	// forSpace leaves their bytes to the next takedown, and spares what the collector would.
 	forSpace
 )
 
-// shred frees those of the roots that no held tree needs, and whatever that lets go, and marks
+// purge frees those of the roots that no held tree needs, and whatever that lets go, and marks
 // their packs. It heeds no lease: a writer that relied on one of them finds it
 // missing when it seals. The collector must be kept out.
-func (er *eraser) shred(ctx context.Context, roots []manifest.Ref, why shredReason) error {
+func (er *eraser) purge(ctx context.Context, roots []manifest.Ref, why purgeReason) error {
 	er.checkpoints.checkpointing.Lock() // so that no restart finds it half done
 	defer er.checkpoints.checkpointing.Unlock()
 	doomed := map[object.ID]bool{}
-	banned := er.entries.withdrawals().contents()
+	banned := er.entries.withdrawals().Contents()
 	_, err := er.reader.walk(ctx, roots, func(c child) bool {
 		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && slices.Contains(roots, c.ref)
 		if c.Exists() && !shared {
@@ -361,14 +340,14 @@ func (er *eraser) shred(ctx context.Context, roots []manifest.Ref, why shredReas
 	}
 	mark := (*packFile).markToErase
 	if why == forSpace {
-		mark = (*packFile).markScrap
+		mark = (*packFile).markOrphan
 	}
 	for _, root := range roots {
-		if err := er.shredDoomed(ctx, root, doomed, mark); err != nil {
+		if err := er.purgeDoomed(ctx, root, doomed, mark); err != nil {
 			return err
 		}
 	}
-	// One that is put again is a scrap, and must be found as such.
+	// One that is put again is an orphan, and must be found as such.
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
 	er.entries.garbage = slices.DeleteFunc(er.entries.garbage, func(id object.ID) bool {
@@ -383,14 +362,14 @@ func (er *eraser) shred(ctx context.Context, roots []manifest.Ref, why shredReas
 // A node that the disk may yet give back is waited for, since nobody else may have what it needs.
 func (er *eraser) spareUncounted(ctx context.Context, doomed map[object.ID]bool) error {
 	er.entries.mu.Lock()
-	uncensused := maps.Clone(er.entries.uncensused)
-	maps.DeleteFunc(uncensused, func(id object.ID, _ bool) bool { return doomed[id] })
-	nodes := slices.AppendSeq(slices.Clone(er.entries.uncountedLocked()), maps.Keys(uncensused))
+	unrecounted := maps.Clone(er.entries.unrecounted)
+	maps.DeleteFunc(unrecounted, func(id object.ID, _ bool) bool { return doomed[id] })
+	nodes := slices.AppendSeq(slices.Clone(er.entries.uncountedLocked()), maps.Keys(unrecounted))
 	unread := slices.ContainsFunc(er.entries.packs.all(), er.entries.keptForRereading)
 	er.entries.mu.Unlock()
 	unseen, err := er.reader.walk(ctx, asNodes(nodes), func(c child) bool {
 		delete(doomed, c.ID)
-		return (!c.Sealed || uncensused[c.ID]) && len(doomed) > 0
+		return (!c.Sealed || unrecounted[c.ID]) && len(doomed) > 0
 	})
 	for _, cause := range unseen {
 		if len(doomed) > 0 && (unread || errors.Is(cause, errUnreadable)) {
@@ -400,7 +379,7 @@ func (er *eraser) spareUncounted(ctx context.Context, doomed map[object.ID]bool)
 	return err
 }
 
-func (er *eraser) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool, mark func(*packFile)) error {
+func (er *eraser) purgeDoomed(ctx context.Context, ref manifest.Ref, doomed map[object.ID]bool, mark func(*packFile)) error {
 	if !doomed[ref.ID] {
 		return nil
 	}
@@ -422,7 +401,7 @@ func (er *eraser) shredDoomed(ctx context.Context, ref manifest.Ref, doomed map[
 		return err
 	}
 	for _, c := range children {
-		if err := er.shredDoomed(ctx, c.ref, doomed, mark); err != nil {
+		if err := er.purgeDoomed(ctx, c.ref, doomed, mark); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // An Extent is where a record's data lies in a pack, for a server that reads it again as a client takes it.
@@ -31,8 +32,8 @@ type Cursor interface {
 // the disk for megabytes at a time, so that the head doesn't go to and fro between responses.
 type packCursor struct {
 	reader    *objectReader
-	withdrawn *withdrawals // when it began; after a takedown only the index says what may be read
-	left      uint64       // plain bytes of the file
+	withdrawn *takedown.Set // when it began; after a takedown only the index says what may be read
+	left      uint64        // plain bytes of the file
 	last      index.Item
 	pieceFrom uint32 // where the frames that lead up to last begin
 	askedTo   int64  // how far last's pack has been asked of the disk

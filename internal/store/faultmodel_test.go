@@ -44,7 +44,7 @@ type faultModel struct {
 
 	destroyed map[object.ID]bool
 	// hidden has what is beneath a destroyed node. An erasure can't see that this is needed, and may take it
-	// if it is among the doomed: the objects of files that were taken down, and of shredded refs.
+	// if it is among the doomed: the objects of files that were taken down, and of purged refs.
 	hidden map[object.ID]bool
 	doomed map[object.ID]bool
 }
@@ -283,8 +283,8 @@ func (m *faultModel) Abandon(t *rapid.T) {
 	}
 	ref := rapid.SampledFrom(m.store.Refs(otherKinds...)).Draw(t, "ref")
 	drop := (*Store).RemoveRef
-	if rapid.Bool().Draw(t, "shred") {
-		drop = (*Store).Shred
+	if rapid.Bool().Draw(t, "purge") {
+		drop = (*Store).Purge
 		maps.Copy(m.doomed, setOf(m.needs(t, ref.Tree)))
 	}
 	m.attempt(t, func() error { return drop(m.store, ref) })

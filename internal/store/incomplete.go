@@ -82,7 +82,7 @@ func (t *entryTable) isUnneeded(item index.Item) bool {
 	if t.isFullyCounted() {
 		return true
 	}
-	return t.spares.current && !t.miscounted && len(t.uncensused) == 0 && !t.isSpared(item)
+	return t.spares.current && !t.miscounted && len(t.unrecounted) == 0 && !t.isSpared(item)
 }
 
 var errTooDamaged = errors.New("too many objects are lost to tell what is still needed")

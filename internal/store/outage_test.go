@@ -18,7 +18,7 @@ import (
 // While a chunk list can't be read, nothing shows that its file has a part that an order names.
 func TestAnErasureWaitsForANodeThatTheDiskMayGiveBack(t *testing.T) {
 	t.Parallel()
-	for name, loseIndex := range map[string]bool{"in a census": false, "in a rebuild": true} {
+	for name, loseIndex := range map[string]bool{"in a partial recount": false, "in a rebuild": true} {
 		t.Run(name, func(t *testing.T) {
 			options, large, other := roomy(vfs.NewMem()), noise(7, 300_000), noise(1, 3000)
 			kept := build(t, files{"large": large})
@@ -133,7 +133,7 @@ func TestAFailedSyncOfACompactionLosesNothing(t *testing.T) {
 }
 
 // The version lacks a file for a bad sector, so the store looks through that pack for whatever isn't in the index.
-func TestARereadBringsNoShreddedChunkBack(t *testing.T) {
+func TestARereadBringsNoPurgedChunkBack(t *testing.T) {
 	t.Parallel()
 	options, large := onePack(), noise(7, 300_000)
 	tr := build(t, files{"a": noise(1, 20_000), "large": large})

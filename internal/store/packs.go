@@ -27,10 +27,10 @@ type packState struct {
 	Flawed  bool  // it has damage, a torn end or withdrawn bytes, so compaction should retire it
 	// Withdrawn says that it may have withdrawn bytes, so Erase must see it gone.
 	Withdrawn bool
-	// Scraps says that it has dead frames which were no part of any version, such as a patch's.
+	// Orphans says that it has dead frames which were no part of any version, such as a patch's.
 	// Those may hold a file's bytes under any ID.
-	Scraps bool
-	// Suspect says that it had unreferenced objects when an order came, which may turn out to be scraps.
+	Orphans bool `json:"Scraps"`
+	// Suspect says that it had unreferenced objects when an order came, which may turn out to be orphans.
 	Suspect bool
 	// Unread says that bad sectors have kept frames of it out of the index.
 	Unread bool

@@ -215,7 +215,7 @@ func (d *discloser) markChildrenPublic(id object.ID, helpers *semaphore.Weighted
 	var beside errgroup.Group
 	for ref := range node.Refs() {
 		switch {
-		case d.entries.withdrawals().covers(ref):
+		case d.entries.withdrawals().Covers(ref):
 		case ref.Node && helpers.TryAcquire(1):
 			beside.Go(func() error {
 				defer helpers.Release(1)

@@ -82,7 +82,7 @@ func (t *entryTable) uncountedLocked() []object.ID {
 
 // isFullyCounted reports whether a count of zero proves that no held tree needs an object. The caller holds mu.
 func (t *entryTable) isFullyCounted() bool {
-	return !t.gate.rebuilding.Load() && !t.miscounted && len(t.uncensused) == 0 && len(t.uncountedLocked()) == 0
+	return !t.gate.rebuilding.Load() && !t.miscounted && len(t.unrecounted) == 0 && len(t.uncountedLocked()) == 0
 }
 
 // unreadableNode is a sealed node that is garbage but cannot be read. Nothing says which
@@ -162,7 +162,7 @@ func (rc *refCounter) recountIfNeeded(ctx context.Context) error {
 func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.log.Info("counting the store's references again; writes wait for that")
 	rc.entries.mu.Lock()
-	exact := !rc.entries.undercounted && len(rc.entries.overcounted) == 0 && len(rc.entries.uncensused) == 0
+	exact := !rc.entries.undercounted && len(rc.entries.overcounted) == 0 && len(rc.entries.unrecounted) == 0
 	damaged := rc.entries.damage.flagged > 0
 	rc.entries.undercounted = true
 	rc.entries.mu.Unlock()
@@ -173,7 +173,7 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.entries.mu.Lock()
 	rc.entries.counted.clear()
 	rc.entries.carriers = map[object.ID]bool{}
-	rc.entries.uncensused = map[object.ID]bool{}
+	rc.entries.unrecounted = map[object.ID]bool{}
 	rc.entries.unreadableNode = nil
 	rc.entries.recheckHeld()
 	rc.entries.mu.Unlock()

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // The recoverer makes the entryTable agree with the packs and the catalog, at a start or after damage.
@@ -97,16 +98,16 @@ func (rv *recoverer) recover(saved []byte) error {
 			return err
 		}
 	}
-	// The census comes first, since it shows whether release 0.4.0 has left any seal untrue.
+	// The partial recount comes first, since it shows whether release 0.4.0 has left any seal untrue.
 	ctx := context.Background()
-	if rv.eraser.censusIfNeeded(ctx) != nil {
+	if rv.eraser.partialRecountIfNeeded(ctx) != nil {
 		rv.entries.distrustCounts()
 	}
 	// A store that cannot write must still serve. Maintain tries again.
 	if err := errors.Join(rv.counter.recountIfNeeded(ctx), rv.counter.countHeld(ctx)); err != nil {
 		rv.log.Warn("store could not check its versions", "error", err)
 	}
-	_ = rv.eraser.shredWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
+	_ = rv.eraser.purgeWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
 	return rv.entries.relistDamage()
 }
 
@@ -117,7 +118,7 @@ func (rv *recoverer) setRecovering(recovering bool) {
 }
 
 // restore installs a checkpoint's state, and adds the packs begun and the withdrawals saved since.
-func (rv *recoverer) restore(state checkpointState, withdrawn withdrawals) error {
+func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) error {
 	names, err := rv.packDir.FS.List(rv.packDir.Path)
 	if err != nil {
 		return err
@@ -147,7 +148,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn withdrawals) error
 	for _, id := range slices.AppendSeq(state.Overcounted, maps.Keys(state.OldWithdrawals)) {
 		rv.entries.overcounted[id]++
 	}
-	rv.entries.uncensused = setOf(state.Uncensused)
+	rv.entries.unrecounted = setOf(state.Unrecounted)
 	rv.entries.unreadableNode = nil
 	rv.entries.carriers = setOf(state.Carriers)
 	indexLost := indexEmpty && len(names) > 0
@@ -196,7 +197,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn withdrawals) error
 func (rv *recoverer) savedTables(state checkpointState) (map[uint32]*packFile, countedTrees, error) {
 	packs, counted := map[uint32]*packFile{}, newCountedTrees()
 	for _, p := range state.Packs {
-		p.Scraps = p.Scraps || (!state.MarksScraps && p.waste() > 0)
+		p.Orphans = p.Orphans || (!state.MarksOrphans && p.waste() > 0)
 		p.Unsorted = true
 		packs[p.Number] = &packFile{packState: p}
 	}

@@ -13,10 +13,11 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/index"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // A remnant is a stored object of a file against which an order is in force, that no other file
-// counts. There are some until an erasure has shredded the file, and for as long as a publish that
+// counts. There are some until an erasure has purged the file, and for as long as a publish that
 // the order overtook keeps it. An order doesn't list a file's chunks, so they are found by
 // working out what would be freed if the file's entries counted nothing.
 
@@ -26,7 +27,7 @@ type remnants struct {
 	current atomic.Pointer[map[object.ID]bool] // nil when out of date; changes under [entryTable.mu]
 
 	// The rest is under [entryTable.mu].
-	orders  withdrawals        // the last that were given, even if they couldn't be saved
+	orders  takedown.Set       // the last that were given, even if they couldn't be saved
 	serial  uint64             // of those, or 0 if it is unknown
 	watched map[object.ID]bool // the entries that the last search read
 	changes int
@@ -79,9 +80,9 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	orders, began := wh.entries.remnants.orders, wh.entries.remnants.changes
 	wh.entries.remnants.watched = map[object.ID]bool{}
 	carriers := maps.Clone(wh.entries.carriers)
-	uncensused := map[object.ID]bool{}
+	unrecounted := map[object.ID]bool{}
 	for file, w := range orders {
-		uncensused[file] = wh.entries.overcounted[file] > 0 || !w.equal(wh.entries.withdrawals()[file])
+		unrecounted[file] = wh.entries.overcounted[file] > 0 || !w.Equal(wh.entries.withdrawals()[file])
 	}
 	wh.entries.mu.Unlock()
 
@@ -93,10 +94,10 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 		}
 		search.missedList = false
 		var counts int64
-		if uncensused[file] {
+		if unrecounted[file] {
 			counts = math.MaxUint32 // for all that is known, each is from one of the file's own entries
 		}
-		for _, ref := range w.content(file) {
+		for _, ref := range w.Content(file) {
 			search.take(ref, counts)
 		}
 		if search.missedList {
@@ -105,10 +106,7 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	}
 	wh.dropOwnCarriers(carriers)
 	for id := range carriers {
-		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool {
-			w, ordered := orders[ref.File]
-			return ordered && !w.Lifted
-		})
+		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool { return orders.Forbids(ref.File) })
 	}
 
 	wh.entries.mu.Lock()

@@ -69,7 +69,7 @@ func (rv *recoverer) reread() error {
 			continue
 		}
 		var wanted map[object.ID]bool // nil for all
-		if state.Withdrawn {          // the index also lacks what has been shredded
+		if state.Withdrawn {          // the index also lacks what has been purged
 			wanted = rv.lackedBlobs()
 		}
 		_, err := rv.reader.scan(p, func(item pack.Item) error {

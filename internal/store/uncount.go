@@ -13,14 +13,14 @@ import (
 )
 
 // When a file is withdrawn, the nodes that were sealed earlier still count its content. A count
-// that is too high is safe, so writers carry on. The collector then takes a census: it reads every
+// that is too high is safe, so writers carry on. The collector then does a partial recount: it reads every
 // sealed node, and sets the counts of just those objects to the number of nodes that need them.
 //
-// Nothing is freed during a census, so the sealed nodes only grow in number, and each new one
+// Nothing is freed during a partial recount, so the sealed nodes only grow in number, and each new one
 // reports itself.
 
-// A census finds the sealed nodes that count some objects. It is under [entryTable.mu].
-type census struct {
+// A partialRecount finds the sealed nodes that count some objects. It is under [entryTable.mu].
+type partialRecount struct {
 	files   map[object.ID]int                // the withdrawals that it is for, from [entryTable.overcounted]
 	parents map[object.ID]map[object.ID]bool // by object, the nodes that count it
 	asNode  map[object.ID]bool               // the objects that any of those needs sealed
@@ -28,7 +28,7 @@ type census struct {
 	grew bool
 }
 
-func (c *census) add(id object.ID) {
+func (c *partialRecount) add(id object.ID) {
 	if c.parents[id] == nil {
 		c.parents[id] = map[object.ID]bool{}
 		c.grew = true
@@ -38,19 +38,18 @@ func (c *census) add(id object.ID) {
 // observe takes note of a sealed node. The caller holds mu.
 func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 	withdrawn := t.withdrawals()
-	c := t.census
+	c := t.partialRecount
 	if c == nil && len(withdrawn) == 0 {
 		return
 	}
 	for ref := range node.Refs() {
-		if withdrawn.covers(ref) {
+		if withdrawn.Covers(ref) {
 			if c != nil && c.files[ref.File] > 0 {
 				c.add(ref.ID) // an order need not name every chunk list
 			}
 			continue
 		}
-		w, ordered := withdrawn[ref.File]
-		if carries := (ordered && !w.Lifted) || (ref.Node && t.carriers[ref.ID]); carries && !t.carriers[id] {
+		if carries := withdrawn.Forbids(ref.File) || (ref.Node && t.carriers[ref.ID]); carries && !t.carriers[id] {
 			t.carriers[id] = true
 			t.remnants.invalidate()
 			if c != nil {
@@ -64,49 +63,49 @@ func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 	}
 }
 
-// concernsCensus reports whether observe may have anything to note of a node.
-func (er *eraser) concernsCensus(node *manifest.Node) bool {
+// concernsPartialRecount reports whether observe may have anything to note of a node.
+func (er *eraser) concernsPartialRecount(node *manifest.Node) bool {
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
 	withdrawn := er.entries.withdrawals()
 	for ref := range node.Refs() {
-		if _, ordered := withdrawn[ref.File]; ordered || er.entries.carriers[ref.ID] || er.entries.census.parents[ref.ID] != nil {
+		if _, ordered := withdrawn[ref.File]; ordered || er.entries.carriers[ref.ID] || er.entries.partialRecount.parents[ref.ID] != nil {
 			return true
 		}
 	}
 	return false
 }
 
-// applyWithdrawals takes a census if any file has been withdrawn since the last, and then shreds
+// applyWithdrawals does a partial recount if any file has been withdrawn since the last, and then purges
 // what it lets go. The collector must be kept out.
 func (er *eraser) applyWithdrawals(ctx context.Context) error {
-	if err := errors.Join(er.checkUncensused(ctx), er.censusIfNeeded(ctx)); err != nil {
+	if err := errors.Join(er.checkUnrecounted(ctx), er.partialRecountIfNeeded(ctx)); err != nil {
 		return err
 	}
 	er.entries.mu.Lock()
 	begun := slices.Contains(slices.Collect(maps.Values(er.entries.erasure.files)), false)
 	er.entries.mu.Unlock()
 	if begun {
-		_ = er.shredWithdrawn(ctx) // before the collector can free the chunk lists; Erase tries again, and reports
+		_ = er.purgeWithdrawn(ctx) // before the collector can free the chunk lists; Erase tries again, and reports
 	}
 	return nil
 }
 
-func (er *eraser) censusIfNeeded(ctx context.Context) error {
+func (er *eraser) partialRecountIfNeeded(ctx context.Context) error {
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
-	c := &census{files: maps.Clone(er.entries.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]bool{}}
+	c := &partialRecount{files: maps.Clone(er.entries.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]bool{}}
 	for file := range c.files {
-		for _, ref := range er.entries.withdrawals()[file].content(file) {
+		for _, ref := range er.entries.withdrawals()[file].Content(file) {
 			c.add(ref.ID)
 		}
 	}
-	er.entries.census = c
-	defer func() { er.entries.census = nil }()
+	er.entries.partialRecount = c
+	defer func() { er.entries.partialRecount = nil }()
 	for c.grew {
 		c.grew = false
 		er.entries.mu.Unlock()
-		err := er.reader.eachSealed(ctx, er.concernsCensus, func(item index.Item) error { return er.observeStored(ctx, item) })
+		err := er.reader.eachSealed(ctx, er.concernsPartialRecount, func(item index.Item) error { return er.observeStored(ctx, item) })
 		er.entries.mu.Lock()
 		if err != nil {
 			return err
@@ -141,7 +140,7 @@ func (er *eraser) censusIfNeeded(ctx context.Context) error {
 	return nil
 }
 
-// observeStored reads a node for the census. One that is damaged may be beyond repair, so it is
+// observeStored reads a node for the partial recount. One that is damaged may be beyond repair, so it is
 // taken to count none of the objects, and checked if it ever comes back.
 func (er *eraser) observeStored(ctx context.Context, item index.Item) error {
 	if ctx.Err() != nil {
@@ -154,18 +153,18 @@ func (er *eraser) observeStored(ctx context.Context, item index.Item) error {
 	case err == nil:
 		er.entries.observe(item.ID, node)
 	case errors.Is(err, fail.ErrCorrupt) && !er.index.Damaged():
-		er.entries.uncensused[item.ID] = true
+		er.entries.unrecounted[item.ID] = true
 	default:
 		return err
 	}
 	return nil
 }
 
-// checkUncensused calls for a recount if a node that a census couldn't read has been repaired,
+// checkUnrecounted calls for a recount if a node that a partial recount couldn't read has been repaired,
 // and needs the content of a withdrawn file.
-func (er *eraser) checkUncensused(ctx context.Context) error {
+func (er *eraser) checkUnrecounted(ctx context.Context) error {
 	er.entries.mu.Lock()
-	nodes := maps.Clone(er.entries.uncensused)
+	nodes := maps.Clone(er.entries.unrecounted)
 	er.entries.mu.Unlock()
 	for id := range nodes {
 		found, err := er.index.Get(id)
@@ -179,14 +178,14 @@ func (er *eraser) checkUncensused(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		content := er.entries.withdrawals().contents()
+		content := er.entries.withdrawals().Contents()
 		er.entries.mu.Lock()
 		for _, c := range children {
 			if _, named := content[c.ID]; named {
 				er.entries.noteUndercount()
 			}
 		}
-		delete(er.entries.uncensused, id)
+		delete(er.entries.unrecounted, id)
 		er.entries.mu.Unlock()
 	}
 	return nil

@@ -16,9 +16,9 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// The census stops at its first read. Meanwhile a file that contains the withdrawn one is
+// The partial recount stops at its first read. Meanwhile a file that contains the withdrawn one is
 // published, and another order comes.
-func TestWritersDoNotWaitForACensus(t *testing.T) {
+func TestWritersDoNotWaitForAPartialRecount(t *testing.T) {
 	t.Parallel()
 	outer, inner := nested(t)
 	fs, other := plainFS(), noise(1, 3000)
