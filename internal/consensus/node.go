@@ -250,6 +250,11 @@ func (n *Node) HandOver(to uint64) (begun bool) {
 	return begun
 }
 
+// SetHeir says which node should stand first if this leader is lost.
+func (n *Node) SetHeir(leader, heir uint64) {
+	n.do(func(r *replica.Replica) { r.SetHeir(leader, heir) })
+}
+
 func (n *Node) begin(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (wait func() (any, error)) {
 	type outcome struct {
 		result any

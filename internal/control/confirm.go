@@ -153,6 +153,7 @@ func (c *Client) idOf(node string) string {
 // A leaderCheck keeps one publish from being decided by a leader that nobody has confirmed.
 type leaderCheck struct {
 	client *Client
+	issuer string             // of its ticket
 	early  chan *confirmation // nil unless an early poll's result has yet to be taken
 	leader *confirmation
 	// likely may be sent a request before it is confirmed. Its answer is believed only after.
@@ -162,14 +163,14 @@ type leaderCheck struct {
 // checkLeaderEarly polls in the background, so that the answer comes during the upload.
 func (c *Client) checkLeaderEarly(ctx context.Context, issuer string, ticket Ticket) *leaderCheck {
 	if len(*c.origins.Load()) == 1 {
-		return &leaderCheck{client: c}
+		return &leaderCheck{client: c, issuer: issuer}
 	}
 	early := make(chan *confirmation, 1)
 	go func() {
 		leader, _ := c.poll(ctx, true, issuer) // require polls again, and reports that
 		early <- leader
 	}()
-	return &leaderCheck{client: c, early: early, likely: c.predict(issuer, ticket)}
+	return &leaderCheck{client: c, issuer: issuer, early: early, likely: c.predict(issuer, ticket)}
 }
 
 // require returns a [RetryError] if the confirmed leader is another node than the attempt's.

@@ -32,11 +32,11 @@ func (d *distances) to(node string) time.Duration {
 	return d.byNode[node]
 }
 
-// muchNearerThan returns the nearest node, if that is under half as far as a leader and [Far] nearer. Otherwise it returns "".
+// muchNearerThan returns the nearest node, if that is nearer than a leader by a quarter, and by [Far]. Otherwise it returns "".
 func (d *distances) muchNearerThan(leader string) (nearest string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	least := min(d.byNode[leader]/2, d.byNode[leader]-Far)
+	least := min(d.byNode[leader]*3/4, d.byNode[leader]-Far)
 	for node, distance := range d.byNode {
 		if distance < least {
 			nearest, least = node, distance

@@ -6,6 +6,7 @@
 package control
 
 import (
+	"context"
 	"net/url"
 	"strings"
 	"time"
@@ -126,8 +127,8 @@ type Request struct {
 	Seen []byte `json:"seen,omitempty"`
 	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
 	KeyList []byte `json:"key_list,omitempty"`
-	// OnRetry, if set, is called each time that a client sends the request again.
-	OnRetry func() `json:"-"`
+	// OnNewLeader, if set, is given a moment before the request goes to another node than it began at, or last went to.
+	OnNewLeader func(context.Context) `json:"-"`
 	// Nearest names the node that the publisher is much nearer to than this one, if any. [Client.Publish] sets it.
 	Nearest string `json:"nearest,omitempty"`
 	// Sent is what the publisher's clock showed. [Client.Publish] sets it.

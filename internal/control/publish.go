@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -133,16 +134,23 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	}
 	check := c.leaderCheck(request.ID)
 	var last *attempt
+	leader := check.issuer
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		last = try
+		var preparing sync.WaitGroup
+		defer preparing.Wait()
+		if try.node != leader && request.OnNewLeader != nil {
+			leader = try.node
+			moment, cancel := context.WithTimeout(try.ctx, try.replyTimeout)
+			defer cancel()
+			preparing.Go(func() { request.OnNewLeader(moment) })
+		}
 		if request.DryRun || !request.Sent.IsZero() || !c.isAt(check.likely, try.node) {
 			if err := check.require(try); err != nil {
 				return err
 			}
 		}
-		if !request.Sent.IsZero() && request.OnRetry != nil {
-			request.OnRetry()
-		}
+		preparing.Wait()
 		request.Sent = time.Now().UTC()
 		request.Nearest = c.idOf(c.distances.muchNearerThan(try.node))
 		line, err := json.Marshal(request)

@@ -52,22 +52,46 @@ func (r *replica) noteFetch(err error, jobs ...string) {
 // follower before it stores them, so no node acknowledges a version that it lacks.
 func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entries []consensus.Entry) error {
 	r.peers.Prefer(from)
-	var publishes state.Command
+	var commands []loggedCommand
 	for _, e := range entries {
 		command, err := state.DecodeCommand(e.Data)
 		if err != nil {
 			return err
 		}
-		publishes.Group = append(publishes.Group, command.Verdicts()...)
-		if command.Staging != nil {
-			if err := r.fetchStaging(ctx, from, *command.Staging, e.Index); err != nil {
-				return err
-			}
-		}
-		if command.Archive == nil {
+		commands = append(commands, loggedCommand{command, e.Index})
+	}
+	var fetching errgroup.Group
+	fetching.Go(func() error { return r.fetchArchives(ctx, commands) })
+	fetching.Go(func() error { return r.fetchChanges(ctx, from, commands) })
+	return fetching.Wait()
+}
+
+type loggedCommand struct {
+	state.Command
+	index uint64
+}
+
+func (r *replica) fetchArchives(ctx context.Context, entries []loggedCommand) error {
+	for _, e := range entries {
+		if e.Archive == nil {
 			continue
 		}
-		if err := r.fetchRecord(ctx, command.Archive.Tree, e.Index); err != nil {
+		if err := r.fetchRecord(ctx, e.Archive.Tree, e.index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchChanges takes the stages before the publishes, which may land them.
+func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entries []loggedCommand) error {
+	var publishes state.Command
+	for _, e := range entries {
+		publishes.Group = append(publishes.Group, e.Verdicts()...)
+		if e.Staging == nil {
+			continue
+		}
+		if err := r.fetchStaging(ctx, from, *e.Staging, e.index); err != nil {
 			return err
 		}
 	}
@@ -84,7 +108,7 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 	if len(entries) == 1 { // any more have waited already
 		r.inbox.Await(ctx, time.Second, trees[len(trees)-1])
 	}
-	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].Index)
+	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].index)
 	r.noteFetch(err, uploads...)
 	if err != nil {
 		return err
@@ -139,7 +163,14 @@ func (r *replica) gather(ctx context.Context, trees []object.ID) error {
 }
 
 func (r *replica) gatherLatest(ctx context.Context, trees []object.ID) {
-	transfer.Gather(ctx, r.store, r.peers.Pool, trees[max(0, len(trees)-4*gathered):])
+	unlock, err := r.gathering.Lock(ctx, struct{}{})
+	if err != nil {
+		return
+	}
+	defer unlock()
+	pool := r.peers.NewCatchUpPool()
+	defer r.peers.CountFetched(pool)
+	transfer.Gather(ctx, r.store, pool, trees[max(0, len(trees)-4*gathered):])
 }
 
 // replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at
@@ -169,13 +200,15 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
 		return err
 	}
-	if err := r.fetchRecord(ctx, restored.Record.Tree, index); err != nil {
-		return err
-	}
-	if err := r.fetchStages(ctx, restored.Stages().Trees(), index); err != nil {
-		return err
-	}
-	return r.fetchVersions(ctx, restored.Roots(), index)
+	var fetching errgroup.Group
+	fetching.Go(func() error { return r.fetchRecord(ctx, restored.Record.Tree, index) })
+	fetching.Go(func() error {
+		if err := r.fetchStages(ctx, restored.Stages().Trees(), index); err != nil {
+			return err
+		}
+		return r.fetchVersions(ctx, restored.Roots(), index)
+	})
+	return fetching.Wait()
 }
 
 // fetchVersions makes the trees of the versions that the store lacks whole, and

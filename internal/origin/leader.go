@@ -94,11 +94,17 @@ func (l *leadership) run(ctx context.Context) {
 
 // lead does the leader's duties until ctx ends.
 func (l *leadership) lead(ctx context.Context) {
-	if !l.initialize(ctx) {
+	var duties, opening sync.WaitGroup
+	defer duties.Wait()
+	// Each of these three takes some round trips, and the first publish needs them all.
+	duties.Go(func() { l.push(ctx) })
+	clock := l.gateway.clock
+	opening.Go(func() { clock.readOthers(ctx) })
+	initialized := l.initialize(ctx)
+	opening.Wait()
+	if !initialized {
 		return
 	}
-	clock := l.gateway.clock
-	clock.readOthers(ctx)
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,
@@ -110,9 +116,6 @@ func (l *leadership) lead(ctx context.Context) {
 	l.gateway.leader.Store(leader) // callers are admitted from here on
 	defer l.gateway.leader.CompareAndSwap(leader, nil)
 
-	var duties sync.WaitGroup
-	defer duties.Wait()
-	duties.Go(func() { l.push(ctx) })
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
 	duties.Go(func() { l.keepClusterCurrent(ctx) })

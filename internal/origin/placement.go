@@ -107,3 +107,13 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 		delay.For(ctx, movePatience)
 	}
 }
+
+// heir returns the nearest follower that keeps up, or 0. The publishers are most likely near this node, and so near that.
+func (l *leadership) heir() uint64 {
+	for _, m := range l.replicator.Followers() {
+		if m.Answering && !m.CatchingUp {
+			return m.ID
+		}
+	}
+	return 0
+}

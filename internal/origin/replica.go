@@ -12,11 +12,13 @@ import (
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
@@ -49,6 +51,8 @@ type replica struct {
 	pins       *pins // of publishes
 	recordPins *pins
 	stagePins  *pins
+
+	gathering keylock.Set[struct{}] // a start's check of the store wants much the same objects as the log does
 
 	mu    sync.RWMutex
 	state *state.State
@@ -296,20 +300,35 @@ func (r *replica) enforceTakedowns(ctx context.Context) {
 	r.board.Enforce(ctx, r.patches.Sweep, func(err error) { warn(ctx, err) })
 }
 
-// lingerFor is longer than a snapshot takes to be replaced, and the new one to be sent.
-const lingerFor = 5 * time.Second
+const (
+	// lingerFor is longer than a snapshot takes to be replaced, and the new one to be sent.
+	lingerFor = 5 * time.Second
+	// longestLinger bounds the wait for a peer that is still fetching for one.
+	longestLinger = time.Minute
+)
 
-// expire ends versions. Their objects linger while a peer catches up: snapshots
+// expire ends versions. Their objects linger while a peer catches up, or may be about to: snapshots
 // are up to a second old, so under steady expiry each could name one that is gone.
 func (r *replica) expire(versions ...uint64) error {
-	if r.peers.AnyCatchingUp() {
+	if r.peers.Any(func(m consensus.MemberStatus) bool { return m.CatchingUp || !m.Reachable }) {
 		for _, version := range versions {
 			if _, release, err := r.store.Acquire(version); err == nil {
-				time.AfterFunc(lingerFor, release)
+				r.linger(longestLinger, release)
 			}
 		}
 	}
 	return r.store.Expire(versions...)
+}
+
+// linger calls release after lingerFor, or up to a limit, once no peer is fetching for a snapshot.
+func (r *replica) linger(limit time.Duration, release func()) {
+	time.AfterFunc(lingerFor, func() {
+		if limit > lingerFor && r.peers.Any(func(m consensus.MemberStatus) bool { return m.FetchingSnapshot }) {
+			r.linger(limit-lingerFor, release)
+			return
+		}
+		release()
+	})
 }
 
 // commit adds versions to the store, with one sync for them all.

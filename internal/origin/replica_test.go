@@ -23,7 +23,7 @@ func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 		defer s.Close()
 		signer := testrepo.NewSigner()
 		root := trust.Root{Repository: "harborline", Retention: time.Hour, Publisher: "ci", Count: 1}
-		for _, content := range []string{"one", "two", "three"} {
+		for _, content := range []string{"one", "two", "three", "four"} {
 			file := testrepo.Must(manifest.BuildFile(strings.NewReader(content), s.Put))
 			changes := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: "f", New: file}, nil) }
 			root.Tree = testrepo.Must(manifest.Tree{}.Apply(t.Context(), changes, manifest.ApplyOptions{Put: s.Put})).Root.Tree
@@ -50,6 +50,16 @@ func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 		}
 		if kept := time.Since(expired); kept < lingerFor || held("two") {
 			t.Errorf("its objects were kept for %v", kept)
+		}
+
+		r.peers.Update(consensus.Status{Members: []members.MemberStatus{{CatchingUp: true, FetchingSnapshot: true}}})
+		expired = time.Now()
+		check(t, r.expire(3))
+		for held("three") && time.Since(expired) < 2*longestLinger {
+			time.Sleep(time.Second)
+		}
+		if kept := time.Since(expired); kept < longestLinger || held("three") {
+			t.Errorf("beside a snapshot's fetch, they were kept for %v", kept)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +51,8 @@ type succession struct {
 	disk   *disk.Health
 	leases *lease.Table
 
-	short atomic.Bool // the last review found no majority with room
+	short      atomic.Bool // the last review found no majority with room
+	lackedRoom sync.Map    // of bool, by *control.Client: what each member's last answer came to
 }
 
 // watchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
@@ -178,7 +180,25 @@ func (s *succession) majorityHasRoom(ctx context.Context) bool {
 	if s.hasRoom() {
 		needed--
 	}
-	return s.poll(ctx, reviewTimeout, needed, roomFor(0))
+	status := s.raft.Status()
+	if status.Leading {
+		status.Members = slices.DeleteFunc(status.Members, func(m consensus.MemberStatus) bool { return !m.Answering })
+	}
+	return s.pollAmong(ctx, status.Members, reviewTimeout, needed, s.stillHasRoom)
+}
+
+// stillHasRoom takes a member at its last word if it is late with the answer, but replies to heartbeats.
+// The link works then, and one end is merely busy. A change of leader would only make both busier.
+func (s *succession) stillHasRoom(ctx context.Context, member *control.Client) bool {
+	yes := roomFor(0)(ctx, member)
+	if ctx.Err() == nil {
+		s.lackedRoom.Store(member, !yes)
+		return yes
+	}
+	lacked, _ := s.lackedRoom.Load(member)
+	return lacked != true && slices.ContainsFunc(s.raft.Status().Members, func(m consensus.MemberStatus) bool {
+		return m.Answering && s.peers.Control(m.Member) == member
+	})
 }
 
 // checkRoomWithout refuses a voter's removal unless a majority of the others have room.

@@ -114,3 +114,17 @@ func TestTheLeadStaysWhereNobodyWouldDoBetter(t *testing.T) {
 		})
 	}
 }
+
+// Only the leader's own questions take that long, so a follower seems to do better.
+func TestLateAnswersDoNotDeposeALeaderWhoseHeartbeatsAreAnswered(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader := c.Leader()
+		leader.Delay(1200 * time.Millisecond)
+		for range 10 {
+			if time.Sleep(time.Second); c.Leader() != leader {
+				t.Fatal("the lead has moved")
+			}
+		}
+	})
+}

@@ -251,3 +251,20 @@ func sendFenced(t *testing.T, c *cluster, client *control.Client, content files)
 	_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
 	return err
 }
+
+func TestAPublishThatOutlivesItsLeaderHeedsTheNextOnesDoubt(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		leader := c.Leader()
+		leader.Stop()
+		defer testcluster.Network.ListenAt(leader.Address).Close()
+		time.Sleep(10 * time.Second)
+		sent := time.Now()
+		testrepo.Must(origin.Publish(t.Context(), request{ID: id}, nil))
+		if waited := time.Since(sent); waited < 2*time.Second {
+			t.Errorf("the absent member had only %v", waited)
+		}
+	})
+}

@@ -159,7 +159,7 @@ func (f *fenced) Publish(ctx context.Context, request control.Request, changes i
 	}
 	request.KeyList = f.newestProof()
 	first, firstErr := f.send(ctx, request, changes)
-	awaitInFull(inquiries)
+	awaitInFull(f.inquiries())
 	news := f.newestProof()
 	if bytes.Equal(news, request.KeyList) || request.DryRun {
 		return first, firstErr
@@ -176,16 +176,24 @@ func (f *fenced) Publish(ctx context.Context, request control.Request, changes i
 	return outcome, err
 }
 
+// send heeds a new leader's doubt too. One that gives no ticket is sent no content.
 func (f *fenced) send(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
-	// A new leader may lack the upload, and have the publish begin again. Its doubt's time can run meanwhile.
-	var early sync.WaitGroup
-	defer early.Wait()
-	asking, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request.OnRetry = sync.OnceFunc(func() {
-		early.Go(func() { _, _ = f.BeginWith(asking, control.Opening{Quick: true}) })
-	})
+	resend := request.OnNewLeader
+	request.OnNewLeader = func(ctx context.Context) {
+		if _, err := f.BeginWith(ctx, control.Opening{Quick: true}); err != nil {
+			return
+		}
+		if resend != nil {
+			resend(ctx)
+		}
+	}
 	return f.Origin.Publish(ctx, request, changes)
+}
+
+func (f *fenced) inquiries() []heeded {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.heeded)
 }
 
 // Settle asks about a recovery first, as a publish does: an earlier run may have ended between its request and the servers' answers.
@@ -208,9 +216,6 @@ func (f *fenced) askAround(ctx context.Context) error {
 	if _, err := f.BeginNamed(ctx, ""); errors.Is(err, fail.ErrUnavailable) { // an origin that has stopped publishing still settles
 		return err
 	}
-	f.mu.Lock()
-	inquiries := slices.Clone(f.heeded)
-	f.mu.Unlock()
-	awaitInFull(inquiries)
+	awaitInFull(f.inquiries())
 	return nil
 }

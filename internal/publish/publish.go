@@ -116,6 +116,7 @@ type Publisher struct {
 	// obeyed has the text of Exclude, and of the ignore files that have been read.
 	obeyed *pathlist.Transcript
 	// Of the attempt under way.
+	resender    resender
 	bases       *baseCache
 	opaque      *opaqueIndexes
 	unconfirmed bool // a source is comparing, and its ticket's version may be behind
@@ -224,6 +225,7 @@ func (p *Publisher) attempt(ctx context.Context, from source, box outbox) error 
 	p.bases = openBaseCache(p.StateDir)
 	defer p.bases.close()
 	p.opaque = newOpaqueIndexes()
+	p.resender = resender{}
 	ticket, outcome, err := p.prepare(ctx, from, box, d)
 	if err == nil && outcome == nil {
 		if p.Request.DryRun {
@@ -367,6 +369,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	p.reserveRoom()
 	request := d.request
 	request.ID = ticket.ID
+	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))
 	if request.Folding == nil {

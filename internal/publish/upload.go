@@ -37,6 +37,7 @@ type uploader struct {
 	slots      chan struct{} // one for each batch in flight
 	onSlow     func(control.Ticket)
 
+	resender *resender
 	bases    *baseCache
 	opaque   *opaqueIndexes
 	patching sync.Mutex // one patch is made at a time, which bounds the memory
@@ -53,7 +54,7 @@ type uploader struct {
 // newUploader returns an uploader whose work is done when work.Wait returns.
 func (p *Publisher) newUploader(ctx, hintCtx context.Context, work *errgroup.Group, begin func() (control.Ticket, error)) *uploader {
 	return &uploader{
-		ctx: ctx, hintCtx: hintCtx, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, onSlow: p.hintAtStages, bases: p.bases, opaque: p.opaque,
+		ctx: ctx, hintCtx: hintCtx, work: work, origin: p.Origin, begin: begin, sent: &p.Progress.sent, onSlow: p.hintAtStages, bases: p.bases, opaque: p.opaque, resender: &p.resender,
 		slots:       make(chan struct{}, batchesInFlight),
 		batches:     make(chan *batch, workcopy.Workers()+batchesInFlight),
 		compressors: make(chan *object.Compressor, batchesInFlight),
@@ -67,6 +68,7 @@ type batch struct {
 	objects []object.Object
 	leaves  []control.Leaf
 	unasked bool
+	kept    bool // by the resender
 }
 
 // reuse takes a spare, or else a zero value. A [sync.Pool] would make one for each
@@ -173,7 +175,9 @@ func (l *batcher) dispatch() error {
 		if leaves := b.leaves; len(leaves) > 0 {
 			go func() { _ = l.origin.HintLeaves(l.hintCtx, ticket.ID, leaves) }() // failing does no harm
 		}
-		l.batches <- b
+		if !b.kept {
+			l.batches <- b
+		}
 		return nil
 	})
 	return nil
@@ -186,14 +190,19 @@ func (u *uploader) send(request string, b *batch) error {
 	if len(ids) == 0 {
 		return nil
 	}
+	prepare := func(wanted []object.ID) []object.Record {
+		records := u.compress(batch, wanted)
+		b.kept = u.resender.keep(records)
+		return records
+	}
 	if b.unasked {
-		return u.upload(request, u.compress(batch, ids))
+		return u.upload(request, prepare(ids))
 	}
 	missing, err := u.origin.Missing(u.ctx, request, ids)
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	return u.uploadBy(u.inAnyOrder, request, u.compress(batch, missing))
+	return u.uploadBy(u.inAnyOrder, request, prepare(missing))
 }
 
 func (u *uploader) inAnyOrder(ctx context.Context, request string, records []object.Record) error {

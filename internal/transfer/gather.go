@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
@@ -12,10 +13,16 @@ import (
 // maxGathered bounds the references that one call of Gather looks at, and so its memory.
 const maxGathered = 1 << 14
 
+// A node's size is unknown. These guesses spread a level over some connections, where one would spend many round trips in slow start.
+const (
+	nodeBytes  = 4 << 10
+	levelBytes = 1 << 20
+)
+
 // Gather fetches what the store lacks of many similar trees, a level of all of them at a time.
 // Synced one by one, each would take a round trip for each level, however little it changed.
 //
-// It is only a shortcut. It stops at the first trouble and seals nothing, so a [Sync] of each
+// It is only a shortcut. It passes over what can't be had and seals nothing, so a [Sync] of each
 // tree must follow, under the same lease.
 func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
 	g := gatherer{fetcher: fetcher{store: s, pool: p}, seen: map[object.ID]bool{{}: true}}
@@ -23,7 +30,8 @@ func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.I
 		g.consider(ctx, manifest.Ref{ID: tree, Node: true})
 	}
 	for len(g.next) > 0 {
-		if g.fetchLevel(ctx) != nil {
+		err := g.fetchLevel(ctx)
+		if _, incomplete := errors.AsType[*fetch.IncompleteError](err); err != nil && !incomplete {
 			return
 		}
 	}
@@ -61,7 +69,7 @@ func (g *gatherer) fetchLevel(ctx context.Context) error {
 	var items []fetch.Item
 	refs := map[object.ID]manifest.Ref{}
 	for _, ref := range g.next {
-		item := fetch.Item{ID: ref.ID}
+		item := fetch.Item{ID: ref.ID, Size: min(levelBytes/len(g.next), nodeBytes)}
 		if !ref.Node {
 			item.Size = int(ref.Size)
 		}

@@ -19,6 +19,7 @@ type election struct {
 	failures  int64 // candidacies since there was last a leader
 	grants    []grant
 	lastLoss  string // see [Status]
+	heir      uint64 // see [Replica.SetHeir]
 	// regressed says that this node's last candidacy had every vote it needed, but
 	// a majority of the voters remember holding more than it does.
 	regressed bool
@@ -63,6 +64,29 @@ func (r *Replica) suspect(id uint64, why string) {
 	}
 }
 
+// heirTicks are enough for a pre-vote across the world.
+const heirTicks = 4
+
+// SetHeir says which node should stand first if this leader is lost. Only the timing of an election rests on that.
+func (r *Replica) SetHeir(leader, heir uint64) {
+	if leader == r.leader {
+		r.election.heir = heir
+	}
+}
+
+// loseLeader is suspect for a leader that may be gone. One that has given way has no heir, as that might be no fitter.
+func (r *Replica) loseLeader(id uint64, why string) {
+	if r.leaderState != nil || id != r.leader || id == 0 {
+		return
+	}
+	r.suspect(id, why)
+	if r.election.heir == r.id {
+		r.election.due = r.now + 1 // by when the others have lost it too
+	} else if p := r.peer(r.election.heir); p != nil && r.reachable(p) && !p.disconnected && p.proven() {
+		r.election.due = r.now + heirTicks + r.random.Int64N(3)
+	}
+}
+
 // awaitVotes gives a candidacy time, and more after each failure: a vote costs
 // two syncs, on disks that may be very slow.
 func (r *Replica) awaitVotes() {
@@ -75,7 +99,7 @@ func (r *Replica) tickElection() {
 		return
 	}
 	if r.now-r.election.contact >= silenceTicks {
-		r.suspect(r.leader, "it has been silent too long")
+		r.loseLeader(r.leader, "it has been silent too long")
 	}
 	if r.leader == 0 && r.role != raft.StateCandidate {
 		r.learnCommits()

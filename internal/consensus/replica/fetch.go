@@ -53,8 +53,12 @@ type gate struct {
 	held *pb.Message
 	attempt
 	cancel func()
-	serial int // tells a cancelled fetch's result from the current one's
+	queued bool // what it holds has waited behind a slow fetch
+	serial int  // tells a cancelled fetch's result from the current one's
 }
+
+// slowFetchTicks is longer than a fetch takes whose objects have come ahead of it.
+const slowFetchTicks = 3
 
 func (g *gate) clear() {
 	if g.running {
@@ -64,12 +68,13 @@ func (g *gate) clear() {
 }
 
 // nextEntries returns the held entries to fetch for. Those that are committed go together, so
-// that a laggard's round trips don't grow with its backlog. One that isn't goes alone, or it
-// might hold up the commit of another. So does the first after a failure, since applying
-// it may be what makes room for the rest.
+// that a laggard's round trips don't grow with its backlog. So do those of earlier terms, which
+// can only commit together, and those that have queued. Any other goes alone, or it might hold up the
+// commit of another. So does the first after a failure, since applying it may be what makes room for the rest.
 func (g *gate) nextEntries() (entries []Entry) {
 	for i, e := range g.held.Entries {
-		if i > 0 && (g.err != nil || e.GetIndex() > g.held.GetCommit()) {
+		joins := e.GetIndex() <= g.held.GetCommit() || e.GetTerm() < g.held.GetTerm() || g.queued
+		if i > 0 && (g.err != nil || !joins) {
 			break
 		}
 		if data, isCommand := payload(e); isCommand {
@@ -177,6 +182,7 @@ func (r *Replica) runGate() {
 		if serial != g.serial {
 			return
 		}
+		slow := r.now-g.since >= slowFetchTicks
 		if !g.end(r.now, err) {
 			if errors.Is(err, ErrForked) {
 				r.stopAsFork()
@@ -188,10 +194,15 @@ func (r *Replica) runGate() {
 		}
 		m := g.held
 		g.clear()
+		suspected := r.leader == 0
 		if f.Kind == FetchSnapshot {
 			r.step(m)
 		} else {
 			r.pass(m, int(f.Entries[len(f.Entries)-1].Index-m.GetIndex()))
+		}
+		g.queued = slow && g.held != nil
+		if suspected { // raft has taken that for word from the leader, and would refuse votes again
+			must(r.raft.ForgetLeader())
 		}
 	}))
 }

@@ -50,9 +50,10 @@ type follower struct {
 	goal       uint64
 	levelUntil int64
 
-	snapshotBusy int64 // when it was last sent, or seen to work on, a snapshot
-	snapshotDue  int64 // when a newer snapshot may interrupt it
-	interrupted  int   // how often one has
+	snapshotBusy int64  // when it was last sent, or seen to work on, a snapshot
+	snapshotDue  int64  // when a newer snapshot may interrupt it
+	interrupted  int    // how often one has
+	snapshotSeen uint64 // the index of the last that it was seen to work on
 }
 
 // restartSnapshotTimers allows twice as long after each interruption, so that any
@@ -147,12 +148,11 @@ func (r *Replica) tickLeader() {
 	if r.leading() && r.machine.err == nil {
 		r.leaderState.lastAble = r.now
 	}
-	inTouch := func(p *peer) bool { return r.now-r.leaderState.follower(p.id).replied <= silenceTicks }
-	if r.hasQuorumOf(func(p *peer) bool { return inTouch(p) && !p.last.FetchFailing }) {
+	if r.hasQuorumOf(func(p *peer) bool { return r.answers(p) && !p.last.FetchFailing }) {
 		r.leaderState.lastFetchable = r.now
 	}
 	switch {
-	case !r.hasQuorumOf(inTouch):
+	case !r.hasQuorumOf(r.answers):
 		r.stepDown("no quorum has answered its heartbeats")
 	case r.diskError() != nil:
 		r.yield(fmt.Sprint("it can't ", r.diskError()))
@@ -170,6 +170,11 @@ func (r *Replica) tickLeader() {
 		r.checkSnapshots()
 		r.raft.Tick()
 	}
+}
+
+// answers reports whether a peer has lately replied to this leader, or has yet to have the time.
+func (r *Replica) answers(p *peer) bool {
+	return r.now-r.leaderState.follower(p.id).replied <= silenceTicks
 }
 
 // hasQuorumOf reports whether this node and the peers that pass a test are a quorum.
@@ -242,14 +247,18 @@ func (r *Replica) checkSnapshots() {
 			}
 			return
 		}
-		if r.peer(id).last.Snapshot != 0 {
+		last := r.peer(id).last
+		if last.Snapshot != 0 {
 			f.snapshotBusy = r.now
+			f.snapshotSeen = last.Snapshot
 		}
+		failed := last.Snapshot == 0 && last.FetchFailing && f.snapshotSeen == progress.PendingSnapshot
+		replaceable := failed && r.machine.snapshotIndex > progress.PendingSnapshot
 		stale := r.now > f.snapshotDue && progress.PendingSnapshot+1 < r.firstIndex()
 		if stale {
 			f.interrupted++
 		}
-		if stale || r.now-f.snapshotBusy > lostSnapshotTicks {
+		if stale || replaceable || r.now-f.snapshotBusy > lostSnapshotTicks {
 			f.restartSnapshotTimers(r.now)
 			r.raft.ReportSnapshot(id, raft.SnapshotFailure)
 		}

@@ -160,7 +160,7 @@ func (r *Replica) Disconnected(id uint64) {
 	if p := r.peer(id); p != nil {
 		p.disconnected = true
 	}
-	r.suspect(id, "its connection closed")
+	r.loseLeader(id, "its connection closed")
 	r.advance()
 }
 

@@ -153,3 +153,74 @@ func TestAFetchThatEndsLateIsNoWordFromTheLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestASnapshotThatHasExpiredIsReplacedAtOnce(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		w.retained = 2
+		n := w.found()
+		n[1].stuckFetch = true
+		for range 10 {
+			w.commit(second)
+			w.wait(second)
+		}
+		w.wait(5 * second)
+		n[1].stuckFetch = false
+		w.await(second, "the fetch's failure", func() bool { return n[1].replica.gate.err != nil })
+		w.await(second, "a newer snapshot", func() bool { return n[1].replica.hard.Commit == n[0].replica.hard.Commit })
+	})
+}
+
+func TestTheEntriesThatALeaderInheritsAreFetchedTogether(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[2].crash()
+		w.isolate(n[0])
+		for range 4 {
+			n[0].propose()
+		}
+		w.wait(3 * second)
+		before := n[1].fetches
+		clear(w.cut)
+		w.await(5*second, "a leader", n[0].replica.leading)
+		if fetches := n[1].fetches - before; fetches != 1 {
+			violated("it took %d fetches", fetches)
+		}
+	})
+}
+
+func TestEntriesThatQueueBehindASlowFetchGoTogether(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[2].crash()
+		n[1].stuckFetch = true
+		before := n[1].fetches
+		var last *bool
+		for range 4 {
+			last = n[0].propose()
+		}
+		w.wait(second)
+		n[1].stuckFetch = false
+		w.await(second, "the last entry", func() bool { return *last })
+		if fetches := n[1].fetches - before; fetches != 2 {
+			violated("it took %d fetches", fetches)
+		}
+	})
+}
+
+func TestAFetchThatEndsLateDoesNotBringADeadLeaderBack(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		n[2].crash()
+		n[1].stuckFetch = true
+		n[0].propose()
+		w.wait(second)
+		n[1].copyObject(w.proposed)
+		n[0].crash()
+		w.wait(tick)
+		n[1].replica.Disconnected(n[0].ID)
+		n[1].stuckFetch = false
+		if w.until(second, func() bool { return n[1].replica.leader != 0 }) {
+			violated("it follows that leader again")
+		}
+	})
+}

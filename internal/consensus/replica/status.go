@@ -41,6 +41,10 @@ type MemberStatus struct {
 	Proven    bool
 	// CatchingUp says that this peer is, or may soon be, fetching the objects of old versions.
 	CatchingUp bool
+	// FetchingSnapshot says that it is doing so for a snapshot.
+	FetchingSnapshot bool
+	// Answering says that this node leads, and that the peer replies to its heartbeats.
+	Answering bool
 	// Lagging says that it lacks entries that were committed some time ago.
 	Lagging bool
 	// Forked says that this peer has another history, which shows as soon as it is reachable.
@@ -81,8 +85,10 @@ func (r *Replica) memberStatus(s member) MemberStatus {
 		status.Reachable = r.reachable(p) && !p.disconnected
 		status.Proven = status.Reachable && p.proven()
 		status.Forked = p.forked
+		status.FetchingSnapshot = status.Reachable && p.last.Snapshot != 0
+		status.Answering = status.Reachable && r.leaderState != nil && r.answers(p)
 		status.Lagging = status.Reachable && p.pace.lagging
-		status.CatchingUp = status.Reachable && (!p.proven() || p.last.Snapshot != 0 || p.last.FetchFailing)
+		status.CatchingUp = status.Reachable && (!p.proven() || p.pace.lagging || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status
 }

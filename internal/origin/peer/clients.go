@@ -61,11 +61,10 @@ type Clients struct {
 
 	self       uint64
 	otherPools atomic.Uint64 // the bytes given to CountFetched
-	catchingUp atomic.Bool
 
 	mu      sync.Mutex
 	sources []consensus.Member         // of Pool, best first
-	forked  []consensus.Member         // as of the last Update
+	members []consensus.MemberStatus   // as of the last Update
 	control map[string]*control.Client // by address
 }
 
@@ -105,24 +104,37 @@ func (c *Clients) Prefer(members ...consensus.Member) {
 // Update makes the present members the only ones that Pool asks, their leader first.
 func (c *Clients) Update(status consensus.Status) {
 	members := []consensus.Member{status.Leader}
-	var forked []consensus.Member
-	catchingUp := false
 	for _, m := range status.Members {
 		members = append(members, m.Member)
-		if m.Forked {
-			forked = append(forked, m.Member)
-		}
-		catchingUp = catchingUp || m.CatchingUp
 	}
-	c.catchingUp.Store(catchingUp)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.forked = forked
+	c.members = status.Members
 	c.setSources(members)
 }
 
-// AnyCatchingUp reports whether a member was behind the log at the last Update.
-func (c *Clients) AnyCatchingUp() bool { return c.catchingUp.Load() }
+// Any reports whether any member passed a test at the last Update.
+func (c *Clients) Any(test func(consensus.MemberStatus) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.members, test)
+}
+
+// NewCatchUpPool returns a pool for a burst of a few seconds, which is over before Pool's window has widened.
+// It asks only the members that are in touch and keeping up.
+func (c *Clients) NewCatchUpPool() *fetch.Pool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var sources []fetch.Source
+	for _, m := range c.members {
+		if m.ID != c.self && m.Reachable && !m.CatchingUp && !m.Forked {
+			sources = append(sources, c.Reader(m.Member))
+		}
+	}
+	pool := fetch.NewPool(fetch.PoolOptions{Eager: true, IdleTimeout: Timeout})
+	pool.SetSources(sources)
+	return pool
+}
 
 // setSources needs mu.
 func (c *Clients) setSources(members []consensus.Member) {
@@ -145,7 +157,7 @@ func (c *Clients) Readers() (readers []*wire.Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.sources {
-		if !slices.Contains(c.forked, m) {
+		if !slices.ContainsFunc(c.members, func(s consensus.MemberStatus) bool { return s.Member == m && s.Forked }) {
 			readers = append(readers, c.Reader(m))
 		}
 	}

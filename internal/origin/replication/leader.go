@@ -81,16 +81,24 @@ type Leader struct {
 	progress sync.Map     // of *progress, by follower
 }
 
-// chain lists the followers in the order in which bytes pass through them.
-func (l *Leader) chain() (chain []consensus.Member) {
+// Followers lists the proven voters that are in touch, the nearest first.
+func (l *Leader) Followers() (followers []consensus.MemberStatus) {
 	for _, m := range l.Members.Status().Members {
 		if m.ID != l.Members.Self && m.Reachable && m.Proven && m.Voter {
-			chain = append(chain, m.Member)
+			followers = append(followers, m)
 		}
 	}
-	slices.SortStableFunc(chain, func(a, b consensus.Member) int {
+	slices.SortStableFunc(followers, func(a, b consensus.MemberStatus) int {
 		return cmp.Compare(l.roundTrip(a.ID)/peer.Far, l.roundTrip(b.ID)/peer.Far)
 	})
+	return followers
+}
+
+// chain lists them in the order in which bytes pass through them.
+func (l *Leader) chain() (chain []consensus.Member) {
+	for _, m := range l.Followers() {
+		chain = append(chain, m.Member)
+	}
 	return chain
 }
 

@@ -81,6 +81,11 @@ func (n *Node) Distance(oneWay time.Duration) {
 	n.distance.Store(int64(oneWay))
 }
 
+// DelayFrom is [Node.Delay] for its calls to one other node.
+func (n *Node) DelayFrom(other *Node, roundTrip time.Duration) {
+	n.delays.Store(config.ControlAddr(other.Address), roundTrip)
+}
+
 // packet is the most that a shared link lets through at once.
 const packet = 1500
 
@@ -103,6 +108,9 @@ type link struct {
 func (l *link) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
 	time.Sleep(time.Duration(l.from.latency.Load() + int64(n)*l.from.perByte.Load()))
+	if delay, set := l.from.delays.Load(l.to); set {
+		time.Sleep(delay.(time.Duration))
+	}
 	if shared := l.from.shared.Load(); shared != nil {
 		for part := range slices.Chunk(b[:n], packet) {
 			time.Sleep(shared.ReserveN(time.Now(), len(part)).Delay())

@@ -44,6 +44,7 @@ type Node struct {
 	stop     func(cause error)
 	running  atomic.Bool
 	cuts     sync.Map                     // the addresses that it can't reach
+	delays   sync.Map                     // of time.Duration, by address
 	latency  atomic.Int64                 // the nanoseconds that each read takes
 	distance atomic.Int64                 // see Distance
 	perByte  atomic.Int64                 // the nanoseconds that each takes to arrive

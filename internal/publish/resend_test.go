@@ -1,0 +1,52 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testindex"
+)
+
+// A doomedOrigin loses its first leader with the only copy of an upload.
+type doomedOrigin struct {
+	Origin
+	cluster  *testcluster.Cluster
+	leader   *testcluster.Node
+	requests int
+}
+
+func (o *doomedOrigin) Upload(ctx context.Context, request string, records []object.Record) error {
+	if o.requests == 0 {
+		o.cluster.Isolate(o.leader)
+	}
+	return o.Origin.Upload(ctx, request, records)
+}
+
+func (o *doomedOrigin) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
+	o.requests++
+	o.leader.Stop()
+	return o.Origin.Publish(ctx, request, changes)
+}
+
+func TestOnlyASmallUploadIsKeptForANewLeader(t *testing.T) {
+	for size, requests := range map[int]int{100: 1, 3_000_000: 1, (maxKept + 1) * batchBytes: 2} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *testcluster.Cluster) {
+				u := (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
+				first := c.Publish(map[string]string{"first": "1"})
+				for _, n := range c.Nodes {
+					n.AwaitVersion(first)
+				}
+				doomed := &doomedOrigin{Origin: u.origin, cluster: c, leader: c.Leader()}
+				outcome, err := u.tar(makeTar(t, "f=x"+string(testindex.Noise(1, size))), func(p *Publisher) { p.Origin = doomed })
+				if err != nil || outcome.Version != first+1 || doomed.requests != requests {
+					t.Errorf("got version %d and %v, after %d requests", outcome.Version, err, doomed.requests)
+				}
+			})
+		})
+	}
+}
