@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -56,6 +57,9 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
 				return printDiskNeeded(cmd, settings)
 			}
 			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), settings.HeapLimit()))
+			if runtime.GOMAXPROCS(0) > settings.MostCores() {
+				runtime.GOMAXPROCS(settings.MostCores())
+			}
 			m, err := mirror.Open(settings, newLogger())
 			if err != nil {
 				return err

@@ -45,6 +45,8 @@ func (r *request) receivePart(want *schedule.Want, part object.Part) error {
 func (r *request) collect(want *schedule.Want, part object.Part) assembly {
 	r.pool.mu.Lock()
 	defer r.pool.mu.Unlock()
+	r.job.hasParts.Store(true)
+	r.pool.arrivals.report(r.pool.scheduler)
 	fresh, complete := r.pool.scheduler.GotPart(r.Request, part.Index)
 	if !fresh {
 		return nil
@@ -124,6 +126,7 @@ func (l *leftovers) resume(j *job) {
 		}
 		want := j.Wants()[i]
 		j.assemblies[want] = old.parts
+		j.hasParts.Store(true)
 		for _, part := range old.parts {
 			if part.from != nil {
 				want.Has(part.Index)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,34 +76,49 @@ func (p *Pool) FetchItems(ctx context.Context, items []Item, each func(object.Ob
 // the call. An error from each ends the fetch. If some objects can't be had,
 // Stream delivers the rest and returns an [*IncompleteError].
 func (p *Pool) Stream(ctx context.Context, b Batch, each func(object.Object) error) error {
-	return p.Enqueue(ctx, b, func() {}, each)
+	inTurn := &serialReceiver{each: each}
+	return p.Enqueue(ctx, b, func() {}, func() Receiver { return inTurn })
 }
 
-// Enqueue is [Pool.Stream] that also calls queued as each job of up to [MaxBatch] objects takes
-// its place in line. Content that is wanted after that is asked for after it.
-func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), each func(object.Object) error) error {
-	var mu sync.Mutex
-	var stopped error
-	var incomplete *IncompleteError
-	deliver := func(o object.Object) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if stopped == nil {
-			stopped = each(o)
-		}
-		return stopped
-	}
+// A Receiver takes the objects of one reply, in that reply's order. Flush follows the last.
+type Receiver interface {
+	Put(object.Object) error
+	Flush() error
+}
 
+// serialReceiver passes on the objects of many replies one at a time, until that fails.
+type serialReceiver struct {
+	mu   sync.Mutex
+	each func(object.Object) error
+	err  error
+}
+
+func (s *serialReceiver) Put(o object.Object) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = s.each(o)
+	}
+	return s.err
+}
+
+func (*serialReceiver) Flush() error { return nil }
+
+// Enqueue is [Pool.Stream] with a receiver for each reply, and those run side by side. It calls queued
+// as each job of up to [MaxBatch] objects takes its place in line. Content that is wanted after that is asked for after it.
+func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), open func() Receiver) error {
+	var mu sync.Mutex
+	var incomplete *IncompleteError
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(jobsAtOnce)
 	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
 		group.Go(func() error {
-			left := p.run(ctx, Batch{Items: items, Version: b.Version, Priority: b.Priority, Wait: b.Wait, Urgent: b.Urgent}, queued, deliver)
+			left, err := p.run(ctx, Batch{Items: items, Version: b.Version, Priority: b.Priority, Wait: b.Wait, Urgent: b.Urgent}, queued, open)
+			if err != nil || left == nil {
+				return err
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			if stopped != nil || left == nil {
-				return stopped
-			}
 			incomplete = incomplete.merge(left)
 			return ctx.Err()
 		})
@@ -126,24 +142,32 @@ func distinct(items []Item) []Item {
 type job struct {
 	*schedule.Job
 	ctx      context.Context // of its requests
-	deliver  func(object.Object) error
-	end      func() // says that it is done, has failed, or that deliver has
+	open     func() Receiver
+	end      func() // says that it is done, has failed, or that a receiver has
 	requests sync.WaitGroup
+	stopped  atomic.Pointer[error] // the first from a receiver
+	hasParts atomic.Bool           // assemblies may have some
+
+	// These are under arrivals.mu.
+	arrived      []bool // by the object's index
+	arrivedCount int
+	closed       bool
 
 	// These are under Pool.mu.
 	assemblies map[*schedule.Want]assembly
 	troubles   map[string]*trouble // by source
 }
 
-// run fetches a batch of distinct objects, and returns what it didn't get, if anything.
-func (p *Pool) run(ctx context.Context, b Batch, queued func(), deliver func(object.Object) error) *IncompleteError {
+// run fetches a batch of distinct objects, and returns what it didn't get, if anything, or a receiver's error.
+func (p *Pool) run(ctx context.Context, b Batch, queued func(), open func() Receiver) (*IncompleteError, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waiting, end := context.WithCancel(ctx)
 	defer end()
 	j := &job{
 		ctx:        ctx,
-		deliver:    deliver,
+		open:       open,
+		arrived:    make([]bool, len(b.Items)),
 		end:        end,
 		assemblies: map[*schedule.Want]assembly{},
 		troubles:   map[string]*trouble{},
@@ -158,6 +182,7 @@ func (p *Pool) run(ctx context.Context, b Batch, queued func(), deliver func(obj
 		p.offer(part)
 	}
 	<-waiting.Done()
+	p.arrivals.close(j)
 
 	var left *IncompleteError
 	p.update(func(now time.Time) {
@@ -173,7 +198,15 @@ func (p *Pool) run(ctx context.Context, b Batch, queued func(), deliver func(obj
 	})
 	defer time.AfterFunc(closingTime, cancel).Stop()
 	j.requests.Wait()
-	return left
+	if err := j.stopped.Load(); err != nil {
+		return nil, *err
+	}
+	return left, nil
+}
+
+func (j *job) stop(err error) {
+	j.stopped.CompareAndSwap(nil, &err)
+	j.end()
 }
 
 func (j *job) trouble(source string) *trouble {

@@ -55,6 +55,7 @@ type Pool struct {
 	relays   atomic.Bool
 	log      *slog.Logger
 	received atomic.Uint64 // by all requests, verified or not
+	arrivals arrivals
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
@@ -90,6 +91,7 @@ func (p *Pool) SetLimit(limit units.Rate) { p.note(func(time.Time) { p.scheduler
 func (p *Pool) note(event func(now time.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.arrivals.report(p.scheduler)
 	event(time.Now())
 }
 

@@ -61,6 +61,7 @@ func (p *Pool) offer(part pushedPart) {
 	if r != nil {
 		defer r.job.requests.Done()
 		_ = r.receivePart(r.Wants[0], part.Part) // the job's caller has the error
+		r.flush()
 	}
 }
 

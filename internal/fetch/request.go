@@ -26,6 +26,7 @@ type request struct {
 	job    *job
 	from   Source
 	cancel context.CancelFunc
+	to     Receiver // nil until it has brought an object
 }
 
 // start makes a request. The caller holds mu.
@@ -45,6 +46,7 @@ func (p *Pool) start(planned *schedule.Request) {
 	r.job.requests.Go(func() {
 		defer cancel()
 		err := r.send(r.attach(ctx, r.replied))
+		r.flush()
 		p.update(func(now time.Time) { r.end(ctx, err, now) })
 	})
 }
@@ -118,29 +120,36 @@ func verify(record object.Record) (o object.Object, release func(), err error) {
 
 // deliver hands a right object to the caller, unless another request already has.
 func (r *request) deliver(want *schedule.Want, o object.Object) error {
-	var first, last bool
-	r.pool.note(func(now time.Time) {
-		if a := r.job.assemblies[want]; a != nil {
-			a.settle(o, now)
+	first, last := r.pool.arrivals.add(r.job, arrival{r.Request, want, uint64(len(o.Data))})
+	if r.job.hasParts.Load() {
+		r.pool.note(func(now time.Time) {
+			r.job.assemblies[want].settle(o, now)
 			delete(r.job.assemblies, want)
-		}
-		first = r.pool.scheduler.Got(r.Request, want)
-		if first && r.To == 0 {
-			r.Source.Verified += uint64(len(o.Data))
-			if r.Job.Priority == Staging {
-				r.Source.Staged += uint64(len(o.Data))
-			}
-		}
-		last = r.job.Done()
-	})
+		})
+	}
 	if last {
 		r.job.end()
 	}
-	if first && r.job.deliver(o) != nil {
-		r.job.end()
+	if !first {
+		return nil
+	}
+	if r.to == nil {
+		r.to = r.job.open()
+	}
+	if err := r.to.Put(o); err != nil {
+		r.job.stop(err)
 		return errCaller
 	}
 	return nil
+}
+
+func (r *request) flush() {
+	if r.to == nil {
+		return
+	}
+	if err := r.hold(r.to.Flush); err != nil {
+		r.job.stop(err)
+	}
 }
 
 func (r *request) refuse(want *schedule.Want, cause error) {

@@ -88,6 +88,12 @@ func (c Config) storeMemory() units.Bytes { return min(c.Memory/25*4, 1<<30) }
 // HeapLimit is the Go runtime's soft limit, which keeps the mirror within its memory.
 func (c Config) HeapLimit() int64 { return int64(cmp.Or(c.Memory, serve.DefaultMemory) / 40 * 33) }
 
+// MostCores is how many the mirror's memory is enough for. Each keeps buffers of its own, and
+// with too little room left the garbage collector costs more than they gain.
+func (c Config) MostCores() int {
+	return int(cmp.Or(c.Memory, serve.DefaultMemory) / (serve.DefaultMemory / 16))
+}
+
 func (c Config) loadRepo() (config.Repo, error) {
 	if err := c.Validate(); err != nil {
 		return config.Repo{}, err

@@ -3,7 +3,10 @@ package object
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -86,7 +89,7 @@ func (r Record) Decode(buf []byte) ([]byte, error) {
 		const slack = 32 // with this much to spare, the decoder copies in whole words
 		buf = slices.Grow(buf[:0], r.Size)
 		var err error
-		if plain, err = decoder.DecodeAll(r.Data, buf[:0:min(cap(buf), r.Size+slack)]); err != nil {
+		if plain, err = decompress(r.Data, buf[:0:min(cap(buf), r.Size+slack)]); err != nil {
 			return nil, fail.As(fail.ErrCorrupt, "object %s does not decompress: %w", r.ID, err)
 		}
 	}
@@ -100,8 +103,45 @@ func (r Record) mismatch() error {
 	return fail.As(fail.ErrCorrupt, "object %s does not match its hash", r.ID)
 }
 
-// decoder is made at the start, since a channel made lazily would belong to one test's synctest bubble.
-var decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
+// decoders are made at the start, since a channel made lazily would belong to one test's synctest bubble.
+var decoders = func() []decoder {
+	all := make([]decoder, runtime.GOMAXPROCS(0))
+	for i := range all {
+		all[i].Decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
+	}
+	return all
+}()
+
+// A decoder makes a second caller wait.
+type decoder struct {
+	*zstd.Decoder
+	callers atomic.Int64
+	_       [48]byte // a cache line each
+}
+
+// lastDecoders give each core the one whose tables are in its cache. A shared decoder takes its tables in rotation.
+var lastDecoders sync.Pool
+
+func decompress(frame, into []byte) ([]byte, error) {
+	d, _ := lastDecoders.Get().(*decoder)
+	if d == nil || d.callers.Load() > 0 {
+		d = idlestDecoder()
+	}
+	defer lastDecoders.Put(d)
+	d.callers.Add(1)
+	defer d.callers.Add(-1)
+	return d.DecodeAll(frame, into)
+}
+
+func idlestDecoder() *decoder {
+	idlest := &decoders[0]
+	for i := range decoders {
+		if decoders[i].callers.Load() < idlest.callers.Load() {
+			idlest = &decoders[i]
+		}
+	}
+	return idlest
+}
 
 // must is for constructors that fail only on bad constants.
 func must[T any](value T, err error) T {

@@ -26,6 +26,9 @@ type Item struct {
 	// Size is of its plain bytes, or 0 if unknown. Only an object of known size
 	// is fetched in parts.
 	Size int
+	// Continues says that it follows the item before it in a file. One request brings both if it can,
+	// so that they are stored together.
+	Continues bool
 }
 
 // Priority says whose objects go first.
@@ -96,6 +99,8 @@ type Want struct {
 	cut   bool    // a reply broke off before it, so it is asked for in parts
 	done  bool
 
+	continues bool // see [Item]
+
 	lane    *Request  // the lane that is to bring it, or nil
 	hedged  bool      // a hedge is asking for it
 	lacking sourceSet // peers that have told one that they lack it
@@ -157,6 +162,9 @@ func (j *Job) prune() {
 // Wants returns the job's objects, in the caller's order.
 func (j *Job) Wants() []*Want { return j.wants }
 
+// Index is the object's position in its job.
+func (w *Want) Index() int { return w.index }
+
 // Has notes that the caller holds part i already. It must not hold them all.
 func (w *Want) Has(i int) { w.got |= 1 << i }
 
@@ -201,7 +209,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {
 		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)
-		wants[i] = Want{ID: item.ID, Parts: PartsOf(size), job: job, index: i, size: size, place: placeOf(item.ID), open: true}
+		wants[i] = Want{ID: item.ID, Parts: PartsOf(size), job: job, index: i, size: size, continues: item.Continues, place: placeOf(item.ID), open: true}
 		want := &wants[i]
 		job.wants = append(job.wants, want)
 		s.window.backlog += size

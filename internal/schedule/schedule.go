@@ -251,11 +251,12 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	if choice.now.Before(source.singlyUntil) {
 		return r
 	}
+	toEndFile := s.sizeToEndFile(source)
 	for _, want := range wants[1:] {
 		if want.unasked() == 0 || want.begun() || choice.candidates(want)&source.bit == 0 {
 			continue
 		}
-		if r.bytes+want.size > size {
+		if grown := r.bytes + want.size; grown > size && (!want.continues || grown > toEndFile) {
 			break
 		}
 		r.InShare = r.InShare && want.held
@@ -263,6 +264,15 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 		r.bytes += want.size
 	}
 	return r
+}
+
+// sizeToEndFile is how far a request may run on to reach the end of a file: what the link carries
+// in a moment, if the source's connections have shown that they can carry much.
+func (s *Scheduler) sizeToEndFile(source *Source) int {
+	if s.routes.Share > 0 { // a share has few of a file's chunks
+		return 0
+	}
+	return min(2*source.grownRequest, int(s.window.rate()*slack.Seconds()))
 }
 
 // wake returns the next time at which a decision could change by itself.

@@ -48,7 +48,8 @@ func (rd *objectReader) children(node *manifest.Node) ([]child, error) {
 }
 
 func childrenOf(node *manifest.Node, withdrawn takedown.Set) []child {
-	refs := make([]manifest.Ref, 0, len(node.Links)+len(node.Entries))
+	refs := make([]manifest.Ref, 0, 32) // on the stack, for most nodes
+	refs = slices.Grow(refs, len(node.Links)+len(node.Entries))
 	for ref := range node.Refs() {
 		if !withdrawn.Covers(ref) {
 			refs = append(refs, manifest.Ref{ID: ref.ID, Node: ref.Node, Size: ref.Size})

@@ -23,7 +23,7 @@ const bulkBytes = 32 << 20
 type lanes struct {
 	small   lane
 	nodes   lane
-	content [16]lane
+	content [32]lane
 	// Objects that are moved tend to live long.
 	movedNodes, movedContent lane
 

@@ -139,7 +139,7 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 			var listing sync.WaitGroup
 			defer listing.Wait()
 			listing.Go(func() { d.listFolders(w, tree) })
-			return d.markPublic(manifest.Ref{ID: tree, Node: true}, helpers)
+			return d.markSubtree(manifest.Ref{ID: tree, Node: true}, helpers)
 		})
 		if err != nil {
 			d.Disclose(tree)
@@ -180,9 +180,24 @@ func (d *discloser) listFolders(w *walk, id object.ID) {
 	}
 }
 
-// markPublic marks an object after all that is beneath it.
-func (d *discloser) markPublic(ref manifest.Ref, helpers *semaphore.Weighted) error {
-	before, err := d.index.Get(ref.ID)
+// markGroup is how many objects are marked under the lock at once.
+const markGroup = 128
+
+// A marker is one goroutine's part of a walk.
+type marker struct {
+	*discloser
+	helpers *semaphore.Weighted
+	due     []index.Found // as they were before their children were read; children first
+}
+
+func (d *discloser) markSubtree(top manifest.Ref, helpers *semaphore.Weighted) error {
+	m := marker{discloser: d, helpers: helpers}
+	return cmp.Or(m.visit(top), m.markDue())
+}
+
+// visit makes an object due after all that is beneath it.
+func (m *marker) visit(ref manifest.Ref) error {
+	before, err := m.index.Get(ref.ID)
 	if err != nil {
 		return err
 	}
@@ -190,40 +205,72 @@ func (d *discloser) markPublic(ref manifest.Ref, helpers *semaphore.Weighted) er
 		return nil
 	}
 	if ref.Node || before.Sealed {
-		if err := d.markChildrenPublic(ref.ID, helpers); err != nil {
+		if err := m.visitChildren(ref.ID); err != nil {
 			return err
 		}
 	}
-
-	d.entries.mu.Lock()
-	found, err := d.index.Refresh(before)
-	if err == nil && found.Private && found.Sealed == before.Sealed { // or else it may have gained children meanwhile
-		public := found.Entry
-		public.Private = false
-		d.entries.set(found.Item, public)
+	if m.due = append(m.due, before); len(m.due) < markGroup {
+		return nil
 	}
-	d.entries.mu.Unlock()
-	_ = d.checkpoints.checkpointIfDue() // with no room for one, go on in memory
-	return err
+	return m.markDue()
 }
 
-func (d *discloser) markChildrenPublic(id object.ID, helpers *semaphore.Weighted) error {
-	node, err := d.reader.storedNode(context.Background(), id)
+func (m *marker) visitChildren(id object.ID) error {
+	node, err := m.reader.storedNode(context.Background(), id)
 	if err != nil {
 		return err
 	}
 	var beside errgroup.Group
+	large := largeChildren(node)
 	for ref := range node.Refs() {
 		switch {
-		case d.entries.withdrawals().Covers(ref):
-		case ref.Node && helpers.TryAcquire(1):
+		case m.entries.withdrawals().Covers(ref):
+		case large[ref.ID] && m.helpers.TryAcquire(1):
 			beside.Go(func() error {
-				defer helpers.Release(1)
-				return d.markPublic(ref, helpers)
+				defer m.helpers.Release(1)
+				return m.markSubtree(ref, m.helpers)
 			})
 		default:
-			err = cmp.Or(d.markPublic(ref, helpers), err)
+			err = cmp.Or(m.visit(ref), err)
 		}
 	}
 	return cmp.Or(beside.Wait(), err)
+}
+
+// largeChildren are those with enough objects beneath them to be worth a goroutine, and its turn at the lock.
+func largeChildren(node *manifest.Node) map[object.ID]bool {
+	large := map[object.ID]bool{}
+	consider := func(id object.ID, entries, bytes uint64) {
+		if entries+bytes/object.MaxSize >= markGroup/2 {
+			large[id] = true
+		}
+	}
+	for _, link := range node.Links {
+		consider(link.ID, link.Count, link.Size)
+	}
+	for _, e := range node.Entries {
+		consider(e.Tree, e.Count, e.Size)
+	}
+	return large
+}
+
+// markDue stops at the first failure, since the rest may be that object's parents.
+func (m *marker) markDue() error {
+	due := m.due
+	m.due = m.due[:0]
+	defer func() { _ = m.checkpoints.checkpointIfDue() }() // with no room for one, go on in memory
+	m.entries.mu.Lock()
+	defer m.entries.mu.Unlock()
+	for _, before := range due {
+		found, err := m.index.Refresh(before)
+		if err != nil {
+			return err
+		}
+		if found.Private && found.Sealed == before.Sealed { // or else it may have gained children meanwhile
+			public := found.Entry
+			public.Private = false
+			m.entries.set(found.Item, public)
+		}
+	}
+	return nil
 }

@@ -18,6 +18,8 @@ import (
 const (
 	maxPrefetchBatches                   = 16
 	firstPrefetchBatch, maxPrefetchBatch = 32, 256
+	// maxNoted keeps a position under 600 bytes.
+	maxNoted = 16
 )
 
 // A nodeLoader loads the nodes of a tree while a prefetcher fetches them. That only saves round
@@ -95,6 +97,8 @@ func unreadable(err error) bool {
 type position struct {
 	path string
 	id   object.ID
+	// children are its child nodes, if they are few and were noted when it arrived.
+	children []object.ID
 }
 
 // frontier is a heap of nodes that are in the store and whose children haven't
@@ -123,9 +127,9 @@ type prefetcher struct {
 }
 
 type prefetchResult struct {
-	batch  []position
-	leaves map[object.ID]bool
-	err    error
+	batch    []position
+	children map[object.ID][]object.ID // of those that have few
+	err      error
 }
 
 func (s *prefetcher) run(ctx context.Context, tree object.ID) error {
@@ -168,40 +172,54 @@ func (s *prefetcher) run(ctx context.Context, tree object.ID) error {
 		fetched += len(result.batch)
 		for _, p := range result.batch {
 			delete(s.requested, p.id)
-			if !result.leaves[p.id] {
+			if children, noted := result.children[p.id]; !noted || len(children) > 0 {
+				p.children = children
 				heap.Push(&s.frontier, p)
 			}
 		}
 	}
 }
 
-// fetchBatch looks at each node as it arrives. Most have no child nodes, and
-// needn't be read again by the one goroutine that expands the others.
+// fetchBatch looks at each node as it arrives. Most have few child nodes or none, and
+// needn't be read again by the one goroutine that expands them.
 func (s *prefetcher) fetchBatch(ctx context.Context, batch []position) prefetchResult {
 	ids := make([]object.ID, len(batch))
-	leaves := map[object.ID]bool{}
+	children := make(map[object.ID][]object.ID, len(batch))
 	for i, p := range batch {
 		ids[i] = p.id
 	}
 	err := s.fetchEach(ctx, fetch.Unsized(ids...), func(o object.Object) error {
-		leaves[o.ID] = isLeaf(o.Plain)
+		if ids, err := s.childNodes(o); err == nil && len(ids) <= maxNoted {
+			children[o.ID] = ids
+		}
 		return nil
 	})
-	return prefetchResult{batch, leaves, err}
+	return prefetchResult{batch, children, err}
 }
 
-// isLeaf reports whether data is a sound node with no child nodes.
-func isLeaf(data []byte) bool {
-	node, err := manifest.Decode(data)
+func (s fetcher) childNodes(o object.Object) (ids []object.ID, _ error) {
+	node, err := manifest.Decode(o.Plain)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	for ref := range node.Refs() {
-		if ref.Node {
-			return false
+		if ref.Node && !s.store.Withdrawn(ref) {
+			ids = append(ids, ref.ID)
 		}
 	}
-	return true
+	return ids, nil
+}
+
+func (s fetcher) childrenAt(ctx context.Context, p position) ([]object.ID, error) {
+	if p.children != nil {
+		return p.children, nil
+	}
+	// Far ahead of the walker, caching it would only push out what the sealer needs.
+	o, err := s.store.Get(ctx, p.id)
+	if err != nil {
+		return nil, err
+	}
+	return s.childNodes(o)
 }
 
 // expand considers a node's child nodes. One that can't be read is left to the walker.
@@ -212,25 +230,16 @@ func (s *prefetcher) expand(ctx context.Context, parent position) error {
 	if len(parent.path)/4 > store.MaxDepth {
 		return store.TooDeep(parent.id)
 	}
-	// Far ahead of the walker, caching it would only push out what the sealer needs.
-	o, err := s.store.Get(ctx, parent.id)
-	var node *manifest.Node
-	if err == nil {
-		node, err = manifest.Decode(o.Plain)
-	}
+	children, err := s.childrenAt(ctx, parent)
 	if unreadable(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	var index uint32
-	for ref := range node.Refs() {
-		index++
-		if ref.Node && !s.store.Withdrawn(ref) {
-			path := binary.BigEndian.AppendUint32([]byte(parent.path), index)
-			if err := s.consider(position{string(path), ref.ID}); err != nil {
-				return err
-			}
+	for i, id := range children {
+		path := binary.BigEndian.AppendUint32([]byte(parent.path), uint32(i))
+		if err := s.consider(position{path: string(path), id: id}); err != nil {
+			return err
 		}
 	}
 	return nil

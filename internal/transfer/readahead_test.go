@@ -13,7 +13,7 @@ func TestRequestsAreForgottenOnlyAfterTheyHaveArrived(t *testing.T) {
 	p := requestedSet{keys: map[requestKey]bool{}}
 	for n := range int64(3 * slack) {
 		id := object.ID{byte(n), byte(n >> 8)}
-		p.keys[requestKey{id, false}], p.keys[requestKey{id, true}] = true, true
+		p.keys[keyOf(id, false)], p.keys[keyOf(id, true)] = true, true
 		arrived := n / 2
 		p.advance(step{blobs: fetch.Unsized(id), seals: []object.ID{id}}, arrived, true)
 		if want := max(arrived-slack, 0); p.forgotten != want || int64(len(p.keys)) != 2*(n+1-want) {

@@ -1,6 +1,10 @@
 package transfer
 
-import "github.com/harborline/slipway/internal/object"
+import (
+	"encoding/binary"
+
+	"github.com/harborline/slipway/internal/object"
+)
 
 // keptAfterArrival is how many objects stay in the set after they have arrived. A reader's
 // finding that an object is missing can be trusted for that much longer.
@@ -16,10 +20,16 @@ type requestedSet struct {
 	slack     int    // and the objects in those
 }
 
-// An object may be both a file's content and a node, so the role is in the key.
-type requestKey struct {
-	id   object.ID
-	node bool
+// A requestKey is 63 bits of an ID, and the object's role, since it may be both a file's content and
+// a node. Should two collide, the walk passes over one, and its parent's seal fetches it.
+type requestKey uint64
+
+func keyOf(id object.ID, node bool) requestKey {
+	key := requestKey(binary.LittleEndian.Uint64(id[:]) << 1)
+	if node {
+		key++
+	}
+	return key
 }
 
 // advance adds a step, and forgets the oldest, given how many have arrived in all.
@@ -32,10 +42,10 @@ func (p *requestedSet) advance(s step, arrived int64, reading bool) {
 	for p.slack > keptAfterArrival || (p.slack > 0 && !reading) {
 		old := p.steps[0]
 		for _, blob := range old.blobs {
-			delete(p.keys, requestKey{blob.ID, false})
+			delete(p.keys, keyOf(blob.ID, false))
 		}
 		for _, id := range old.seals {
-			delete(p.keys, requestKey{id, true})
+			delete(p.keys, keyOf(id, true))
 		}
 		p.steps[0] = step{}
 		p.steps = p.steps[1:]

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,7 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			cutoffs = append(cutoffs, math.MaxInt64)
 		}
 		for i, cutoff := range cutoffs {
-			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(p.Window, o), fetched: o.Fetched, cutoff: cutoff, inOrder: o.InOrder}
+			w := &walker{fetcher: from, nodes: nodes, ahead: newLookahead(from.window, o), fetched: o.Fetched, cutoff: cutoff, inOrder: o.InOrder}
 			if i < len(cutoffs)-1 {
 				w.later = o.Later
 			} else if o.BeforeLast != nil {
@@ -107,25 +108,48 @@ type fetcher struct {
 	wait     time.Duration
 }
 
+// window is how much of the pool's window the walk must keep full. A near source's is wide only by
+// its speed, and planning for all of it would take the memory that the copy needs.
+func (s fetcher) window() int {
+	const nearTrip, nearWindow = 10 * time.Millisecond, 48 << 20
+	window := s.pool.Window()
+	if window > nearWindow && s.pool.RoundTrip() < nearTrip {
+		return nearWindow
+	}
+	return window
+}
+
 func (s fetcher) fetch(ctx context.Context, ids ...object.ID) error {
 	return s.fetchEach(ctx, fetch.Unsized(ids...), func(object.Object) error { return nil })
 }
 
-// fetchEach calls stored after each object. An error from that ends the fetch.
+// fetchEach calls stored after each object, one at a time. An error from that ends the fetch.
 func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
-	return s.enqueue(ctx, items, func() {}, stored)
-}
-
-// enqueue is fetchEach that says when the items have their place in the pool's line.
-func (s fetcher) enqueue(ctx context.Context, items []fetch.Item, queued func(), stored func(object.Object) error) error {
-	w := s.store.NewWriter()
-	err := s.pool.Enqueue(ctx, fetch.Batch{Items: items, Version: s.version, Priority: s.priority, Wait: s.wait}, queued, func(o object.Object) error {
-		if err := w.Put(o); err != nil {
-			return err
-		}
+	var mu sync.Mutex
+	return s.enqueue(ctx, items, func() {}, func(o object.Object) error {
+		mu.Lock()
+		defer mu.Unlock()
 		return stored(o)
 	})
-	return cmp.Or(w.Flush(), err)
+}
+
+// enqueue is fetchEach that says when the items have their place in the pool's line, and calls stored concurrently.
+func (s fetcher) enqueue(ctx context.Context, items []fetch.Item, queued func(), stored func(object.Object) error) error {
+	batch := fetch.Batch{Items: items, Version: s.version, Priority: s.priority, Wait: s.wait}
+	return s.pool.Enqueue(ctx, batch, queued, func() fetch.Receiver { return replyWriter{s.store.NewWriter(), stored} })
+}
+
+// A replyWriter stores one reply's objects as a stream of their own, which keeps each file together.
+type replyWriter struct {
+	*store.Writer
+	stored func(object.Object) error
+}
+
+func (w replyWriter) Put(o object.Object) error {
+	if err := w.Writer.Put(o); err != nil {
+		return err
+	}
+	return w.stored(o)
 }
 
 // seal seals a node, first fetching again whatever the store turns out to lack.

@@ -44,8 +44,11 @@ type walker struct {
 
 	// The rest belongs to the goroutine that walks.
 	next         step
-	depth        int  // of the node being visited
-	parallel     bool // the link is so fast that spare cores should read ahead
+	inLine       chan struct{} // closed once the step before it has its place in the pool
+	planned      uint64        // bytes in the steps before it
+	inFile       bool          // the last blob was a chunk of the file being visited
+	depth        int           // of the node being visited
+	parallel     bool          // the link is so fast that spare cores should read ahead
 	requested    requestedSet
 	visited      int // references
 	readers      sync.WaitGroup
@@ -75,7 +78,7 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 	w.visited++
 	ref := s.Ref
 	asOf = w.awaitReadAhead(s, asOf)
-	if w.requested.keys[requestKey{ref.ID, ref.Node}] {
+	if w.requested.keys[keyOf(ref.ID, ref.Node)] {
 		return true, nil
 	}
 	if !ref.Node && ref.Stamp > w.cutoff {
@@ -97,20 +100,38 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 		return s.held, err
 	}
 
+	if !ref.File.IsZero() {
+		if err := w.beginFile(ctx, ref); err != nil {
+			return false, err
+		}
+	}
 	if ref.Node {
 		if covered, err := w.visitChildren(ctx, s, asOf); !covered {
 			return false, err
 		}
 		w.next.seals = append(w.next.seals, ref.ID)
 	} else {
-		w.next.blobs = append(w.next.blobs, fetch.Item{ID: ref.ID, Size: int(ref.Size)})
+		w.next.blobs = append(w.next.blobs, fetch.Item{ID: ref.ID, Size: int(ref.Size), Continues: w.inFile})
+		w.inFile = w.inBulk()
 		w.next.bytes += ref.Size
 	}
-	w.requested.keys[requestKey{ref.ID, ref.Node}] = true
+	w.requested.keys[keyOf(ref.ID, ref.Node)] = true
 	if w.next.bytes >= stepBytes || max(len(w.next.blobs), len(w.next.seals)) >= fetch.MaxBatch {
 		return true, w.flush(ctx)
 	}
 	return true, nil
+}
+
+// inBulk reports whether files should come whole. In a small change the time until the last byte matters more.
+func (w *walker) inBulk() bool { return w.planned > minAhead }
+
+// beginFile starts another step if a file would straddle the end of this one. Steps go to different packs.
+func (w *walker) beginFile(ctx context.Context, file manifest.Ref) error {
+	w.inFile = false
+	if !file.Node || !w.inBulk() || w.next.bytes == 0 || w.next.bytes+file.Size <= stepBytes {
+		return nil
+	}
+	return w.flush(ctx)
 }
 
 func (w *walker) visitChildren(ctx context.Context, parent *refInfo, asOf int64) (covered bool, err error) {
@@ -171,20 +192,25 @@ func (w *walker) flush(ctx context.Context) error {
 	if len(s.blobs)+len(s.seals) == 0 {
 		return nil
 	}
-	w.next = step{}
+	w.next = step{blobs: make([]fetch.Item, 0, len(s.blobs)*9/8)}
+	w.planned += s.bytes
 	s.arrived = make(chan struct{})
 	if err := w.ahead.enter(ctx, s); err != nil {
 		return err
 	}
-	if runtime.GOMAXPROCS(0) > 2 && w.pool.Rate() > parallelFrom {
+	if !w.parallel && runtime.GOMAXPROCS(0) > 2 && w.pool.Rate() > parallelFrom {
 		w.parallel = true
 	}
 	w.requested.advance(s, w.arrived.Load(), w.parallel)
 	w.steps <- s // the lookahead leaves room for it
-	inLine := make(chan struct{})
+	earlier, inLine := w.inLine, make(chan struct{})
+	w.inLine = inLine
 	queued := sync.OnceFunc(func() { close(inLine) })
 	w.group.Go(func() error {
 		defer queued() // a step may have no blobs
+		if earlier != nil {
+			<-earlier // every mirror asks in the order in which its relays receive
+		}
 		if err := w.enqueue(ctx, s.blobs, queued, w.count); err != nil {
 			return err
 		}
@@ -192,7 +218,6 @@ func (w *walker) flush(ctx context.Context) error {
 		close(s.arrived)
 		return nil
 	})
-	<-inLine // every mirror asks in the order in which its relays receive
 	return nil
 }
 
