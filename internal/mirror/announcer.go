@@ -85,6 +85,15 @@ func (s *sources) moveWatch() {
 	}
 }
 
+// restartWatch has the announcer asked again at once.
+func (s *sources) restartWatch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cancelWatch != nil {
+		s.cancelWatch()
+	}
+}
+
 // reviewWatch frees the watch's connection, if a transfer has found that it needs it.
 func (s *sources) reviewWatch() {
 	s.mu.Lock()

@@ -17,6 +17,8 @@ import (
 const (
 	// checkpointHeadStart is how long news of a version waits for a checkpoint that must be fetched.
 	checkpointHeadStart = 2 * time.Second
+	// firstCheckpointWait is how long a new mirror leaves that to its relays, which may have started after it.
+	firstCheckpointWait = 2 * firstPlanWait
 	// checkpointTimeout is how long one source has to send it, before the origin is asked.
 	checkpointTimeout = time.Minute
 )
@@ -35,6 +37,10 @@ type checkpointFetcher struct {
 	offers  chan checkpointOffer // holds one
 	// busy is set from when an offer is taken until the next one can be.
 	busy atomic.Bool
+	// deferring is set while a new mirror waits for its relays, and deferred is what it was offered meanwhile.
+	// A checkpoint has every mirror's key, so a fleet that took it from the origin would cost the square of its size.
+	deferring atomic.Bool
+	deferred  atomic.Pointer[checkpoint.Position]
 	// slow is the last source that kept a version waiting in vain. It gets no second head start.
 	slow atomic.Pointer[wire.Client]
 	// advised is the origin's checkpoint, as of the last check-in.
@@ -52,7 +58,7 @@ func (f *checkpointFetcher) lacks(at checkpoint.Position) bool {
 
 // offer has a checkpoint fetched, unless the mirror has it or is fetching another. It doesn't block.
 func (f *checkpointFetcher) offer(source *wire.Client, at checkpoint.Position) (taken bool) {
-	if !f.lacks(at) || f.busy.Swap(true) {
+	if !f.lacks(at) || f.deferring.Load() || f.busy.Swap(true) {
 		return false
 	}
 	f.offers <- checkpointOffer{source, at}
@@ -62,7 +68,7 @@ func (f *checkpointFetcher) offer(source *wire.Client, at checkpoint.Position) (
 // ask has a watch ask for the changes to the held checkpoint. During a fetch the source would answer
 // that at once, again and again, so the watch is only kept short.
 func (f *checkpointFetcher) ask(w *wire.Watch, held *checkpoint.Checkpoint) {
-	if !f.busy.Load() {
+	if !f.busy.Load() && !f.deferring.Load() {
 		w.Checkpoint = new(held.Position())
 	} else if w.Wait == 0 {
 		w.Wait = checkpointHeadStart
@@ -71,13 +77,31 @@ func (f *checkpointFetcher) ask(w *wire.Watch, held *checkpoint.Checkpoint) {
 
 // heard fetches an announcement's checkpoint, if that didn't come with it, ahead of its version.
 func (f *checkpointFetcher) heard(ctx context.Context, source *wire.Client, a wire.Announcement) {
-	if !f.offer(source, a.Checkpoint) || f.slow.Load() == source {
-		return
+	if f.deferring.Load() {
+		f.deferred.Store(&a.Checkpoint)
 	}
+	if f.offer(source, a.Checkpoint) && f.slow.Load() != source && !f.await(ctx, a.Checkpoint) {
+		f.slow.Store(source)
+	}
+}
+
+// await gives a checkpoint its head start, and reports whether it came.
+func (f *checkpointFetcher) await(ctx context.Context, at checkpoint.Position) bool {
 	ctx, cancel := context.WithTimeout(ctx, checkpointHeadStart)
 	defer cancel()
-	if _, err := f.board.Wait(ctx, func(*bulletin.State) bool { return !f.lacks(a.Checkpoint) }); err != nil {
-		f.slow.Store(source)
+	_, err := f.board.Wait(ctx, func(*bulletin.State) bool { return !f.lacks(at) })
+	return err == nil
+}
+
+// takeFirstCheckpoint asks the announcer for a checkpoint that was deferred, ahead of the first copy.
+func (m *Mirror) takeFirstCheckpoint(ctx context.Context) {
+	f := m.checkpoints
+	if !f.deferring.Swap(false) {
+		return
+	}
+	m.sources.restartWatch()
+	if at := f.deferred.Load(); at != nil {
+		f.await(ctx, *at)
 	}
 }
 
@@ -85,6 +109,7 @@ func (f *checkpointFetcher) heard(ctx context.Context, source *wire.Client, a wi
 func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
 	retry := backoff{longest: 10 * time.Second}
 	var due checkpoint.Position // as of the last tick, which has left the relays time to bring it
+	began := time.Now()
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -102,7 +127,10 @@ func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
 			}
 			f.busy.Store(false)
 		case <-tick.C:
-			f.offer(nil, due)
+			s := f.board.State()
+			if starting := s.Checkpoint == nil && s.Whole == 0; !starting || time.Since(began) > firstCheckpointWait {
+				f.offer(nil, due)
+			}
 			due = f.known()
 		case <-ctx.Done():
 			return

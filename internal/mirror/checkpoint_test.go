@@ -171,3 +171,28 @@ func TestAGrantReachesEveryMirrorAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestANewMirrorTakesItsFirstCheckpointFromARelay(t *testing.T) {
+	simulateFleet(t, 0, func(t *testing.T, f *flotilla) {
+		sent := func() int { return int(must(f.Nodes[0].Reader().Status(t.Context())).SentBytes) }
+		join := func(name string) (cost int) {
+			leaf := f.keyed(name)
+			time.Sleep(time.Minute)
+			before := sent()
+			leaf.start(t).await(f.version)
+			defer leaf.stop()
+			if got, want := leaf.board.State().Checkpoint.Position(), f.relays[0].board.State().Checkpoint.Position(); got != want {
+				t.Errorf("it holds the version with checkpoint %v, and not %v", got, want)
+			}
+			return sent() - before
+		}
+		small := join("first")
+		const keys, bytesEach = 400, 32
+		for i := range keys {
+			f.Grant(credential.Mirror, fmt.Sprint("unused-", i))
+		}
+		if large := join("second"); large > small+keys*bytesEach/2 {
+			t.Errorf("joining cost the origin %d bytes, and %d with a large checkpoint", small, large)
+		}
+	})
+}

@@ -181,6 +181,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	m.sources.pool.SetRelays(m.config.relays())
+	m.checkpoints.deferring.Store(m.fleet != nil && m.version() == 0 && m.board.State().Checkpoint == nil)
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
 		m.learnNewest,
