@@ -45,12 +45,16 @@ var (
 
 func (w *reply) WriteHeader(status int) { w.status = status }
 
-func (w *reply) Write(p []byte) (int, error) {
+func (w *reply) Write(p []byte) (n int, err error) {
 	w.begin()
 	if w.settled {
 		return len(p), nil
 	}
-	n, err := w.ResponseWriter.Write(p)
+	if class := w.class(); len(p) >= minDirect && (class == uplink.Relaying || class == uplink.Staging) {
+		n, err = w.conn.WriteAtOnce(w.ResponseWriter, p)
+	} else {
+		n, err = w.ResponseWriter.Write(p)
+	}
 	w.bodyBytes += int64(n)
 	if w.replication != nil {
 		w.replication.Count(uplink.Replicating, n)

@@ -27,6 +27,8 @@ type Conn struct {
 	slot slot
 	// host is set before a handler runs, and cleared after its response has gone.
 	host *host
+	// gatherer takes the writes during [Conn.WriteAtOnce].
+	gatherer *gatherer
 
 	permit  atomic.Pointer[func() bool]
 	closing atomic.Bool
@@ -102,6 +104,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
+	if c.gatherer != nil {
+		c.gatherer.add(p)
+		return len(p), nil
+	}
 	if c.host == nil && bytes.HasPrefix(p, headTooLarge) && c.head.inRequestLine() {
 		_, err := c.Conn.Write(lineTooLong)
 		return len(p), err

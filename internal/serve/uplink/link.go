@@ -34,6 +34,9 @@ const (
 // shortResponse is how much of a reader's response needn't wait behind downloads.
 const shortResponse = 8 << 10
 
+// chatterRate, in bytes a second, is the most that short responses may add up to and go unreviewed.
+const chatterRate = 16 << 10
+
 // Link paces and measures everything that a server sends. While the link has
 // room and there is no upload limit, nothing waits.
 //
@@ -45,6 +48,9 @@ type Link struct {
 	limit atomic.Uint64 // in bytes a second, or 0
 	flows flowSet
 	sent  [Classes]atomic.Uint64
+	// chatter counts the bytes that reviews leave out. See [Link.isChatter].
+	chatter      [Classes]atomic.Uint64
+	chatterLimit *rate.Limiter
 
 	queues     [Classes]chan struct{} // each a first-come, first-served lock
 	shortQueue chan struct{}
@@ -94,7 +100,7 @@ type Options struct {
 
 // New returns a Link with no limit.
 func New(o Options) *Link {
-	l := &Link{Options: o, shortQueue: make(chan struct{}, 1)}
+	l := &Link{Options: o, shortQueue: make(chan struct{}, 1), chatterLimit: rate.NewLimiter(chatterRate, shortResponse)}
 	l.flows.open = map[*Flow]struct{}{}
 	for class := range l.queues {
 		l.queues[class] = make(chan struct{}, 1)
@@ -196,6 +202,10 @@ func (p *hostPacer) slows(h *host) bool {
 
 // noteWrite counts bytes that a connection has taken.
 func (l *Link) noteWrite(f *Flow, n int) {
+	if l.isChatter(f.sending, n) {
+		l.chatter[f.sending.class].Add(uint64(n))
+		return
+	}
 	l.Count(f.sending.class, n)
 	// A short response's lone packet may be acknowledged late, which says nothing of the link.
 	if f.sending.host == nil || f.sending.bytes <= shortResponse || f.noted.Load() {
@@ -209,6 +219,16 @@ func (l *Link) noteWrite(f *Flow, n int) {
 	}
 }
 
+// isChatter reports whether n bytes are of a short response on a quiet link, where nothing could be
+// slowed for them. Pings and polls would otherwise wake an idle server at every tick.
+func (l *Link) isChatter(s sending, n int) bool {
+	if s.bytes > shortResponse || l.Rate() > chatterRate || l.Limit() > 0 || l.Full() {
+		return false
+	}
+	crowd := l.flows.busy[Reading].Load()+l.flows.busy[Staging].Load() >= minCrowd
+	return !crowd && l.chatterLimit.AllowN(time.Now(), n)
+}
+
 // Count notes bytes that have been sent. A [Flow] counts its own.
 func (l *Link) Count(class Class, n int) {
 	l.sent[class].Add(uint64(n))
@@ -220,7 +240,7 @@ func (l *Link) Count(class Class, n int) {
 }
 
 // SentAs returns the bytes sent in one class.
-func (l *Link) SentAs(class Class) uint64 { return l.sent[class].Load() }
+func (l *Link) SentAs(class Class) uint64 { return l.sent[class].Load() + l.chatter[class].Load() }
 
 // Sent returns the bytes sent from the public port, headers included.
 func (l *Link) Sent() (total uint64) {

@@ -1,8 +1,10 @@
 package uplink
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -106,6 +108,47 @@ func TestTheMeterCountsEveryByteAndFallsToNothing(t *testing.T) {
 		time.Sleep(time.Minute)
 		if sent := uint64(relayed.Load() + read.Load()); l.uplink.Sent() != sent || l.uplink.lastRate.Load() != 0 {
 			t.Errorf("of %d bytes it counted %d, and a minute later the rate reads %d", sent, l.uplink.Sent(), l.uplink.lastRate.Load())
+		}
+	})
+}
+
+func TestPingsAreCountedButDoNotKeepAnIdleLinkAwake(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		l.uplink.SetLimit(0)
+		answer := func(every time.Duration) {
+			for range 100 {
+				time.Sleep(every)
+				c := l.open(1, Reading)
+				must(c.Write(make([]byte, 1000)))
+				c.End()
+				c.Close()
+			}
+		}
+		answer(250 * time.Millisecond)
+		if l.uplink.reviewing.Load() || l.uplink.Sent() != 100_000 {
+			t.Errorf("it counted %d bytes, and reviewing is %v", l.uplink.Sent(), l.uplink.reviewing.Load())
+		}
+		answer(10 * time.Millisecond)
+		if rate := l.uplink.Rate(); rate < 90_000 || rate > 110_000 {
+			t.Errorf("100 kB/s of short responses read as %v", rate)
+		}
+	})
+}
+
+func TestWriteAllSendsEveryByteInOrderOnAPacedLink(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		want := make([]byte, 100_000)
+		must(rand.NewChaCha8([32]byte{}).Read(want))
+		near, far := net.Pipe()
+		c := l.uplink.Open(near)
+		c.Begin(hostNumber(1), Relaying, false)
+		l.writers.Go(func() {
+			defer c.Close()
+			must(0, c.WriteAll([][]byte{want[:4096], nil, want[4096:99_998], want[99_998:]}))
+		})
+		began := time.Now()
+		if got := must(io.ReadAll(far)); !bytes.Equal(got, want) || time.Since(began) < 50*time.Millisecond {
+			t.Errorf("%d bytes came in %v, or they were wrong", len(got), time.Since(began))
 		}
 	})
 }
