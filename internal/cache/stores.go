@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
@@ -41,6 +42,8 @@ func (c content) Locate(id object.ID, buf []byte) (object.Record, store.Extent, 
 }
 
 func (c content) NewCursor(uint64) store.Cursor { return c }
+
+func (c content) NewSharedCursor(int, time.Duration) store.Cursor { return c }
 
 func (c content) Nodes() manifest.Loader { return c.fetcher }
 

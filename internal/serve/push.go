@@ -124,7 +124,9 @@ func (s *Server) pushHand(ctx context.Context, w *reply, hand []fleet.Dealt) err
 func (s *Server) pushPart(ctx context.Context, w *reply, out *bufio.Writer, part fleet.Dealt) error {
 	if part.Span.Of > 0 {
 		prefix := func(int) { _, _ = out.Write(wire.PushPrefix(part.Span)) } // an error sticks
-		if held, err := s.bufferedSender(ctx, w, out).sendRecord(part.ID, part.Span, prefix); held || err != nil {
+		sender := s.bufferedSender(ctx, w, out)
+		sender.cursor = s.pushCursor
+		if held, err := sender.sendRecord(part.ID, part.Span, prefix); held || err != nil {
 			return err
 		}
 	}

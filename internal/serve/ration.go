@@ -25,7 +25,7 @@ func (s *Server) rationed(query url.Values, ids []object.ID, part float64) bool 
 	return !s.ration.Admit(claim, ids, part, nodes, time.Now()) && s.workingRelays() >= enoughRelays
 }
 
-// workingRelays asks the leader. The signed list stands in while none can tell, but may name dead relays.
+// workingRelays asks the leader. Its last answer and the signed list stand in while none can tell, but may count dead relays.
 // A relay that is making its first copy isn't listed, and counts if it is in other mirrors' plans.
 func (s *Server) workingRelays() int {
 	view, err := s.fleetView()
@@ -36,8 +36,11 @@ func (s *Server) workingRelays() int {
 		}
 	}
 	if err == nil && view.Settled {
+		s.knownRelays.Store(int64(working))
 		return working
 	}
+	working = max(working, int(s.knownRelays.Load()))
+	s.knownRelays.Store(int64(working))
 	for _, m := range s.Board.State().Mirrors.Mirrors {
 		if m.Relay {
 			listed++

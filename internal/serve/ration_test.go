@@ -87,6 +87,20 @@ func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
 	}
 }
 
+func TestAColdFleetStaysRationedWhileThereIsNoLeader(t *testing.T) {
+	s, id := originOf(t, 0, nil) // none is listed before it has a version
+	copying := fleet.MirrorView{Alive: true, Relay: true, Level: 1}
+	s.server.fleet.view = fleet.View{Mirrors: slices.Repeat([]fleet.MirrorView{copying}, enoughRelays)}
+	s.server.fleet.at = time.Now().Add(time.Hour)
+	copiesToStarved(t, s, id)
+	s.server.fleet.mu.Lock()
+	s.server.fleet.at = time.Time{}
+	s.server.fleet.mu.Unlock()
+	if copies := copiesToStarved(t, s, id); copies > 1 {
+		t.Errorf("it sent %d more copies", copies)
+	}
+}
+
 func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 	s, id := originOf(t, enoughRelays, &workingRelay)
 	copiesToStarved(t, s, object.ID{1})

@@ -35,6 +35,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/schedule"
 	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/serve/uplink"
@@ -63,6 +64,7 @@ type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
 	NewCursor(size uint64) store.Cursor
+	NewSharedCursor(limit int, keep time.Duration) store.Cursor
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
 	Contained(file object.ID) bool
@@ -118,17 +120,19 @@ type Config struct {
 // Server is the HTTP reader. Run adds the limits on connections and time.
 type Server struct {
 	Config
-	prefix  string // PublicURL's path
-	cache   *cache
-	copies  *copies.Cache
-	limits  *limits
-	port    *conns.Port
-	metrics *metrics
-	fleet   fleetCache
-	ration  fleet.Ration
-	deals   deals
-	visits  *lru.Cache[object.ID, visit]
-	bans    atomic.Pointer[bans]
+	prefix      string // PublicURL's path
+	cache       *cache
+	copies      *copies.Cache
+	limits      *limits
+	port        *conns.Port
+	metrics     *metrics
+	fleet       fleetCache
+	ration      fleet.Ration
+	deals       deals
+	pushCursor  store.Cursor
+	knownRelays atomic.Int64 // see [Server.workingRelays]
+	visits      *lru.Cache[object.ID, visit]
+	bans        atomic.Pointer[bans]
 	// verdicts has the results of [Server.cutOff].
 	verdicts *lru.Cache[verdictKey, bool]
 	// public is set on a server for other origin nodes, and shares its link.
@@ -157,6 +161,7 @@ func New(c Config) *Server {
 	s := &Server{Config: c, limits: newLimits(size)}
 	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Certificate: c.Certificate, Link: link, Logger: c.Logger})
 	s.Tune(c.Tuning)
+	s.pushCursor = c.Store.NewSharedCursor(schedule.MaxPush, pushSettles)
 	s.copies = copies.New(c.ScratchDir, size.copies, func() int64 { return c.Store.Room() })
 	s.cache = newCache(func() int { return size.cacheRoom(s.port.Open()) })
 	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
