@@ -187,7 +187,7 @@ func TestANewMirrorTakesItsFirstCheckpointFromARelay(t *testing.T) {
 			return sent() - before
 		}
 		small := join("first")
-		const keys, bytesEach = 400, 32
+		const keys, bytesEach = 100, 64
 		for i := range keys {
 			f.Grant(credential.Mirror, fmt.Sprint("unused-", i))
 		}
