@@ -139,20 +139,23 @@ func (o faultsOptions) runAll(cmd *cobra.Command) error {
 		name := fmt.Sprint(cmp.Or(run.Drill, "seed"), "-", run.Seed)
 		run.Out = filepath.Join(o.Out, name)
 		group.Go(func() error {
-			verdict, err := runOne(ctx, run)
+			h, err := runOne(ctx, run)
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
+			verdict := judge.Judge(h)
+			text := verdict.String()
 			mu.Lock()
 			defer mu.Unlock()
 			total.Add(verdict)
 			if len(verdict.Violations) > 0 {
 				failed = append(failed, name)
+				text += excerpt(h, run.Out, verdict.Violations[0].At)
 			} else if len(verdict.Excused) == 0 && !o.keep {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: ok\n", name)
 				return os.RemoveAll(run.Out)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s, in %s:\n  %s\n", name, run.Out, strings.ReplaceAll(strings.TrimSpace(verdict.String()), "\n", "\n  "))
+			fmt.Fprintf(cmd.OutOrStdout(), "%s, in %s:\n  %s\n", name, run.Out, strings.ReplaceAll(strings.TrimSpace(text), "\n", "\n  "))
 			return nil
 		})
 	}
@@ -166,23 +169,19 @@ func (o faultsOptions) runAll(cmd *cobra.Command) error {
 	return nil
 }
 
-// runOne records a run in a process of its own, and judges the record.
-func runOne(ctx context.Context, o chaos.Options) (judge.Verdict, error) {
+// runOne records a run in a process of its own.
+func runOne(ctx context.Context, o chaos.Options) (*history.History, error) {
 	self, err := os.Executable()
 	if err = cmp.Or(err, ctx.Err(), os.RemoveAll(o.Out)); err != nil {
-		return judge.Verdict{}, err
+		return nil, err
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
 			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), fmt.Sprint("--afar=", o.Afar), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages)}}
 	if _, err := child.Output(ctx); err != nil {
-		return judge.Verdict{}, err
+		return nil, err
 	}
-	h, err := history.Load(filepath.Join(o.Out, chaos.HistoryFile))
-	if err != nil {
-		return judge.Verdict{}, err
-	}
-	return judge.Judge(h), nil
+	return history.Load(filepath.Join(o.Out, chaos.HistoryFile))
 }
 
 func newRigCommand() *cobra.Command {

@@ -93,10 +93,18 @@ func TestCommands(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
 			t.Skip("needs root, namespaces and ip")
 		}
-		shell(t, "slipway-lab faults --seed 1 --runs 2 --for 12s --out faults")
-		shell(t, "slipway-lab faults --drill survivors,backup,backup-expired --parallel 2 --out drills")
-		shell(t, "slipway-lab faults --stages --seed 3 --for 8s --out stages")
-		shell(t, "slipway-lab faults --stages --drill backup-folder --out staged-drill")
+		faults := func(flags string) {
+			t.Helper()
+			out, err := os.MkdirTemp("", "slipway-faults-") // not t.TempDir, since a failure's history must stay
+			if err != nil {
+				t.Fatal(err)
+			}
+			shell(t, `slipway-lab faults --out "$OUT" `+flags+`; rm -r "$OUT"`, "OUT="+out)
+		}
+		faults("--seed 1 --runs 2 --for 12s")
+		faults("--drill survivors,backup,backup-expired --parallel 2")
+		faults("--stages --seed 3 --for 8s")
+		faults("--stages --drill backup-folder")
 	})
 
 	t.Run("farm", func(t *testing.T) {

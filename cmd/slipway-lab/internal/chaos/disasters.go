@@ -358,7 +358,7 @@ func (d *drill) loseOrigin() error {
 	d.wait(judge.CatchUpLimit) // for each to tell the origin
 
 	rollBack := func(m *node) error {
-		d.note(m, history.Kill, "restored from a backup")
+		d.note(m, history.Restore, "")
 		err := errors.Join(m.restore(m.backups[0]), m.host.Shape(d.ctx, roster.Mbit/10, 1000*roster.Mbit), m.Start())
 		d.wait(judge.PublishLimit)
 		return errors.Join(err, m.host.Shape(d.ctx, 1000*roster.Mbit, 1000*roster.Mbit))

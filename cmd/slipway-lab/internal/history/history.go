@@ -163,7 +163,7 @@ type Read struct {
 	Error   string  `json:"error,omitempty"`
 }
 
-// Root is the text of a signed root, as a server gave it.
+// Root is the text of a signed root, as a server gave it, or as a publisher saved its acknowledgement.
 type Root struct {
 	At     time.Duration `json:"at"`
 	Server string        `json:"server"`
@@ -196,6 +196,7 @@ const (
 	Isolate  FaultKind = "isolate"   // nothing that it sends arrives
 	Wipe     FaultKind = "wipe"      // restarted with an empty disk
 	RollBack FaultKind = "roll back" // restarted with an earlier copy of its disk
+	Restore  FaultKind = "restore"   // the same, for a mirror whose newest version must not go back
 	Fill     FaultKind = "fill"      // its disk is full
 	Flip     FaultKind = "flip"      // bits in its packs are flipped
 	Jump     FaultKind = "jump"      // its wall clock is set

@@ -120,6 +120,7 @@ func TestJudge(t *testing.T) {
 		{"a client names an old version", "", func(s *story) { s.read(3, "c", named, 1, ok, files{"a": "a1"}) }},
 		{"a mirror goes back", judge.NeverBack, func(s *story) { s.fault(at(2.9, 3), history.Kill, "m"); s.read(3, "m", newest, 2, ok, nil) }},
 		{"a restored mirror goes back", "", func(s *story) { s.fault(at(2.9, 3), history.RollBack, "m"); s.read(3, "m", newest, 2, ok, nil) }},
+		{"a mirror goes back as a drill restores it", judge.NeverBack, func(s *story) { s.fault(at(2.9, 3), history.Restore, "m"); s.read(3, "m", newest, 2, ok, nil) }},
 		{"a restored origin node goes back", judge.NeverBack, func(s *story) {
 			s.read(2.8, "o1", newest, 3, ok, nil)
 			s.fault(at(2.9, 3), history.RollBack, "o1")

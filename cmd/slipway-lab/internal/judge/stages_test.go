@@ -142,6 +142,13 @@ func TestTags(t *testing.T) {
 			r.Tag, r.Error = "t", `this server knows no tag "t"`
 		}
 	}
+	restoreAt := func(when float64) func(*story) {
+		return func(s *story) {
+			s.TagKeepers = s.Mirrors
+			s.fault(at(when, when), history.Restore, "m")
+			giveAndDrop("m")(s)
+		}
+	}
 	judgeEach(t, tagged, []forgery{
 		{"sound", "", func(s *story) {
 			s.read(30, "o1", named, 2, ok, files{"b": "b1"}).Tag = "t"
@@ -169,6 +176,8 @@ func TestTags(t *testing.T) {
 			s.fault(at(10, 11), history.Wipe, "m")
 			giveAndDrop("m")(s)
 		}},
+		{"lost as that mirror is restored", "", restoreAt(10)},
+		{"dropped after it was restored", judge.Tags, restoreAt(2)},
 		{"dropped by an origin node", judge.Tags, giveAndDrop("o1")},
 		{"let go in time in a drill", "", func(s *story) { s.Drill, s.Reads = "backup", nil; giveAndDrop("m")(s) }},
 		{"let go early in a drill", judge.Whole, func(s *story) {

@@ -94,7 +94,8 @@ func (t *trial) checkTagHeld(tag history.Tagging, deletedAt time.Duration) {
 		if t.awaitsCheckpoint(r) {
 			continue
 		}
-		if last, gave := given.of(r.Server).before(r.Start).each[tag.Version]; gave && !t.forgot(r, last) {
+		last, gave := given.of(r.Server).before(r.Start).each[tag.Version]
+		if gave && !t.forgot(r, last) && !t.faulted(r.Server, history.Span{Start: last.Start, End: r.End}, history.Restore) {
 			t.fail(r.End, Tags, "%s has dropped %s, which it gave at %.3f s: %s", r.Server, tag.Name, last.End.Seconds(), r.Error)
 		}
 	}

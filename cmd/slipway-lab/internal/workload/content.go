@@ -130,5 +130,6 @@ func (a *actor) firstTree() tree {
 	for i := range editedFiles {
 		t[editedPath(i)] = a.content()
 	}
+	maps.Copy(t, new(packageList).files()) // so that every edit has a base
 	return t
 }

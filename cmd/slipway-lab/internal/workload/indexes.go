@@ -48,6 +48,7 @@ func (a *actor) reviseLists(ctx context.Context) {
 		p.Base = a.pin(ctx, history.Head, "--origin")
 		if p.Base != 0 {
 			a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--base", fmt.Sprint(p.Base))
+			a.listsIn.Store(a.Acked())
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -78,6 +79,7 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 		p.Error = ""
 	}
 	a.Recorder.Publish(p)
+	a.recordAckedRoot(p, cli.State)
 	if retention := time.Duration(a.retention.Load()); retention > 0 && p.Version > 0 {
 		time.AfterFunc(2*retention, func() { a.longAcked.Store(p.Version) })
 	}
@@ -90,6 +92,17 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 		a.decided = max(a.decided, p.Start)
 	}
 	return p
+}
+
+// recordAckedRoot takes an attempt's root from its state folder. On a busy machine the
+// version may expire before any watcher asks for it, and the judge needs every root.
+func (a *actor) recordAckedRoot(p history.Publish, state string) {
+	saved, _ := fs.Glob(os.DirFS(state), fmt.Sprint("repos/*/roots/", p.Version)) // the pattern is sound
+	for _, name := range saved {
+		if signed, err := os.ReadFile(filepath.Join(state, name)); err == nil {
+			a.Recorder.Root("the publisher of "+p.Tag, history.NoteText(string(signed)))
+		}
+	}
 }
 
 // insist runs a command again until the origin has given its verdict.

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 )
 
@@ -53,6 +55,7 @@ func (a *actor) watch(ctx context.Context, server string) {
 	w := a.watcher(server)
 	defer w.http.CloseIdleConnections()
 	var offered history.Read
+	var listsRead uint64
 	for a.rest(ctx, 90*time.Millisecond) {
 		latest := w.latest(ctx)
 		if latest.Version < a.first {
@@ -68,6 +71,11 @@ func (a *actor) watch(ctx context.Context, server string) {
 		if a.IntN(4) == 0 {
 			w.file(ctx, latest.Version, a.anyListPath(), false)
 			w.file(ctx, latest.Version, a.anySuitePath(), false)
+		}
+		if edited := a.listsIn.Load(); listsRead < edited && edited <= latest.Version { // before a repair can hide a bad patch
+			listsRead = edited
+			w.file(ctx, latest.Version, listPath, false)
+			w.file(ctx, latest.Version, gzipListPath, false)
 		}
 		w.readWithdrawn(ctx, latest.Version)
 		w.roots(ctx, latest.Version)
@@ -232,6 +240,9 @@ func (w *watcher) recordFile(read *history.Read, name, digest string, got *reply
 	w.Recorder.Read(*read)
 }
 
+// auditsAtOnce are the audit's requests to one server. It has thousands, and on a busy machine each waits for a turn on a core.
+const auditsAtOnce = 16
+
 // auditServer waits for a server to offer the head, and to give each of its files.
 func (a *actor) auditServer(ctx context.Context, server string, head uint64, files history.Files) {
 	w := a.watcher(server)
@@ -241,17 +252,32 @@ func (a *actor) auditServer(ctx context.Context, server string, head uint64, fil
 	}
 	w.rooted = head - 1
 	w.roots(ctx, head)
+	names := make(chan string, len(files))
 	for name := range files {
-		if strings.HasPrefix(name, withdrawnDir+"/") {
-			continue
+		if !strings.HasPrefix(name, withdrawnDir+"/") {
+			names <- name
 		}
+	}
+	close(names)
+	var readers errgroup.Group
+	for i := range auditsAtOnce {
+		readers.Go(func() error { return a.actor(fmt.Sprint(a.name, " ", i)).watcher(server).auditFiles(ctx, head, names) })
+	}
+	if err := readers.Wait(); err != nil {
+		a.Recorder.Incident("%v; %d of its %d files had yet to be asked for", err, len(names), len(files))
+	}
+}
+
+func (w *watcher) auditFiles(ctx context.Context, head uint64, names <-chan string) error {
+	defer w.http.CloseIdleConnections()
+	for name := range names {
 		for w.file(ctx, head, name, true) == nil {
-			if !a.rest(ctx, 100*time.Millisecond) {
-				a.Recorder.Incident("%s didn't give %s of version %d within %v of the end", server, name, head, a.Settle)
-				return
+			if !w.rest(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("%s didn't give %s of version %d within %v of the end", w.server, name, head, w.Settle)
 			}
 		}
 	}
+	return nil
 }
 
 // auditExpiry waits for a server to let go of the versions below one, though it keeps reading them.

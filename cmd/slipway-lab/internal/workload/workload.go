@@ -51,6 +51,7 @@ type Workload struct {
 	retention atomic.Int64  // as the roots state it
 	lastOwn   atomic.Uint64 // the newest version known to be one of this run's
 	longAcked atomic.Uint64 // one acknowledged two retentions ago, so that no hold keeps those below it
+	listsIn   atomic.Uint64 // a version that has the last edit of the package lists
 	serial    atomic.Uint64 // numbers changes and scratch folders
 
 	importBegan atomic.Int64 // on the recorder's clock
