@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -54,6 +55,9 @@ var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
 
 // unheardServer is how it names each such server.
 var unheardServer = regexp.MustCompile(`(?:origin node|mirror) (\S+) may have later`)
+
+// rootlessVersions is how it names versions whose checkpoint reached a mirror before their roots did.
+var rootlessVersions = regexp.MustCompile(`a checkpoint names version \d+, and no server that was found has any from (\d+)`)
 
 // otherDamage is what else "--without damaged-files" gives up, besides earlier versions.
 var otherDamage = regexp.MustCompile(`permanent record|which mirrors never have|has all of version`)
@@ -211,7 +215,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 			f.Detail = advice[0]
 			command.Args = append(command.Args, "--up-to", advice[1])
 			tries++
-		} else if advice := withoutAdvice.FindStringSubmatch(err.Error()); advice != nil && !given[advice[1]] && d.mayGiveUp(err.Error(), advice[1]) {
+		} else if advice := withoutAdvice.FindStringSubmatch(err.Error()); advice != nil && !given[advice[1]] && d.mayGiveUp(err.Error(), advice[1], kept) {
 			given[advice[1]] = true
 			f.Detail += advice[1]
 			command.Args = append(command.Args, strings.Fields(advice[1])...)
@@ -242,9 +246,13 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 
 // mayGiveUp reports whether a refusal, and the flags that it advises, concern only what
 // the script took away. The liar counts as that, and so do the versions since a backup.
-func (d *drill) mayGiveUp(refusal, flags string) bool {
+func (d *drill) mayGiveUp(refusal, flags string, kept uint64) bool {
 	onlyEarlierVersions := strings.Contains(refusal, "earlier versions") && !otherDamage.MatchString(refusal)
 	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && onlyEarlierVersions}
+	if missing := rootlessVersions.FindStringSubmatch(refusal); missing != nil {
+		first, _ := strconv.ParseUint(missing[1], 10, 64) // it is all digits
+		allowed["acknowledged-versions"] = first > kept
+	}
 	for _, n := range append(slices.Clone(d.takenAway), d.liar) {
 		allowed[n.URL] = true
 		allowed[n.Name] = true
