@@ -292,7 +292,7 @@ By a model that wrote none of them. It read each existing test that lost or chan
 | The store's fault model lets a chunk list take its chunks along | Wider by one file's chunks, and only for those that are also out of sight. | Unchanged. |
 | A sync's order is judged by the times of its requests | Stricter: every step, where it was the first request. | Unchanged. |
 | Bug 046's tests | Stricter: a known failure became a required refusal. | Unchanged. |
-| The wrong-bytes fixture and `trust-the-patch` mend the CRC | Needed, or the CRC would stop the bug first. The runner caught it in seed 1, by wrong bytes too, and missed it in seed 2. | Unchanged. |
+| The wrong-bytes fixture and `trust-the-patch` mend the CRC | Needed, or the CRC would stop the bug first. The runner caught it in seed 1, by wrong bytes too, and missed it in seed 2. | [The workload now meets it](fault-runner.md#gaps-in-the-runner). |
 | A mirror with frozen peers may first ask the origin politely | It must insist within the same time. | Unchanged. |
 | The other tests of the scheduler, the planner and the simulated fleet | As strict or stricter. Three relays must now fetch three copies. | Unchanged. |
 | Mass deletes use larger trees | The same boundaries, above the new allowance for a handful, which has its own test. | Unchanged. |

@@ -230,3 +230,16 @@ The likely cause is the judge's. The deleter removes each file about 25 versions
 A deletion that had landed would then find nothing to change, and print the current number. The judge took that number for the version that deleted the file.
 It now accepts the absence if one run of a deletion began before a recovery and was answered after it. That this is what happened in that run is inferred, not seen.
 A second model saw a landed deletion print the fresh number when it was run again after such a recovery, and deletions span the recovery in four drills of eight. It had the allowance narrowed to versions after the deletion's base.
+
+## Gaps in the runner
+
+| Gap | Cause | Change | Result |
+|---|---|---|---|
+| False "saved" violations in upgrade seed 850031 | Roots expired before a starved watcher asked for them. | The recorder also takes each acknowledged root from the publisher's state folder. The judge is as it was, and so compares those with the servers'. | In three runs publishers alone gave all 300 roots. A version that was never acknowledged can still be missed. |
+| `origin-down` misjudged tags | It recorded a restore as a kill, to hold `/latest` to "never back". | A `restore` fault, which excuses only a tag that the mirror gave before it. | Seed 840003 passes, and has 4 violations if its restores are called kills. |
+| The last audit took over its minute | It asked each server for one file at a time, and each request waited for a core. In four such records no read had failed, and the quickest hundredth took 0.2 ms. | 16 requests at a time, with the same files, limit and other readers. | On one core beside three busy loops, 13 s in place of 54, in one run of each. Both runs had a publish stall. |
+| `trust-the-patch` was missed | A run made few patches, since the first edit had no base. Watchers only sampled the lists, and a mirror repairs what it finds. | The first version has the lists, and every watcher reads both after each edit. | Seeds 1 to 3 give 89, 53 and 71 violations, and gave 5, 26 and 54, two of those on busier cores. |
+| A drill with twelve deleters stopped at `--without acknowledged-versions` | A checkpoint had reached a mirror before its roots. | The operator gives those up if all are above the newest version that a mirror offered. | Not seen again. |
+| A Go test deleted a failure's history | It was in the test's own folder. | It stays, and the output has the last 10 s. | |
+
+Seed 850031 was run again on one core. It had no false violation, but two publishes waited 7.1 and 9.4 s, which is over the limit even without the hiccups.

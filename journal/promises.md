@@ -62,9 +62,9 @@ other tests shared it, its host took up to half of each core, and too many of th
 | Far: 820004 (second run), 830001, 840005, 860041 | Publishes waited 5.8 to 7.6 s, against a limit of 5. In 830001 the machine was quiet. | **The product, [not fixed](bugs/new-far-failover-waits-over-5s.md).** 830001 is a failover; the others were not traced. |
 | Far: 810001, 810005, 820004. Near: 850001, 850011 | Waits of up to 25 s, one of 125 s, and mirrors up to 37 s behind. The recorder itself lost a third to a half of its time. | Probably the machine. Run again on later commits with less load, 810001 and 810005 passed, and 820004 is in the row above. |
 | 820004, the same run | Leaders gave way seven times in 80 s with no fault on the origin, probably as their polls of 1 s timed out. A `cp` exited 1 for a withdrawn request. | The product. The first is **not fixed**; the second [is](bugs/new-withdrawn-request-exits-1.md). |
-| 820002, 820003, 860001, 860011 | The last audit didn't finish in its minute. Every file that it had read was right. | The machine. The first two passed later with less load. |
-| Upgrade 850031 | 22,483 violations, nearly all of "saved" | The judge. Roots 39, 41 and 42 expired before the starved recorder fetched them, so its chain ended at 38. With those three taken from their acknowledgements, a separate replay agreed with all 49,944 later reads of files. Not mended. |
-| `--stages`, drill `origin-down`, 840003 | Two mirrors had dropped tags. | The lab. They had been restored from backups, which that drill records as kills. Not mended. |
+| 820002, 820003, 860001, 860011 | The last audit didn't finish in its minute. Every file that it had read was right. | [The audit](fault-runner.md#gaps-in-the-runner), on a starved machine. The first two passed later with less load. |
+| Upgrade 850031 | 22,483 violations, nearly all of "saved" | The judge. Roots 39, 41 and 42 expired before the starved recorder fetched them, so its chain ended at 38. With those three taken from their acknowledgements, a separate replay agreed with all 49,944 later reads of files. [Mended](fault-runner.md#gaps-in-the-runner). |
+| `--stages`, drill `origin-down`, 840003 | Two mirrors had dropped tags. | The lab. They had been restored from backups, which that drill recorded as kills. [Mended](fault-runner.md#gaps-in-the-runner). |
 | Outside 720010 | For 36 s three mirrors took over 2 s to give `/latest`, though they went on updating. | **Likely, not reproduced in six more runs:** the recorder keeps marks on a disk, which was busy, and `floor.raise` wrote the mark again for each reader that waited for its lock. By default marks are in memory. It now writes once. A rerun overwrote the record. |
 | Outside 700001, 700002, 710003, 710005 | `Last-Modified` after a recovery; a key granted after one; a mirror's 409 for a tagged version that had expired there; a first checkout's exit 3 | The checker. The product's answers were right, and the patch now expects them. |
 
