@@ -48,6 +48,7 @@ func (s *sender) sendChunks(file manifest.Entry, part extent) (err error) {
 				return err
 			}
 		}
+		s.awaitRoom(int(min(chunks[0].Offset+chunks[0].Size, part.to) - part.from))
 		n, _, err := s.sendSome(func(buf []byte) (piece, error) {
 			p, err := s.loadChunks(chunks, buf)
 			if err != nil {

@@ -22,15 +22,15 @@ var errCheckAgain = errors.New("the frame must be read again")
 // So each byte goes out from memory in which it was checked. With sendfile, the client would
 // get whatever the pack held at some later time: see journal/bugs/sendfile-sends-unchecked-bytes.md.
 type remainder struct {
-	piece   // whose data is nil after letGo
-	sender  *sender
-	length  int
-	release func()   // gives back data's memory
-	sums    []uint32 // by block
+	piece  // whose data is nil after Release
+	sender *sender
+	length int
+	free   func()   // gives back data's memory
+	sums   []uint32 // by block
 }
 
-// letGo gives back the memory, once so many bytes have been sent.
-func (r *remainder) letGo(sent int) {
+// Release gives back the memory, once so many bytes have been sent.
+func (r *remainder) Release(sent int) {
 	if r.data == nil {
 		return
 	}
@@ -41,14 +41,14 @@ func (r *remainder) letGo(sent int) {
 		}
 	}
 	r.data = nil
-	r.release()
-	r.release = nil // or it would keep the buffer from the garbage collector
+	r.free()
+	r.free = nil // or it would keep the buffer from the garbage collector
 }
 
 // Lend makes it an [uplink.Source].
 func (r *remainder) Lend(from, likely int, use func([]byte) (taken int)) error {
 	if r.data != nil {
-		r.letGo(from + use(r.data[from:]))
+		r.Release(from + use(r.data[from:]))
 		return nil
 	}
 	loads := r.sender.loads()

@@ -64,6 +64,13 @@ func (s *sender) send(load loader) error {
 	}
 }
 
+// awaitRoom puts off a load until the socket can take much of it.
+func (s *sender) awaitRoom(length int) {
+	if s.direct && length >= minDirect {
+		s.reply.conn.AwaitRoom(length)
+	}
+}
+
 // sendSome loads a piece of which some has been sent, and writes as much more as that one load allows.
 func (s *sender) sendSome(load loader, sent int) (n, left int, err error) {
 	var write func() (int, error)
@@ -99,11 +106,11 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 	p = p.slice(sent, len(p.data))
 	left = len(p.data)
 	if s.direct && p.at.Pack != nil && left >= minDirect {
-		rest := &remainder{sender: s, piece: p, length: left, release: buffer.Return}
+		rest := &remainder{sender: s, piece: p, length: left, free: buffer.Return}
 		if l.buffers.TryAcquire(1) {
-			rest.release = func() { buffer.Return(); l.buffers.Release(1) }
+			rest.free = func() { buffer.Return(); l.buffers.Release(1) }
 		} else {
-			rest.letGo(0)
+			rest.Release(0)
 		}
 		return left, func() (int, error) { return s.sendDirect(rest) }, nil
 	}
@@ -121,8 +128,8 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 		n, err := out.Write(p.data) // only copies
 		return left, func() (int, error) { return n, err }, nil
 	case p.at.Pack != nil:
-		rest := &remainder{sender: s, piece: p, length: left, release: func() {}}
-		rest.letGo(0)
+		rest := &remainder{sender: s, piece: p, length: left, free: func() {}}
+		rest.Release(0)
 		return left, func() (int, error) { return rest.copyTo(out) }, nil
 	}
 	n, _ := out.Write(p.data[:out.Available()]) // only copies, and an error sticks
@@ -139,7 +146,7 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 func (s *sender) loads() *semaphore.Weighted { return s.server.limits.loads[s.reply.class()] }
 
 func (s *sender) sendDirect(rest *remainder) (int, error) {
-	defer rest.letGo(rest.length)
+	defer rest.Release(rest.length)
 	if err := errors.Join(s.body.flush(), s.reply.flush()); err != nil {
 		return 0, err
 	}

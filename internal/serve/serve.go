@@ -151,10 +151,7 @@ func New(c Config) *Server {
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
 	size := sizeFor(c)
 	c.MaxConnections = size.connections
-	link := uplink.Options{Unsent: size.unsent, Fetching: func() bool {
-		state := c.Board.State()
-		return state.Newest.Version > state.Whole && time.Since(state.BehindSince) < time.Minute // later, CPU isn't what it lacks
-	}}
+	link := uplink.Options{Unsent: size.unsent}
 	if c.Fleet != nil {
 		link.Received = func() uint64 { return c.Node.Status().FetchedBytes }
 	}

@@ -118,6 +118,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 // CanWriteFrom reports whether [Conn.WriteFrom] works on this connection.
 func (c *Conn) CanWriteFrom() bool { return c.port.tls == nil && c.flow.CanWriteFrom() }
 
+// AwaitRoom is [uplink.Flow.AwaitRoom].
+func (c *Conn) AwaitRoom(length int) { c.flow.AwaitRoom(length) }
+
 // WriteFrom adds a source's bytes to a body of stated length.
 // All that was written to w before must have been flushed.
 func (c *Conn) WriteFrom(w http.ResponseWriter, source uplink.Source, length int) (int, error) {

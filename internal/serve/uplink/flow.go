@@ -33,6 +33,7 @@ type Flow struct {
 	armed   time.Time     // when the write deadline was last set
 	silence time.Duration // for which the client has taken nothing
 	unsent  unsentLimit
+	topUp   topUp
 
 	written atomic.Uint64
 	// noted says that the flow is among Link.recent.
@@ -47,6 +48,7 @@ type sending struct {
 	class   Class
 	proxied bool  // a trusted proxy passes it on
 	bytes   int64 // so far
+	yielded int64 // bytes, when it last gave up the CPU
 	credit  int   // bytes that have waited for a paced link, and are yet to be sent
 }
 
@@ -85,6 +87,9 @@ func (f *Flow) LostPacket() bool {
 
 func (f *Flow) Write(p []byte) (int, error) {
 	return f.send(len(p), func(done, n int) (int, error) {
+		if f.sending.bytes-f.sending.yielded >= turnBytes {
+			f.yieldCPU()
+		}
 		// A write that waits in the kernel can't be paced, so it is kept short.
 		return f.Conn.Write(p[done : done+min(n, max(f.unsent.wanted, minWrite))])
 	})
@@ -97,36 +102,6 @@ func (f *Flow) TryWrite(p []byte) (n int, err error) {
 		return max(n, 0), io.ErrShortWrite
 	}
 	return n, nil
-}
-
-// A Source has bytes that take no memory while the client is waited for.
-type Source interface {
-	// Lend calls use with some of the bytes from an offset on, of which about likely will be taken. use must not wait.
-	Lend(from, likely int, use func([]byte) (taken int)) error
-}
-
-// CanWriteFrom reports whether [Flow.WriteFrom] suits this connection.
-func (f *Flow) CanWriteFrom() bool {
-	_, tcp := f.Conn.(*net.TCPConn)
-	return tcp
-}
-
-// WriteFrom sends a source's bytes. When the socket is full, it waits with only the next byte in hand.
-func (f *Flow) WriteFrom(source Source, length int) (int, error) {
-	next := make([]byte, 0, 1)
-	return f.send(length, func(done, n int) (sent int, _ error) {
-		err := source.Lend(done, min(n, max(f.unsent.wanted, minWrite)), func(data []byte) int {
-			data = data[:min(n, len(data))]
-			sent, _ = f.TryWrite(data) // the next byte meets any error too
-			next = append(next[:0], data[sent:min(sent+1, len(data))]...)
-			return sent
-		})
-		if err != nil || len(next) == 0 {
-			return sent, err
-		}
-		waited, err := f.Conn.Write(next)
-		return sent + waited, err
-	})
 }
 
 // send has write pass on up to n more bytes at a time, until all have gone.
@@ -202,9 +177,17 @@ func (f *Flow) Close() error {
 
 // withSocket calls use with a connection's descriptor, if it has one and is open.
 func withSocket(c net.Conn, use func(fd int)) {
-	if socket, ok := c.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
-		}
+	if socket := socketOf(c); socket != nil {
+		_ = socket.Control(func(fd uintptr) { use(int(fd)) })
 	}
+}
+
+// socketOf returns nil for a connection that has no descriptor.
+func socketOf(c net.Conn) syscall.RawConn {
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return nil
+	}
+	raw, _ := socket.SyscallConn() // nil if it fails
+	return raw
 }

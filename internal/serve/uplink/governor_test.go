@@ -159,23 +159,3 @@ func TestReadersBehindAProxyMakeWayBriefly(t *testing.T) {
 		}
 	}
 }
-
-func TestReadersLeaveTheCPUOnlyToUrgentWorkThatWaitsForIt(t *testing.T) {
-	const usual = 1_000_000
-	var g cpuGovernor
-	run := func(ticks int, urgent bool, backlog time.Duration) (rate units.Rate) {
-		for range ticks {
-			rate = g.observe(urgent, backlog, usual)
-		}
-		return rate
-	}
-	if run(20, false, time.Second) != 0 || run(20, true, 0) != 0 {
-		t.Error("readers were slowed in vain")
-	}
-	if first, last := run(1, true, time.Second), run(20, true, time.Second); first != usual/2 || last != usual/leastShare {
-		t.Errorf("readers got %d, and then %d", first, last)
-	}
-	if run(30, true, 0) != 0 || run(1, true, time.Second) == 0 || run(1, false, time.Second) != 0 {
-		t.Error("the limit outlasted its cause")
-	}
-}

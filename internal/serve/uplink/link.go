@@ -54,11 +54,11 @@ type Link struct {
 
 	queues     [Classes]chan struct{} // each a first-come, first-served lock
 	shortQueue chan struct{}
+	cpu        cpuGate
 
 	all         pacer     // the upload limit
 	readerShare pacer     // what other classes leave of the upload limit
 	readerPace  hostPacer // the governor's rate
-	cpuPace     pacer     // what leaves the CPU for urgent work
 	proxiedPace pacer     // the same for readers behind a proxy
 	relayShare  pacer     // what replication leaves of a full link
 	relayPace   hostPacer
@@ -92,15 +92,13 @@ type Options struct {
 	Unsent int
 	// Crowded reports whether connections are running out, so that stalled ones must go soon.
 	Crowded func() bool
-	// Fetching, if set, reports whether the server is getting a new version.
-	Fetching func() bool
 	// Received counts the bytes that replication has brought in. It is nil on a mirror.
 	Received func() uint64
 }
 
 // New returns a Link with no limit.
 func New(o Options) *Link {
-	l := &Link{Options: o, shortQueue: make(chan struct{}, 1), chatterLimit: rate.NewLimiter(chatterRate, shortResponse)}
+	l := &Link{Options: o, shortQueue: make(chan struct{}, 1), chatterLimit: rate.NewLimiter(chatterRate, shortResponse), cpu: newCPUGate()}
 	l.flows.open = map[*Flow]struct{}{}
 	for class := range l.queues {
 		l.queues[class] = make(chan struct{}, 1)
@@ -165,7 +163,6 @@ func (l *Link) pacersFor(s sending, pacers []*pacer) []*pacer {
 			add(&l.proxiedPace)
 		}
 		add(&l.readerShare)
-		add(&l.cpuPace)
 	case Relaying:
 		if l.relayPace.slows(s.host) {
 			add(&l.relayPace.pacer)

@@ -204,6 +204,8 @@ func TestRelayingGivesAFullLinkToReplication(t *testing.T) {
 // bytesSource is a Source in memory.
 type bytesSource []byte
 
+func (bytesSource) Release(int) {}
+
 func (s bytesSource) Lend(from, _ int, use func([]byte) int) error {
 	use(s[from:])
 	return nil

@@ -18,8 +18,6 @@ type reviewer struct {
 	relayGovernor governor
 	// stageGovernor paces stages, which all else is ahead of.
 	stageGovernor governor
-	cpuGovernor   cpuGovernor
-	backlog       backlogProbe
 	fallback      fallbackLimit
 	peak          peakMeter
 	timer         *time.Timer
@@ -84,7 +82,6 @@ func (l *Link) review() {
 
 	readers := int(l.flows.busy[Reading].Load())
 	l.proxiedPace.set(r.fallback.observe(readers, rates[Reading], r.relayed+r.replicated))
-	l.reviewCPU(readers, rates[Reading])
 	var relays int
 	if r.governor.dedicated && r.relayingWeighs(rates[Staging]) {
 		relays = int(l.flows.busy[Relaying].Load())
@@ -120,16 +117,6 @@ func (l *Link) review() {
 	} else {
 		l.reviewing.Store(false)
 	}
-}
-
-func (l *Link) reviewCPU(readers int, read units.Rate) {
-	r := &l.reviewer
-	var backlog time.Duration
-	urgent := l.Fetching != nil && readers >= backlogCrowd && (l.Fetching() || r.relayed+r.replicated > read/1000)
-	if urgent {
-		backlog = r.backlog.measure()
-	}
-	l.cpuPace.set(r.cpuGovernor.observe(urgent, backlog, read))
 }
 
 // relayingWeighs reports whether mirrors' versions are a good part of what is sent. Their responses alone don't

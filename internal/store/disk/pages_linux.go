@@ -12,10 +12,23 @@ func evict(fd uintptr, from int64) { _ = unix.Fadvise(int(fd), from, 0, unix.FAD
 
 // prefetch goes in steps, since the kernel cuts each call to the device's largest request.
 func prefetch(fd uintptr, from, length int64) {
+	if isCached(fd, from, length) {
+		return
+	}
 	const step = 512 << 10
 	for end := from + length; from < end; from += step {
 		_ = unix.Fadvise(int(fd), from, min(step, end-from), unix.FADV_WILLNEED)
 	}
+}
+
+// isCached is much cheaper than advice, which looks each page up by itself. It needs Linux 6.5.
+func isCached(fd uintptr, from, length int64) bool {
+	var stat unix.Cachestat_t
+	if err := unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(from), Len: uint64(length)}, &stat, 0); err != nil {
+		return false
+	}
+	page := int64(os.Getpagesize())
+	return int64(stat.Cache) > (from+length-1)/page-from/page
 }
 
 func noReadAhead(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }

@@ -1,0 +1,74 @@
+# A crowd on two full cores
+
+**The problem.** After [`sendfile` had gone](big-mirrors.md#choices), 19,000 downloads got 5.8 to 6.6 Gbit/s of the 10 that they asked for, and a change's worst lag was 4 to 6 s.
+Packages cost 1.8 times nginx's CPU against a target of 1.5, and slow readers 12 times against 2.5.
+
+Costs are seconds of CPU for each GB, over loopback, on EPYC VMs. "Busy" is one with a load of 25 to 120 on 32 cores, where runs differ by a tenth or more. A model did this work.
+
+## The roofline
+
+`experiments/send-cost/send.c` is a bare epoll loop with no HTTP and no store. It sends 160 KiB frames of a cached file, and reads next to nothing twice.
+It has one client core, so its fast readers are slower than the lab's, and compare only with each other. Two runs, busy:
+
+| Way | 32 fast readers | 400 at 1 MB/s | Are the checked bytes the ones sent? |
+|---|---|---|---|
+| `sendfile` into 4 MB sockets, as nginx does | 0.06, 0.10 | 0.08, 0.12 | No check |
+| The same, a frame at a time, as for slow readers below | | 0.15, 0.18 | No check |
+| CRC through a mapping, then `sendfile` | 0.18, 0.27 | 0.23, 0.32 | No |
+| The same with `MSG_ZEROCOPY` | 0.30, 0.45 | 0.38, 0.55 | No |
+| `sendfile` from a sealed `memfd` that holds everything | 0.14, 0.19 | 0.23, 0.27 | Yes, checked once |
+| `write` alone, of one hot buffer | 0.24, 0.29 | 0.45, 0.47 |  |
+| CRC through a mapping, `write`, and CRC again | 0.31, 0.38 | 0.49, 0.61 | A change is seen only once it has left |
+| **`pread`, CRC and `write` (kept)** | 0.31, 0.44 | 0.54, 0.66 | Yes |
+| `pread` into fresh pages, CRC, `vmsplice` and `splice` | 0.82, 1.26 | 1.09, 1.21 | Yes |
+
+- **No way that copies can meet the target for slow readers.** nginx costs 0.10, so that is 0.25, and `write` alone costs more. This kernel clears each page that it gives a socket, which costs more than the copy.
+- **No way that lends the page cache's pages is safe.** The client gets what a page holds at its last copy, whenever that is. A pipe pins a page against eviction, but not against a write.
+- **A mapping gains next to nothing.** The cost of `pread` is the first load from memory, and the CRC then pays that instead.
+- **Sealed copies are safe and cheap, but only on a hit.** They weren't built into the mirror. The slow readers' 500 MB don't fit in 200 MiB, and 19,000 connections leave little of 2 GB.
+  They would flatter a benchmark with 500 MB of packages more than they would help a mirror with terabytes.
+- Packages are not shown to be beyond the limit. In a profile at 0.58, where nginx took 0.36, `write` was 52%, `pread` 25% and the CRC 7%. Those alone are 1.35 times nginx.
+
+## What was kept
+
+**Downloads queue at a gate.** Go's poller attends to ready sockets in order, so each exchange of a transfer waited behind thousands of downloads. The governor that timed this queue
+acted only after the announcement had come through it, and then halved the readers' rate. We had ruled out a limit on running readers, because the queue is in the poller. That holds for a semaphore:
+Go polls properly only when nothing can run. The gate lets 64 writes through, and then sends a byte of its own through the poller before the next 64. So the poller's queue stays a few milliseconds long,
+and readers keep all the CPU that is left. It replaces the governor, its probe and its pacer, and needs no word of whether a version is being fetched.
+
+At first each TLS record took a turn. That raised the cost of 3,000 HTTPS downloads from 3.0 and 3.2 to 4.8 and 5.0, probably through cold CPU caches. With a turn for each 64 KiB it was 3.1 and 3.3, beside the governor's 3.4 and 3.5,
+and the worst lag 0.8 s beside 1.6 s. At 160 KiB the cost was the same and the worst lag 1.05 s (busy, two runs each).
+
+**A download waits before it reads,** and learns how much its socket takes at a wake-up. It used to read, be refused, wait with one byte, and read again. The kernel's limit for each socket is unchanged.
+For slow readers a write went from 31 to 78 kB, and the bytes read for each one sent from 1.68 to 1.35. We expected that to halve their cost, and it took off 4 to 10%. With the CPU full it matters more, since a socket that has waited longer takes more.
+
+Each by itself, with 19,000 downloads that ask for 1,250 MB/s. One run each; a rate above that is readers making up for a slow start.
+
+| | Busy: MB/s | Cost | Worst lag, s | Idle: MB/s | Cost | Worst lag, s |
+|---|---|---|---|---|---|---|
+| The governor | 922 | 2.01 | 1.7 | | | |
+| No governor | | | | 1,198 | 1.64 | 7.8 |
+| No governor; waiting first | | | | 1,272 | 1.52 | 34 |
+| The gate | 1,036 | 1.76 | 1.2 | 1,349 | 1.46 | 0.44 |
+| **The gate, and waiting first** | 1,451 | 1.33 | 0.48 | 1,404 | 1.40 | 0.29 |
+
+Two more idle runs of this set overran their time limit and their output was lost, so we don't know which variant was slow. [Performance](../docs/performance.md#downloads) has the final build's runs.
+
+**Cached ranges aren't prefetched.** `fadvise` looks up each page, and was 4% of the packages' profile. Asking `cachestat` first took them from 0.84 to 0.79 (busy, two runs) and from 0.69 to 0.62 (idle, one).
+
+## What was not
+
+`experiments/send-cost/variants.patch` has these, for `ff5ff622`. Each is compared with the gate and waiting first.
+
+| Change | Packages: busy; idle | Slow readers: busy; idle | Why not |
+|---|---|---|---|
+| None | 0.84; 0.69 | 1.37; 1.23 | |
+| `MSG_MORE`, for full segments | 0.89; 0.75 | 1.38; 1.15 | Worse for packages |
+| Writes that bypass Go's scheduler | 0.82; 0.61 | 1.34; 1.12 | The two machines disagree, and it needs `unsafe`. It deserves more runs. |
+| Waking at an eighth of the socket's limit, not half | | 2 to 3% less; 1.11 | Two more system calls a wake-up, no gain in the crowd, and less in hand for a fast link |
+
+## What is left
+
+- A socket overshoots its limit by up to one 64 KiB buffer. With 2,000 downloads, the sockets held 24 to 119 MB before these changes and 96 to 121 MB after, where a small mirror means to allow 42.
+  That is kernel memory, on top of the process's 175 MiB. The low figures were probably taken while the governor starved the readers.
+- Under TLS, a crowd reads most bytes twice, 16 KiB at a time.
