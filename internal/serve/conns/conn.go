@@ -66,8 +66,10 @@ func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, pro
 		evicted.Reset()
 	}
 	if h == nil {
-		if c.port.table.has(c) { // or it was closed for another reason, such as a takedown
+		if c.port.table.has(c) {
 			c.port.noteTurnedAway(now)
+		} else {
+			_ = c.flow.Close() // it is being closed for another reason, such as a takedown, so no refusal may get out
 		}
 		return false
 	}

@@ -173,3 +173,21 @@ func TestARequestOnAClosedConnectionIsNoOverload(t *testing.T) {
 		t.Errorf("it was admitted, or the port says %q", port.Problem())
 	}
 }
+
+// A takedown or an eviction takes a connection out of the table a moment before it closes that.
+func TestAConnectionThatIsBeingClosedIsNotToldThatTheServerIsBusy(t *testing.T) {
+	p := NewPort(Options{Connections: 100, Logger: slog.New(slog.DiscardHandler)})
+	defer p.Link.Stop()
+	near, far := net.Pipe()
+	defer far.Close()
+	go func() { _, _ = far.Read(make([]byte, 10)) }()
+	c := p.newConn(near)
+	p.table.add(c, time.Now())
+	p.table.remove(c)
+	if c.Admit(&http.Request{}, hostNumber(1), uplink.Reading, false) {
+		t.Error("it was admitted")
+	}
+	if _, err := c.Write([]byte("503")); err == nil {
+		t.Error("the refusal was sent")
+	}
+}
