@@ -57,7 +57,7 @@ edit("fetch/meter.go",
      ("GotFirstResponseByte: func() {", "@ m.repliedAfter = time.Since(m.began).Milliseconds();"))
 edit("fetch/request.go",
      ("r.pool = p\n", "@r.began = time.Now()\n"),
-     ("last = r.job.Done()\n", '''@if first && (r.Job.Priority != Staging || o.ID[31] < 8) {
+     ("uint64(len(o.Data))})\n", '''@if first && (r.Job.Priority != Staging || o.ID[31] < 8) {
         trace.Line(r.letter("O", "o"), o.ID.String()[:6], len(o.Data)/1000, r.Source.Name, r.To, r.age()) }\n'''),
      ("outcome := r.outcome(ctx, err)\n", '''@if r.Job.Priority != Staging || r.Wants[0].ID[31] < 32 {
         trace.Line(r.letter("R", "r"), r.Source.Name, r.Wants[0].ID.String()[:6], len(r.Wants), r.To, r.age(), r.repliedAfter, int(outcome), r.Source.PassedOver, r.dialled, r.progress().Bytes/1000, r.Wait.Milliseconds()) }\n'''),
