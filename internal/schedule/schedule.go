@@ -28,6 +28,7 @@
 //  6. If the plan gives next to nothing, every peer is asked for what it has (hedge.go).
 //  7. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
 //     starved, unless the relays are gone.
+//  8. A long transfer draws on more uplinks than a short one (long.go).
 //
 // journal/scheduler-rules.md, journal/holders.md and journal/hedges.md have what each rule gains.
 package schedule

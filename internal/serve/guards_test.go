@@ -118,14 +118,18 @@ func TestSlowWatchersHoldBoundedMemory(t *testing.T) {
 	t.Parallel()
 	const spans = 12
 	s := newSite(t)
+	pool := func(nth int) files {
+		tree := files{}
+		for i := 0; i < 4700; i += nth {
+			tree[fmt.Sprint("pool/", object.Sum(fmt.Append(nil, i)))] = fmt.Sprint(i, nth)
+		}
+		return tree
+	}
+	s.publish(pool(1))
 	for i := range spans {
 		s.publish(files{"index": fmt.Sprint(i)})
 	}
-	tree := files{}
-	for i := range 7000 {
-		tree[fmt.Sprint("pool/", object.Sum(fmt.Append(nil, i)))] = fmt.Sprint(i)
-	}
-	s.publish(tree)
+	s.publish(pool(5)) // only a change that has a short patch is announced whole
 	total := func(lengths []int) (sum int) {
 		for _, n := range lengths {
 			sum += n
