@@ -36,7 +36,7 @@ By itself, the cursor that looks for each chunk after the last left a store of 0
 that to 11.3. Stores of 0.3.0 and 0.4.0 went from 15.1 and 15.5 to 9.8 and 7.9. Those are requests to a loop device, several of which follow each other with no seek.
 
 The streams' packs gain little so far. A first copy of 500 MB of packages wrote 970 MB in all, so nine files in ten were copied again. The transfer gives the
-store one stream for each step of its walk, and fetches a step by several requests at once. A stream for each response, cut between files, is what is missing.
+store one stream for each step of its walk, and fetches a step by several requests at once. A stream for each response, cut between files, [was added later](first-copy.md#writing-a-package-once).
 
 ## Takedowns
 Packs of nodes are read whole, and a node is looked up only if it names the file. Other nodes are sorted by place. With a million files, from the order until
