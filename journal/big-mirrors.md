@@ -74,7 +74,7 @@ With 19,000 downloads, a 10 MB change took 0.25 s on the Xeon at two thirds of t
 Go attends to ready sockets in order, so each exchange of a transfer waited behind thousands of readers. A limit on running readers wouldn't help, since the queue is in the poller.
 
 The link now times that queue with a pipe while a version is fetched or relayed, and halves the readers' rate while it is over 10 ms. On one overloaded core with 12,000 readers, a run
-without that hadn't ended in 60 s. With it the lag's median was 0.46 s and its worst 2.6 s, and readers got 721 MB/s where the core could give about 850. The announcement itself still waits its turn.
+without that hadn't ended in 60 s. With it the lag's median was 0.46 s and its worst 2.6 s, and readers got 721 MB/s where the core could give about 850. The announcement itself still waited its turn, and [a gate](send-cost.md#what-was-kept) has since replaced this.
 
 ## Ten times the clients
 

@@ -52,7 +52,26 @@ Each by itself, with 19,000 downloads that ask for 1,250 MB/s. One run each; a r
 | The gate | 1,036 | 1.76 | 1.2 | 1,349 | 1.46 | 0.44 |
 | **The gate, and waiting first** | 1,451 | 1.33 | 0.48 | 1,404 | 1.40 | 0.29 |
 
-Two more idle runs of this set overran their time limit and their output was lost, so we don't know which variant was slow. [Performance](../docs/performance.md#downloads) has the final build's runs.
+Two more idle runs of this set overran their time limit and their output was lost, so we don't know which variant was slow.
+
+The final build and the one with the governor then took turns on an idle VM, three runs each, while other rows ran on other cores. The old build did better here than when the problem was measured.
+
+| 19,000 downloads | MB/s | Cost | Median lag, s | Worst lag, s |
+|---|---|---|---|---|
+| `30db793` | 1,182, 1,031, 1,052 | 1.61, 1.79, 1.58 | 0.39, 0.60, 0.18 | 1.49, 2.24, 2.62 |
+| `38e7f40` | 1,503, 1,363, 1,301 | 1.30, 1.43, 1.49 | 0.16, 0.15, 0.15 | 0.29, 0.24, 0.26 |
+
+Three of those other rows cost about 6, and missed their rate: the new build's 2,000 downloads twice, at 346 and 289 MB/s, and the old one's slow readers once. They shared a kernel with the large crowd.
+That wasn't traced, but it didn't recur with the VM to themselves. In these runs, the host was short of CPU during the new build's third:
+
+| Cost, and times nginx | `30db793` | `38e7f40` |
+|---|---|---|
+| Packages | 0.58, 0.71, 0.64; 1.64, 1.87, 1.79 | 0.60, 0.57, 0.88; 1.68, 1.58, 1.55 |
+| The ISO | 0.51, 0.65, 0.65; 1.62, 1.99, 1.89 | 0.51, 0.55, 0.81; 1.67, 1.78, 1.70 |
+| Slow readers | 1.26, 1.19, 1.30; 15, 12, 13 | 1.11, 1.20, 1.50; 13, 12, 10 |
+| 2,000 downloads, all at their rate | 1.43, 1.28, 1.26 | 1.25, 1.44, 1.51 |
+
+The ranges overlap, so only the large crowd's gain is shown.
 
 **Cached ranges aren't prefetched.** `fadvise` looks up each page, and was 4% of the packages' profile. Asking `cachestat` first took them from 0.84 to 0.79 (busy, two runs) and from 0.69 to 0.62 (idle, one).
 
