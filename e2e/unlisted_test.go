@@ -26,3 +26,16 @@ func TestRecoveryAsksAboutAMirrorThatNoListNames(t *testing.T) {
 	d.recover(true, "content of version 3", flags+" --mirror http://"+late)
 	d.wantServed("3", "1000000001/index")
 }
+
+// A mirror behind NAT can never be heard. Giving it up must not give up those that can.
+func TestRecoveryGivesUpOneSilentMirrorAndCountsTheRest(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("slipway grant mirror nat -o nat.key; slipway grant mirror other -o other.key")
+	d.publishUpTo(2)
+	d.loseDisk()
+
+	flags := "--mirror http://" + d.mirror + " --without nat"
+	d.recover(false, "mirror other may have later versions", flags)
+	d.recover(false, "1 of 3 mirrors answered in full", flags)
+	d.recover(true, "content of version 2", flags+" --without other")
+}

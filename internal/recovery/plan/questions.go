@@ -122,7 +122,7 @@ func (c Choices) ask(questions ...Question) error {
 
 // CheckServers refuses to go on beside a working origin, or without a server that hasn't been given up.
 func (c Choices) CheckServers(servers []Server) error {
-	var questions []Question
+	var questions, silent []Question
 	for _, s := range servers {
 		switch {
 		case s.Working && !c.DryRun && (!s.Stranger || !c.Stolen):
@@ -135,9 +135,26 @@ func (c Choices) CheckServers(servers []Server) error {
 			questions = append(questions, missing(s.Name, "origin node %s may have later versions: %v", s.Name, s.Err))
 		case s.Answered || s.Named:
 			questions = append(questions, missing(s.Name, "mirror %s may have later versions or takedowns: %v", s.Name, s.Err))
-		default:
-			questions = append(questions, missing(SilentMirrors, "mirror %s may have later versions or takedowns: %v", s.Name, s.Err))
+		case !c.gaveUp(s.Name):
+			silent = append(silent, missing(SilentMirrors, "mirror %s may have later versions or takedowns: %v", s.Name, s.Err))
 		}
 	}
-	return c.ask(questions...)
+	if len(silent) > 0 {
+		heard, all := countMirrors(servers)
+		silent = append(silent, missing(SilentMirrors, "%d of %d mirrors answered in full; --without also takes one's name or URL, as given above", heard, all))
+	}
+	return c.ask(append(questions, silent...)...)
+}
+
+func countMirrors(servers []Server) (heard, all int) {
+	for _, s := range servers {
+		if s.Origin {
+			continue
+		}
+		all++
+		if s.Err == nil {
+			heard++
+		}
+	}
+	return heard, all
 }
