@@ -48,3 +48,11 @@ func TestAnUnknownIDStagesNothingAfterARecoveryThatLostIDs(t *testing.T) {
 	d.wantExit(1, "a recovery lost ids", namedJob+"undone undone --stage s")
 	d.wantJob("1000000002", "open@1000000001 open --stage s")
 }
+
+func TestARecoverySaysThatABackupsStageMayHaveLanded(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("mkdir job; echo job >job/job; " + namedJob + "job job --stage s; slipway backup old; slipway publish --from-stage s")
+	d.awaitLatest(d.mirror, 2)
+	d.loseDisk()
+	d.recover(true, "may have landed or been dropped since", "--backup old --mirror http://"+d.mirror)
+}
