@@ -299,3 +299,19 @@ By a model that wrote none of them. It read each existing test that lost or chan
 | Signed endorsements became a handshake | Gone with the mechanism. The new cases cover a stale, unlisted, silent or removed node. | Unchanged. |
 
 `slow limits` failed its one run. It wants the words "disk limit" as soon as `/status` says that the disk is full, and met the store's own wording, which comes just before the mirror's. Both are true. The scenario is unchanged.
+The store's sentence now says "disk limit" too.
+
+### After `64d38432`
+
+By another model that wrote none of them, up to `a7f22539`. It read the changes to the export's tests and to the lab.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| `TestRandomHistories` dates files by symlinks, and lets one keep the later time that it had in the tree before | It allows two exact times where it allowed one, as the product does. It failed when targets weren't dated again, and when they were a second late. It takes its times from the product's `symlinks.Times`, so only the fixed cases check that. | Unchanged. |
+| The adopted folder's test also waits for a publish | Stricter. | Unchanged. |
+| `slow limits` | The scenario is the same. With the store's new wording, it no longer shows that the mirror's own sentence appears. | Unchanged. |
+| The judge gets roots from acknowledgements too | As strict. A lost last version is no longer a gap in the roots, but the final head still shows it, and a reused number is still two roots. | A new forgery shows that. |
+| A mirror that a drill restores may drop tags | Only that mirror, and only across the restore. It still must not go back, and it has lost a kill's excuse for failed reads. | Unchanged. |
+| A drill may give up versions that only a checkpoint names, and names its mirrors when asked | Only above the version that must be kept, which the judge still demands. | Unchanged. |
+| The last audit reads 16 files at once | The same files and limit, so it would pass a server whose single answers are slower. | Unchanged. |
+| Watchers read each edited list at once; a failure's history is kept | Stricter. The shell still stops at a failure. | Unchanged. |

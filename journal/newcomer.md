@@ -1,7 +1,7 @@
 # A newcomer's reading of the manual
 
 The reader was a model that had seen neither the code nor this journal. With only the README and `docs/`, on one machine, it set up a three-node origin, a mirror and apt over a
-reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run, and no fresh reader has tried the mended pages.
+reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run. [A second reader](#a-second-reader) tried the mended pages.
 
 | Wrong turn | Changed in the manual |
 |---|---|
@@ -33,3 +33,21 @@ It answered from `docs/architecture.md`, and then read the code.
 | Keep "nightly" trees for a week | `store/refs` and `retention` | Half right. A kind also needs an owner that removes its refs, and `retention` has only versions. |
 
 The page now has [a table for this](../docs/architecture.md#where-a-change-belongs), and eight packages that it lacked.
+
+## A second reader
+
+Another model did the same steps once, on the manual of 0.6.0, with an unsigned repository from `apt-ftparchive`. It had read the guides first. None of the ten wrong turns came back. It took three:
+
+| Wrong turn | Changed in the manual |
+|---|---|
+| It ran `backup` with the publisher's key. The refusal was clear. | Nothing |
+| It had granted a mirror's key that was never used. So recovery's example didn't run as shown: `recover` asked about that mirror, and `grant resume --all` wanted names. Both gave the way on. | The example says that every mirror answers. |
+| After the recovery, `apt-get update` failed beside a current mirror. The repository had no `InRelease`, and the pin ended in two dead nodes. The manual had made that sound only slow. | apt's page, and a known issue |
+
+| Change | Its answer | The code |
+|---|---|---|
+| Refuse paths that end in `.exe` | `origin/commit/rules.go` | Right |
+| A client avoids a failed mirror for longer | `session/serverset` | Half right. That remembers between sessions; within one, it is `schedule/source.go`. |
+| A mirror sends stages more slowly at night | `serve/uplink`, or perhaps `mirror/stager.go` | `serve/uplink/review.go`. Only the list of packages hinted at it. |
+
+The table now has both.

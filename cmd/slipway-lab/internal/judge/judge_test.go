@@ -94,6 +94,11 @@ func TestJudge(t *testing.T) {
 		{"sound", "", func(*story) {}},
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},
+		{"lost, and only its publisher has the root", judge.Saved, func(s *story) {
+			change(s, at(3, 3.1))
+			s.Roots[3].Server = "the publisher of lab/4.1"
+			s.read(4, "c", history.Head, 3, ok, nil).Final = true
+		}},
 		{"acknowledged as no change", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 3, nil, files{"c": "c4"}) }},
 		{"no change, since undone", "", func(s *story) { undoneMeanwhile(s, 3) }},
 		{"no change, but undone before", judge.Linearizable, func(s *story) { undoneMeanwhile(s, 3.3) }},
