@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +28,7 @@ const (
 
 // A sample is what one follower has seen of one relay.
 type sample struct {
+	by              *node
 	at              time.Time
 	bytes           float64
 	waited, sending time.Duration
@@ -91,34 +92,58 @@ func (n *node) witnesses() (count int) {
 func (s sample) failed() bool { return s.passedOver && s.bytes == 0 && s.sending < tellingTime }
 
 // evidence is what each of a relay's followers has lately seen of it.
-type evidence map[*node]sample
+type evidence []sample
 
 // add takes a sample, which counts for a round. Once most followers have spoken it returns what the typical one saw.
 func (e *evidence) add(follower *node, s sample, followers int, round time.Duration) (_ finding, ok bool) {
-	if *e == nil {
-		*e = evidence{}
+	s.by = follower
+	all := (*e)[:0]
+	for _, last := range *e {
+		age := s.at.Sub(last.at)
+		switch {
+		case last.by != follower && age <= round:
+			all = append(all, last)
+		case last.by == follower && age < sameTransfer && last.waited < sameTransfer:
+			s.bytes += last.bytes
+			s.waited += last.waited
+			s.sending += last.sending
+			s.passedOver = s.passedOver || last.passedOver
+		}
 	}
-	if last := (*e)[follower]; s.at.Sub(last.at) < sameTransfer && last.waited < sameTransfer {
-		s.bytes += last.bytes
-		s.waited += last.waited
-		s.sending += last.sending
-		s.passedOver = s.passedOver || last.passedOver
+	all = append(all, s)
+	*e = all
+	if 2*len(all) <= followers {
+		return finding{}, false
 	}
-	(*e)[follower] = s
-	maps.DeleteFunc(*e, func(_ *node, other sample) bool { return s.at.Sub(other.at) > round })
-	all := slices.Collect(maps.Values(*e))
-	sound := slices.DeleteFunc(slices.Clone(all), sample.failed)
 	return finding{
-		followers:  median(mapped(all, func(s sample) int { return s.most })),
-		overall:    median(mapped(all, func(s sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) })),
-		pace:       median(mapped(all, func(s sample) units.Rate { return s.pace })),
-		failed:     2*(len(all)-len(sound)) > max(followers, len(all)),
-		passedOver: 2*len(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return !s.passedOver })) > len(all),
-		bytes:      median(mapped(all, func(s sample) float64 { return s.bytes })),
-		waited:     median(mapped(all, func(s sample) time.Duration { return s.waited })),
-		sending:    median(mapped(all, func(s sample) time.Duration { return s.sending })),
-		need:       median(mapped(all, func(s sample) units.Rate { return s.need })),
-	}, 2*len(all) > followers
+		followers:  typical(all, func(s *sample) int { return s.most }),
+		overall:    typical(all, func(s *sample) units.Rate { return rateOf(s.bytes*float64(s.fewest), s.waited) }),
+		pace:       typical(all, func(s *sample) units.Rate { return s.pace }),
+		failed:     2*all.count(sample.failed) > max(followers, len(all)),
+		passedOver: 2*all.count(func(s sample) bool { return s.passedOver }) > len(all),
+		bytes:      typical(all, func(s *sample) float64 { return s.bytes }),
+		waited:     typical(all, func(s *sample) time.Duration { return s.waited }),
+		sending:    typical(all, func(s *sample) time.Duration { return s.sending }),
+		need:       typical(all, func(s *sample) units.Rate { return s.need }),
+	}, true
+}
+
+func (e evidence) count(is func(sample) bool) (count int) {
+	for _, s := range e {
+		if is(s) {
+			count++
+		}
+	}
+	return count
+}
+
+// typical returns the median of one measure.
+func typical[T cmp.Ordered](e evidence, measure func(*sample) T) T {
+	values := make([]T, 0, 64) // on the stack
+	for i := range e {
+		values = append(values, measure(&e[i]))
+	}
+	return median(values)
 }
 
 // A finding is the median of a relay's samples, so that a few followers can't move it.

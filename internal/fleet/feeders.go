@@ -40,7 +40,8 @@ func (n *node) classify(typical units.Rate, now time.Time) {
 }
 
 // dividesFor reports whether n is to ask each holder for its share. That saves a hop, and
-// so is for every fast mirror if the holders are all the feeders that there are.
+// so is for every fast mirror if a few holders are all the feeders that there are.
+// Among more, the largest share would be too much to send to every mirror.
 func (g *region) dividesFor(n *node, level uint8) bool {
 	switch {
 	case len(g.groups) == 0:
@@ -50,7 +51,7 @@ func (g *region) dividesFor(n *node, level uint8) bool {
 	case level > holderLevel && !g.groups[0][0].likelyStrong(): // with feeders, a weak holder holds up only the others
 		return false
 	}
-	return level < firstFedLevel || (len(g.groups[0]) == len(g.feeders) && !n.slow)
+	return level < firstFedLevel || (len(g.groups[0]) == len(g.feeders) && len(g.feeders) <= fewHolders && !n.slow)
 }
 
 // feedersFor returns the feeders for n to have at a level.

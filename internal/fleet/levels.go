@@ -12,11 +12,15 @@ import (
 const (
 	// originCopies is how many groups of holders there are. Each fetches one copy of a version from the origin.
 	originCopies = 3
-	// groupHolders is the size of a group. In a larger one the busiest holder has several times the mean share of a change.
-	groupHolders = 8
-	// The second level has holderFanOut relays for each holder, and each later one fanOut times the level before.
+	// groupHolders is the size of a group. The largest share of a change, sent to the whole top of a region, sets the lag.
+	groupHolders = 16
+	// fewHolders takes its place while no relay is known to be strong.
+	fewHolders = 8
+	// The second level has up to holderFanOut relays for each holder, and makes each group up to groupTop.
+	// Each later one has fanOut times as many as all above it.
 	holderFanOut = 2
-	fanOut       = 3
+	groupTop     = 24
+	fanOut       = 2
 	// With over easyCopies fast mirrors for each strong relay, untried relays help, of which
 	// untriedWorthOne count as one. With over mostCopies even so, weak ones do too.
 	easyCopies      = 3
@@ -102,7 +106,11 @@ func (g *region) arrange(groups int, due uint64, round time.Duration, now time.T
 	mayHold := func(n *node) bool {
 		return n.weight > weakWeight && n.likelyStrong() == anyProven && (n.level == holderLevel || n.version >= version)
 	}
-	holders := take(&left, groups*groupHolders, holderLevel, mayHold)
+	size := fewHolders
+	if anyProven {
+		size = groupHolders
+	}
+	holders := take(&left, groups*size, holderLevel, mayHold)
 	if len(holders) == 0 {
 		holders = take(&left, 1, holderLevel, anyNode)
 	}
@@ -113,14 +121,14 @@ func (g *region) arrange(groups int, due uint64, round time.Duration, now time.T
 		g.grown = now
 	}
 	g.holders = len(holders)
-	second := take(&left, holderFanOut*len(holders), dividedLevel, anyNode)
+	second := take(&left, min(holderFanOut*len(holders), groups*groupTop-len(holders)), dividedLevel, anyNode)
 	g.formGroups(holders, second, min(groups, len(holders)))
 	g.top = slices.Concat(holders, second)
 
 	g.settle(holders, holderLevel, now)
 	for level, relays := uint8(dividedLevel), second; len(relays) > 0; level++ {
 		g.settle(relays, level, now)
-		relays = take(&left, fanOut*len(relays), level+1, anyNode)
+		relays = take(&left, fanOut*len(g.feeders), level+1, anyNode)
 	}
 	g.addLoneHolders(groups-len(holders), version, now)
 }

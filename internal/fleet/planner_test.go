@@ -161,7 +161,7 @@ func TestAFewLiarsAreNoMoreThanStrong(t *testing.T) {
 		m.claim = 1e12
 	}
 	w.run(time.Minute)
-	if got := len(w.holders()); got != originCopies*groupHolders {
+	if got := len(w.holders()); got != originCopies*fewHolders {
 		t.Errorf("there are %d holders", got)
 	}
 }
@@ -405,9 +405,10 @@ func (w *world) wantOneGroupInEachRegion() {
 	w.t.Helper()
 	w.wantThreeCopies()
 	for region := range regionRTTs {
-		fast := slices.DeleteFunc(w.holders(), func(m *simulated) bool { return m.region != region || !m.fast })
-		if len(fast) != groupHolders || len(w.holders()) != originCopies*groupHolders {
-			w.t.Errorf("region %d has %d fast holders, of %d in all regions", region, len(fast), len(w.holders()))
+		holders := slices.DeleteFunc(w.holders(), func(m *simulated) bool { return m.region != region })
+		weak := slices.ContainsFunc(holders, func(m *simulated) bool { return !m.fast })
+		if weak || len(holders) < fewHolders || len(holders) > groupHolders {
+			w.t.Errorf("region %d has %d holders; some are weak: %t", region, len(holders), weak)
 		}
 	}
 }

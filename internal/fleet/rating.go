@@ -129,7 +129,7 @@ func (r *rating) disputes(seen finding) bool { return r.lately.Sent >= ampleRate
 func (r *rating) failedBefore(now time.Time) bool {
 	if r.failedAt.IsZero() {
 		r.failedAt = now
-		clear(r.evidence)
+		r.evidence = nil
 	}
 	return now.Sub(r.failedAt) > sameTransfer
 }
@@ -143,7 +143,7 @@ func (r *rating) lag(seen finding, now time.Time) {
 		r.LaggedDown = max(r.LaggedDown, r.lately.Down)
 	}
 	r.promisedDown, r.lately = 0, Link{}
-	clear(r.evidence)
+	r.evidence = nil
 }
 
 func (r *rating) keepPace(rate units.Rate, now time.Time) {

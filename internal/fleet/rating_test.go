@@ -112,7 +112,7 @@ func TestAFewFollowersCannotTalkARelayDown(t *testing.T) {
 // transfer has 20 followers each say that they got so many bytes from a holder in that time. It reports whether that made it lag.
 func (r *rating) transfer(at time.Time, bytes float64, took time.Duration, passedOver bool) (lags bool) {
 	const followers = 20
-	clear(r.evidence)
+	r.evidence = nil
 	for range followers {
 		s := sample{at: at, bytes: bytes, waited: took, sending: took, need: ampleRate / 8, pace: ampleRate, passedOver: passedOver, fewest: followers, most: followers}
 		lags = r.hear(new(node), s, followers, true, time.Minute) || lags

@@ -21,6 +21,8 @@ const (
 	// smallestRegion is the least share of the relays that makes a region. A few
 	// liars or outliers would otherwise have a group of holders to themselves.
 	smallestRegion = 0.1
+	// centreMoves is how often each centre is placed again.
+	centreMoves = 2
 	// worthMoving is how much nearer new centres must be to the average relay
 	// before they replace the old ones.
 	worthMoving = 2 * time.Millisecond
@@ -80,6 +82,11 @@ func findCentres(roundTrips []time.Duration, old centres) centres {
 	var found centres
 	for range originCopies {
 		found = counts.addCentre(found)
+	}
+	for range centreMoves * len(found) { // the first were placed with no regard to the others
+		if moved := counts.addCentre(found[1:]); len(moved) == len(found) {
+			found = moved
+		}
 	}
 	slices.Sort(found)
 	if len(old) == len(found) && counts.distance(old) <= counts.distance(found)+time.Duration(measured)*worthMoving {

@@ -103,7 +103,7 @@ func TestTheFirstFewToBeMeasuredDoNotTakeOver(t *testing.T) {
 		m.cold = i >= 5
 	}
 	w.run(time.Minute)
-	if got := len(w.holders()); got != originCopies*groupHolders {
+	if got := len(w.holders()); got != originCopies*fewHolders {
 		t.Errorf("there are %d holders", got)
 	}
 }
