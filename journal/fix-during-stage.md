@@ -7,6 +7,47 @@ can't carry a full group of holders at the stage's pace. Where do the seconds go
 
 The smallest cluster that has shown both is 103 machines, with all of `asia` and a quarter of the rest.
 
-The first run's traces showed four causes, and none shows in the simulator. So the same 103 machines run again: do the changes help, and is a larger group of holders better where a relay sends only 45 MB/s?
+A model ran the machines, read [the traces](experiments/real-machines/add-trace.py) and made the changes.
 
-A third run asks whether 24 holders beat 16 once the other mirrors have feeders, whether a relay should send to other relays first, and what more holders cost when some freeze.
+## What the traces showed
+
+We had guessed at the stage's bytes in the queues, and at the connections that its cancelled requests close. Both are small: the stage had left the relays' uplinks within 0.3 s, and a third of the requests dialled, for 40 ms each.
+The causes were elsewhere, and none shows in the simulator, whose origin is in one place and whose links are exact.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Ratings flapped.** Followers can't tell a weak uplink from a small change, a small share or a lost packet. | In `asia`, 16 to 23 of 24 gigabit relays counted as strong, and only one held its place throughout. Mirrors with different plans refused each other, and a holder then asked up to ten peers in turn before the origin. | A small change says nothing unless it took a second, or they passed the relay over. If the relay's own measure disagrees, it takes two transfers. |
+| **Weak relays were tried again and again.** Three 100 Mbit/s mirrors share a 300 Mbit/s downlink there, which looks like a cable line. | Up to 36 of 43 were feeders, and they were on many of the slowest mirrors' paths. | Once its own measure confirms a weak uplink, only a downlink twice as fast earns another trial. |
+| **Regions were distances from the leader.** | After the kill, `asia`'s mirrors had holders in `eu` and `us`. Paths still crossed regions 50 s later. | A mirror reports its nearest node, and its distance from that. |
+| **Holders spread their requests over all the nodes,** and one with a node 40 ms away got no push. | The last object reached `asia` 0.6 to 0.9 s after the commit, with nothing else going on. | They use the nearest nodes, and get a push from 15 ms away. |
+
+A relay also slows its stage uploads at once while it passes a version on. The governor needed 1.5 s of queue, by when a version is over.
+
+## What that gave
+
+These are one run each, on two sets of 103 machines. The second also had [partners](uplinks.md), which are what the stage's pace is put down to. The changes weren't run one at a time, so the first
+rows give each one's own measure. The early slowing of stages has none.
+
+| | Before | After |
+|---|---|---|
+| Ratings: gigabit relays in use in `asia` while the stage spread, of 24 | 16 to 22 | 21 to 24 |
+| Trials: weak relays among its feeders then | 0 to 20 | 0 to 2 |
+| Nearest node: the last object reaches `asia`, with no stage, ms | 580 to 930 | 380 to 440 |
+| Sites: the median mirror has a small fix while `us` leads, ms after the commit | 1,500 to 2,150 | 420 |
+| A routine fix while the stage spreads, before the kill: p99, s | 4.8, 4.8, 3.9 | 2.7, 2.8 |
+| A small one | 1.2, 1.8, 1.4 | 1.0, 1.6, 1.2 |
+| All fixes: p50; p99 | 2.0; 6.1 | 1.6; 5.1 |
+| The stage's share of a 100 Mbit/s link | 0.69 | 0.84 |
+| The origin's copies | 4.5 | 3.7 |
+
+## What the nearest node costs
+
+A region now depends on one node, and both of the second run's slow spreads came from that.
+
+- **The fix at the kill took 5.2 s.** `asia`'s node was pacing its pushes to 5 MB/s. Its idle push streams counted as a crowd, and the stage and a busy host had made a queue. Relaying is now governed only if it is a good part of what is sent.
+- **That node offered 4 versions of 20 late,** by 0.2 to 0.9 s, probably for lost packets from the leader. Its holders turned to another node after about 0.7 s.
+
+## Not tried
+
+- Measuring every mirror against one fixed node needs no new field. But if that node is in `asia`, `eu` and `us` are 20 ms apart and become one region.
+- Letting a stage's requests run on would save the dials, and put up to a second of its bytes ahead of the fix.
