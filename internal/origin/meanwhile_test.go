@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func TestASlowMirrorHidesNoPublishFromARecovery(t *testing.T) {
 		survivor.Start()
 		recovery := recoveryOf(c, recovered)
 		recovery.Mirrors = []string{mirror.url}
-		recovery.Without = append(recovery.Without, mirror.url)
+		recovery.Without = append(recovery.Without, mirror.url, plan.SilentMirrors) // the stand-in doesn't say whose key it has
 		recovery.ReadState = func(config.Repo) (admin.Saved, error) {
 			askingAgain.Store(true)
 			return admin.Saved{}, nil
@@ -83,7 +84,11 @@ func TestASlowMirrorHidesNoPublishFromARecovery(t *testing.T) {
 			_, err := recovery.Run(t.Context())
 			result <- err
 		}()
-		<-asked
+		select {
+		case <-asked:
+		case err := <-result:
+			t.Fatalf("the recovery ended before it asked the mirror again: %v", err)
+		}
 		time.Sleep(time.Second)
 		visitor.Start()
 		c.Publish(files{"g": "two"})
