@@ -224,3 +224,24 @@ func TestAFetchThatEndsLateDoesNotBringADeadLeaderBack(t *testing.T) {
 		}
 	})
 }
+
+func TestTheShortestOfSeveralOldLogsNamesTheWayOnToo(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		for _, each := range n {
+			each.backUp()
+			w.commit(second)
+			w.wait(second)
+		}
+		for _, each := range n {
+			each.rollBack(each.backups[len(each.backups)-1])
+		}
+		for _, each := range n {
+			each.start()
+		}
+		w.wait(10 * second)
+		for _, each := range n {
+			w.expectWaiting(each, "run slipway recover")
+		}
+	})
+}

@@ -125,6 +125,8 @@ func (r *Replica) waiting(s Status) string {
 		return "this node has run on another machine since it last ran here, and must reach a leader to catch up"
 	case r.leader == 0 && r.awaitsWord() && !slices.ContainsFunc(r.peers, r.knowsMore):
 		return notFounded
+	case r.leader == 0 && r.now-r.election.contact > 4*silenceTicks && r.endAt(r.lastIndex()).before(r.proof.doubt.Former):
+		return ownRegressed
 	case r.leader == 0:
 		return "electing a leader"
 	case r.proof.logCurrent && !r.proof.storeWhole, r.gate.held.GetSnapshot() != nil:

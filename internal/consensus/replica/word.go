@@ -27,6 +27,9 @@ const (
 		`if it is new, the admin's first command founds it, or else "slipway found"`
 	majorityRegressed = "the disks of a majority are older than their nodes left them, and may lack acknowledged publishes: " +
 		"put the current disks back, or run slipway recover"
+	// Only a candidate learns of the others' disks, and the shortest log gets no votes.
+	ownRegressed = "no leader has been elected, and this node's disk is older than it left it: " +
+		"if those of a majority are, put the current disks back, or run slipway recover"
 )
 
 // Found takes the admin's word that the cluster has never acknowledged anything,
