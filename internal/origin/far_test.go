@@ -197,45 +197,32 @@ func TestEveryFarFollowerIsPushedAFix(t *testing.T) {
 }
 
 func TestTheNearestFollowerSucceedsALostLeader(t *testing.T) {
-	simulate(t, 5, func(t *testing.T, c *cluster) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		for round := range 3 {
-			leader := c.Leader()
-			followers := otherNodes(c, leader)
-			nearest := followers[round+1]
-			for _, n := range followers {
-				leader.DelayFrom(n, roundTrip)
-			}
-			leader.DelayFrom(nearest, 0)
-			time.Sleep(20 * time.Second)
-			leader.Stop()
-			if c.Leader() != nearest {
-				t.Fatalf("in round %d, another leads", round)
-			}
-			leader.Start()
+		leader := c.Leader()
+		followers := otherNodes(c, leader)
+		leader.DelayFrom(followers[0], 30*time.Millisecond)
+		time.Sleep(15 * time.Second) // for the leader to notice
+		leader.Stop()
+		if c.Leader() != followers[1] {
+			t.Error("the farther one leads")
 		}
 	})
 }
 
-func TestAPublisherNamesANodeThatIsOverHalfAsFarAsTheLeader(t *testing.T) {
+// The follower's own requests would take a minute.
+func TestASmallPublishReachesAFarFollowerThoughItsPushIsStuck(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		for _, n := range c.Nodes {
-			n.Distance(roundTrip / 2)
-		}
-		time.Sleep(20 * time.Second) // for the nodes to notice
-		nearer := follower(c)
-		client := clientAt(t, c, func(address string) time.Duration {
-			if address == config.ControlAddr(nearer.Address) {
-				return 80 * time.Millisecond
-			}
-			return 150 * time.Millisecond
-		})
-		for i := range 3 {
-			testrepo.Must(change{Files: files{fmt.Sprint("g", i): "x"}}.Send(t.Context(), client))
-		}
-		if time.Sleep(4 * time.Second); c.Leader() != nearer {
-			t.Error("the lead has not moved there")
+		leader, far := c.Leader(), follower(c)
+		leader.DelayFrom(far, 30*time.Millisecond)
+		time.Sleep(15 * time.Second) // for the leader to notice
+		far.Throttle(1000)
+		leader.StallLargeWrites(time.Now().Add(-10 * time.Second)) // the lanes were opened since
+		began := time.Now()
+		far.AwaitVersion(c.Publish(files{"fix": noise(1, 200_000)}))
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

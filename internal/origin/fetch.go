@@ -106,7 +106,7 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 		defer r.leases.Use(upload)()
 	}
 	if len(entries) == 1 { // any more have waited already
-		r.inbox.Await(ctx, time.Second, trees[len(trees)-1])
+		r.inbox.AwaitTree(ctx, time.Second, trees[len(trees)-1])
 	}
 	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].index)
 	r.noteFetch(err, uploads...)

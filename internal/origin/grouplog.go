@@ -11,9 +11,9 @@ import (
 
 // A groupLog is this node's store and log, as a [sequencer.Log].
 type groupLog struct {
-	replica *replica
-	gateway *gateway
-	pusher  *replication.Pusher
+	replica    *replica
+	gateway    *gateway
+	replicator *replication.Leader
 }
 
 func (l groupLog) Head() sequencer.Head {
@@ -36,7 +36,7 @@ func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
 		}
 	}
 	if len(trees) > 0 {
-		l.pusher.Push(objects)
+		l.replicator.Push(objects)
 		l.replica.patches.Prepare(parent, trees[len(trees)-1])
 	}
 	return l.replica.pins.pinAll(trees, 0)

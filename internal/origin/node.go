@@ -191,7 +191,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 
 	n.fence = newFence(r, members)
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running}
-	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, pusher: pusher})
+	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, replicator: replicator})
 	n.activity = &activity{disk: r.disk, head: r.head}
 	n.expirer = &expirer{
 		retention: time.Duration(c.Retention), replica: r, gateway: n.gateway,

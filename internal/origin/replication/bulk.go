@@ -94,6 +94,17 @@ func (l *Leader) bulkTo(follower uint64) *bulkRoute {
 	return route
 }
 
+// Push sends a group's objects to every follower. A far one whose lanes are idle gets them that way too, since
+// the [Pusher]'s one connection starts slowly after a pause, and stalls for a lost packet.
+func (l *Leader) Push(ids []object.ID) {
+	l.Pusher.Push(ids)
+	for _, m := range l.chain() {
+		if route := l.bulkTo(m.ID); route != nil && route.waiting.Load() == 0 {
+			l.pushBulk(route, ids)
+		}
+	}
+}
+
 // pushBulk sends objects over a follower's lanes, as far as there is room. It doesn't wait.
 func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID) {
 	l.Go(func() {

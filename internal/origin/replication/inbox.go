@@ -92,3 +92,22 @@ func (in *Inbox) Await(ctx context.Context, limit time.Duration, ids ...object.I
 		}
 	}
 }
+
+// AwaitTree is Await for a tree's top, and then briefly for the rest, which lanes may bring in any order.
+func (in *Inbox) AwaitTree(ctx context.Context, limit time.Duration, tree object.ID) {
+	in.Await(ctx, limit, tree)
+	if in.calls.Load() == 0 || !in.Store.Holds(tree) {
+		return
+	}
+	briefly, cancel := context.WithTimeout(ctx, limit/4)
+	defer cancel()
+	var awaited object.ID
+	for briefly.Err() == nil {
+		missing, lacks := errors.AsType[*store.MissingError](in.Store.Seal(ctx, tree))
+		if !lacks || missing.IDs[0] == awaited {
+			return
+		}
+		awaited = missing.IDs[0]
+		_ = in.Store.Await(briefly, awaited) // the next look tells
+	}
+}

@@ -86,6 +86,9 @@ func (n *Node) DelayFrom(other *Node, roundTrip time.Duration) {
 	n.delays.Store(config.ControlAddr(other.Address), roundTrip)
 }
 
+// StallLargeWrites holds up each write of over a packet for 2 s, as a loss would, on the connections that this node made before a time.
+func (n *Node) StallLargeWrites(madeBefore time.Time) { n.stallBefore.Store(&madeBefore) }
+
 // packet is the most that a shared link lets through at once.
 const packet = 1500
 
@@ -94,7 +97,7 @@ func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return &link{Conn: conn, from: n, to: address}, nil
+	return &link{Conn: conn, from: n, to: address, made: time.Now()}, nil
 }
 
 // A link is a connection that can be cut or throttled.
@@ -102,6 +105,7 @@ type link struct {
 	net.Conn
 	from *Node
 	to   string
+	made time.Time
 	last atomic.Pointer[sync.WaitGroup] // for the latest write that was held up
 }
 
@@ -122,6 +126,9 @@ func (l *link) Read(b []byte) (int, error) {
 func (l *link) Write(b []byte) (int, error) {
 	if _, cut := l.from.cuts.Load(l.to); cut {
 		return len(b), nil
+	}
+	if before := l.from.stallBefore.Load(); before != nil && l.made.Before(*before) && len(b) > packet {
+		time.Sleep(2 * time.Second)
 	}
 	distance := time.Duration(l.from.distance.Load())
 	if distance == 0 {
