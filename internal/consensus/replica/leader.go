@@ -253,7 +253,8 @@ func (r *Replica) checkSnapshots() {
 			f.snapshotSeen = last.Snapshot
 		}
 		failed := last.Snapshot == 0 && last.FetchFailing && f.snapshotSeen == progress.PendingSnapshot
-		replaceable := failed && r.machine.snapshotIndex > progress.PendingSnapshot
+		taken := progress.Match >= progress.PendingSnapshot // raft waits on if the log has moved past it
+		replaceable := (failed || taken) && r.machine.snapshotIndex > progress.PendingSnapshot
 		stale := r.now > f.snapshotDue && progress.PendingSnapshot+1 < r.firstIndex()
 		if stale {
 			f.interrupted++

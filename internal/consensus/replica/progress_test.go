@@ -245,3 +245,19 @@ func TestTheShortestOfSeveralOldLogsNamesTheWayOnToo(t *testing.T) {
 		}
 	})
 }
+
+func TestASnapshotThatTheLogHasLeftBehindIsFollowedAtOnce(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		w.retained = 2
+		n := w.found()
+		n[1].stuckFetch = true
+		for range 10 {
+			w.commit(second)
+			n[1].copyObject(w.proposed)
+			w.wait(second)
+		}
+		w.wait(5 * second)
+		n[1].stuckFetch = false
+		w.await(2*second, "a newer snapshot", func() bool { return n[1].replica.hard.Commit == n[0].replica.hard.Commit })
+	})
+}
