@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (it can still take 7 s, and a far follower can be slow to catch up)
+State: partly fixed (on a busy machine both limits are still near, and with stages and most nodes restarted it took 8.6 s)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -16,7 +16,7 @@ State: partly fixed (it can still take 7 s, and a far follower can be slow to ca
 
 The last was at first taken for the whole cause, since the times fitted. The next fault run showed the other two.
 
-**What remains** With `--afar`, seed 1 waited 5.4 s: 2 s for the election, and the rest to settle, begin and upload again from afar. Seed 3 has both passed and failed since, on four cores of a loaded machine,
+**Later** [Those that follow were traced, and most were mended](../failover.md). With `--afar`, seed 1 waited 5.4 s: 2 s for the election, and the rest to settle, begin and upload again from afar. Seed 3 has both passed and failed since, on four cores of a loaded machine,
 as a far follower that had been cut off took 14 to 26 s to catch up with 3 s of retention. Looking beneath the nodes that it had been pushed cut a test's 300 requests to under 50, but did not end that.
 
 With `--far --afar --stages --seed 5`, additions to stages waited 6 to 8 s over a failover, in two runs of two. The build before lanes failed that seed too, with one publish at 5.6 s, but none of its additions did.

@@ -1,0 +1,79 @@
+# Losing a far leader
+
+With nodes 80 to 150 ms apart, [fault runs](bugs/new-far-failover-waits-over-5s.md) kept publishers waiting for over 5 s, and followers behind for over 10.
+A model timed each step with a throwaway trace, on four cores of a busy machine.
+
+## Results
+
+| `faults --far --farm 24`, each run | Longest wait before, s | Now | Longest lag over 10 s before | Now |
+|---|---|---|---|---|
+| Seed 830001 | 4.4, 5.2 | 4.1 †, 5.4 ‡ | 24.4, at least 10.2 | None, 10.9 ‡ |
+| Seed 840005 | 11.5, 5.6 | 4.6 | Not noted, 10.7 ‡ | None |
+| Seed 3 | 3.5, 4.2 | 3.8 | 22.4, none | 12.5 ‡ |
+| Seed 1, `--afar` | 7.1 | 4.7 | Not noted | None |
+
+‡ Excused by the judge, for the machine's hiccups. † It failed, as the search for an order gave up after a minute. A greedy search, which takes every answer that fits before the next version, found one at once.
+
+A seed doesn't fix who leads, so its runs differ. A build with half of the changes failed three of these four. The last change, for a snapshot that the log has left behind, came after all of them.
+**`--far --stages --seed 820004` still failed, at 8.6 s.** Three of five nodes had just rebooted or been wiped, so every voter was needed, and one spent 4.3 s on four entries. That step was not traced; stages' trees are still fetched one by one.
+
+## Where the time went
+
+The changes were not timed apart. These are the costs in the traces.
+
+| Step | Cost, s | Now |
+|---|---|---|
+| A new leader waited for the old one's copy of an upload. The publisher then settled, began again and uploaded. | 1.5 or more | The publisher keeps up to 16 MB, and sends what the new leader lacks under the same id. |
+| It asked mirrors, read clocks and opened its pushes in turn. | 0.4 to 0.6 each | Side by side |
+| A fetch that ended late made Raft follow a dead leader again, and refuse votes. | 0.4 | The leader stays forgotten. |
+| A follower fetched for uncommitted entries one by one. | 0.5 to 1.7 each | Those of earlier terms go together, and so do those behind a slow fetch. |
+| A snapshot's objects expired while they were fetched. | The whole fetch, and up to 3 | They linger up to a minute, and the next snapshot follows at once. |
+| After a snapshot, Raft sends nothing if its log has moved on. | 4 | The next follows at once. |
+| A level of nodes came over one connection, in a window that tiny replies had set. | 1.3 to 1.6 a level | A fresh, wide pool. **No clear gain:** such levels still take 1 to 2.4 s on these cores. |
+
+The wide pool at first made things worse: a start's check, entries and a snapshot each fetched the same 9 MB, and publishers waited 8.9 s. They now take turns.
+
+A request that is sent again no longer begins again, which was where it heard of the new leader's doubt. So it now takes a ticket from each new leader, and heeds that too.
+
+## Who leads next
+
+On real machines `asia` won the election after `eu` died, and kept the lead. A publisher named another node only if it was under half as far, and 80 ms is not half of 150. A quarter nearer now does.
+The leader also names its nearest follower as heir. That stands after one tick, and the others after four to six. An heir that can't win costs about 0.2 s.
+
+## A starved origin
+
+Seven leaders gave way in 80 s because their polls for room took over 1 s. A member that answers heartbeats is now taken at its last word. A longer timeout would have slowed the case that the poll is for.
+Elections after 1.5 s of real silence remain. Only a test shows this fix: the starvation was not repeated.
+
+## A small publish on a lossy path
+
+A far follower sometimes offered a version 0.3 to 0.9 s late. The log's few packets were suspected, but the objects take dozens, on one connection that has cooled. They now go over the lanes as well, when those are idle, at the cost of a second copy.
+
+| 60 kB until every node offers it, with Reno and 0.5% loss; three runs of 30, all side by side | Median, s | Slowest |
+|---|---|---|
+| Before | 0.65, 0.71, 0.70 | 1.56, 2.03, 1.96 |
+| Now | 0.34, 0.36, 0.36 | 0.43, 0.51, 0.49 |
+
+That is `farm everywhere`, with a smaller file and pauses of 0.5 s.
+
+## Why a silent node must cost 2 s
+
+The promise is that a publisher who can hear the recovered node within 2 s reports nothing that left-behind nodes decided. And `recover` must work on a survivor that reaches nobody.
+
+Take two runs. In one, node C is frozen. In the other it was recovered long ago, is cut off from every server, and has just become reachable from this publisher, with replies that take 1.9 s.
+Until 1.9 s after the publisher asks, it and all the other nodes have received the same messages in both. So if it reports success sooner in the first, it does in the second, and that publish is lost.
+
+| Way out | What it gives up |
+|---|---|
+| `recover` waits out a lease | Nothing, but it doesn't help: the second run allows any time since the recovery. |
+| A publisher remembers the silence for a while | The promise, for that long after its link has healed |
+| `recover` must tell a majority of some witnesses, whom publishers ask | Recovery without those witnesses |
+| A shorter wait | Publishers on slow or lossy links |
+
+So the target "as with none" stays missed. `member remove` ends the wait.
+
+## Not done
+
+- On real machines the first fix among 400 builders is acknowledged after 4 to 7 s, though served in 1. They all start on its host at that moment, which is the guess. It was not traced.
+- The landing that once hung for 30 s left no record that we found.
+- [The lanes' costs](far-uploads.md#what-it-costs) with no loss, and on slow uplinks, are as they were.
