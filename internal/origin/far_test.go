@@ -215,10 +215,12 @@ func TestASmallPublishReachesAFarFollowerThoughItsPushIsStuck(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
 		leader, far := c.Leader(), follower(c)
+		time.Sleep(2 * time.Second)
+		beforeLanes := time.Now()
 		leader.DelayFrom(far, 30*time.Millisecond)
 		time.Sleep(15 * time.Second) // for the leader to notice
 		far.Throttle(1000)
-		leader.StallLargeWrites(time.Now().Add(-10 * time.Second)) // the lanes were opened since
+		leader.StallLargeWrites(beforeLanes)
 		began := time.Now()
 		far.AwaitVersion(c.Publish(files{"fix": noise(1, 200_000)}))
 		if took := time.Since(began); took > time.Second {
