@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -34,6 +35,10 @@ type Command struct {
 	Stdin io.Reader
 }
 
+// starting counts the children that have yet to exec. Each holds one of the Go scheduler's processors until then, for
+// long on a busy host. With none left, the lab would notice nothing, and stop no stopwatch, until a burst had all started.
+var starting = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+
 func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd, error) {
 	cmd := exec.CommandContext(ctx, c.Path, c.Args...)
 	cmd.Env = append([]string{"PATH=" + os.Getenv("PATH")}, c.Env...)
@@ -43,6 +48,8 @@ func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = time.Minute // for a pipe that the command has left open
+	starting <- struct{}{}
+	defer func() { <-starting }()
 	if c.Place == nil {
 		return cmd, cmd.Start()
 	}
