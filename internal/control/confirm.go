@@ -106,14 +106,24 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, likely stri
 			done()
 		}
 	}
+	// A likely leader that has named itself is not asked again until another node has had its say.
+	heardOther, hearOther := context.WithCancel(ctx)
+	defer hearOther()
 	var asking sync.WaitGroup
 	for _, node := range origins {
 		asking.Go(func() {
 			if id := c.idOf(likely); id != "" && node != likely {
 				note(node, search.askIfFollows(ctx, node, id))
+				hearOther()
 			}
 			for ; ctx.Err() == nil; search.pause(ctx) {
-				note(node, search.askWhoLeads(search.attempt(ctx, route{node: node})))
+				vote := search.askWhoLeads(search.attempt(ctx, route{node: node}))
+				note(node, vote)
+				if node != likely {
+					hearOther()
+				} else if vote.address == node {
+					<-heardOther.Done()
+				}
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,6 +51,27 @@ func TestAnEndorsementCountsOnlyFromAListedNodeThatFollowsTheLeaderNow(t *testin
 			if !errors.Is(err, c.want) || (outcome.Version == 7) != (c.want == nil) {
 				t.Errorf("%s: got version %d and %v, want %v", c.name, outcome.Version, err, c.want)
 			}
+		}
+	})
+}
+
+func TestALeaderIsAskedOnceWhileItsFollowersHaveYetToAnswer(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		var asked atomic.Int64
+		mux := http.NewServeMux()
+		Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) {
+			asked.Add(1)
+			return Leadership{}, nil
+		})
+		Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{}, nil })
+		must(f.client(time.Minute, f.serveAs("9", mux), f.frozen(), f.frozen()).Begin(t.Context()))
+		time.Sleep(firstReplyTimeout / 2)
+		if asked.Load() != 1 {
+			t.Errorf("it was asked %d times", asked.Load())
+		}
+		time.Sleep(firstReplyTimeout)
+		if asked.Load() == 1 {
+			t.Error("it was never asked again, though it may have been recovered")
 		}
 	})
 }
