@@ -8,28 +8,52 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// maxKept is how many batches are kept for a new leader, which is enough for a routine publish.
-const maxKept = 8
+const (
+	// maxKept is how many batches' worth of memory is kept for a new leader, which is enough for a routine publish.
+	maxKept = 8
+	// Records of up to maxCopied bytes in all are copied out of their batch. An edited index has a few in each of many.
+	maxCopied = batchBytes / 8
+	// recordOverhead is about what a record takes besides its data.
+	recordOverhead = 100
+)
 
 // A resender keeps a small upload, which may be only on a leader that is then lost. Without it the next leader
 // would wait for the lost one, and the publisher settle its request and begin again. The zero value is ready.
 type resender struct {
 	mu      sync.Mutex
-	offered int
+	bytes   int64             // that all the batches offered would take
 	batches [][]object.Record // nil once there are too many
 }
 
-// keep reports whether it has kept a batch's records, whose memory must then not be reused.
-func (r *resender) keep(records []object.Record) bool {
+// keep takes a batch's records, and reports whether it holds on to their memory, which must then not be reused.
+func (r *resender) keep(records []object.Record) (inPlace bool) {
+	size := dataSize(records) + len(records)*recordOverhead
+	inPlace = size > maxCopied
+	if inPlace {
+		size = batchBytes
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.offered++
-	if r.offered > maxKept {
+	r.bytes += int64(size)
+	if r.bytes > maxKept*batchBytes {
 		r.batches = nil
 		return false
 	}
+	if !inPlace {
+		records = slices.Clone(records)
+		for i := range records {
+			records[i].Data = slices.Clone(records[i].Data)
+		}
+	}
 	r.batches = append(r.batches, records)
-	return true
+	return inPlace
+}
+
+func dataSize(records []object.Record) (size int) {
+	for _, record := range records {
+		size += len(record.Data)
+	}
+	return size
 }
 
 // resend gives the leader what it lacks of an upload that has ended. If that fails, the request's reply says so.
@@ -46,14 +70,12 @@ func (r *resender) resend(ctx context.Context, to Receiver, request string) {
 }
 
 func lackingOf(ctx context.Context, at Receiver, request string, records []object.Record) []object.Record {
+	if dataSize(records) <= unaskedBytes {
+		return records
+	}
 	var ids []object.ID
-	size := 0
 	for _, record := range records {
 		ids = append(ids, record.ID)
-		size += len(record.Data)
-	}
-	if size <= unaskedBytes {
-		return records
 	}
 	missing, _ := at.Missing(ctx, request, ids)
 	return slices.DeleteFunc(slices.Clone(records), func(record object.Record) bool { return !slices.Contains(missing, record.ID) })

@@ -50,3 +50,28 @@ func TestOnlyASmallUploadIsKeptForANewLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIndexEditedInManyBatchesIsKeptAndFreesThem(t *testing.T) {
+	var r resender
+	for range 6 {
+		if !r.keep([]object.Record{{Data: make([]byte, batchBytes)}}) {
+			t.Fatal("a full batch was not kept in place")
+		}
+	}
+	const edits = 16
+	memory := make([]byte, object.MaxTextChunk)
+	for i := range byte(edits) {
+		memory[0] = i
+		if r.keep([]object.Record{{Data: memory}}) {
+			t.Fatal("one chunk holds on to its batch")
+		}
+	}
+	if len(r.batches) != 6+edits {
+		t.Fatalf("%d batches are kept", len(r.batches))
+	}
+	for i, records := range r.batches[6:] {
+		if records[0].Data[0] != byte(i) {
+			t.Errorf("edit %d was overwritten", i)
+		}
+	}
+}

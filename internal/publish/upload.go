@@ -218,10 +218,7 @@ func (u *uploader) upload(request string, records []object.Record) error {
 }
 
 func (u *uploader) uploadBy(call func(context.Context, string, []object.Record) error, request string, records []object.Record) error {
-	size := 0
-	for _, record := range records {
-		size += len(record.Data)
-	}
+	size := dataSize(records)
 	ended := u.bases.timeUpload()
 	err := call(u.ctx, request, records)
 	ended(size)
