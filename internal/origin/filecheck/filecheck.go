@@ -95,9 +95,16 @@ func (c *Checker) CheckFiles(ctx context.Context, changes iter.Seq2[manifest.Cha
 }
 
 func (c *Checker) checkFile(ctx context.Context, file manifest.Entry) error {
-	if err := c.objects.readBack(ctx, file); err != nil || file.Tree.IsZero() {
-		return err
+	if file.Tree.IsZero() {
+		return c.objects.readBack(ctx, file)
 	}
+	var reading errgroup.Group
+	reading.Go(func() error { return c.objects.readBack(ctx, file) })
+	err := c.checkSum(ctx, file)
+	return cmp.Or(reading.Wait(), err)
+}
+
+func (c *Checker) checkSum(ctx context.Context, file manifest.Entry) error {
 	sum, err := c.hash(ctx, c.objects.appendChunk, object.ID{}, leaves(ctx, c.objects, file))
 	switch {
 	case errors.Is(err, fail.ErrNotFound):
