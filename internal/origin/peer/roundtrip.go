@@ -13,25 +13,36 @@ const Far = control.Far
 // RoundTrips estimates the time to each member and back. The zero value is ready, and safe for concurrent use.
 type RoundTrips struct {
 	mu   sync.Mutex
-	byID map[uint64]time.Duration
+	byID map[uint64]roundTrip
 }
+
+type roundTrip struct{ least, lateness time.Duration }
 
 // Note takes the time of a small call. Handshakes and queues only add to it, so the estimate falls at once and rises slowly.
 func (r *RoundTrips) Note(member uint64, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byID == nil {
-		r.byID = map[uint64]time.Duration{}
+		r.byID = map[uint64]roundTrip{}
 	}
+	next := roundTrip{least: took}
 	if last, known := r.byID[member]; known {
-		took = min(took, last+last/16+100*time.Microsecond)
+		next.least = min(took, last.least+last.least/16+100*time.Microsecond)
+		next.lateness = (7*last.lateness + took - next.least) / 8
 	}
-	r.byID[member] = took
+	r.byID[member] = next
 }
 
 // To returns zero for a member that has yet to answer.
 func (r *RoundTrips) To(member uint64) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.byID[member]
+	return r.byID[member].least
+}
+
+// Lateness returns how much longer than that a member's recent answers have taken, on average. A host that is short of CPU shows here.
+func (r *RoundTrips) Lateness(member uint64) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byID[member].lateness
 }

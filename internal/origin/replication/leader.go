@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,9 @@ const (
 	// maxBacklogs is the same for all uploads together.
 	maxBacklogs = 8 * maxBacklog
 
+	// latenessStep is the least lateness that changes the followers' order.
+	latenessStep = 4 * time.Millisecond
+
 	// gracePeriod is how long the slower followers may go on fetching once a publish
 	// is over. Stopping them would close their connections, and they would fetch the
 	// same bytes again for the entry, just when mirrors ask them for the version.
@@ -81,7 +85,8 @@ type Leader struct {
 	progress sync.Map     // of *progress, by follower
 }
 
-// Followers lists the proven voters that are in touch, the nearest first.
+// Followers lists the proven voters that are in touch, the nearest first. Of those beside
+// this node the least busy comes first, since each holds up all that follow it in the chain.
 func (l *Leader) Followers() (followers []consensus.MemberStatus) {
 	for _, m := range l.Members.Status().Members {
 		if m.ID != l.Members.Self && m.Reachable && m.Proven && m.Voter {
@@ -89,12 +94,23 @@ func (l *Leader) Followers() (followers []consensus.MemberStatus) {
 		}
 	}
 	slices.SortStableFunc(followers, func(a, b consensus.MemberStatus) int {
-		return cmp.Compare(l.roundTrip(a.ID)/peer.Far, l.roundTrip(b.ID)/peer.Far)
+		return cmp.Or(
+			cmp.Compare(l.roundTrip(a.ID)/peer.Far, l.roundTrip(b.ID)/peer.Far),
+			cmp.Compare(l.busyness(a.ID), l.busyness(b.ID)),
+		)
 	})
 	return followers
 }
 
-// chain lists them in the order in which bytes pass through them.
+// busyness rises by one each time that a follower's lateness doubles. It is zero for a far one, whose path may be the cause.
+func (l *Leader) busyness(follower uint64) int {
+	if l.roundTrip(follower) >= peer.Far {
+		return 0
+	}
+	return bits.Len64(uint64(l.Clients.RoundTrips.Lateness(follower) / latenessStep))
+}
+
+// chain lists the followers in the order in which bytes pass through them.
 func (l *Leader) chain() (chain []consensus.Member) {
 	for _, m := range l.Followers() {
 		chain = append(chain, m.Member)
