@@ -76,3 +76,48 @@ The aim of 150 ms for a routine publish is **missed**.
 
 The first byte leaves after about 50 ms, since `begin` shares the cores with hashing and with 18 early handshakes. Until it answers, every batch
 needs new memory. After the last byte come a parcel, the tree's order and Raft, in turn.
+
+## A second look, for 0.6.0
+
+On real machines a routine publish committed after 0.22 to 0.26 s, against a target of 0.2, and after 0.5 to 0.65 s when an origin host was short of CPU.
+At their 70 to 90 MB/s a hop, the floor is 0.17 to 0.20 s: about 20 ms to start, 10 to begin, 110 to 140 for the upload, 12 for the last batch's hop, and a guessed 20 for the syncs.
+**None of what follows was timed on real machines, and nothing shows that the target is met.**
+
+`experiments/acknowledge/cpu.sh` ran all four processes on three cores of a busy VM. In one traced publish:
+
+| Step | From and to, ms after `main` |
+|---|---|
+| Keys and state | 0 to 25 |
+| TLS and `begin` | 25 to 56 |
+| Reading the 10 MB; the index | 32 to 94; to 216 |
+| Uploads; the first follower's fetches | 81 to 243; 126 to 230 |
+| The receipt's two syncs | 216 to 227 |
+| Judging; reading the index back; then the rest of its hash | 247 to 251; to 267; to 272 |
+| The tree is durable on a majority | 252 to 278 |
+| The log and the version | 278 to 292 |
+| The floor's two syncs, and one for removing the receipt | 293 to 295 |
+
+SHA-256 is 25% of the publisher's CPU, first touches of memory 19%, cutting 8% and compression 5%. In the nodes, system calls are 45% and SHA-256 11%.
+
+| Change | By itself |
+|---|---|
+| Of near followers, the one whose answers are late goes last in the chain | With the first follower stopped for three quarters of the time, medians of 9: 520, 432 and 410 ms became 389, 334 and 419. The order was then made coarser, and not timed again. A busy leader is not helped. |
+| No collection before 96 MiB, in place of the ballast | Two collections of 5 to 57 ms each became none. |
+| A few edited chunks are copied out of their batch, to be kept for a new leader | No fewer page faults. But a routine publish has 11 to 13 uploads, so with a limit of 8 batches it had kept nothing. |
+| A file is read back while it is hashed | Traces had 9 to 15 ms of reading before the index's last hash. Too small to time here. |
+| The leader is asked once who leads, until another node has answered | 53 calls in a second of waiting became 1. |
+
+Not built: reading an index's missing chunks again in place of holding all 32 MB, and moving the lead off a busy host.
+
+### The fix that took 5 to 7 s to exit
+
+On release day the first fix was served after 0.9 s, and reported as acknowledged after 5 to 7. We suspected the handshake that confirms the leader, but no origin host was saturated in the first seconds.
+The lab's own stopwatch shows the same delay. A Go thread that starts a child keeps its processor until the child has run `exec`, so 400 starts left none to notice an exit.
+Beside 400 starting builders, a `sleep 0.4` was noticed after 2.9 to 5.7 s in five runs. With one processor kept free it was noticed after 0.5 s in three, and the last builder started no later (6.4 to 7.1 s, against 6.7 to 7.2).
+Earlier figures for bursts may be too high for their first commands.
+
+### Still slow
+
+- A routine fix among the builders takes 2.4 to 3.1 s. The leader's host was then 70 to 98% busy.
+- Landing 10,000 files in 3,300 folders took 0.43 s on loopback, in one run: 117 ms to judge, and 215 for a follower to fetch the new tree.
+  Far nodes add a round trip to confirm the leader, one to check the stage, and those of that fetch, in turn.

@@ -75,4 +75,4 @@ Lanes that only crowd a link are given up after 2 s. All but the 12.1 s were mea
 ## Not explained
 
 On real machines, acknowledgements slowed to 1.4 to 2.9 s while a stage spread, with the origin's hosts at four cores. And one fix amid the builders' start was served after 1.1 s, but acknowledged after 4.7:
-the handshake that confirms the leader may have queued behind theirs.
+that was most likely [the lab's stopwatch](acknowledging.md#the-fix-that-took-5-to-7-s-to-exit).
