@@ -31,3 +31,7 @@ We took 16 and 8. It is within 0.1 s of the roofline at the median, and nothing 
 More check-ins also showed that greedy centres could start in a poor place, and be moved by noise a minute later. Each centre is now placed again twice.
 
 **What is left** is the commit, which takes 0.22 to 0.26 s, and up to 0.7 s when an origin node's host is busy, and one lost packet on one of a mirror's 18 lanes, which is 0.2 s.
+
+## With 600 mirrors
+
+The 103 machines had only a quarter of `eu` and `us`, and so no third level there. Do 16 holders, sites and partners hold with all 600, in the headline, a freeze, 1 GB and release day? The smallest cluster for that is 256 machines.
