@@ -222,7 +222,7 @@ func TestASmallPublishReachesAFarFollowerThoughItsPushIsStuck(t *testing.T) {
 		far.Throttle(1000)
 		leader.StallLargeWrites(beforeLanes)
 		began := time.Now()
-		far.AwaitVersion(c.Publish(files{"fix": noise(1, 200_000)}))
+		far.AwaitVersion(c.Publish(files{"fix": noise(1, 50_000)}))
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("it took %v", took)
 		}

@@ -115,16 +115,18 @@ func TestTheLeadStaysWhereNobodyWouldDoBetter(t *testing.T) {
 	}
 }
 
-// Only the leader's own questions take that long, so a follower seems to do better.
-func TestLateAnswersDoNotDeposeALeaderWhoseHeartbeatsAreAnswered(t *testing.T) {
+// A leader that finds too little room gives way if it can, and otherwise calls its followers before each entry.
+func TestLateAnswersDoNotCountAsALackOfRoom(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
+		time.Sleep(2 * time.Second) // for every connection to open
 		leader := c.Leader()
 		leader.Delay(1200 * time.Millisecond)
-		for range 10 {
-			if time.Sleep(time.Second); c.Leader() != leader {
-				t.Fatal("the lead has moved")
-			}
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		c.Publish(files{"f": "two"})
+		if took := time.Since(began); took > time.Second || c.Leader() != leader {
+			t.Errorf("a publish took %v, or the lead has moved", took)
 		}
 	})
 }
