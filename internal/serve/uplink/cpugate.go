@@ -1,6 +1,10 @@
 package uplink
 
-import "os"
+import (
+	"os"
+	"runtime"
+	"time"
+)
 
 // A server that is short of CPU has a queue too: the sockets that are ready, which Go's poller attends to in
 // order. A new version takes dozens of exchanges, and each would wait there behind every download. So
@@ -11,6 +15,10 @@ const (
 	backlogCrowd = 256
 	// gateBatch is how many writes go between two visits to the poller. They take a few milliseconds.
 	gateBatch = 64
+	// Other work, such as a flood of small requests, can make a visit long. The next batch then has a turn for each
+	// turnEvery that a core spent, up to mostBatch. A write takes far less, so a batch can't keep itself large.
+	turnEvery = time.Millisecond
+	mostBatch = 8192
 	// turnBytes of small writes, such as TLS records, count as one. Each turn begins with cold CPU caches.
 	turnBytes = 64 << 10
 )
@@ -19,23 +27,26 @@ const (
 type cpuGate chan bool
 
 func newCPUGate() cpuGate {
-	g := make(cpuGate, gateBatch)
-	g.refill()
+	g := make(cpuGate, mostBatch)
+	g.refill(gateBatch)
 	return g
 }
 
-func (g cpuGate) refill() {
-	for turn := range gateBatch {
-		g <- turn == gateBatch-1
+func (g cpuGate) refill(turns int) {
+	for turn := range turns {
+		g <- turn == turns-1
 	}
 }
 
-// pass waits for a turn, first come first served.
-func (g cpuGate) pass() {
-	if last := <-g; last {
-		awaitPoller()
-		g.refill()
+// pass waits for a turn among so many readers, first come first served. The last of a batch makes the visit.
+func (g cpuGate) pass(readers int, visit func()) {
+	if last := <-g; !last {
+		return
 	}
+	began := time.Now()
+	visit()
+	earned := int(time.Since(began)/turnEvery) * runtime.GOMAXPROCS(0)
+	g.refill(max(min(earned, readers, mostBatch), gateBatch))
 }
 
 // awaitPoller joins the poller's queue, by making a pipe ready, and returns when its turn has come.
@@ -61,7 +72,8 @@ func awaitPoller() {
 // yieldCPU has a download in a crowd wait for all else that is ready to run.
 func (f *Flow) yieldCPU() {
 	f.sending.yielded = f.sending.bytes
-	if f.sending.class == Reading && f.sending.bytes > shortResponse && f.link.flows.busy[Reading].Load() >= backlogCrowd {
-		f.link.cpu.pass()
+	readers := int(f.link.flows.busy[Reading].Load())
+	if f.sending.class == Reading && f.sending.bytes > shortResponse && readers >= backlogCrowd {
+		f.link.cpu.pass(readers, awaitPoller)
 	}
 }

@@ -1,11 +1,15 @@
 package uplink
 
 import (
+	"io"
 	"net"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // bottomless is a connection that never makes a writer wait.
@@ -80,4 +84,43 @@ func TestOnlyDownloadsQueueForTheCPU(t *testing.T) {
 			t.Errorf("class %d queued: %v", class, queued)
 		}
 	}
+}
+
+func TestDownloadsEarnTurnsWhileOtherWorkHasTheCPU(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		for _, c := range []struct {
+			visit         time.Duration
+			readers, want int
+		}{
+			{0, 600, gateBatch},
+			{time.Second, 600, 600},
+			{time.Minute, 19_000, mostBatch},
+		} {
+			g := newCPUGate()
+			for range gateBatch {
+				g.pass(c.readers, func() { time.Sleep(c.visit) })
+			}
+			if len(g) != c.want {
+				t.Errorf("after %v, %d readers got %d turns, want %d", c.visit, c.readers, len(g), c.want)
+			}
+		}
+	})
+}
+
+func TestAWaitAtTheGateIsNotTakenForAStalledClient(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		f := inCrowd(t, near, Reading)
+		f.link.Crowded = func() bool { return true }
+		turn := make([]byte, turnBytes)
+		must(f.Write(turn))
+
+		f.link.cpu = make(cpuGate, gateBatch)
+		time.AfterFunc(2*writeCheck, func() { f.link.cpu.refill(gateBatch) })
+		if _, err := f.Write(turn); err != nil {
+			t.Errorf("a client that takes all that it is sent was cut off: %v", err)
+		}
+	})
 }

@@ -89,6 +89,7 @@ func (f *Flow) Write(p []byte) (int, error) {
 	return f.send(len(p), func(done, n int) (int, error) {
 		if f.sending.bytes-f.sending.yielded >= turnBytes {
 			f.yieldCPU()
+			f.prepare(n) // again, since that wait is not the client's silence
 		}
 		// A write that waits in the kernel can't be paced, so it is kept short.
 		return f.Conn.Write(p[done : done+min(n, max(f.unsent.wanted, minWrite))])
