@@ -36,6 +36,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [acknowledging](acknowledging.md) | Where do the milliseconds before an acknowledgement go? |
 | | [group-commit](group-commit.md) | How does an origin in three regions keep up with hundreds of builders? |
 | | [far-uploads](far-uploads.md) | Why is an upload to a far leader slow, and what would more connections gain? |
+| | [failover](failover.md) | Why did losing a far leader take 8 s, and why does a silent node cost 2? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
@@ -69,6 +70,10 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [holders](holders.md) | What replaces the mesh, and what did each change gain? |
 | | [hedges](hedges.md) | How is a wrong plan mended without harming a right one? |
+| | [more-holders](more-holders.md) | How many holders should divide a change? |
+| | [uplinks](uplinks.md) | What paces a long transfer, and how can weak relays help? |
+| | [fix-during-stage](fix-during-stage.md) | Why was a fix slow while a stage spread? |
+| | [lean-relays](lean-relays.md) | Where do a relay's CPU and a cold start's copies go? |
 | | [who-feeds-whom](who-feeds-whom.md) | Cells, or holders and feeders? |
 | | [relay-ratings](relay-ratings.md) | How is a relay's strength learnt and remembered? |
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
@@ -85,6 +90,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [fair-shares](fair-shares.md) | How does a server stay open to all, in bounded memory and files? |
 | | [readers-last](readers-last.md) | How do readers give way on a full link, with no setting? |
 | | [big-mirrors](big-mirrors.md) | How does a mirror hold 20,000 downloads, and why not with sendfile? |
+| | [send-cost](send-cost.md) | How do 19,000 downloads share two cores, and why is nothing sent without a copy? |
+| | [first-copy](first-copy.md) | Why is a first copy slower than 17 rsyncs? |
+| | [pages](pages.md) | What do listings and error pages show, and to whom? |
 | | [unpinned](unpinned.md) | How do unchanged machines and caches live with versions? |
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
@@ -119,3 +127,4 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
 | | [weakened-tests](weakened-tests.md) | What became of the tests that the audit found looser? |
+| | [less-code](less-code.md) | What was removed, split and renamed? |

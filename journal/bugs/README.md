@@ -510,13 +510,19 @@ Those that had no page above.
 | [The manual's way to leave an export can delete the only copy](v6-leaving-an-export-deletes-the-tree.md) | fixed |
 | [The redirector goes on linking to a taken-down file](v6-redirector-is-late-for-takedowns.md) | fixed |
 | [Odd requests fill the redirector's disk, and close a cache's version](v6-requests-exhaust-redirector-and-cache.md) | fixed |
-| [A job whose stage has landed adds again after a recovery from mirrors](limit-staged-id-is-lost-in-a-recovery.md) | open |
+| [A job whose stage has landed adds again after a recovery from mirrors](limit-staged-id-is-lost-in-a-recovery.md) | fixed |
 | [A follower that answers but gets nowhere holds up every addition to a stage](new-stalled-follower-holds-up-builders.md) | fixed |
 | [A publish that withdrew its own request exits 1](new-withdrawn-request-exits-1.md) | fixed |
 | [A mirror joins the fleet as the admin, and can't be removed](v6-mirror-joins-as-admin.md) | fixed |
 | [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
 | [A staged tree's next publish goes to the root](v6-staged-tree-forgets-prefix.md) | fixed |
-| [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | open |
+| [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed |
+| [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | open |
+| [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | open |
+| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed |
+| [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
+| [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
+| [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
 
 ## Limits, and what was once taken for one
 
