@@ -407,8 +407,14 @@ func (w *world) wantOneGroupInEachRegion() {
 	for region := range regionRTTs {
 		holders := slices.DeleteFunc(w.holders(), func(m *simulated) bool { return m.region != region })
 		weak := slices.ContainsFunc(holders, func(m *simulated) bool { return !m.fast })
-		if weak || len(holders) < fewHolders || len(holders) > groupHolders {
-			w.t.Errorf("region %d has %d holders; some are weak: %t", region, len(holders), weak)
+		strong := 0 // trials end once a region has enough feeders, so not every fast relay is found
+		for _, m := range w.mirrors {
+			if m.region == region && !m.dead && w.register.planner.nodes[m.name].likelyStrong() {
+				strong++
+			}
+		}
+		if weak || len(holders) < fewHolders || len(holders) != min(strong, groupHolders) {
+			w.t.Errorf("region %d has %d holders, of %d strong relays; some are weak: %t", region, len(holders), strong, weak)
 		}
 	}
 }
