@@ -2,16 +2,13 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"regexp"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
 // publishTwice publishes a release both in the folder repo and, as pacman's repository "extra", in the folder extra.
@@ -82,35 +79,17 @@ func TestSourcesOfOneRepositoryGetOneVersion(t *testing.T) {
 			tool := strings.TrimSuffix(name, "5")
 			s := m.site(t, time.Hour)
 			m.publishTwice(s, 1)
-			// The source that is pinned second is held up until there is a newer version.
-			asked, published := make(chan struct{}), make(chan struct{})
-			ask, release := sync.OnceFunc(func() { close(asked) }), sync.OnceFunc(func() { close(published) })
-			origin := httputil.NewSingleHostReverseProxy(must(url.Parse(s.origin.Repo.OriginURLs()[0])))
-			slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				ask()
-				<-published
-				origin.ServeHTTP(w, r)
-			}))
-			defer slow.Close()
-			defer release()
-			s.setup("%s extra --path extra --unsigned", tool)
+			// The source that is pinned first has a mirror that stays at this version. The second is offered a newer one.
+			behind, nowhere := testport.Addr(t, "127.0.0.4"), testport.Addr(t, "127.0.0.4")
+			s.sh("slipway mirror --data behind --once")
+			s.serve("slipway mirror --data behind --listen %s --source http://%s", behind, nowhere)
+			s.awaitOutput("1", "curl -fs http://%s/latest", behind)
+			s.setup("%s extra --path extra --unsigned --mirror http://%s", tool, behind)
 			suite := map[string]string{"apt": "--suite stable --component main"}[tool]
-			s.setup("%s harborline --path repo --unsigned --offline --mirror %s %s", tool, slow.URL, suite)
-			s.sh("rm -rf tree/repo content; mkdir tree/repo content; echo 2 >content/payload")
-			m.build(s, 2)
+			s.setup("%s harborline --path repo --unsigned --offline %s", tool, suite)
+			m.publishTwice(s, 2)
 
-			updated := make(chan error, 1)
-			go func() {
-				_, err := s.try("%s", m.update)
-				updated <- err
-				ask()
-			}()
-			<-asked
-			s.sh("slipway publish tree --state publisher --allow-mass-delete")
-			release()
-			if err := <-updated; err != nil {
-				t.Fatal(err)
-			}
+			s.sh("%s", m.update)
 			if tool == "dnf" { // whose next command would pin again
 				s.sh("%s -Cq repoquery --queryformat '%%{repoid}=%%{version} ' demo | xargs | tee /dev/stderr | grep -x 'extra=1 harborline=1'", dnfs[name])
 				return
