@@ -199,13 +199,18 @@ func TestEveryFarFollowerIsPushedAFix(t *testing.T) {
 func TestTheNearestFollowerSucceedsALostLeader(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		leader := c.Leader()
-		followers := otherNodes(c, leader)
-		leader.DelayFrom(followers[0], 30*time.Millisecond)
-		time.Sleep(15 * time.Second) // for the leader to notice
-		leader.Stop()
-		if c.Leader() != followers[1] {
-			t.Error("the farther one leads")
+		for round := range 3 { // one may go right by chance
+			leader := c.Leader()
+			followers := otherNodes(c, leader)
+			near, far := followers[round%2], followers[1-round%2]
+			leader.DelayFrom(near, 0)
+			leader.DelayFrom(far, 30*time.Millisecond)
+			time.Sleep(15 * time.Second) // for the leader to notice
+			leader.Stop()
+			if c.Leader() != near {
+				t.Fatalf("in round %d, the farther one leads", round)
+			}
+			leader.Start()
 		}
 	})
 }

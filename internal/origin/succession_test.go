@@ -122,7 +122,11 @@ func TestLateAnswersDoNotCountAsALackOfRoom(t *testing.T) {
 		time.Sleep(2 * time.Second) // for every connection to open
 		leader := c.Leader()
 		leader.Delay(1200 * time.Millisecond)
-		time.Sleep(5 * time.Second)
+		for range 10 {
+			if time.Sleep(time.Second); c.Leader() != leader {
+				t.Fatal("the lead has moved")
+			}
+		}
 		began := time.Now()
 		c.Publish(files{"f": "two"})
 		if took := time.Since(began); took > time.Second || c.Leader() != leader {
