@@ -315,3 +315,18 @@ By another model that wrote none of them, up to `a7f22539`. It read the changes 
 | A drill may give up versions that only a checkpoint names, and names its mirrors when asked | Only above the version that must be kept, which the judge still demands. | Unchanged. |
 | The last audit reads 16 files at once | The same files and limit, so it would pass a server whose single answers are slower. | Unchanged. |
 | Watchers read each edited list at once; a failure's history is kept | Stricter. The shell still stops at a failure. | Unchanged. |
+
+A third model read the other tests that lost or changed a line, up to `96835401`. It wrote the two changes marked *, and what is under "Now". Nobody else has checked those.
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| A region may have 8 to 16 holders | **Looser**: it was exact. Only one region of one test needed it, where 15 relays had proved strong. | Exactly 16, or all that have proved strong, and at least 8. |
+| The nearest follower succeeds once among three nodes, not three times among five | **Looser**: with no heir it passed 3 runs of 12. | Three rounds again, on three nodes. |
+| Late answers last 5 s, and a publish must be prompt | The publish is new, but it had watched the lead each second for 10 s. | It does both. |
+| A publisher's choice of a nearer node became a unit test | More boundaries. `TestTheLeadMovesToFarPublishersButNotToAndFro` failed when the choice wasn't sent. | Unchanged. |
+| Slow watchers get a smaller change | The same limits. Without the bound they held 19 MB, and it failed. | Unchanged. |
+| The CPU governor's test | Gone with the mechanism. The gate has its own. | Unchanged. |
+| Recoveries add `--without silent-mirrors` | They answer a new question about an unused key, and assert the same. | Unchanged. |
+| \* So does `TestASlowMirrorHidesNoPublishFromARecovery`, which hung | The same. It now fails if the recovery ends early. | |
+| \* `TestSourcesOfOneRepositoryGetOneVersion` gives one source a mirror that stays behind | The old test held a request for a whole publish, while apt's hook waits 3 s. It failed under load, and alike with a pause of 4 s. The new one failed for apt, dnf 4 and pacman without their rule. dnf 5 wasn't run. | |
+| Renames, and five tests that moved | The same bodies and constants. | Unchanged. |
