@@ -139,7 +139,8 @@ func (r *rating) lag(seen finding, now time.Time) {
 		r.penalty = min(max(firstPenalty, r.penalty*penaltyFactor), longestPenalty)
 	}
 	r.Limit, r.Failed, r.Promising, r.judgedAt = max(seen.whileSending(), 1), seen.failed, false, now
-	if r.measures && r.lately.Sent < ampleRate && !seen.failed && r.Proven <= trialRate {
+	hadItsChance := seen.fair() || r.penalty > firstPenalty // in a cold fleet it may have had little to send
+	if hadItsChance && r.measures && r.lately.Sent < ampleRate && !seen.failed && r.Proven <= trialRate {
 		r.LaggedDown = max(r.LaggedDown, r.lately.Down)
 	}
 	r.promisedDown, r.lately = 0, Link{}

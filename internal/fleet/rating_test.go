@@ -164,3 +164,17 @@ func TestAQuickDownlinkEarnsAWeakUplinkOneTrial(t *testing.T) {
 		t.Errorf("a better link earned none: %+v", r)
 	}
 }
+
+func TestARelayThatLaggedWhileItsWholeRegionCrawledIsTriedOnceMore(t *testing.T) {
+	var r rating
+	now := time.Unix(1e9, 0)
+	link := Link{Down: 30e6, Sent: 5e6}
+	r.claim(link, Link{}, 1, now)
+	for _, again := range []bool{true, false} {
+		r.lag(finding{followers: 20, bytes: 200e3, sending: time.Second, pace: ampleRate / 8}, now)
+		now = now.Add(time.Minute)
+		if r.claim(link, Link{}, 1, now); (r.rate() >= trialRate) != again {
+			t.Fatalf("it is rated at %v", r.rate())
+		}
+	}
+}
