@@ -32,8 +32,9 @@ func (p *Publisher) newEstimate(ctx context.Context, work *errgroup.Group, begin
 	e := &estimate{unpublished: p.Origin.Unpublished, seed: maphash.MakeSeed(), counted: map[uint64]struct{}{}}
 	u := p.newUploader(ctx, ctx, work, begin)
 	u.origin, u.sent, u.onSlow = e, new(atomic.Uint64), func(control.Ticket) {}
-	u.bases = new(baseCache) // which would take this for a fast link
-	u.dispatched.Store(true) // so that it asks about even a few objects
+	u.bases = new(baseCache)   // which would take this for a fast link
+	u.resender = new(resender) // not the one that sends to a new leader
+	u.dispatched.Store(true)   // so that it asks about even a few objects
 	return e, u
 }
 

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -17,9 +18,11 @@ type doomedOrigin struct {
 	cluster  *testcluster.Cluster
 	leader   *testcluster.Node
 	requests int
+	uploaded atomic.Bool
 }
 
 func (o *doomedOrigin) Upload(ctx context.Context, request string, records []object.Record) error {
+	o.uploaded.Store(true)
 	if o.requests == 0 {
 		o.cluster.Isolate(o.leader)
 	}
@@ -32,16 +35,35 @@ func (o *doomedOrigin) Publish(ctx context.Context, request control.Request, cha
 	return o.Origin.Publish(ctx, request, changes)
 }
 
+func doom(t *testing.T, c *testcluster.Cluster) (u *user, _ *doomedOrigin, head uint64) {
+	u = (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
+	head = c.Publish(map[string]string{"first": "1"})
+	for _, n := range c.Nodes {
+		n.AwaitVersion(head)
+	}
+	return u, &doomedOrigin{Origin: u.origin, cluster: c, leader: c.Leader()}, head
+}
+
+func TestADryRunSendsANewLeaderNoContent(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *testcluster.Cluster) {
+		u, doomed, _ := doom(t, c)
+		_, err := u.tar(makeTar(t, "f=embargoed"), func(p *Publisher) {
+			p.Origin = doomed
+			p.Request.DryRun = true
+			p.Preview = func(changes) error { return nil }
+		})
+		check(t, err)
+		if doomed.uploaded.Load() {
+			t.Error("it uploaded")
+		}
+	})
+}
+
 func TestOnlyASmallUploadIsKeptForANewLeader(t *testing.T) {
 	for size, requests := range map[int]int{100: 1, 3_000_000: 1, (maxKept + 1) * batchBytes: 2} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *testcluster.Cluster) {
-				u := (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
-				first := c.Publish(map[string]string{"first": "1"})
-				for _, n := range c.Nodes {
-					n.AwaitVersion(first)
-				}
-				doomed := &doomedOrigin{Origin: u.origin, cluster: c, leader: c.Leader()}
+				u, doomed, first := doom(t, c)
 				outcome, err := u.tar(makeTar(t, "f=x"+string(testindex.Noise(1, size))), func(p *Publisher) { p.Origin = doomed })
 				if err != nil || outcome.Version != first+1 || doomed.requests != requests {
 					t.Errorf("got version %d and %v, after %d requests", outcome.Version, err, doomed.requests)
