@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ http {
             proxy_http_version 1.1;
             proxy_set_header Connection "";
             proxy_buffering off;
+            proxy_pass_header Date;
             proxy_buffer_size 64k;
             proxy_buffers 4 64k;
             proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
@@ -75,6 +77,26 @@ func TestClientsReadThroughNginxUnderAPrefix(t *testing.T) {
 	}
 	if got := s.sh("curl -sS %s/latest/repo/index", url); !strings.Contains(got, url+"/v/2/repo/index") {
 		t.Errorf("the refusal doesn't give the pinned URL: %s", got)
+	}
+}
+
+// Changes less than a second apart put a file's time ahead of the clock, and so of the Date that nginx would write.
+func TestLastModifiedIsNotAfterDateThroughNginx(t *testing.T) {
+	need(t, "nginx", "curl")
+	s := newLoneSite(t, time.Hour)
+	url := s.addMirrorBehindNginx()
+	s.sh("for n in $(seq 8); do echo change $n >tree/index; slipway publish tree; done")
+	s.awaitOutput("change 8", "curl -fs %s/v/8/index", url)
+
+	reply, err := http.Head(url + "/v/8/index")
+	must(s, err)
+	defer reply.Body.Close()
+	modified, err := http.ParseTime(reply.Header.Get("Last-Modified"))
+	must(s, err)
+	date, err := http.ParseTime(reply.Header.Get("Date"))
+	must(s, err)
+	if modified.After(date) {
+		t.Errorf("Last-Modified is %v, and Date only %v", modified, date)
 	}
 }
 
