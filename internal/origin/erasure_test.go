@@ -169,3 +169,26 @@ func TestAnOrderCoversThePatchOfAVersionThatARecoveryGaveUp(t *testing.T) {
 		}
 	})
 }
+
+// Each publish writes to the pack that has the piece, so that pack is never idle.
+func TestAPieceUploadedAfterTheOrderIsErasedWhilePublishingGoesOn(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: 40 * time.Second}, func(t *testing.T, c *cluster) {
+		bad, client, node := noise(7, 900_000), c.Client(c.AdminKey), c.Nodes[0]
+		c.Publish(files{"bad": bad})
+		takeDownBad(t, c)
+		wantReport(t, c, control.Complied)
+		records, _, err := change{Files: files{"again": bad}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
+		if !packsHave(node, bad[:64]) {
+			t.Fatal("the piece wasn't stored")
+		}
+		for i := range 8 {
+			time.Sleep(4 * time.Second)
+			c.Publish(files{fmt.Sprint("other", i): fmt.Sprint("build ", i)})
+		}
+		if packsHave(node, bad[:64]) {
+			t.Error("the piece is still in a pack")
+		}
+	})
+}

@@ -247,12 +247,17 @@ func (gc *collector) free(ctx context.Context, id object.ID, orphan bool) (prote
 		return true, nil
 	}
 	switch p := gc.entries.packs.get(found.Pack); {
-	case orphan && gc.options.TakesUploads && gc.entries.withdrawals().InForce():
+	case orphan && gc.erasesOrphans():
 		p.markToErase()
 	case orphan || p.Suspect:
 		p.markOrphan()
 	}
 	return false, gc.counter.delete(found.Item, distinct(children))
+}
+
+// erasesOrphans reports whether any orphan may be a piece of a withdrawn file that was uploaded again.
+func (gc *collector) erasesOrphans() bool {
+	return gc.options.TakesUploads && gc.entries.withdrawals().InForce()
 }
 
 // isProtected reports whether a lease keeps an object. A damaged one is of no use to the lease's
@@ -297,8 +302,10 @@ func (gc *collector) sweep(ctx context.Context, quietSince uint32) error {
 			idleBelow = gc.entries.oldestLeaseEpoch() // a takedown is waiting, so there is no grace
 		}
 		allIdle := p.seen < idleBelow
-		// A full store can't wait for the last of a pack's objects to fall idle.
-		someIdle := gc.space.full.Load() && p.sweptBelow < idleBelow
+		// A full store can't wait for the last of a pack's objects to fall idle. Nor can
+		// an erasure, if the pack is open: steady publishing would keep it waiting.
+		urgent := gc.space.full.Load() || (p.open.Load() && gc.erasesOrphans())
+		someIdle := urgent && p.sweptBelow < idleBelow
 		due := p.Loose > p.spared && !p.Quarantined && !p.swept && (allIdle || someIdle)
 		if due {
 			p.swept = allIdle
