@@ -83,7 +83,8 @@ func (d *Disk) Close(ctx context.Context) error {
 	return errors.Join(run(ctx, "umount", d.Dir), d.server.Unmount(), d.image.file.Close())
 }
 
+// run ignores an interrupt. A process that exits with the disk mounted waits for its own FUSE server for ever.
 func run(ctx context.Context, path string, args ...string) error {
-	_, err := process.Command{Path: path, Args: args}.Output(ctx)
+	_, err := process.Command{Path: path, Args: args}.Output(context.WithoutCancel(ctx))
 	return err
 }
