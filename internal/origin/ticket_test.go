@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -250,6 +251,40 @@ func sendFenced(t *testing.T, c *cluster, client *control.Client, content files)
 	}
 	_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
 	return err
+}
+
+// lateTickets gives no ticket to a caller that will wait only a moment.
+type lateTickets struct{ *control.Client }
+
+func (o lateTickets) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
+	if _, hurried := ctx.Deadline(); hurried {
+		<-ctx.Done()
+		return control.Ticket{}, ctx.Err()
+	}
+	return o.Client.BeginWith(ctx, opening)
+}
+
+func TestANewLeaderThatIsLateWithItsDoubtIsNotBelievedWithoutIt(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "first", "g": "stays"})
+		for _, n := range c.Nodes {
+			n.AwaitVersion(version)
+		}
+		survivor := c.Leader()
+		c.Nodes = slices.Insert(otherNodes(c, survivor), 0, survivor)
+		client := c.Client(c.AdminKey)
+		origin := publish.Fenced(lateTickets{client}, testrepo.Must(c.Repo.Chain()))
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		leaveBehind(t, c, survivor)
+		client.SetOrigins([]string{c.Nodes[1].Address, c.Nodes[2].Address})
+
+		_, changes, err := change{Delete: []string{"f"}}.Build()
+		check(t, err)
+		outcome, err := origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+		if err == nil && trust.Epoch(outcome.Version) == 0 {
+			t.Errorf("nodes that were left behind acknowledged version %d", outcome.Version)
+		}
+	})
 }
 
 func TestAPublishThatOutlivesItsLeaderHeedsTheNextOnesDoubt(t *testing.T) {

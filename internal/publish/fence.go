@@ -176,18 +176,24 @@ func (f *fenced) Publish(ctx context.Context, request control.Request, changes i
 	return outcome, err
 }
 
-// send heeds a new leader's doubt too. One that gives no ticket is sent no content.
+// send heeds a new leader's doubt too. One that gives no ticket in time is sent no content, and is asked again before it is believed.
 func (f *fenced) send(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	resend := request.OnNewLeader
+	var ticketErr error
 	request.OnNewLeader = func(ctx context.Context) {
-		if _, err := f.BeginWith(ctx, control.Opening{Quick: true}); err != nil {
-			return
-		}
-		if resend != nil {
+		_, ticketErr = f.BeginWith(ctx, control.Opening{Quick: true})
+		if ticketErr == nil && resend != nil {
 			resend(ctx)
 		}
 	}
-	return f.Origin.Publish(ctx, request, changes)
+	outcome, err := f.Origin.Publish(ctx, request, changes)
+	if err != nil || ticketErr == nil || request.DryRun {
+		return outcome, err
+	}
+	if err := f.askAround(ctx); err != nil {
+		return control.Outcome{}, fail.As(fail.ErrUnknownOutcome, "the publish may or may not have been saved: %v", err)
+	}
+	return outcome, nil
 }
 
 func (f *fenced) inquiries() []heeded {
