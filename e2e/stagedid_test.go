@@ -49,10 +49,19 @@ func TestAnUnknownIDStagesNothingAfterARecoveryThatLostIDs(t *testing.T) {
 	d.wantJob("1000000002", "open@1000000001 open --stage s")
 }
 
-func TestARecoverySaysThatABackupsStageMayHaveLanded(t *testing.T) {
+func TestABackupsStagesLoseWhatHasSinceLandedOrBeenDropped(t *testing.T) {
 	d := newDisaster(t)
-	d.sh("mkdir job; echo job >job/job; " + namedJob + "job job --stage s; slipway backup old; slipway publish --from-stage s")
-	d.awaitLatest(d.mirror, 2)
-	d.loseDisk()
-	d.recover(true, "may have landed or been dropped since", "--backup old --mirror http://"+d.mirror)
+	d.sh("for job in undone open; do mkdir $job; echo $job >$job/$job; slipway publish $job --stage s; done")
+	d.sh("mkdir bad; echo bad >bad/bad; slipway publish bad --stage dropped; slipway backup old")
+	d.sh("slipway stage drop dropped; slipway publish --from-stage s@1; slipway revert 2")
+	for _, head := range []int{3, 1000000001} { // the first recovery must pass on what it knows
+		d.awaitLatest(d.mirror, head)
+		d.loseDisk()
+		d.recover(true, "Stages kept: s@2.", "--backup old --mirror http://"+d.mirror)
+		d.want("A open", "slipway stage show s")
+	}
+	d.want("2000000002", "slipway publish --from-stage s")
+	d.awaitLatest(d.mirror, 2000000002)
+	d.wantServed("404", "2000000002/undone")
+	d.want("open", "slipway cat open")
 }

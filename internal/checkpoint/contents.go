@@ -21,18 +21,20 @@ const Recent = 10_000
 type section byte
 
 const (
-	ancestors  section = 'a'
-	dates      section = 'd'
-	grants     section = 'g'
-	ids        section = 'i'
-	idsFrom    section = 'f'
-	members    section = 'm'
-	recoveries section = 'r'
-	stages     section = 's'
-	stagings   section = 'e'
-	tags       section = 'n'
-	takedowns  section = 't'
-	versions   section = 'v'
+	ancestors   section = 'a'
+	dates       section = 'd'
+	endings     section = 'x'
+	endingsFrom section = 'y'
+	grants      section = 'g'
+	ids         section = 'i'
+	idsFrom     section = 'f'
+	members     section = 'm'
+	recoveries  section = 'r'
+	stages      section = 's'
+	stagings    section = 'e'
+	tags        section = 'n'
+	takedowns   section = 't'
+	versions    section = 'v'
 )
 
 // key is that of the section's only record or, in a ring, of the count of all that it ever had.
@@ -54,6 +56,9 @@ type Contents struct {
 	Recoveries []Recovery // oldest first
 	Tags       []Tag      // the deleted too
 	Stages     []Stage    // that are spreading
+	// Endings are the latest, oldest first. None is missing from version EndingsFrom on.
+	Endings     []Ending
+	EndingsFrom uint64
 }
 
 // A Version is the ID of the root that has a number.
@@ -227,6 +232,9 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	if all.IDs, err = readRing(table, ids, readID); err != nil {
 		return Contents{}, fmt.Errorf("the checkpoint's ids: %w", err)
 	}
+	if all.Endings, err = readRing(table, endings, readEnding); err != nil {
+		return Contents{}, fmt.Errorf("the checkpoint's ended revisions: %w", err)
+	}
 	if all.Takedowns, err = trust.ParseTakedowns([]byte(table.get(takedowns.key()))); err != nil {
 		return Contents{}, err
 	}
@@ -238,6 +246,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		switch section(r.key[0]) {
 		case idsFrom:
 			all.IDsFrom = in.number()
+		case endingsFrom:
+			all.EndingsFrom = in.number()
 		case grants:
 			all.Grants = append(all.Grants, readGrant(r.key[1:], in))
 		case members:

@@ -52,9 +52,13 @@ func (d *Draft) Add(all Contents) {
 	for _, v := range all.Versions {
 		d.AddVersion(v)
 	}
-	d.raiseIDsFrom(all.IDsFrom)
+	d.raise(idsFrom, all.IDsFrom)
 	for _, id := range all.IDs {
 		d.AddID(id)
+	}
+	d.raise(endingsFrom, all.EndingsFrom)
+	for _, e := range all.Endings {
+		d.AddEnding(e)
 	}
 	for _, g := range all.Grants {
 		d.SetGrant(g)
@@ -79,12 +83,12 @@ func (d *Draft) AddVersion(v Version) {
 // AddID adds a publish that has landed.
 func (d *Draft) AddID(id ID) {
 	if dropped := d.push(ids, id.encode()); dropped != "" {
-		d.raiseIDsFrom(readID(&reader{data: []byte(dropped)}).Version + 1)
+		d.raise(idsFrom, readID(&reader{data: []byte(dropped)}).Version+1)
 	}
 }
 
-func (d *Draft) raiseIDsFrom(version uint64) {
-	d.setNumber(idsFrom.key(), max(version, asNumber(d.get(idsFrom.key()))))
+func (d *Draft) raise(s section, version uint64) {
+	d.setNumber(s.key(), max(version, asNumber(d.get(s.key()))))
 }
 
 // SetGrant adds a grant, or replaces the one for its key.

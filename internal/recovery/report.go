@@ -154,7 +154,6 @@ func (r Report) Text() string {
 	}
 	text.addIf(r.InForce+r.Suspended+r.Revoked > 0, "Keys: %d in force, %d suspended, %d revoked.", r.InForce, r.Suspended, r.Revoked)
 	text.addIf(len(r.Stages) > 0, "Stages kept: %s.", strings.Join(r.Stages, ", "))
-	text.addIf(len(r.Stages) > 0 && r.Adopted > 0, `Some of their changes may have landed or been dropped since, so landing them could undo a revert: read "slipway stage show" first.`)
 	r.addLosses(&text)
 	text.addIf(len(r.MirrorsKnow) > 0, "No mirror knows this node's address: add a member at one of %s, or give each mirror the new repo.toml.", strings.Join(r.MirrorsKnow, ", "))
 	if dryRun {

@@ -36,6 +36,9 @@ type Restart struct {
 	Tags []checkpoint.Tag `json:"tags,omitempty"`
 	// HeedsFrom is this recovery's [checkpoint.Recovery.HeedsFrom]. See late.go.
 	HeedsFrom uint64 `json:"heeds_from,omitempty"`
+	// Endings and EndingsFrom are as in [checkpoint.Contents].
+	Endings     []checkpoint.Ending `json:"endings,omitempty"`
+	EndingsFrom uint64              `json:"endings_from,omitempty"`
 }
 
 // beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
@@ -65,6 +68,7 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 	all := checkpoint.Contents{
 		IDs: byVersion(s.Requests.idsSince(0)), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
 		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
+		Endings: r.Endings, EndingsFrom: r.EndingsFrom,
 	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
@@ -98,6 +102,7 @@ type unsigned struct {
 	takedowns    bool
 	tag          *checkpoint.Tag
 	stages       bool
+	endings      []checkpoint.Ending
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
@@ -132,6 +137,9 @@ func (s *State) signChanges(now time.Time) error {
 	if changed.stages {
 		draft.SetStages(s.Staged.Spreading())
 		draft.NoteStaging(s.Requests.lastID())
+	}
+	for _, e := range changed.endings {
+		draft.AddEnding(e)
 	}
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)

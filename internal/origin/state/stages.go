@@ -211,6 +211,9 @@ func (s *State) CheckLanding(l *Landing) error {
 
 func (s *State) land(l Landing) {
 	stage := s.Staged.Find(l.Name)
+	for _, r := range stage.Revisions[:l.Count] {
+		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: stage.Hash(r), Version: s.Head().Version})
+	}
 	stage.Revisions = stage.Revisions[l.Count:]
 	s.setStage(stage)
 	for _, r := range s.Requests.Records {
@@ -252,6 +255,7 @@ func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool {
 		if r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By)) {
 			dropped[r.Number] = true
+			s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: stage.Hash(r), Version: s.Head().Version, Dropped: true})
 		}
 		return dropped[r.Number]
 	})

@@ -39,6 +39,8 @@ const (
 	DamagedFiles = "damaged-files"
 	// TaggedVersions are those that have a tag, and that nobody has whole.
 	TaggedVersions = "tagged-versions"
+	// StageHistory is the knowledge of which revisions of a saved stage have since landed or been dropped.
+	StageHistory = "stage-history"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.

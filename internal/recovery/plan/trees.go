@@ -93,6 +93,7 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 		}
 	}
 	p.Unmirrored = found
+	questions = d.trimStages()
 	p.Recorded = state.Recorded{Head: from.head(), Orders: from.orders(), Grants: from.Grants}
 	if from.Position == d.log.Position {
 		p.Recorded.Head = p.Certain
