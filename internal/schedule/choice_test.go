@@ -82,3 +82,16 @@ func TestSlownessIsForgotten(t *testing.T) {
 	slowness := peer.Slowness(b.now.Add(2 * time.Minute))
 	b.expect(slowness < 1.1, "it is still %v", slowness)
 }
+
+func TestAStandbyTakesOverFromAPeerThatFreezesJustAfterAnAnswer(t *testing.T) {
+	b := onLink(t, gigabit)
+	peer := b.peer("peer", near)
+	standby := b.source("standby", Standby, near)
+	b.want(100, object.MaxSize)
+	started := b.next()
+	b.now = b.now.Add(near)
+	b.answer(started[0])
+	peer.limit = peer.running // as after a late request
+	asked := to(standby, b.pass(3*time.Second).Start)
+	b.expect(len(asked) > 0, "it was not asked")
+}

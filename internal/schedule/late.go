@@ -66,8 +66,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		if r.state == onTime && !now.Before(r.due) && !s.finishing(r, now) {
 			s.markLate(r)
 		}
-		// If the source has answered others meanwhile, only this connection lost a packet.
-		if r.state != onTime && r.Source.lastAnswered.Before(r.created) {
+		if r.state != onTime && r.sourceStalled(now) {
 			r.Source.stalledUntil = later(r.Source.stalledUntil, now.Add(stallTime))
 		}
 		if r.state == released {
@@ -88,6 +87,13 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		}
 	}
 	return cancel
+}
+
+// sourceStalled reports whether a late request's source is to blame. If that has answered others
+// meanwhile, only this connection lost a packet, unless the source has since fallen silent on all.
+func (r *Request) sourceStalled(now time.Time) bool {
+	silence := now.Sub(later(r.lastByte, r.Source.lastByte))
+	return r.Source.lastAnswered.Before(r.created) || silence > stallTime+r.Wait
 }
 
 // moving reports whether a request has brought a byte lately: within a round trip,
