@@ -53,15 +53,20 @@ func TestABackupsStagesLoseWhatHasSinceLandedOrBeenDropped(t *testing.T) {
 	d := newDisaster(t)
 	d.sh("for job in undone open; do mkdir $job; echo $job >$job/$job; slipway publish $job --stage s; done")
 	d.sh("mkdir bad; echo bad >bad/bad; slipway publish bad --stage dropped; slipway backup old")
+	node := d.origin.Nodes[0]
+	node.Stop()
+	d.sh("cp -a %s old-disk", node.Dir)
+	node.Start()
 	d.sh("slipway stage drop dropped; slipway publish --from-stage s@1; slipway revert 2")
 	for _, head := range []int{3, 1000000001} { // the first recovery must pass on what it knows
 		d.awaitLatest(d.mirror, head)
 		d.loseDisk()
 		d.recover(true, "Stages kept: s@2.", "--backup old --mirror http://"+d.mirror)
+		node.Start()
 		d.want("A open", "slipway stage show s")
+		d.sh("rm -r backup; cp -a old-disk backup") // a backup's folder counts only until the first recovery
 	}
 	d.want("2000000002", "slipway publish --from-stage s")
 	d.awaitLatest(d.mirror, 2000000002)
-	d.wantServed("404", "2000000002/undone")
-	d.want("open", "slipway cat open")
+	d.want("open", "slipway ls | grep -ow -e open -e undone")
 }
