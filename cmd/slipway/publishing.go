@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strconv"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -28,15 +27,10 @@ import (
 const (
 	// publisherMemory keeps garbage from doubling the publisher's bounded buffers.
 	publisherMemory = 768 << 20
-	// firstGCPercent puts the first collection at a heap of 96 MiB, which a routine publish doesn't reach.
-	firstGCPercent = 2400
+	// ballast is never touched, so it takes no memory, but the collector counts
+	// it and lets a small publish run without a pause.
+	ballast = 48 << 20
 )
-
-// delayFirstGC lets a small publish run without a pause. Later collections keep their usual pace.
-var delayFirstGC = sync.OnceFunc(func() {
-	usual := debug.SetGCPercent(firstGCPercent)
-	runtime.AddCleanup(new(*byte), func(percent int) { debug.SetGCPercent(percent) }, usual)
-})
 
 // requestOptions are what the commands that make a version share.
 type requestOptions struct {
@@ -75,7 +69,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 		return fail.As(fail.ErrUsage, "the message must be at most %d bytes of UTF-8", trust.MaxMessage)
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
-	delayFirstGC()
+	defer runtime.KeepAlive(make([]byte, ballast))
 	p, closePublisher, err := openPublisher()
 	if err != nil {
 		return err
