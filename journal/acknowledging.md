@@ -102,7 +102,7 @@ SHA-256 is 25% of the publisher's CPU, first touches of memory 19%, cutting 8% a
 | Change | By itself |
 |---|---|
 | Of near followers, the one whose answers are late goes last in the chain | With the first follower stopped for three quarters of the time, medians of 9: 520, 432 and 410 ms became 389, 334 and 419. The order was then made coarser, and not timed again. A busy leader is not helped. |
-| No collection before 96 MiB, in place of the ballast | Two collections of 5 to 57 ms each became none. |
+| No collection before 96 MiB, in place of the ballast | Two collections of 5 to 57 ms each became none. **Taken out again:** in three runs each, a scan of 200,000 files took 0.66 to 0.97 s in a build with it, and 0.44 to 0.56 s in an earlier one. We put that down to many more collections after the first. A noisy host spoilt the run that was to confirm it. |
 | A few edited chunks are copied out of their batch, to be kept for a new leader | No fewer page faults. But a routine publish has 11 to 13 uploads, so with a limit of 8 batches it had kept nothing. |
 | A file is read back while it is hashed | Traces had 9 to 15 ms of reading before the index's last hash. Too small to time here. |
 | The leader is asked once who leads, until another node has answered | 53 calls in a second of waiting became 1. |

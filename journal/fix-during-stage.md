@@ -51,3 +51,12 @@ A region now depends on one node, and both of the second run's slow spreads came
 
 - Measuring every mirror against one fixed node needs no new field. But if that node is in `asia`, `eu` and `us` are 20 ms apart and become one region.
 - Letting a stage's requests run on would save the dials, and put up to a second of its bytes ahead of the fix.
+
+## With 600 mirrors
+
+[Performance](../docs/performance.md#release-day) has the figures, from one run with no trace. The fixes' p99 went from 6.1 to 4.5 s, and the stage from 191 to 107 s. What is left, largest first:
+
+- **The fixes at and after the kill** took 4.9 s, of which the acknowledgement was 1.7 to 1.9. With the leader 90 ms from the publishers, 3 s may be out of reach.
+- **The routine fix among the builders** took 4.7 s, and was acknowledged after 2.1. On 103 machines the leader's four cores were nearly full then.
+- **A tail in `eu` that 103 machines didn't have.** While the stage spread, p99s were 3.4 to 4.4 s with p90s of 2.5 to 2.8. The slowest were mostly 100 Mbit/s mirrors there, and not the same ones each time. Weak relays on trial are our guess.
+- **The release's p99 for all mirrors rose,** from 3.4 to 6.1 s. Mirrors now go at their own pace, so when nine in ten hold the stage, the last are further behind.

@@ -35,3 +35,16 @@ More check-ins also showed that greedy centres could start in a poor place, and 
 ## With 600 mirrors
 
 The 103 machines had only a quarter of `eu` and `us`, and so no third level there. Do 16 holders, sites and partners hold with all 600, in the headline, a freeze, 1 GB and release day? The smallest cluster for that is 256 machines.
+
+| One run each, on the same 256 machines | Publishes | Acknowledged, median | p50, s | p99 | p99 after the acknowledgement: all; `asia` | Five publishes around a freeze: p99 |
+|---|---|---|---|---|---|---|
+| Eight holders, at `64d38432` | 35 | 0.38 | 1.66 | 2.58 | 2.16; 2.40 | 2.5, 4.0, 3.1, 3.0, 3.3 |
+| `eb1b4744` | 100 | 0.31 | 1.53 | **2.28** | 1.84; 2.02 | 3.9, 3.1, 2.5, 3.3, 2.6 |
+
+So all the changes together gained 0.3 s, and nothing in a freeze, which struck one publish later in the first row. **The headline still went up,** since eight holders had taken 2.12 s on a quieter set of machines.
+Here the publisher's host waited for its cores two thirds as long as it ran, and `asia`'s median relay a third.
+
+**We stopped a first run after 29 publishes,** whose p99s were 1.9 to 2.4 s. Four of `asia`'s 24 gigabit relays had been rated at under 250 kB/s in the cold start, and [the new rule](fix-during-stage.md) of one trial kept them out for good.
+A relay that lags while its region crawls now gets a second. One of the 24 was still out three minutes into the next run.
+
+1 GB took 88 s at the p90 and 110 s at the p99. The six slowest mirrors were the whole of two hosts, so we suspect those hosts.

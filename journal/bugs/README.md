@@ -517,12 +517,16 @@ Those that had no page above.
 | [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
 | [A staged tree's next publish goes to the root](v6-staged-tree-forgets-prefix.md) | fixed |
 | [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed |
-| [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | open |
-| [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | open |
+| [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | fixed |
+| [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | fixed |
 | [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed |
 | [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
 | [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
 | [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
+| [An interrupted slow-disk bench hangs every loop mount](interrupted-bench-hangs-loop-devices.md) | fixed |
+| [A read waits 20 s for a frozen mirror, though another is idle](standby-waits-for-frozen-mirror.md) | fixed |
+| [A dry run uploads its files if the leader changes](v6-dry-run-uploads-to-new-leader.md) | fixed |
+| [A new leader that is late with its ticket is believed without its doubt](v6-late-ticket-skips-doubt.md) | fixed |
 
 ## Limits, and what was once taken for one
 
