@@ -44,3 +44,16 @@ Not yet tried: settling beside the wait for the old leader, and not waiting for 
 On seed 2 the judge's search for an order once gave up after a minute; the 517 acknowledged publishes there were numbered in real-time order.
 
 **Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That was [the runner's mistake](../fault-runner.md#a-stall-with-nobody-publishing).
+
+**Still open: publishes that begin just after the leader falls silent** With `--far --farm 24 --seed 910033` on `ff595ed7`, 31 waited up to 6.3 s, with no hiccup meanwhile. The steps are from the logs, and from when readers first saw each version.
+
+| Step | s |
+|---|---|
+| The followers notice the silence | 1.5 |
+| The election | 0.9 |
+| Until the new leader first answers `/head?fresh` | 1.5 |
+| Tickets, uploads and commits | 1.0 to 1.6 |
+| The rest of the 2 s for the silent node | 0.9 to 1.3 |
+
+By the code, such a publisher has no ticket from the old leader, so it can't ask about a recovery during the election. And an absence counts as recent for only 3 s, which this failover outlasted.
+Lengthening that would weaken the guard. Not tried: asking the nodes of `repo.toml` as soon as the search for a leader is slow.
