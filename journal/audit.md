@@ -316,7 +316,9 @@ By another model that wrote none of them, up to `a7f22539`. It read the changes 
 | The last audit reads 16 files at once | The same files and limit, so it would pass a server whose single answers are slower. | Unchanged. |
 | Watchers read each edited list at once; a failure's history is kept | Stricter. The shell still stops at a failure. | Unchanged. |
 
-A third model read the other tests that lost or changed a line, up to `96835401`. It wrote the two changes marked *, and what is under "Now". Nobody else has checked those.
+A third model read the other tests that lost or changed a line, up to `96835401`. It wrote the two changes marked *, and what is under "Now". A fourth read those, and found them as strict,
+but that the count of holders now rests on the planner's own idea of a strong relay, above a floor of 8. It also read `TestABackupsStagesLoseWhatHasSinceLandedOrBeenDropped`, which replaces a test of a warning, and is stricter.
+That failed when a recovery kept ended revisions, and when it didn't pass its endings on.
 
 | Change to a test | Verdict | Now |
 |---|---|---|

@@ -33,6 +33,11 @@ against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-f
 | A key's end holds under wrong clocks; registrars and auditors do only their part | **Not in the record** |
 | An export's `current` is a whole version and never goes back, after a kill or a power cut too | Faults; outside, for power cuts |
 | A cache gives one version, never goes back, and obeys takedowns | Faults, outside |
+| `recover` asks about a mirror that has a key and is in no list | **Not in the record**, whose operators name their mirrors. The case up-to-leaves-mirror-holed met the question. |
+| A landed addition's id stays used after a recovery, and a recovered stage loses what has landed or been dropped | **Not in the record**, as drills land their stages only at the end: `e2e`, `internal/recovery/plan` |
+| A takedown is in force before it is saved | **Not in the record**, whose disks never stall. Faults and outside check that no server gives a file after refusing it. |
+| Across regions a failover takes under 5 s, and a catch-up under 10 s | Faults with `--far`. **Not kept:** see [the last batches](#the-last-batches). |
+| The promises hold for mirrors behind nginx, with TLS | Outside |
 | Readers go last, and no host fills a server | **Not in the record:** `internal/serve`, `internal/origin` |
 
 A planted bug shows that each new check bites: `trust-the-patch`, `ignore-takedowns` and `forget-the-visit` each failed their first run.
@@ -51,7 +56,7 @@ The tools themselves are not in this repository. Nobody but its author has read 
 | `70ec2630` | 5, 2 | 1,035 | 0 | 7, 0 | 2,466 | 8 |
 | `e3fbb727` | 18, 2 | 2,800 | 7 | 7, 1 | 2,384 | 10 |
 | `8f0a8a6d` | 21, 3 | 3,357 | 7 | 4, 0 | 2,069 | 6 |
-| **`c0368f17`**, the last | 19, 3 | 2,412 | 7 | 3, 0 | 827 | 5 |
+| `c0368f17` | 19, 3 | 2,412 | 7 | 3, 0 | 827 | 5 |
 | All | 86, 15 | 12,286 | 31 | 32, 5 | 10,352 | 40 |
 
 No run showed a lost publish, wrong bytes, a mixed session or a step back. The limits on time were not always kept, and the machine was a poor judge of them:
@@ -68,8 +73,49 @@ other tests shared it, its host took up to half of each core, and too many of th
 | Outside 720010 | For 36 s three mirrors took over 2 s to give `/latest`, though they went on updating. | **Likely, not reproduced in six more runs:** the recorder keeps marks on a disk, which was busy, and `floor.raise` wrote the mark again for each reader that waited for its lock. By default marks are in memory. It now writes once. A rerun overwrote the record. |
 | Outside 700001, 700002, 710003, 710005 | `Last-Modified` after a recovery; a key granted after one; a mirror's 409 for a tagged version that had expired there; a first checkout's exit 3 | The checker. The product's answers were right, and the patch now expects them. |
 
-Data stored by 0.3.0, 0.4.0 and 0.5.0 opened whole in ten runs: three nodes, one node after a crash, and a recovered origin, from each. Eight were on `64e98150`, and one on the last commit.
+Data stored by 0.3.0, 0.4.0 and 0.5.0 opened whole in ten runs: three nodes, one node after a crash, and a recovered origin, from each. Eight were on `64e98150`, and one on `c0368f17`.
 Four more failed before the script was adapted: two on the `/latest` of a mirror from 0.3.0, one on the vouch that a one-node origin needs, and one in its own set-up. The changelog gives the first two steps.
+
+### The last batches
+
+By another model, which wrote none of the product but the two fixes below. [A second patch](experiments/promises/behind-nginx.patch) puts the outside recorder's mirrors behind nginx, with TLS, as in four of these runs.
+
+| Commit | Lab: runs, failed | Acknowledged | Drills that recover | Outside: runs, failed | Acknowledged | Recoveries |
+|---|---|---|---|---|---|---|
+| `c7fe507c` | 15, 1 | 1,518 | 7 | 2, 1 | 428 | 3 |
+| `643fc2b3` | 7, 3 | 1,584 | 0 | 1, 0 | 231 | 1 |
+| `ff595ed7` | 13, 4 | 2,837 | 0 | 1, 0 | 283 | 1 |
+| **`8fd70345`**, the last | 20, 1 | 3,165 | 11 | 2, 0 | 394 | 2 |
+| All | 55, 9 | 9,104 | 18 | 6, 1 | 1,336 | 7 |
+
+The lab's were 26 drills and 13 random runs, all with stages, 12 runs with far nodes, and 4 upgrades from 0.5.0. No run showed a lost publish, wrong bytes, a mixed session or a step back.
+**Six of the 12 far runs broke a limit on time**, and four more kept them only once hiccups were discounted. The host took up to 45% of the cores, and the cases below ran beside most runs.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| Upgrade 910022 | A follower kept a chunk of a taken-down file. | The product, [fixed](bugs/reuploaded-piece-stays-on-follower.md) |
+| Outside 920001 | Behind nginx, `Last-Modified` was after `Date`. | The manual's block, [fixed](bugs/nginx-dates-file-after-response.md) |
+| Far 910033, in all three runs, the last on `8fd70345` | After a leader was lost, publishes waited up to 6.2, 6.3 and 6.6 s. The last two had 0.2 s of hiccups at most. | **The product, [not fixed](bugs/new-far-failover-waits-over-5s.md).** Only the second was traced. |
+| `--far --afar --stages` 910041, 910042, on a quiet machine | Waits of 5.6 s once a lost majority was back. An upload took 7.7 s with no election, while a wiped node took 11.0 s to catch up. | **The product, not fixed** or traced |
+| Far 910032; near 910014 | A wait of 8.5 s; reads of 18 and 20 s. Hiccups were 40 to 50% of each. | Probably the machine. Each passed once on a later commit, with stalls excused. |
+| Upgrade 910022, after the fix | Two waits of 6 s, as the leader rebooted | Not traced. Two more runs had been started on its cores 3 s before. It passed on `8fd70345`. |
+
+An earlier `--stages --seed 1 --for 10s`, on three overloaded cores, had waits of 12.7 and 10.3 s. That was the machine: there was no election, every command had slowed from 0.3 s to about 4, and those two were the largest. On seven cores the longest wait was 3.5 s.
+
+### The cases
+
+Each script for a known bug of an earlier release ran once, on one of those four commits. Of 293, 258 were right, 10 showed a fault, and 25 could not set up.
+
+| Outcome | Cases |
+|---|---|
+| A fault, and a known limit | Seven of the eight in `limits` |
+| A fault, unless the manual's new step is taken | index-lands-without-its-package, which passes with `--depends`; container-restart-stops-publishing, which doesn't mount the host's `/dev/shm` |
+| A fault by the case's rule | checkout-through-repointed-link, whose only difference is the new `.slipway-copy` |
+| Not set up: a recipe that `setup` has replaced, or a missing tool | Nine, and four |
+| Not set up: the product now refuses an earlier step | left-behind-credential-not-void, discard-trips-on-ignored and halt-returns-after-recover; probably removed-node-is-trusted and mirror-expires-its-newest. backup-before-rotation-never-halts and up-to-leaves-mirror-holed passed once adapted. |
+| Not set up: out of time on a busy machine | rotate-fails-for-good-after-548, image-fingerprints-collide |
+| **Not set up, and probably a regression** | starved-fleet-floods-origin. With 90 mirrors on one core, one lacked an 8 MB change after 100 s, on `643fc2b3` and again on `8fd70345`. On 0.5.0 all had it in 54 s, in one run. The load beside them differed, and it was not traced. |
+| Not set up, and not looked into | member-add-breaks-old-nodes-config, which runs 0.3.0; takedown-erases-the-record |
 
 ## What it found in 0.4.0
 

@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (on a busy machine both limits are still near, and with stages and most nodes restarted it took 8.6 s)
+State: partly fixed (both limits are still missed at times, even on a quiet machine, and with stages and most nodes restarted it took 8.6 s)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
