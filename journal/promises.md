@@ -114,7 +114,7 @@ Each script for a known bug of an earlier release ran once, on one of those four
 | Not set up: a recipe that `setup` has replaced, or a missing tool | Nine, and four |
 | Not set up: the product now refuses an earlier step | left-behind-credential-not-void, discard-trips-on-ignored and halt-returns-after-recover; probably removed-node-is-trusted and mirror-expires-its-newest. backup-before-rotation-never-halts and up-to-leaves-mirror-holed passed once adapted. |
 | Not set up: out of time on a busy machine | rotate-fails-for-good-after-548, image-fingerprints-collide |
-| **Not set up, and probably a regression** | starved-fleet-floods-origin. With 90 mirrors on one core, one lacked an 8 MB change after 100 s, on `643fc2b3` and again on `8fd70345`. On 0.5.0 all had it in 54 s, in one run. The load beside them differed, and it was not traced. |
+| **Not set up, and a regression** | starved-fleet-floods-origin. Two runs each, side by side on a quiet machine: 0.5.0 took 62 and 82 s, `64d38432` over 100 both times, and `8fd70345` 100.5 and over 100. With 90 mirrors on one core, one lacked an 8 MB change after 100 s, on `643fc2b3` and again on `8fd70345`. On 0.5.0 all had it in 54 s, in one run. The load beside them differed, and it was not traced. |
 | Not set up, and not looked into | member-add-breaks-old-nodes-config, which runs 0.3.0; takedown-erases-the-record |
 
 ## What it found in 0.4.0

@@ -527,6 +527,8 @@ Those that had no page above.
 | [A read waits 20 s for a frozen mirror, though another is idle](standby-waits-for-frozen-mirror.md) | fixed |
 | [A dry run uploads its files if the leader changes](v6-dry-run-uploads-to-new-leader.md) | fixed |
 | [A new leader that is late with its ticket is believed without its doubt](v6-late-ticket-skips-doubt.md) | fixed |
+| [Behind nginx, `Last-Modified` can be after `Date`](nginx-dates-file-after-response.md) | fixed |
+| [A follower keeps a taken-down file's pieces for as long as publishing goes on](reuploaded-piece-stays-on-follower.md) | fixed |
 
 ## Limits, and what was once taken for one
 
