@@ -197,8 +197,11 @@ func walk(dir string) iter.Seq2[manifest.Item, error] {
 // lend links an empty place to the copy's file of that path, if that has an entry's bytes. The file gets the entry's time and mode.
 func (a *adoption) lend(ctx context.Context, here *place, want manifest.Entry) (lent bool, _ error) {
 	file, err := a.copy.at(here.path)
-	if err != nil || !file.hasSize(want) {
+	if err != nil {
 		return false, err
+	}
+	if !file.hasSize(want) {
+		return false, nil
 	}
 	if user := os.Geteuid(); user != 0 && int(file.stat.Uid) != user {
 		return false, fail.As(fail.ErrUsage, "%w; run the export as the copy's owner", file.failure("adopt", errors.New("it belongs to another user")))

@@ -196,8 +196,12 @@ func (b *builder) removePartial(dirfd int, dir, name string) error {
 		dir = ""
 	}
 	if b.source != nil {
-		if published, err := b.source.at(manifest.Join(dir, name)); err != nil || published.exists() {
+		published, err := b.source.at(manifest.Join(dir, name))
+		if err != nil {
 			return err
+		}
+		if published.exists() {
+			return nil
 		}
 	}
 	if err := unix.Unlinkat(dirfd, name, 0); !errors.Is(err, unix.EISDIR) {
@@ -268,8 +272,11 @@ func (b *builder) copyFromSource(ctx context.Context, file manifest.Item) (copie
 		return false, nil
 	}
 	original, err := b.source.at(file.Path)
-	if err != nil || !original.hasSize(file.Entry) {
+	if err != nil {
 		return false, err
+	}
+	if !original.hasSize(file.Entry) {
+		return false, nil
 	}
 	if sum, err := original.sum(ctx); err != nil || sum != file.Sum {
 		return false, ctx.Err() // one that can't be read is downloaded
@@ -294,8 +301,11 @@ func (b *builder) offerOlderFiles(ctx context.Context) error {
 			return nil
 		}
 		here, err := b.work.at(file.Path)
-		if err != nil || !here.looksLike(file.Entry) {
+		if err != nil {
 			return err
+		}
+		if !here.looksLike(file.Entry) {
+			return nil
 		}
 		return b.equal.addOlder(file.Item)
 	})

@@ -66,12 +66,12 @@ func (c *cursor) leave() {
 	last := len(c.open) - 1
 	_ = unix.Close(c.open[last])
 	c.open = c.open[:last]
-	c.dir, _ = split(c.dir)
+	c.dir, _ = manifest.Split(c.dir)
 }
 
 // at moves to a path. "." is the top.
 func (c *cursor) at(path string) (*place, error) {
-	dir, name := split(path)
+	dir, name := manifest.Split(path)
 	p := &place{cursor: c, path: path, dirfd: -1, name: name}
 	for !manifest.Within(dir, c.dir) {
 		c.leave()
@@ -92,11 +92,6 @@ func (c *cursor) at(path string) (*place, error) {
 		return nil, p.failure("look at", err)
 	}
 	return p, nil
-}
-
-func split(path string) (dir, name string) {
-	slash := strings.LastIndexByte(path, '/')
-	return path[:max(slash, 0)], path[slash+1:]
 }
 
 func (p *place) failure(verb string, err error) error {

@@ -107,7 +107,7 @@ func laterTargets(links symlinks.Set, before, after symlinks.Times) (tops []stri
 // addSubtree adds to a set what the version has at a path, if anything, with the folders above it and all beneath it.
 func (e *Export) addSubtree(ctx context.Context, s *session.Session, set pathSet, top string) error {
 	var beneath object.ID
-	for path := top; ; path, _ = split(path) {
+	for path := top; ; path, _ = manifest.Split(path) {
 		entry, err := s.Tree().Find(ctx, strings.TrimSuffix(manifest.Join(string(e.state.Prefix), path), "/"))
 		if err != nil {
 			return err

@@ -147,8 +147,11 @@ func (l changeLog) net(after, through uint64) (pathSet, error) {
 // compact merges the entries up to seq, if they are many. No tree may be below seq.
 func (l changeLog) compact(seq uint64) error {
 	merged, err := l.merged()
-	if err != nil || seq < merged+compactAfter {
+	if err != nil {
 		return err
+	}
+	if seq < merged+compactAfter {
+		return nil
 	}
 	listing, err := l.net(0, seq)
 	if err != nil {

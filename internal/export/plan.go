@@ -182,8 +182,12 @@ func exported(filter *pathlist.Filter, path string, entry manifest.Entry) (_ man
 	if entry.Kind == manifest.Absent {
 		return manifest.Entry{}, false, nil
 	}
-	if excluded, err := filter.Excludes(path, entry.Kind == manifest.Dir); excluded || err != nil {
+	excluded, err := filter.Excludes(path, entry.Kind == manifest.Dir)
+	if err != nil {
 		return manifest.Entry{}, false, err
+	}
+	if excluded {
+		return manifest.Entry{}, false, nil
 	}
 	if entry.Kind == manifest.Symlink && !staysInside(path, entry.Target) {
 		return manifest.Entry{}, true, nil

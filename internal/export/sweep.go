@@ -82,11 +82,18 @@ func (e *Export) sweepAdopted(ctx context.Context, withheld map[object.ID]int64)
 	p := purge{withheld: withheld, sums: map[inode]object.ID{}}
 	check := func(path string) error {
 		file, err := old.at(path)
-		if err != nil || !file.isFile() {
+		if err != nil {
 			return err
 		}
-		if kept, err := current.at(path); err != nil || kept.inode() == file.inode() {
+		if !file.isFile() {
+			return nil
+		}
+		kept, err := current.at(path)
+		if err != nil {
 			return err
+		}
+		if kept.inode() == file.inode() {
+			return nil
 		}
 		return p.check(ctx, file)
 	}

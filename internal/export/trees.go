@@ -155,8 +155,12 @@ func (e *Export) newWorkTree() (tree, error) {
 	}
 	for _, t := range e.trees {
 		next := tree{role: work, seq: t.seq}
-		if taken, err := e.takeIfFree(t, next.name()); taken || err != nil {
+		taken, err := e.takeIfFree(t, next.name())
+		if err != nil {
 			return next, err
+		}
+		if taken {
+			return next, nil
 		}
 	}
 	if len(e.trees) >= e.opts.Trees {
@@ -253,8 +257,12 @@ func (e *Export) prune() error {
 		if len(e.trees) <= e.opts.Trees && (len(e.trees) <= 2 || idle < e.opts.Grace+idleLimit) {
 			continue
 		}
-		if deleted, err := e.deleteIfFree(t); deleted || err != nil {
+		deleted, err := e.deleteIfFree(t)
+		if err != nil {
 			return err
+		}
+		if deleted {
+			return nil
 		}
 	}
 	return nil
@@ -273,8 +281,11 @@ func (e *Export) makeRoom() bool {
 
 func (e *Export) deleteIfFree(t tree) (deleted bool, _ error) {
 	taken, err := e.takeIfFree(t, trashName)
-	if !taken || err != nil {
+	if err != nil {
 		return false, err
+	}
+	if !taken {
+		return false, nil
 	}
 	return true, e.emptyTrash()
 }

@@ -114,8 +114,11 @@ func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), open func() 
 	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
 		group.Go(func() error {
 			left, err := p.run(ctx, Batch{Items: items, Version: b.Version, Priority: b.Priority, Wait: b.Wait, Urgent: b.Urgent}, queued, open)
-			if err != nil || left == nil {
+			if err != nil {
 				return err
+			}
+			if left == nil {
+				return nil
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -123,8 +126,11 @@ func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), open func() 
 			return ctx.Err()
 		})
 	}
-	if err := group.Wait(); err != nil || incomplete == nil {
+	if err := group.Wait(); err != nil {
 		return err
+	}
+	if incomplete == nil {
+		return nil
 	}
 	return incomplete
 }

@@ -85,10 +85,13 @@ func (r *request) askForObjects(ctx context.Context) error {
 		r.addUnmetered(len(record.ID) + len(record.Data))
 		return r.hold(func() error { return r.receive(want, record) })
 	})
-	if err == nil && len(owed) > 0 {
+	if err != nil {
+		return err
+	}
+	if len(owed) > 0 {
 		return errCutShort
 	}
-	return err
+	return nil
 }
 
 // receive takes a whole object.

@@ -75,6 +75,12 @@ func Split(path string) (dir, name string) {
 	return path[:max(slash, 0)], path[slash+1:]
 }
 
+// Parent returns the folder that a clean path is in, where "" is the root.
+func Parent(path string) string {
+	dir, _ := Split(path)
+	return dir
+}
+
 // Within reports whether path is dir or lies beneath it.
 func Within(path, dir string) bool {
 	rest, ok := strings.CutPrefix(path, dir)

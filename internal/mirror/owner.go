@@ -22,8 +22,11 @@ func Owns(s *store.Store) (bool, error) {
 // checkOwner refuses a store that is tied to another repository, and reports whether it is tied to this one.
 func (m *Mirror) checkOwner(repo config.Repo) (claimed bool, err error) {
 	var saved owner
-	if err := loadMeta(m.store, ownerKey, &saved); err != nil || saved.RootKey == "" {
+	if err := loadMeta(m.store, ownerKey, &saved); err != nil {
 		return false, err
+	}
+	if saved.RootKey == "" {
+		return false, nil
 	}
 	if saved.RootKey != repo.RootKey {
 		return false, fail.As(fail.ErrUsage, "%s holds a copy of another repository (%q, under a different root key): choose another --data folder", m.config.Data, saved.Name)

@@ -39,10 +39,13 @@ func loadCertificate(chainFile, keyFile string) (tls.Certificate, error) {
 		return tls.Certificate{}, err
 	}
 	certificate, err := tls.X509KeyPair(chain, key) // which skips what it can't decode
-	if err == nil && len(certificate.Certificate) < bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")) {
-		err = fmt.Errorf("a certificate in %s is cut short or malformed", chainFile)
+	if err != nil {
+		return certificate, err
 	}
-	return certificate, err
+	if len(certificate.Certificate) < bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")) {
+		return certificate, fmt.Errorf("a certificate in %s is cut short or malformed", chainFile)
+	}
+	return certificate, nil
 }
 
 // Reload gives a serving mirror new limits, and has it read its certificate again. The outcome is logged.

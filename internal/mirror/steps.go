@@ -81,10 +81,13 @@ func (f *follower) olderVersion(ctx context.Context) (trust.SignedRoot, error) {
 			return trust.SignedRoot{}, err
 		}
 		root, err := f.board.Chain().OpenRoot(note)
-		if err == nil && root.Version != version {
-			err = fail.As(fail.ErrCorrupt, "the origin gave version %d for %d", root.Version, version)
+		if err != nil {
+			return root, err
 		}
-		return root, err
+		if root.Version != version {
+			return root, fail.As(fail.ErrCorrupt, "the origin gave version %d for %d", root.Version, version)
+		}
+		return root, nil
 	}
 	return trust.SignedRoot{}, fail.ErrExpired
 }

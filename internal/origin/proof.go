@@ -44,8 +44,11 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err != nil && !errors.Is(err, store.ErrFull) {
 		return err
 	}
-	if err := r.restoreVersions(ctx, peers); err != nil || len(peers) == 0 {
+	if err := r.restoreVersions(ctx, peers); err != nil {
 		return err
+	}
+	if len(peers) == 0 {
+		return nil
 	}
 	return r.repairRefs(ctx, peers)
 }

@@ -79,8 +79,11 @@ func (c *stageChecker) readAhead(ctx context.Context) {
 
 func (c *stageChecker) readIfLarge(ctx context.Context, found state.Stage) error {
 	contents, size, err := c.objects.Contents(ctx, found)
-	if err != nil || size <= readAtLanding {
+	if err != nil {
 		return err
+	}
+	if size <= readAtLanding {
+		return nil
 	}
 	return c.read(ctx, contents, time.Now().Add(-readCountsFor/2), 1)
 }

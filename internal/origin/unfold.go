@@ -26,8 +26,11 @@ func (p *publication) unfold(ctx context.Context) error {
 	p.changes = func(ctx context.Context) changeSeq { return p.Folding.Unfold(ctx, head, listed(ctx)) }
 
 	digest, err := control.DigestChanges(p.changes(ctx))
-	if err == nil && digest != p.Folding.Digest {
+	if err != nil {
+		return err
+	}
+	if digest != p.Folding.Digest {
 		return fail.As(control.ErrIncomplete, "a directory that the request renames or copies has changed; send its changes in full")
 	}
-	return err
+	return nil
 }

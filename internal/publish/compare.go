@@ -127,11 +127,13 @@ func lookUpAll(ctx context.Context, tree manifest.Tree, all changes, visit func(
 	}
 	for c, err := range all {
 		window = append(window, c)
-		if err == nil && len(window) == lookupWindow {
-			err = flush()
-		}
 		if err != nil {
 			return err
+		}
+		if len(window) == lookupWindow {
+			if err := flush(); err != nil {
+				return err
+			}
 		}
 	}
 	return flush()

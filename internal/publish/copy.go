@@ -50,13 +50,18 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 		err = box.Abandon()
 	}
 	box.saved = false
-	if err == nil && applied {
-		err = box.ForgetResumed()
+	if err != nil {
+		return err
 	}
-	if err == nil && applied && box.comparedWith != 0 {
+	if applied {
+		if err := box.ForgetResumed(); err != nil {
+			return err
+		}
+	}
+	if applied && box.comparedWith != 0 {
 		return box.Compared(box.comparedWith)
 	}
-	return err
+	return nil
 }
 
 // repeated records what the named version has of the edits. They would otherwise go out again, even after a revert.

@@ -187,8 +187,11 @@ func (f *fenced) send(ctx context.Context, request control.Request, changes iter
 		}
 	}
 	outcome, err := f.Origin.Publish(ctx, request, changes)
-	if err != nil || ticketErr == nil || request.DryRun {
+	if err != nil {
 		return outcome, err
+	}
+	if ticketErr == nil || request.DryRun {
+		return outcome, nil
 	}
 	if err := f.askAround(ctx); err != nil {
 		return control.Outcome{}, fail.As(fail.ErrUnknownOutcome, "the publish may or may not have been saved: %v", err)

@@ -52,10 +52,13 @@ func (s *tarStream) next() (header *tar.Header, content io.Reader, _ error) {
 	s.skip(padding)
 	member := tar.NewReader(s)
 	header, err = member.Next()
-	if err == nil && isVerbatim(header) {
+	if err != nil {
+		return header, member, err
+	}
+	if isVerbatim(header) {
 		return header, s, nil
 	}
-	return header, member, err
+	return header, member, nil
 }
 
 // isVerbatim reports whether a member is a file whose bytes follow its header as they are.

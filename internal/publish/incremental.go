@@ -79,12 +79,13 @@ func addListing(listed, earlier *workcopy.Edits, dir string, listing io.Reader) 
 		if err := manifest.CheckPath(c.Path); err != nil {
 			return fail.As(fail.ErrUsage, "its listing: %w", err)
 		}
-		err := listed.Add(c)
-		if err == nil && entry[0] == 'N' {
-			err = earlier.Add(c)
-		}
-		if err != nil {
+		if err := listed.Add(c); err != nil {
 			return err
+		}
+		if entry[0] == 'N' {
+			if err := earlier.Add(c); err != nil {
+				return err
+			}
 		}
 	}
 	if err := entries.Err(); err != nil {

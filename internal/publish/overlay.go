@@ -126,8 +126,11 @@ func (o *overlay) refuseRollback(ctx context.Context, d *draft, version uint64) 
 
 func (o *overlay) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
 	earlier, err := o.receiptOutbox.save(ctx, ticket, d)
-	if earlier != nil || err != nil || o.copy == nil {
+	if err != nil {
 		return earlier, err
+	}
+	if earlier != nil || o.copy == nil {
+		return earlier, nil
 	}
 	return o.copy.saveEdits(ticket, o.recordEdits)
 }

@@ -98,8 +98,11 @@ func (u *uploader) sendPatch(lastCopy string, content io.Reader) error {
 	u.patching.Lock()
 	records, tree, err := makePatch(u.ctx, older, content)
 	u.patching.Unlock()
-	if err != nil || tree.IsZero() {
+	if err != nil {
 		return err
+	}
+	if tree.IsZero() {
+		return nil
 	}
 	if err := u.upload(ticket.ID, records); err != nil {
 		return err

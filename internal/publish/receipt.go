@@ -218,8 +218,11 @@ func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digest
 
 // readOtherKeysReceipt returns the zero receipt for one of another repository.
 func (box *receiptOutbox) readOtherKeysReceipt(path string, digests requestDigests) (r receipt, _ error) {
-	if err := durable.ReadJSON(path, &r); err != nil || r.Repository != workcopy.ShortHash(box.Repo.RootKey) {
+	if err := durable.ReadJSON(path, &r); err != nil {
 		return receipt{}, err
+	}
+	if r.Repository != workcopy.ShortHash(box.Repo.RootKey) {
+		return receipt{}, nil
 	}
 	if r.Landed == nil && digests.match(r) {
 		return r, fmt.Errorf(`an interrupted run with the key of %q may have published these changes; run this with that key, or check "slipway log", and %s`,

@@ -134,8 +134,12 @@ func (u *undoing) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 // checkPrefix refuses a mistyped prefix, under which a revert would succeed and undo nothing.
 func (u *undoing) checkPrefix(ctx context.Context, trees ...manifest.Tree) error {
 	for _, tree := range trees {
-		if e, err := tree.Find(ctx, u.prefix); err != nil || e.Kind != manifest.Absent {
+		e, err := tree.Find(ctx, u.prefix)
+		if err != nil {
 			return err
+		}
+		if e.Kind != manifest.Absent {
+			return nil
 		}
 	}
 	return fail.As(fail.ErrNotFound, "nothing was published: neither the head nor the versions to be compared have a folder %q", u.prefix)
@@ -217,8 +221,11 @@ func parentRoot(ctx context.Context, s *session.Session) (none trust.SignedRoot,
 		return none, nil
 	}
 	for root, err := range s.History(ctx) {
-		if err != nil || root.ID() == child.Parent {
+		if err != nil {
 			return root, err
+		}
+		if root.ID() == child.Parent {
+			return root, nil
 		}
 		if root.Version < child.Version {
 			break

@@ -52,10 +52,13 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	}
 	if l, uploading := sink.(*batcher); uploading && len(head) == searchWindow {
 		file, err := l.streamFile(path, plain)
-		if err == nil && file.Size > batchBytes { // its end shouldn't wait for other files to be read
-			err = l.dispatch()
+		if err != nil {
+			return file, err
 		}
-		return file, err
+		if file.Size > batchBytes { // its end shouldn't wait for other files to be read
+			return file, l.dispatch()
+		}
+		return file, nil
 	}
 	return manifest.StreamFile(plain, sink)
 }

@@ -30,8 +30,11 @@ func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *
 		}
 		return addAll(waiting, "", landed.Changes("")) // later runs need them, until the record has moved on
 	})
-	if err != nil || p.Request.Stage == "" || p.Request.DryRun {
+	if err != nil {
 		return err
+	}
+	if p.Request.Stage == "" || p.Request.DryRun {
+		return nil
 	}
 	return staged.Add(ctx, p.Request.Stage, d.edits, d.forRecord)
 }
@@ -72,8 +75,11 @@ func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, 
 		}
 		landed := workcopy.NewEdits(s.StateDir)
 		defer landed.Close()
-		if err := s.collectStaged(ctx, sent.Superseded(d.edits), version, hasLanded, landed); err != nil || !landed.Changed() {
+		if err := s.collectStaged(ctx, sent.Superseded(d.edits), version, hasLanded, landed); err != nil {
 			return err
+		}
+		if !landed.Changed() {
+			return nil
 		}
 		return d.edits.Rebase(landed, s.StateDir)
 	})
@@ -92,8 +98,11 @@ func mayHaveLanded(staged manifest.Change, published manifest.Entry) bool {
 func (p *Publisher) collectStaged(ctx context.Context, staged changes, version uint64, pick func(manifest.Change, manifest.Entry) bool, into *workcopy.Edits) error {
 	wanted := workcopy.NewEdits(p.StateDir)
 	defer wanted.Close()
-	if err := addAll(wanted, "", staged); err != nil || !wanted.Changed() {
+	if err := addAll(wanted, "", staged); err != nil {
 		return err
+	}
+	if !wanted.Changed() {
+		return nil
 	}
 	return p.withScope(ctx, version, func(scope manifest.Tree) error {
 		return lookUpAll(ctx, scope, wanted.Changes(""), func(c manifest.Change, published manifest.Entry) error {
@@ -127,11 +136,13 @@ func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage st
 			return err
 		}
 		excluded, err := filter.Excludes(c.Path, c.Old.Kind == manifest.Dir)
-		if err == nil && !excluded && !c.Old.Same(c.New) {
-			err = undone.Add(c)
-		}
 		if err != nil {
 			return err
+		}
+		if !excluded && !c.Old.Same(c.New) {
+			if err := undone.Add(c); err != nil {
+				return err
+			}
 		}
 	}
 	return workcopy.Refuse(undone.Changes(""), anyChange,

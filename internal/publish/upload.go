@@ -199,8 +199,11 @@ func (u *uploader) send(request string, b *batch) error {
 		return u.upload(request, prepare(ids))
 	}
 	missing, err := u.origin.Missing(u.ctx, request, ids)
-	if err != nil || len(missing) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(missing) == 0 {
+		return nil
 	}
 	return u.uploadBy(u.inAnyOrder, request, prepare(missing))
 }

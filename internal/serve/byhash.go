@@ -73,7 +73,7 @@ func (s *Server) readByHash(w *reply, r *http.Request, rest string) error {
 	h := w.Header()
 	pinned(h, root)
 	delete(h, wire.HeaderVersion)
-	_, name := splitPath(path)
+	_, name := manifest.Split(path)
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
 	return s.sendPath(w, r, root, path)
 }

@@ -89,8 +89,11 @@ func (s *sender) loadChunks(chunks []manifest.Chunk, buf []byte) (piece, error) 
 	}
 	ticket, admitted := cache.Admit(len(buf))
 	first, err := s.loadChunk(chunks[0], buf)
-	if err != nil || first.at.Pack != nil || !admitted {
+	if err != nil {
 		return first, err
+	}
+	if first.at.Pack != nil || !admitted {
+		return first, nil
 	}
 	checked, err := s.checkHash(chunks[0], first.data)
 	if err != nil {

@@ -121,7 +121,7 @@ func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
 // been to before.
 func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
 	tree := s.tree(root)
-	if parent, name := splitPath(path); parent != "" {
+	if parent, name := manifest.Split(path); parent != "" {
 		dir, err := s.folder(ctx, tree, parent, 2)
 		if err != nil {
 			return manifest.Entry{}, err
@@ -153,7 +153,7 @@ func (s *Server) folder(ctx context.Context, tree manifest.Tree, path string, le
 	if id, ok := s.cache.get(key); ok {
 		return manifest.Entry{Kind: manifest.Dir, Tree: object.ID(id)}, nil
 	}
-	if parent, name := splitPath(path); parent == "" || levels == 0 {
+	if parent, name := manifest.Split(path); parent == "" || levels == 0 {
 		dir, err = tree.Find(ctx, path)
 	} else if dir, err = s.folder(ctx, tree, parent, levels-1); err == nil {
 		dir, err = tree.Child(ctx, dir, name)
@@ -164,16 +164,14 @@ func (s *Server) folder(ctx context.Context, tree manifest.Tree, path string, le
 	return dir, err
 }
 
-func splitPath(path string) (parent, name string) {
-	slash := strings.LastIndexByte(path, '/')
-	return path[:max(slash, 0)], path[slash+1:]
-}
-
 // open resolves a path, and reads the content too if it leads to a file.
 func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (c content, err error) {
 	c.file, err = s.resolve(ctx, root, path)
-	if err != nil || c.file.Kind != manifest.File {
+	if err != nil {
 		return c, err
+	}
+	if c.file.Kind != manifest.File {
+		return c, nil
 	}
 	if err := s.Board.State().Takedowns.Check(c.file.Sum); err != nil {
 		return c, err // before a cache would fetch it

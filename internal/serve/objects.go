@@ -107,11 +107,13 @@ func (b *batch) sendAll(ids []object.ID) error {
 			b.server.want(ids[i:min(i+wantedAtOnce, len(ids))]...)
 		}
 		held, err := b.sendIfHeld(id)
-		if err == nil && !held {
-			err = b.write(object.Record{ID: id, Codec: object.Missing})
-		}
 		if err != nil {
 			return err
+		}
+		if !held {
+			if err := b.write(object.Record{ID: id, Codec: object.Missing}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -51,8 +51,11 @@ func (s *Server) parts(w *reply, r *http.Request, hex string) error {
 	return s.limits.buffered(w, func(out *bufio.Writer) error {
 		setLength := func(length int) { w.Header().Set("Content-Length", strconv.Itoa(length)) }
 		held, err := s.bufferedSender(r.Context(), w, out).sendRecord(id, span, setLength)
-		if held || err != nil {
+		if err != nil {
 			return err
+		}
+		if held {
+			return nil
 		}
 		// One that is damaged counts as absent; the store has noted it.
 		return w.send(octetStream, object.Record{ID: id, Codec: object.Missing}.Append(nil))

@@ -126,8 +126,12 @@ func (s *Server) pushPart(ctx context.Context, w *reply, out *bufio.Writer, part
 		prefix := func(int) { _, _ = out.Write(wire.PushPrefix(part.Span)) } // an error sticks
 		sender := s.bufferedSender(ctx, w, out)
 		sender.cursor = s.pushCursor
-		if held, err := sender.sendRecord(part.ID, part.Span, prefix); held || err != nil {
+		held, err := sender.sendRecord(part.ID, part.Span, prefix)
+		if err != nil {
 			return err
+		}
+		if held {
+			return nil
 		}
 	}
 	_, err := out.Write(wire.PushPrefix(object.Span{}))

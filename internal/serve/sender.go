@@ -57,8 +57,11 @@ type loader func(buf []byte) (piece, error)
 func (s *sender) send(load loader) error {
 	for sent := 0; ; {
 		n, left, err := s.sendSome(load, sent)
-		if err != nil || left == 0 {
+		if err != nil {
 			return err
+		}
+		if left == 0 {
+			return nil
 		}
 		sent += n
 	}

@@ -170,7 +170,7 @@ func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool
 // isEntryPoint reports whether a package manager asks for a file without having read
 // its name in another. An old one would keep the tool on an old index.
 func isEntryPoint(path string) bool {
-	_, name := splitPath(path)
+	_, name := manifest.Split(path)
 	for _, signature := range []string{".gpg", ".asc", ".sig", ".key"} {
 		name = strings.TrimSuffix(name, signature)
 	}
@@ -213,8 +213,11 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 			break
 		}
 		entry, err := s.entryIn(ctx, version, path)
-		if err != nil || (entry.Kind == manifest.File && entry.Sum != sum) {
+		if err != nil {
 			return version, err
+		}
+		if entry.Kind == manifest.File && entry.Sum != sum {
+			return version, nil
 		}
 	}
 	s.cache.put(key, binary.LittleEndian.AppendUint64(nil, newest))
@@ -234,12 +237,18 @@ func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint
 		return nil
 	}
 	file, err := s.entryIn(r.Context(), root.Version, path)
-	if err != nil || file.Kind != manifest.File {
+	if err != nil {
 		return err
 	}
-	other, err := s.findOther(r.Context(), newest, path, file.Sum)
-	if err == nil && other != 0 {
-		err = refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+	if file.Kind != manifest.File {
+		return nil
 	}
-	return err
+	other, err := s.findOther(r.Context(), newest, path, file.Sum)
+	if err != nil {
+		return err
+	}
+	if other != 0 {
+		return refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+	}
+	return nil
 }

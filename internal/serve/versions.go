@@ -41,11 +41,14 @@ func (s *Server) acquire(version uint64) (root trust.SignedRoot, release func(),
 		return root, nil, refusal{http.StatusGone, fmt.Sprintf("the origin has been recovered without version %d. Pin a newer one.", version)}
 	}
 	root, release, err = s.acquireHeld(version)
-	if err == nil && s.numberReused(root) {
+	if err != nil {
+		return root, release, err
+	}
+	if s.numberReused(root) {
 		release()
 		return trust.SignedRoot{}, nil, refusal{http.StatusConflict, fmt.Sprintf("this server's version %d was signed by a retired key; another may have the true one", version)}
 	}
-	return root, release, err
+	return root, release, nil
 }
 
 // acquireHeld is acquire for a version whose files won't be sent, and which may have been given up.
@@ -165,7 +168,7 @@ func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path
 	}
 	if c.file.Kind == manifest.File {
 		mediaType := c.mediaType()
-		if _, name := splitPath(path); name == indexPage && wantsPythonIndex(r) {
+		if _, name := manifest.Split(path); name == indexPage && wantsPythonIndex(r) {
 			mediaType = []string{pythonIndex}
 		}
 		if err := s.file(w, r, &c, mediaType); err != nil {
@@ -173,7 +176,7 @@ func (s *Server) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path
 		}
 		return nil
 	}
-	_, name := splitPath(r.URL.Path)
+	_, name := manifest.Split(r.URL.Path)
 	if name == "" {
 		return s.sendFolder(w, r, root, path, c.file)
 	}

@@ -15,14 +15,20 @@ type arrival struct {
 // Await returns once the store has an object, or with the context's error.
 func (t *entryTable) Await(ctx context.Context, id object.ID) error {
 	found, err := t.index.Get(id)
-	if err != nil || readable(found.Entry) {
+	if err != nil {
 		return err
+	}
+	if readable(found.Entry) {
+		return nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	found, err = t.index.Refresh(found)
-	if err != nil || readable(found.Entry) {
+	if err != nil {
 		return err
+	}
+	if readable(found.Entry) {
+		return nil
 	}
 	a := t.arrivals[id]
 	if a == nil {

@@ -133,8 +133,11 @@ func (l lessWithdrawn) Load(ctx context.Context, id object.ID) (*manifest.Node, 
 		return ok && l.reader.entries.Withdrawn(ref)
 	}
 	node, err := l.reader.nodes.Load(ctx, id)
-	if err != nil || !slices.ContainsFunc(node.Entries, withdrawn) {
+	if err != nil {
 		return node, err
+	}
+	if !slices.ContainsFunc(node.Entries, withdrawn) {
+		return node, nil
 	}
 	return &manifest.Node{Entries: slices.DeleteFunc(slices.Clone(node.Entries), withdrawn)}, nil
 }

@@ -126,8 +126,12 @@ func (rd *objectReader) absent(id object.ID) error {
 	if err := rd.gate.usable(); err != nil {
 		return err
 	}
-	if now, err := rd.index.Locate(id); err != nil || now.Exists() {
+	now, err := rd.index.Locate(id)
+	if err != nil {
 		return err
+	}
+	if now.Exists() {
+		return nil
 	}
 	rd.entries.mu.Lock()
 	defer rd.entries.mu.Unlock()

@@ -129,8 +129,11 @@ func (pw *packWriter) evacuate(ctx context.Context, p *packFile) (left int64, er
 // move copies a frame to a pack of moved nodes or of moved content, if the index still points to that frame.
 func (pw *packWriter) move(item pack.Item) error {
 	found, err := pw.index.Get(item.ID)
-	if err != nil || found.Place != item.Place || found.Damaged {
+	if err != nil {
 		return err
+	}
+	if found.Place != item.Place || found.Damaged {
+		return nil
 	}
 	l := &pw.lanes.movedContent
 	if found.Sealed {

@@ -45,8 +45,11 @@ func (rc *refCounter) protect(id object.ID) (index.Found, error) {
 	found, err := rc.index.Get(id)
 	// An entry that already has this epoch needs no write: every open lease began in this epoch
 	// or earlier.
-	if err != nil || !found.Exists() || found.Seen == rc.entries.epoch.Load() {
+	if err != nil {
 		return found, err
+	}
+	if !found.Exists() || found.Seen == rc.entries.epoch.Load() {
+		return found, nil
 	}
 	rc.entries.mu.Lock()
 	found, err = rc.index.Refresh(found)

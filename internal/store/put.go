@@ -120,8 +120,11 @@ func (w *Writer) Flush() error {
 
 func (w *Writer) add(o object.Object) error {
 	found, err := w.store.lookupAndProtect(o.ID)
-	if err != nil || readable(found.Entry) {
+	if err != nil {
 		return err
+	}
+	if readable(found.Entry) {
+		return nil
 	}
 	if o.CRC == 0 { // as when this process has made or compressed it
 		plain := object.BorrowBuffer()

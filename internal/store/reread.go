@@ -76,11 +76,14 @@ func (rv *recoverer) reread() error {
 			rv.entries.mu.Lock()
 			defer rv.entries.mu.Unlock()
 			found, err := rv.index.Get(item.ID)
-			if err == nil && !found.Exists() && rv.entries.keptForRereading(p) && (wanted == nil || wanted[item.ID]) {
+			if err != nil {
+				return err
+			}
+			if !found.Exists() && rv.entries.keptForRereading(p) && (wanted == nil || wanted[item.ID]) {
 				rv.entries.pointAt(found.Item, index.Entry{Place: item.Place, Length: item.Length, Size: uint32(item.Size)})
 				p.drained = false
 			}
-			return err
+			return nil
 		})
 		if rv.index.Damaged() {
 			return err

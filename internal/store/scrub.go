@@ -140,8 +140,11 @@ func (sc *scrubber) isSound(p *packFile, each func(pack.Item) error) bool {
 }
 
 func (sc *scrubber) inspectUnsound(ctx context.Context, packs []*packFile) error {
-	if err := errors.Join(ctx.Err(), sc.gate.usable()); err != nil || len(packs) == 0 {
+	if err := errors.Join(ctx.Err(), sc.gate.usable()); err != nil {
 		return err
+	}
+	if len(packs) == 0 {
+		return nil
 	}
 	if err := sc.gate.beginChange(); err != nil {
 		return err

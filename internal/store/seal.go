@@ -170,8 +170,11 @@ func (w *sealer) seal(ctx context.Context, node index.Found, depth int) error {
 		err = w.attach(node, content)
 		rc.entries.mu.Unlock()
 	}
-	if err != nil || w.unsaved.Load() {
+	if err != nil {
 		return err
+	}
+	if w.unsaved.Load() {
+		return nil
 	}
 	if err := rc.checkpoints.checkpointIfDue(); err != nil {
 		if !w.held {
@@ -217,8 +220,11 @@ func (w *sealer) sealChildren(ctx context.Context, children []child, depth int) 
 func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	rc := w.counter
 	node, err = rc.index.Refresh(node)
-	if err != nil || node.Sealed {
+	if err != nil {
 		return err
+	}
+	if node.Sealed {
+		return nil
 	}
 	if !readable(node.Entry) {
 		return w.miss(node.ID)

@@ -132,8 +132,11 @@ func (v *verifier) checkTree(ctx context.Context, in Problem, checked, tree obje
 		}
 		g.Go(func() error { return v.checkNode(ctx, in, id) })
 	}
-	if err := errors.Join(g.Wait(), ctx.Err()); err != nil || v.problems > before {
+	if err := errors.Join(g.Wait(), ctx.Err()); err != nil {
 		return stopped == nil, err
+	}
+	if v.problems > before {
+		return stopped == nil, nil
 	}
 	return stopped == nil, stopped
 }

@@ -61,7 +61,7 @@ func (links Set) resolve(path string) (found symlink, ok bool) {
 		case name == ".." && found.target == "":
 			return symlink{}, false
 		case name == "..":
-			found.target = parent(found.target)
+			found.target = manifest.Parent(found.target)
 		case !isLink:
 			found.target = next
 		case followed == maxFollowed || strings.HasPrefix(link.target, "/"):
@@ -74,8 +74,6 @@ func (links Set) resolve(path string) (found symlink, ok bool) {
 	}
 	return found, true
 }
-
-func parent(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
 
 // Times holds the latest stamp of the symlinks that lead to each path, by the path's hash.
 type Times map[uint64]int64
@@ -118,7 +116,7 @@ func (links Set) Times() Times {
 // At returns the latest stamp of the symlinks that lead to a path or to a folder above it.
 func (t Times) At(path string) int64 {
 	stamp := t[maphash.String(pathSeed, "")]
-	for ; path != ""; path = parent(path) {
+	for ; path != ""; path = manifest.Parent(path) {
 		stamp = max(stamp, t[maphash.String(pathSeed, path)])
 	}
 	return stamp

@@ -66,8 +66,11 @@ func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adop
 
 func adoptFile(ctx context.Context, s *store.Store, root *os.Root, file manifest.Item, adopted *atomic.Uint64) error {
 	wanted, err := lackedChunks(ctx, s, file.Entry)
-	if err != nil || len(wanted) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(wanted) == 0 {
+		return nil
 	}
 	local, ok := openRegular(root, file.Path)
 	if !ok {

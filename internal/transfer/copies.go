@@ -134,17 +134,27 @@ func (f *copyFinder) obtain(ctx context.Context, ids ...object.ID) ([]*manifest.
 
 // rebuild looks for the original of a new directory, and restamps it.
 func (f *copyFinder) rebuild(ctx context.Context, dir manifest.Entry) (found bool, _ error) {
-	if held, err := f.store.Has(dir.Tree); held || err != nil || f.guesses == maxGuesses {
+	held, err := f.store.Has(dir.Tree)
+	if err != nil {
 		return false, err
+	}
+	if held || f.guesses == maxGuesses {
+		return false, nil
 	}
 	f.guesses++
 	candidates, err := f.held.Lookalikes(ctx, dir)
-	if err != nil || len(candidates) == 0 {
+	if err != nil {
 		return false, err
 	}
+	if len(candidates) == 0 {
+		return false, nil
+	}
 	sample, err := f.firstEntries(ctx, dir)
-	if err != nil || len(sample) == 0 {
+	if err != nil {
 		return false, err
+	}
+	if len(sample) == 0 {
+		return false, nil
 	}
 	// Whatever has been edited since the copy was made has a later stamp.
 	oldest := slices.MinFunc(sample, func(a, b manifest.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })

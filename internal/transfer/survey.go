@@ -34,8 +34,12 @@ func (s fetcher) survey(ctx context.Context, tree object.ID, missing func(manife
 }
 
 func survey(ctx context.Context, nodes *nodeLoader, parent manifest.Ref, depth int, missing func(manifest.Ref)) error {
-	if held, err := holds(nodes.store, parent); held || err != nil {
+	held, err := holds(nodes.store, parent)
+	if err != nil {
 		return err
+	}
+	if held {
+		return nil
 	}
 	if !parent.Node {
 		missing(parent)

@@ -66,8 +66,12 @@ type SyncOptions struct {
 // holds a lease on the store meanwhile, and makes the result durable by
 // giving the tree a ref.
 func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o SyncOptions) error {
-	if whole, err := s.Whole(tree); whole || err != nil {
+	whole, err := s.Whole(tree)
+	if err != nil {
 		return err
+	}
+	if whole {
+		return nil
 	}
 	s.Expect(tree)
 	o.Fetched = cmp.Or(o.Fetched, new(atomic.Uint64))

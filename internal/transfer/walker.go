@@ -96,8 +96,11 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 		s.children = nil
 		s.held, err = holds(w.store, ref)
 	}
-	if s.held || err != nil {
+	if err != nil {
 		return s.held, err
+	}
+	if s.held {
+		return true, nil
 	}
 
 	if !ref.File.IsZero() {

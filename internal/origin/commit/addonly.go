@@ -51,12 +51,18 @@ func (t *trial) undoesStagedDeletion(ctx context.Context, name string) (bool, er
 	published := manifest.Tree{Nodes: t.nodes, Root: t.Published}
 	for ; name != "."; name = path.Dir(name) {
 		staged, err := t.before.Find(ctx, name)
-		if err != nil || staged.Kind != manifest.Absent {
+		if err != nil {
 			return false, err
 		}
+		if staged.Kind != manifest.Absent {
+			return false, nil
+		}
 		held, err := published.Find(ctx, name)
-		if err != nil || held.Kind != manifest.Absent {
+		if err != nil {
 			return true, err
+		}
+		if held.Kind != manifest.Absent {
+			return true, nil
 		}
 	}
 	return false, nil

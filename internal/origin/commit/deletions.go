@@ -12,7 +12,7 @@ import (
 func deletionsTakeEffect(t *trial) rule {
 	return rule{first: t.refuseMisspelt, asked: func(ctx context.Context, c manifest.Change) error {
 		switch {
-		case c.DeletesUnseen() && !t.deletes.covers(parentOf(c.Path)):
+		case c.DeletesUnseen() && !t.deletes.covers(manifest.Parent(c.Path)):
 			return t.checkPresent(ctx, c.Path)
 		case isLeaf(c.New) && t.deletes[c.Path]:
 			return t.refusePutBack(ctx, c)
@@ -31,7 +31,7 @@ func (t *trial) checkPresent(ctx context.Context, path string) error {
 	case found.Path != path || found.Kind == manifest.Absent:
 		t.result.Notes.Absent.Add(path)
 		t.reads.add(found.Path, false)
-		t.reads.add(parentOf(found.Path), false) // which goes if any folder above becomes a symlink
+		t.reads.add(manifest.Parent(found.Path), false) // which goes if any folder above becomes a symlink
 	}
 	return nil
 }

@@ -86,7 +86,7 @@ func syncLeavesNothingElse(t *trial) rule {
 				return t.mattersToSource(ctx, c)
 			}
 			// What has gone may be all that kept its folder.
-			excluded, err := t.exclusions.bySource(ctx, parentOf(c.Path), true)
+			excluded, err := t.exclusions.bySource(ctx, manifest.Parent(c.Path), true)
 			return excluded == "", err
 		}))
 	}}

@@ -24,16 +24,13 @@ func (s pathSet) covers(path string) bool {
 	if len(s) == 0 {
 		return false
 	}
-	for ; path != ""; path = parentOf(path) {
+	for ; path != ""; path = manifest.Parent(path) {
 		if s[path] {
 			return true
 		}
 	}
 	return s[""]
 }
-
-// parentOf is [path.Dir] with "" for the root.
-func parentOf(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
 
 // beneath returns a path relative to dir, if it lies strictly beneath that.
 func beneath(path, dir string) (relative string, ok bool) {

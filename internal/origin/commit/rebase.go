@@ -163,7 +163,7 @@ func (s *readSet) has(path string) bool {
 	if len(s.hashes) == maxReads || contains(read{path, false}) {
 		return true
 	}
-	for ; path != ""; path = parentOf(path) {
+	for ; path != ""; path = manifest.Parent(path) {
 		if contains(read{path, true}) {
 			return true
 		}

@@ -146,8 +146,11 @@ func (r *relinked) followExits(ctx context.Context, dir manifest.Item) error {
 
 func (r *relinked) followIfDifferent(ctx context.Context, link string) error {
 	c, _, err := r.resolveBoth(ctx, link)
-	if err != nil || (c.New.Kind == manifest.File && c.Old.Same(c.New)) {
+	if err != nil {
 		return err
+	}
+	if c.New.Kind == manifest.File && c.Old.Same(c.New) {
+		return nil
 	}
 	return r.follow(ctx, link)
 }

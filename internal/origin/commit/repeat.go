@@ -210,7 +210,7 @@ func (m *pathMatch) noteCopies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for dir := string(path); dir != ""; dir = parentOf(dir) {
+		for dir := string(path); dir != ""; dir = manifest.Parent(dir) {
 			changed.add(dir, false)
 		}
 	}

@@ -59,7 +59,7 @@ func (s *exclusionSearch) moved(ctx context.Context, m move) error {
 func (s *exclusionSearch) noteEdit(_ context.Context, c manifest.Change) error {
 	// The source has no more files than it gives, which bounds the set.
 	if c.New.Kind == manifest.File && path.Base(c.Path) == pathlist.IgnoreFile && len(s.edited) < len(s.given.Files) {
-		s.edited[parentOf(c.Path)] = true
+		s.edited[manifest.Parent(c.Path)] = true
 	}
 	return nil
 }
@@ -100,7 +100,7 @@ func (s *exclusionSearch) search(ctx context.Context) error {
 		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
 	}
 	folders := slices.SortedFunc(maps.Keys(s.edited), manifest.ComparePaths)
-	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(parentOf(dir)) })
+	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(manifest.Parent(dir)) })
 	source := s.newFilter(&s.budget, s.given, s.before)
 	for _, dir := range folders {
 		err := s.searchFolder(ctx, source, dir)

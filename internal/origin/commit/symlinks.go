@@ -30,7 +30,7 @@ func symlinkedFoldersStay(t *trial) rule {
 	return rule{moved: onMove, asked: func(ctx context.Context, c manifest.Change) error {
 		folder := c.Path
 		if c.New.Kind != manifest.Dir {
-			folder = parentOf(c.Path)
+			folder = manifest.Parent(c.Path)
 		}
 		if c.New.Kind == manifest.Absent || manifest.Within(last, folder) {
 			return nil

@@ -143,8 +143,11 @@ func (t *Table) SaveUsage() error {
 // loadUsage undoes SaveUsage.
 func (t *Table) loadUsage() error {
 	data, err := t.store.Meta(usageKey)
-	if err != nil || data == nil {
+	if err != nil {
 		return err
+	}
+	if data == nil {
+		return nil
 	}
 	return json.Unmarshal(data, &t.saved)
 }

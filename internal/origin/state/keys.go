@@ -67,10 +67,13 @@ func holds(chain *trust.Chain, list []byte) bool {
 
 func signerFor(chain *trust.Chain, secret string) (trust.Signer, error) {
 	signer, err := trust.NewSigner(secret)
-	if err == nil && signer.Public() != chain.Latest().Current().Key {
-		err = fail.As(fail.ErrUsage, "the online key is not the one that key list %d names", chain.Seq())
+	if err != nil {
+		return signer, err
 	}
-	return signer, err
+	if signer.Public() != chain.Latest().Current().Key {
+		return signer, fail.As(fail.ErrUsage, "the online key is not the one that key list %d names", chain.Seq())
+	}
+	return signer, nil
 }
 
 func (s *State) adopt(chain *trust.Chain, secret string) error {
@@ -94,8 +97,11 @@ func (s *State) found(secret string) error {
 
 // rotate closes the old key at the head, in the same step that retires it.
 func (s *State) rotate(by credential.Identity, r control.Rotation) error {
-	if _, err := s.Authorize(by, control.MayAdminister); err != nil || holds(s.chain, r.List) {
+	if _, err := s.Authorize(by, control.MayAdminister); err != nil {
 		return err
+	}
+	if holds(s.chain, r.List) {
+		return nil
 	}
 	head := s.Head().Version
 	if r.Head != head {

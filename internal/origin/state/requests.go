@@ -132,10 +132,13 @@ func (q *requests) find(publisher, id, name string) (r *record, byName bool, err
 		}
 	}
 	since, err := q.openAt(publisher, id)
-	if err == nil && since < q.Forgotten {
-		err = fail.As(control.ErrForgotten, "the request is over %d requests old, so the origin no longer knows whether it landed", MaxRequests)
+	if err != nil {
+		return nil, false, err
 	}
-	return nil, false, err
+	if since < q.Forgotten {
+		return nil, false, fail.As(control.ErrForgotten, "the request is over %d requests old, so the origin no longer knows whether it landed", MaxRequests)
+	}
+	return nil, false, nil
 }
 
 func (q *requests) land(publisher, id, name string, r record) {

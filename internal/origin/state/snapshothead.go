@@ -11,8 +11,11 @@ import (
 func SnapshotHead(data []byte) (trust.SignedRoot, error) {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
-	if err = errors.Join(err, checkFormat(snap.Format)); err != nil || len(snap.Roots) == 0 {
+	if err = errors.Join(err, checkFormat(snap.Format)); err != nil {
 		return trust.SignedRoot{}, err
+	}
+	if len(snap.Roots) == 0 {
+		return trust.SignedRoot{}, nil
 	}
 	return trust.ParseRoot([]byte(snap.Roots[len(snap.Roots)-1]))
 }

@@ -133,8 +133,11 @@ func (c *Catalog) write(changes map[string][]byte, sync bool) error {
 		return c.rewrite(changes)
 	}
 	c.unsynced = true
-	if err := c.log.Append(lines); err != nil || !sync {
+	if err := c.log.Append(lines); err != nil {
 		return err
+	}
+	if !sync {
+		return nil
 	}
 	if err := c.log.Sync(); err != nil {
 		return err

@@ -79,8 +79,11 @@ func (d Dir) ReadFile(name string) ([]byte, error) {
 	f := d.File(name, nil)
 	defer f.Close()
 	size, err := f.Size()
-	if err != nil || size == 0 {
+	if err != nil {
 		return nil, err
+	}
+	if size == 0 {
+		return nil, nil
 	}
 	f.DropCache(0)
 	data := make([]byte, size)

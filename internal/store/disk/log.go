@@ -201,8 +201,11 @@ func (l *Log) exchange(oldName string, linked bool) error {
 	if err := l.dir.FS.Rename(l.dir.Join(l.spareName()), l.dir.Join(l.name)); err != nil {
 		return err
 	}
-	if err := l.dir.Sync(); err != nil || !linked {
+	if err := l.dir.Sync(); err != nil {
 		return err
+	}
+	if !linked {
+		return nil
 	}
 	if err := l.dir.FS.Rename(l.dir.Join(oldName), l.dir.Join(l.spareName())); err != nil {
 		return err

@@ -78,11 +78,13 @@ func RunEdits(ctx context.Context, hub *network.Hub, o EditOptions) error {
 		return err
 	}
 	host, err := hub.AddHost(ctx, 1)
-	if err == nil && o.Rate > 0 {
-		err = host.Shape(ctx, o.Rate, o.Rate/2)
-	}
 	if err != nil {
 		return err
+	}
+	if o.Rate > 0 {
+		if err := host.Shape(ctx, o.Rate, o.Rate/2); err != nil {
+			return err
+		}
 	}
 	b := &bench{Options: o.Options, hub: hub, origin: origin, dir: o.Scratch}
 	for _, r := range editRows {

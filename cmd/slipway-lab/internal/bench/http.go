@@ -108,9 +108,12 @@ func (b *bench) hammer(ctx context.Context, prefix string) error {
 func fetch(ctx context.Context, web *http.Client, url string, want []byte, headers ...string) (cost, error) {
 	return timed(func() error {
 		got, err := cluster.Get(ctx, web, url, headers...)
-		if err == nil && !bytes.Equal(got, want) {
-			err = fmt.Errorf("%s gave wrong bytes", url)
+		if err != nil {
+			return err
 		}
-		return err
+		if !bytes.Equal(got, want) {
+			return fmt.Errorf("%s gave wrong bytes", url)
+		}
+		return nil
 	})
 }

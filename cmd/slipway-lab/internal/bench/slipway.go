@@ -244,10 +244,13 @@ func (s *slipway) startAfterOnce(ctx context.Context) error {
 	var status struct{ Retained int }
 	body, err := cluster.Get(ctx, s.web, s.mirror.URL+"/status")
 	err = errors.Join(err, json.Unmarshal(body, &status))
-	if err == nil && status.Retained != 1 {
-		err = fmt.Errorf("the mirror kept %d versions", status.Retained)
+	if err != nil {
+		return err
 	}
-	return err
+	if status.Retained != 1 {
+		return fmt.Errorf("the mirror kept %d versions", status.Retained)
+	}
+	return nil
 }
 
 func (s *slipway) storeDir() string { return s.mirror.Data }

@@ -26,10 +26,13 @@ func Get(ctx context.Context, client *http.Client, url string, headers ...string
 	if response.StatusCode == http.StatusNotFound {
 		return body, fmt.Errorf("GET %s: %s: %w", url, response.Status, fs.ErrNotExist)
 	}
-	if err == nil && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
-		err = fmt.Errorf("GET %s: %s", url, response.Status)
+	if err != nil {
+		return body, err
 	}
-	return body, err
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
+		return body, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return body, nil
 }
 
 // Latest returns the newest version that the server at url holds whole.

@@ -61,10 +61,13 @@ func (o Seeding) run(ctx context.Context, site *Site, c *cluster.Cluster, mirror
 		return 0, nil, err
 	}
 	seeded, err = o.measure(ctx, site, mirrors, version)
-	if err == nil && o.Unshaped {
-		err = site.Shape(ctx)
+	if err != nil {
+		return version, seeded, err
 	}
-	return version, seeded, err
+	if o.Unshaped {
+		return version, seeded, site.Shape(ctx)
+	}
+	return version, seeded, nil
 }
 
 // start starts each mirror in its turn, unless it is running, and then calls next for it.

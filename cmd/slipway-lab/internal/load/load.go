@@ -70,8 +70,11 @@ type runner struct {
 // The schedule begins after a first client, so that there is one to return.
 func Run(ctx context.Context, o Options) (Report, error) {
 	repo, err := config.LoadRepo(o.Repo)
-	if err != nil || o.PerHour <= 0 {
+	if err != nil {
 		return Report{}, err
+	}
+	if o.PerHour <= 0 {
+		return Report{}, nil
 	}
 	name := "sessions.csv"
 	if o.Region != "" {

@@ -38,8 +38,11 @@ zlib-level=1
 url=http://set.for.each.pull
 gpg-verify=false
 `
-	if err := os.WriteFile(filepath.Join(n.Dir, "config"), []byte(settings), 0o644); err != nil || !n.Feeds {
+	if err := os.WriteFile(filepath.Join(n.Dir, "config"), []byte(settings), 0o644); err != nil {
 		return err
+	}
+	if !n.Feeds {
+		return nil
 	}
 	return n.Do(func() error {
 		listener, err := net.Listen("tcp", serverAddr(n))

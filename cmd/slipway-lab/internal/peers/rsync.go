@@ -25,8 +25,11 @@ func serverAddr(n *Node) string { return fmt.Sprintf("%s:%d", n.Addr, fleet.Mirr
 func (r Rsync) Start(ctx context.Context, n *Node) error {
 	settings := fmt.Sprintf("use chroot = no\nreverse lookup = no\nlog file = /dev/stderr\n"+
 		"[tree]\npath = %s\nread only = no\nmunge symlinks = no\nuid = root\ngid = root\n", n.Dir)
-	if err := cmp.Or(os.MkdirAll(n.Dir, 0o755), os.WriteFile(n.Dir+".conf", []byte(settings), 0o644)); err != nil || n.Parent == nil {
+	if err := cmp.Or(os.MkdirAll(n.Dir, 0o755), os.WriteFile(n.Dir+".conf", []byte(settings), 0o644)); err != nil {
 		return err
+	}
+	if n.Parent == nil {
+		return nil
 	}
 	daemon := &process.Process{Log: filepath.Join(r.Logs, n.Name+".log"), Command: process.Command{Path: "rsync", Place: n.Do,
 		Args: []string{"--daemon", "--no-detach", "--config", n.Dir + ".conf", "--port", fmt.Sprint(fleet.MirrorPort)}}}

@@ -186,10 +186,13 @@ func (b *cacheBench) read(ctx context.Context, cache string, rank int) error {
 	version, f := b.version, b.files[rank]
 	b.mu.RUnlock()
 	got, err := cluster.Get(ctx, b.web, fmt.Sprintf("%s/v/%d/%s", cache, version, f.path))
-	if err == nil && sha256.Sum256(got) != f.sum {
+	if err != nil {
+		return err
+	}
+	if sha256.Sum256(got) != f.sum {
 		return errWrong
 	}
-	return err
+	return nil
 }
 
 type counters struct {

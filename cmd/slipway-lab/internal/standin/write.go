@@ -203,27 +203,36 @@ func CheckDir(ctx context.Context, dir string) (files int, err error) {
 	for range tree.All() {
 		files++
 	}
-	if err == nil && found != files {
-		err = fmt.Errorf("%s holds %d files, not %d", dir, found, files)
+	if err != nil {
+		return files, err
 	}
-	return files, err
+	if found != files {
+		return files, fmt.Errorf("%s holds %d files, not %d", dir, found, files)
+	}
+	return files, nil
 }
 
 func (f File) check(path string) error {
 	if f.Target != "" {
 		target, err := os.Readlink(path)
-		if err == nil && target != f.Target {
-			err = fmt.Errorf("%s points to %q, not %q", path, target, f.Target)
+		if err != nil {
+			return err
 		}
-		return err
+		if target != f.Target {
+			return fmt.Errorf("%s points to %q, not %q", path, target, f.Target)
+		}
+		return nil
 	}
 	info, err := os.Lstat(path)
 	if err != nil {
 		return err
 	}
 	content, err := os.ReadFile(path)
-	if err == nil && (!info.Mode().IsRegular() || info.Mode()&0o100 != f.mode()&0o100 || !bytes.Equal(content, f.Bytes())) {
-		err = fmt.Errorf("%s has the wrong mode or content", path)
+	if err != nil {
+		return err
 	}
-	return err
+	if !info.Mode().IsRegular() || info.Mode()&0o100 != f.mode()&0o100 || !bytes.Equal(content, f.Bytes()) {
+		return fmt.Errorf("%s has the wrong mode or content", path)
+	}
+	return nil
 }

@@ -149,10 +149,13 @@ func checkPackages(ctx context.Context, client *http.Client, folder string) erro
 		return err
 	}
 	got, err := cluster.Get(ctx, client, folder+standin.PackagesPath, "Range", fmt.Sprint("bytes=-", len(tail)))
-	if err == nil && !bytes.Equal(got, tail) {
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(got, tail) {
 		return fmt.Errorf("%s: %w at the end", folder+standin.PackagesPath, ErrWrongBytes)
 	}
-	return err
+	return nil
 }
 
 // Probe reads a random range of one of the files from a version. It reads one packet's
@@ -163,10 +166,13 @@ func Probe(ctx context.Context, client *http.Client, server string, version uint
 	offset := rand.N(f.Size - length + 1)
 	url := fmt.Sprintf("%s/v/%d/%s", server, version, f.Path)
 	got, err := cluster.Get(ctx, client, url, "Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
-	if err == nil && !bytes.Equal(got, f.Range(offset, length)) {
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(got, f.Range(offset, length)) {
 		return fmt.Errorf("%s: %w at offset %d", url, ErrWrongBytes, offset)
 	}
-	return err
+	return nil
 }
 
 func (w *Watcher) note(e Event) {
