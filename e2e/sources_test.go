@@ -137,6 +137,18 @@ func TestAnOutageIsToAptAsAnyDeadSource(t *testing.T) {
 	}
 }
 
+// The repository has neither an InRelease nor a Release.gpg, and a pin ends with the origin.
+func TestAptPassesOverAbsentIndexesWithTheOriginDown(t *testing.T) {
+	m := managers["apt"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	s.origin.Leader().Stop()
+	s.sh("%s", m.update)
+	m.wantInstall(s, 2)
+}
+
 func TestAnyUserDownloadsFromAnExpiredPin(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can be another user")

@@ -28,12 +28,15 @@ type aptMethod struct {
 type aptPin struct {
 	pin.List
 	err error
+	// updating is the source's folder, open until apt hangs up. It is nil unless apt is fetching indexes.
+	updating *pin.Folder
 }
 
 // Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request to
 // the pinned URLs of its source, whose settings are in a folder in sourcesDir.
 func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
 	m := &aptMethod{Run: r, sourcesDir: sourcesDir, out: out, pins: map[string]aptPin{}}
+	defer m.close()
 	err := writeAptMessage(out, "100 Capabilities", aptField{"Version", "1.0"},
 		aptField{"Single-Instance", "true"}, aptField{"Send-Config", "true"}, aptField{"Send-URI-Encoded", "true"})
 	if err != nil {
@@ -58,13 +61,22 @@ func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.W
 	}
 }
 
+func (m *aptMethod) close() {
+	for _, pinned := range m.pins {
+		if pinned.updating != nil {
+			pinned.updating.Close()
+		}
+	}
+}
+
 func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 	uri := request.field("URI")
 	name, file, _ := strings.Cut(strings.TrimPrefix(uri, "slipway://"), "/")
+	file = strings.TrimPrefix(file, "./") // as a flat repository's paths begin
 	pinned, known := m.pins[name]
 	if !known {
 		// Only an update asks for an index.
-		pinned.List, pinned.err = m.pin(ctx, name, request.field("Index-File") == "true")
+		pinned = m.pin(ctx, name, request.field("Index-File") == "true")
 		m.pins[name] = pinned
 	}
 	if pinned.err != nil {
@@ -74,33 +86,41 @@ func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 		}
 		return writeAptMessage(m.out, "400 URI Failure", fields...)
 	}
+	// An update tries for files that may be absent, such as InRelease. apt would ask every
+	// server for one, and go by the last answer alone, so it would fail if that server is down.
+	if pinned.updating != nil && pinned.updating.Lacks(ctx, pinned.Version, unescape(file)) {
+		return writeAptMessage(m.out, "400 URI Failure",
+			aptField{"URI", uri}, aptField{"Message", "404  Not Found"}, aptField{"FailReason", "HttpError404"})
+	}
 	var urls []string
 	for _, folder := range pinned.URLs {
-		urls = append(urls, folder+strings.TrimPrefix(file, "./")) // as a flat repository's paths begin
+		urls = append(urls, folder+file)
 	}
 	return writeAptMessage(m.out, "103 Redirect",
 		aptField{"URI", uri}, aptField{"New-URI", urls[0]}, aptField{"Alternate-URIs", strings.Join(urls[1:], "\n")})
 }
 
-// pin returns a list with at least one URL.
-func (m *aptMethod) pin(ctx context.Context, name string, updating bool) (pin.List, error) {
+// pin returns an error, or a list with at least one URL.
+func (m *aptMethod) pin(ctx context.Context, name string, updating bool) aptPin {
 	if err := setup.CheckName(name); err != nil {
-		return pin.List{}, err
+		return aptPin{err: err}
 	}
 	source, err := setup.Load(filepath.Join(m.sourcesDir, name))
 	if err != nil {
-		return pin.List{}, err
+		return aptPin{err: err}
 	}
 	folder, err := m.open(source, pinlist.Apt, pin.AptProxy(m.config))
 	if err != nil {
-		return pin.List{}, err
+		return aptPin{err: err}
 	}
-	defer folder.Close()
 	file := filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
 	if updating {
-		return m.update(ctx, source, folder, file)
+		list, err := m.update(ctx, source, folder, file)
+		return aptPin{List: list, err: err, updating: folder}
 	}
-	return m.renew(ctx, source, folder, file)
+	defer folder.Close()
+	list, err := m.renew(ctx, source, folder, file)
+	return aptPin{List: list, err: err}
 }
 
 func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin.Folder, file string) (pin.List, error) {

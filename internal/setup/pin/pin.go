@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -90,6 +91,19 @@ func (f *Folder) List(ctx context.Context, choose Choice) (List, error) {
 		return List{}, fail.As(fail.ErrUnavailable, "no server that can be reached holds version %d", version)
 	}
 	return List{version, f.tool.URLs(servers, version, f.path), s.CheckHighest}, nil
+}
+
+// Lacks reports whether a version is proven to have nothing at a path in the folder.
+func (f *Folder) Lacks(ctx context.Context, version uint64, name string) bool {
+	name = path.Join(f.path, name)
+	s, err := f.Reader.At(ctx, version, name)
+	if err != nil {
+		return false
+	}
+	defer s.Close()
+	_, err = s.Resolve(ctx, name)
+	_, absent := errors.AsType[*manifest.NoPathError](err)
+	return absent
 }
 
 // Raise writes a list to a file, but never one below the file's or below what this client
