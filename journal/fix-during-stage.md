@@ -60,3 +60,8 @@ A region now depends on one node, and both of the second run's slow spreads came
 - **The routine fix among the builders** took 4.7 s, and was acknowledged after 2.1. On 103 machines the leader's four cores were nearly full then.
 - **A tail in `eu` that 103 machines didn't have.** While the stage spread, p99s were 3.4 to 4.4 s with p90s of 2.5 to 2.8. The slowest were mostly 100 Mbit/s mirrors there, and not the same ones each time. Weak relays on trial are our guess.
 - **The release's p99 for all mirrors rose,** from 3.4 to 6.1 s. Mirrors now go at their own pace, so when nine in ten hold the stage, the last are further behind.
+
+## The second question for real machines
+
+The stages' own targets are for an origin whose nodes are side by side, and that has never run on real machines. Are they met? And what makes the tail in `eu`?
+It appears only where a region has a third level, and the targets' p99 is set in `asia`. So the smallest cluster for both is the whole fleet, with the trace.
