@@ -45,7 +45,7 @@ type Options struct {
 // Update brings the backup in dir up to date, making it if need be, and returns its newest version.
 // If that version can't be had, the backup stays as it was, and the next run keeps this one's progress.
 func Update(ctx context.Context, dir string, o Options) (version uint64, err error) {
-	if err := claim(dir); err != nil {
+	if err := prepareFolder(dir); err != nil {
 		return 0, err
 	}
 	lock := flock.New(filepath.Join(dir, lockName))
@@ -79,8 +79,8 @@ func Update(ctx context.Context, dir string, o Options) (version uint64, err err
 	return next.Version, nil
 }
 
-// claim makes dir, and refuses one that holds anything but a backup, since a run deletes files that it doesn't know.
-func claim(dir string) error {
+// prepareFolder makes dir, and refuses one that holds anything but a backup, since a run deletes files that it doesn't know.
+func prepareFolder(dir string) error {
 	if Exists(dir) {
 		return nil
 	}

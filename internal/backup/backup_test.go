@@ -124,7 +124,7 @@ func (r *rig) refs(kind refs.Kind) (found []refs.Ref) {
 
 // leaveUnfinished does all of a run but its commit, as one that is killed may.
 func (r *rig) leaveUnfinished() (*folder, contents) {
-	must(0, claim(r.dir))
+	must(0, prepareFolder(r.dir))
 	f := must(readFolder(r.dir))
 	s := must(f.openStore(f.workDir(), nil))
 	next := must(newCopier(s, f.contents.Origin, r.options).run(r.t.Context()))

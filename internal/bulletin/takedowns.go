@@ -49,7 +49,7 @@ func (b *Board) ShowTakedowns(orders trust.SignedTakedowns) {
 		return
 	}
 	if hooks := b.onTakedown.Load(); hooks != nil {
-		hooks.shown()
+		hooks.ordered()
 	}
 }
 
@@ -132,11 +132,13 @@ func (b *Board) CatchUpTakedowns(ctx context.Context, serial uint64, source *wir
 	return err
 }
 
-type takedownHooks struct{ shown, erased func() }
+type takedownHooks struct{ ordered, erased func() }
 
-// OnTakedown has the Board call shown when new orders come into force, and erased once it has erased what they name.
-// A server then drops whatever of that it has in memory, or on its way to a client. shown must wait for no disk.
-func (b *Board) OnTakedown(shown, erased func()) { b.onTakedown.Store(&takedownHooks{shown, erased}) }
+// OnTakedown has the Board call ordered when new orders come into force, and erased once it has erased what they name.
+// A server then drops whatever of that it has in memory, or on its way to a client. ordered must wait for no disk.
+func (b *Board) OnTakedown(ordered, erased func()) {
+	b.onTakedown.Store(&takedownHooks{ordered, erased})
+}
 
 // Erase takes the bytes that the orders name off the disk, and then raises
 // [State.Erased]. sweepPatches purges the patches that they cover.

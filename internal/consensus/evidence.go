@@ -61,11 +61,11 @@ func (l *logFile) recordPlace(here place) error {
 	return nil
 }
 
-// claimRecovered lets the node go on from a log that [Recover] has just written, until the machine reboots.
-func (l *logFile) claimRecovered() {
+// trustRecovered lets the node go on from a log that [Recover] has just written, until the machine reboots.
+func (l *logFile) trustRecovered() {
 	here := thisMachine()
 	here.Recovered = true
-	l.claimFolder(here)
+	l.adoptFolder(here)
 }
 
 // gatherEvidence returns what a start can tell about its disk.

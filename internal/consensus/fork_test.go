@@ -133,7 +133,7 @@ func TestANodeStopsIfItsStateMachineFindsASnapshotToBeOfAnotherHistory(t *testin
 }
 
 func TestARecoveryPrefersAnyLogToAForkedOne(t *testing.T) {
-	forked := Log{Node: 1, image: replica.Image{Entries: entries(1, 9, 2), Doubt: replica.Doubt{Forked: true}}}
+	forked := Log{Node: 1, image: replica.Image{Entries: entries(1, 9, 2), Taint: replica.Taint{Forked: true}}}
 	other := Log{Node: 2, image: replica.Image{Entries: entries(1, 3, 1)}}
 	for _, logs := range [][]Log{{forked, other}, {other, forked}} {
 		if best, _ := choose(logs, ""); best.Node != other.Node {

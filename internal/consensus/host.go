@@ -38,7 +38,7 @@ func (h host) save(w replica.Write) error {
 	if !w.Marked {
 		return h.node.log.write(w)
 	}
-	h.node.log.claimFolder(h.node.mark.place)
+	h.node.log.adoptFolder(h.node.mark.place)
 	if err := h.node.mark.set(w.MarkBefore()); err != nil {
 		return err
 	}

@@ -16,10 +16,10 @@ const (
 
 func (l *logFile) identityPath() string { return filepath.Join(filepath.Dir(l.path), IdentityFile) }
 
-// claimFolder notes that the folder is the node's own, and runs here, even if it came as a copy.
+// adoptFolder notes that the folder is the node's own, and runs here, even if it came as a copy.
 // Call it only for a log that is known to be current. After a failure the next call tries again.
-func (l *logFile) claimFolder(here place) {
-	if !l.claimed.IsZero() && time.Since(l.claimed) < renewIdentityAfter {
+func (l *logFile) adoptFolder(here place) {
+	if !l.adoptedAt.IsZero() && time.Since(l.adoptedAt) < renewIdentityAfter {
 		return
 	}
 	_ = l.recordPlace(here) // tried again with the identity file
@@ -28,6 +28,6 @@ func (l *logFile) claimFolder(here place) {
 		renew = removeIfPresent // or every reboot might ask for a vouch
 	}
 	if renew(l.identityPath()) == nil {
-		l.claimed = time.Now()
+		l.adoptedAt = time.Now()
 	}
 }

@@ -110,13 +110,13 @@ const appendRoom = 2 << 20
 
 // A logFile is the open log of one node.
 type logFile struct {
-	path    string
-	owner   string
-	lock    *flock.Flock
-	file    *disk.Log
-	reserve *disk.Reserve // for file systems that copy on write
-	claimed time.Time     // when the identity file was last replaced
-	place   place         // as the folder records it
+	path      string
+	owner     string
+	lock      *flock.Flock
+	file      *disk.Log
+	reserve   *disk.Reserve // for file systems that copy on write
+	adoptedAt time.Time     // when the identity file was last replaced
+	place     place         // as the folder records it
 }
 
 // openLog locks cfg.Dir and reads its log, whoever that belongs to.

@@ -250,9 +250,9 @@ func (n *Node) HandOver(to uint64) (begun bool) {
 	return begun
 }
 
-// SetHeir says which node should stand first if this leader is lost.
-func (n *Node) SetHeir(leader, heir uint64) {
-	n.do(func(r *replica.Replica) { r.SetHeir(leader, heir) })
+// SetSuccessor says which node should stand first if this leader is lost.
+func (n *Node) SetSuccessor(leader, successor uint64) {
+	n.do(func(r *replica.Replica) { r.SetSuccessor(leader, successor) })
 }
 
 func (n *Node) begin(ctx context.Context, propose func(*replica.Replica, func(any, error)) error) (wait func() (any, error)) {

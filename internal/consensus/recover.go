@@ -58,7 +58,7 @@ func ReadLog(dir string) (Log, error) {
 func (l Log) Replay(sm StateMachine) error { return l.image.Replay(sm) }
 
 func logOf(contents logContents) (log Log, err error) {
-	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Doubt.Altered, cut: contents.damaged}
+	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Taint.Altered, cut: contents.damaged}
 	log.Node, log.Cluster = parseOwner(contents.owner)
 	if log.committed, err = log.image.RosterAt(log.image.Commit); err != nil {
 		return log, err
@@ -151,7 +151,7 @@ func Recover(cfg Config, old Survivors, sm StateMachine, last func(Choice) ([]by
 	if err := log.replace(image); err != nil {
 		return err
 	}
-	log.claimRecovered()
+	log.trustRecovered()
 	return nil
 }
 
@@ -187,8 +187,8 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 }
 
 func (l Log) isBetterThan(other Log) bool {
-	if l.image.Doubt.Forked != other.image.Doubt.Forked {
-		return other.image.Doubt.Forked
+	if l.image.Taint.Forked != other.image.Taint.Forked {
+		return other.image.Taint.Forked
 	}
 	at := l.image.Position()
 	otherAt := other.image.Position()

@@ -99,16 +99,16 @@ func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Calle
 	})
 }
 
-// A RecordCall names an endpoint between nodes, whose request is any number of records.
-type RecordCall string
+// A ObjectsCall names an endpoint between nodes, whose request is any number of records.
+type ObjectsCall string
 
 // Do sends encoded records. They can't be sent twice, so the client must be from [NewPeer].
-func (c RecordCall) Do(ctx context.Context, peer *Client, records io.Reader) error {
+func (c ObjectsCall) Do(ctx context.Context, peer *Client, records io.Reader) error {
 	return peer.do(ctx, string(c), func() io.Reader { return records }, &None{})
 }
 
 // Handle serves the call on mux. The records are as for [HandleUpload].
-func (c RecordCall) Handle(mux *http.ServeMux, serve func(context.Context, Caller, iter.Seq2[object.Record, error]) error) {
+func (c ObjectsCall) Handle(mux *http.ServeMux, serve func(context.Context, Caller, iter.Seq2[object.Record, error]) error) {
 	handle(mux, string(c), func(r *http.Request, from Caller) (any, error) {
 		return None{}, serve(r.Context(), from, readRecords(r.Body))
 	})

@@ -99,9 +99,9 @@ func (m *meter) addUnmetered(n int) {
 	}
 }
 
-// hold runs work that keeps the request from reading, so that the source isn't
+// pause runs work that keeps the request from reading, so that the source isn't
 // blamed for the time.
-func (m *meter) hold(work func() error) error {
+func (m *meter) pause(work func() error) error {
 	start := time.Now()
 	m.change(func() { m.seen.HeldSince = start })
 	defer m.change(func() {
@@ -199,5 +199,5 @@ func (b *meteredBody) pay(limiter *rate.Limiter, n int) error {
 	if b.meter == nil {
 		return wait()
 	}
-	return b.meter.hold(wait)
+	return b.meter.pause(wait)
 }

@@ -65,7 +65,7 @@ func (r *request) send(ctx context.Context) error {
 	want := r.Wants[0]
 	return r.from.Parts(ctx, want.ID, object.Span{From: r.From, To: r.To, Of: want.Parts}, func(part object.Part) error {
 		r.addUnmetered(len(part.Data))
-		return r.hold(func() error { return r.receivePart(want, part) })
+		return r.pause(func() error { return r.receivePart(want, part) })
 	})
 }
 
@@ -83,7 +83,7 @@ func (r *request) askForObjects(ctx context.Context) error {
 		}
 		delete(owed, record.ID)
 		r.addUnmetered(len(record.ID) + len(record.Data))
-		return r.hold(func() error { return r.receive(want, record) })
+		return r.pause(func() error { return r.receive(want, record) })
 	})
 	if err != nil {
 		return err
@@ -150,7 +150,7 @@ func (r *request) flush() {
 	if r.to == nil {
 		return
 	}
-	if err := r.hold(r.to.Flush); err != nil {
+	if err := r.pause(r.to.Flush); err != nil {
 		r.job.stop(err)
 	}
 }

@@ -114,7 +114,7 @@ func (n *node) choose(candidates []*node, count int, balance bool) []*node {
 	}
 	for len(others) > 0 && (len(chosen) < count || balance) {
 		idlest := slices.MinFunc(others, func(a, b *node) int {
-			return cmp.Or(cmp.Compare(a.loadWith(1), b.loadWith(1)), cmp.Compare(n.liking(a), n.liking(b)))
+			return cmp.Or(cmp.Compare(a.loadWith(1), b.loadWith(1)), cmp.Compare(n.affinity(a), n.affinity(b)))
 		})
 		if len(chosen) == count {
 			busiest := slices.MaxFunc(chosen, func(a, b *node) int { return cmp.Compare(a.loadWith(0), b.loadWith(0)) })
@@ -139,8 +139,8 @@ func (n *node) loadWith(more int) float64 {
 	return copies / float64(n.weight)
 }
 
-// liking gives each mirror a lasting order of the relays that is its own.
-func (n *node) liking(relay *node) uint64 { return mix(n.seed ^ mix(relay.seed)) }
+// affinity gives each mirror a lasting order of the relays that is its own.
+func (n *node) affinity(relay *node) uint64 { return mix(n.seed ^ mix(relay.seed)) }
 
 // follow replaces n's sources.
 func (n *node) follow(sources []*node) {

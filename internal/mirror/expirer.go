@@ -99,14 +99,14 @@ func (k *expirer) switched(root trust.SignedRoot) {
 func (k *expirer) addTagged(root trust.SignedRoot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.Ledger.AddSpared(root.Version, root.Retention)
+	k.Ledger.AddTagOnly(root.Version, root.Retention)
 	k.wakeUp()
 }
 
-func (k *expirer) isSpared(version uint64) bool {
+func (k *expirer) isTagOnly(version uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.Ledger.IsSpared(version)
+	return k.Ledger.IsTagOnly(version)
 }
 
 func (k *expirer) hold(version uint64) {

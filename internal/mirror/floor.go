@@ -76,7 +76,7 @@ func (f *floor) raise(version uint64) {
 func (f *floor) noteHeld(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.settled = f.settled || f.doubt(version) == nil
+	f.settled = f.settled || f.whyInDoubt(version) == nil
 	f.save(version)
 }
 
@@ -107,8 +107,8 @@ func (f *floor) admit(newest func() uint64) (uint64, error) {
 	return version, nil
 }
 
-// doubt says why the mirror may have offered more than that version, or returns nil.
-func (f *floor) doubt(version uint64) error {
+// whyInDoubt says why the mirror may have offered more than that version, or returns nil.
+func (f *floor) whyInDoubt(version uint64) error {
 	const withheld = "this mirror can't tell a reboot from a restored disk, so it withholds /latest and unpinned URLs until %s, or it is started with --trust-own-disk"
 	if f.unknown.Load() {
 		return fail.As(fail.ErrUnavailable, withheld, "the origin or another mirror has answered")

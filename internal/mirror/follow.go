@@ -309,7 +309,7 @@ func (f *follower) makeRoom(ctx context.Context) error {
 			return err
 		}
 	}
-	// A survey would stop at the first node that doesn't fit, which for a new target is the top one.
+	// A scan would stop at the first node that doesn't fit, which for a new target is the top one.
 	return f.lease.renew(func() error {
 		return f.walk(ctx, f.job.target.Tree, func(ref manifest.Ref) bool {
 			whole, _ := f.store.Whole(ref.ID) // which puts any object under the lease, even if a checkpoint then fails

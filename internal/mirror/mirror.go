@@ -110,7 +110,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 
 // load reads what earlier runs left in the store.
 func (m *Mirror) load(repo config.Repo) error {
-	claimed, err := m.checkOwner(repo)
+	owned, err := m.checkOwner(repo)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		return err
 	}
 	m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
-	if !claimed { // only now, since the board refuses another repository's origin
+	if !owned { // only now, since the board refuses another repository's origin
 		if err := saveMeta(m.store, ownerKey, owner{repo.Name, repo.RootKey}); err != nil {
 			return err
 		}
@@ -192,7 +192,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.watch,
 		m.followOffers,
 		m.takePushes,
-		m.lookOut,
+		m.pollForNews,
 		m.patches.Run,
 		m.enforceTakedowns,
 		m.applyReloads,
@@ -258,7 +258,7 @@ func (n node) Status() wire.Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	if held := n.version(); held > 0 {
-		if err := n.floor.doubt(held); err != nil {
+		if err := n.floor.whyInDoubt(held); err != nil {
 			status.Problems = append(status.Problems, err.Error())
 		}
 	}

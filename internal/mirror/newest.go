@@ -46,7 +46,7 @@ func (n node) MayGoBack(ctx context.Context) error {
 	case <-n.floor.asked: // which usually spares readers a 503
 	case <-ctx.Done():
 	}
-	return n.floor.doubt(max(root.Version, n.version()))
+	return n.floor.whyInDoubt(max(root.Version, n.version()))
 }
 
 // askForNewest returns the origin's head, as a quorum confirms it. Failing that it returns the

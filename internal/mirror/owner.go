@@ -20,7 +20,7 @@ func Owns(s *store.Store) (bool, error) {
 }
 
 // checkOwner refuses a store that is tied to another repository, and reports whether it is tied to this one.
-func (m *Mirror) checkOwner(repo config.Repo) (claimed bool, err error) {
+func (m *Mirror) checkOwner(repo config.Repo) (owned bool, err error) {
 	var saved owner
 	if err := loadMeta(m.store, ownerKey, &saved); err != nil {
 		return false, err

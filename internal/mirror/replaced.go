@@ -37,11 +37,11 @@ func (f *follower) noteReplaced(ctx context.Context, t *syncJob, newer object.ID
 	if newer.IsZero() || (newer == r.by && r.files.Load() != nil) || start.Before(r.next) {
 		return
 	}
-	defer func() { r.next = time.Now().Add(surveyShare * time.Since(start)) }()
+	defer func() { r.next = time.Now().Add(scanShare * time.Since(start)) }()
 	files := map[object.ID]bool{}
 	for change, err := range manifest.Diff(ctx, f.store.Nodes(), t.target.Tree, newer) {
 		if err != nil {
-			return // the next announcement or survey brings the missing node
+			return // the next announcement or scan brings the missing node
 		}
 		if old, _ := change.Old.Ref(); change.Old.Kind == manifest.File && change.Old.Sum != change.New.Sum {
 			files[old.ID] = true

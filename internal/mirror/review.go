@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// A survey walks a tree to count the bytes that the store lacks. Surveys may take
-	// 1/surveyShare of a transfer's time.
-	surveyShare = 20
-	// surveyEntry is ample time to survey one entry. Time beyond that was spent waiting for
+	// A scan walks a tree to count the bytes that the store lacks. Scans may take
+	// 1/scanShare of a transfer's time.
+	scanShare = 20
+	// scanEntry is ample time to scan one entry. Time beyond that was spent waiting for
 	// manifests, which the sync needs anyway, so it doesn't count.
-	surveyEntry = 10 * time.Microsecond
+	scanEntry = 10 * time.Microsecond
 )
 
 // review returns errNewPlan if the transfer should start over in another way.
@@ -35,8 +35,8 @@ func (f *follower) review(ctx context.Context, t *syncJob) error {
 	var other *retention.Backlog
 	// The trees' sizes don't tell which needs fewer bytes: a mistake may replace bytes and add
 	// none.
-	if t.backlog != nil && (!position.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextSurvey))) {
-		if found, err := f.surveyAndPace(ctx, t, newest); err == nil {
+	if t.backlog != nil && (!position.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextScan))) {
+		if found, err := f.scanAndPace(ctx, t, newest); err == nil {
 			t.compared = newest.Version
 			other = found
 			position.Left = t.left()
@@ -96,21 +96,21 @@ func (f *follower) jump(target trust.SignedRoot, backlog *retention.Backlog) {
 	}
 }
 
-// measure surveys the target when there is reason to: to learn what is left, or
+// measure scans the target when there is reason to: to learn what is left, or
 // to renew the lease so that versions expired meanwhile can be freed.
 func (f *follower) measure(ctx context.Context, t *syncJob) {
 	expiries := f.expirer.expiries.Load()
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
 	unknown := t.backlog == nil && (f.version() > 0 || t.pace.TakesLongerThan(t.left(), min(longSync, t.target.Retention/2)))
-	if (!unknown && expiries == f.expiries) || !t.prefetched.Load() || time.Now().Before(t.nextSurvey) {
+	if (!unknown && expiries == f.expiries) || !t.prefetched.Load() || time.Now().Before(t.nextScan) {
 		return
 	}
-	// A failed survey is tried again, and the sync reports what it too runs into.
+	// A failed scan is tried again, and the sync reports what it too runs into.
 	_ = f.lease.renew(func() error {
 		before := t.fetched.Load()
-		found, err := f.surveyAndPace(ctx, t, t.target)
+		found, err := f.scanAndPace(ctx, t, t.target)
 		if err == nil {
-			// The survey soon runs ahead of the sync, so it counted as missing nearly all that
+			// The scan soon runs ahead of the sync, so it counted as missing nearly all that
 			// arrived meanwhile.
 			t.backlog = found
 			t.total = before + found.Bytes
@@ -120,18 +120,18 @@ func (f *follower) measure(ctx context.Context, t *syncJob) {
 	})
 }
 
-// surveyAndPace surveys root, and puts off the job's next survey in proportion to the time
+// scanAndPace scans root, and puts off the job's next scan in proportion to the time
 // taken.
-func (f *follower) surveyAndPace(ctx context.Context, t *syncJob, root trust.SignedRoot) (*retention.Backlog, error) {
+func (f *follower) scanAndPace(ctx context.Context, t *syncJob, root trust.SignedRoot) (*retention.Backlog, error) {
 	start := time.Now()
 	defer func() {
-		t.nextSurvey = time.Now().Add(surveyShare * min(time.Since(start), time.Duration(root.Count)*surveyEntry))
+		t.nextScan = time.Now().Add(scanShare * min(time.Since(start), time.Duration(root.Count)*scanEntry))
 	}()
-	return f.survey(ctx, root)
+	return f.scan(ctx, root)
 }
 
-// survey finds what the store lacks of a version.
-func (m *Mirror) survey(ctx context.Context, root trust.SignedRoot) (*retention.Backlog, error) {
+// scan finds what the store lacks of a version.
+func (m *Mirror) scan(ctx context.Context, root trust.SignedRoot) (*retention.Backlog, error) {
 	backlog := retention.NewBacklog(root.Stamp)
-	return backlog, transfer.Survey(ctx, m.store, m.sources.pool, root.Root, func(blob manifest.Ref) { backlog.Add(blob.Stamp, blob.Size) })
+	return backlog, transfer.ScanMissing(ctx, m.store, m.sources.pool, root.Root, func(blob manifest.Ref) { backlog.Add(blob.Stamp, blob.Size) })
 }

@@ -82,7 +82,7 @@ func (m *Mirror) demandOf(ctx context.Context, tree object.ID, shared []uint64) 
 	return d, err
 }
 
-// walk visits a tree's objects, and those beneath a node if visit returns true. Unlike a survey
+// walk visits a tree's objects, and those beneath a node if visit returns true. Unlike a scan
 // it works on a full disk: the nodes that the store lacks are fetched, and not kept.
 func (m *Mirror) walk(ctx context.Context, tree object.ID, visit func(manifest.Ref) bool) error {
 	var next []object.ID

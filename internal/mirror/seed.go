@@ -53,7 +53,7 @@ func (f *follower) seed(ctx context.Context, t *syncJob) error {
 	defer stop()
 	beside.Go(func() { f.renewHold(ctx, t) })
 
-	before, err := f.survey(ctx, t.target)
+	before, err := f.scan(ctx, t.target)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (f *follower) seed(ctx context.Context, t *syncJob) error {
 	} else if err := transfer.Adopt(ctx, f.store, t.target.Tree, f.config.Seed, &t.fetched); err != nil {
 		return fmt.Errorf("adopt %s: %w", f.config.Seed, err)
 	}
-	after, err := f.survey(ctx, t.target)
+	after, err := f.scan(ctx, t.target)
 	if err != nil {
 		return err
 	}

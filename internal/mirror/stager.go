@@ -196,9 +196,9 @@ func (s *stager) fetchAll(ctx context.Context, stages []checkpoint.Stage, spent 
 	ctx, end := s.board.BeginTransfer(ctx)
 	defer end()
 	left := make([]uint64, len(stages))
-	survey := func() (err error) {
+	scan := func() (err error) {
 		for i, stage := range stages {
-			if left[i], err = transfer.SurveyStage(ctx, s.store, s.sources.pool, stage.Content); err != nil {
+			if left[i], err = transfer.ScanStage(ctx, s.store, s.sources.pool, stage.Content); err != nil {
 				return err
 			}
 			s.update(stage.Name, func(p *fleet.StageProgress) { *p = fleet.StageProgress{Held: p.Held, Left: left[i], Rate: p.Rate} })
@@ -207,9 +207,9 @@ func (s *stager) fetchAll(ctx context.Context, stages []checkpoint.Stage, spent 
 	}
 	var err error
 	if renew {
-		err = s.lease.renew(survey)
+		err = s.lease.renew(scan)
 	} else if err = s.lease.take(); err == nil {
-		err = survey()
+		err = scan()
 	}
 	if err == nil || errors.Is(err, store.ErrFull) {
 		s.removeRefs(spent)

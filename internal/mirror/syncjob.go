@@ -50,10 +50,10 @@ type syncJob struct {
 
 	fetched    atomic.Uint64
 	prefetched atomic.Bool // the target's nodes have arrived
-	// total is what fetched will be at the end. It is a guess until there is a survey.
+	// total is what fetched will be at the end. It is a guess until there is a scan.
 	total      uint64
-	backlog    *retention.Backlog // from the latest survey, if any
-	nextSurvey time.Time
+	backlog    *retention.Backlog // from the latest scan, if any
+	nextScan   time.Time
 	pace       retention.Pace
 	longestRun time.Duration // of the attempts so far
 	savedRun   time.Duration // longestRun when it was last saved

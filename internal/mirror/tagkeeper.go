@@ -147,7 +147,7 @@ func (k *tagKeeper) sync(ctx context.Context, root trust.SignedRoot) error {
 
 	k.pool.Use(fetch.Sources{Peers: asSources(k.sources.relays()), LastResorts: asSources(k.sources.origins())})
 	err := k.lease.renew(func() error {
-		return transfer.Survey(ctx, k.store, k.pool, trust.Root{Tree: root.Tree}, func(manifest.Ref) {})
+		return transfer.ScanMissing(ctx, k.store, k.pool, trust.Root{Tree: root.Tree}, func(manifest.Ref) {})
 	})
 	if err == nil {
 		err = transfer.Sync(ctx, k.store, k.pool, root.Tree, transfer.SyncOptions{})
@@ -181,4 +181,4 @@ func (k *tagKeeper) giveWay(ctx context.Context, root trust.SignedRoot) error {
 	return errNewPlan
 }
 
-func (n node) OnlyTagged(version uint64) bool { return n.expirer.isSpared(version) }
+func (n node) OnlyTagged(version uint64) bool { return n.expirer.isTagOnly(version) }

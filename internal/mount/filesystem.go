@@ -194,8 +194,8 @@ func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entr
 	return fuse.OK
 }
 
-// shown returns an inode's entry with the time that the mount gives it: see [linkIndex].
-func (f *fileSystem) shown(n inode) (manifest.Entry, error) {
+// entryOf returns an inode's entry with the time that the mount gives it: see [linkIndex].
+func (f *fileSystem) entryOf(n inode) (manifest.Entry, error) {
 	if n.Kind != manifest.File {
 		return n.Entry, nil
 	}
@@ -219,7 +219,7 @@ func (f *fileSystem) entry(number uint64) (manifest.Entry, error) {
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	return f.shown(n)
+	return f.entryOf(n)
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -257,7 +257,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 		return fuse.ENOENT
 	}
 	found := dir.child(child)
-	entry, err := f.shown(found)
+	entry, err := f.entryOf(found)
 	if err != nil {
 		return f.status(err)
 	}
@@ -358,7 +358,7 @@ func (f *fileSystem) list(number, offset uint64, add func(fuse.DirEntry, manifes
 	defer func() { dir.session.WarmFolders(f.ctx, below, session.MaxWarmWidth) }() // whoever lists a folder tends to descend
 	return dir.ranks.visit(dir.ranked, dir.rank+1+max(offset, dots)-dots, math.MaxUint64, false, func(e ranked) error {
 		child := dir.child(e)
-		entry, err := f.shown(child)
+		entry, err := f.entryOf(child)
 		if err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func (s *adminService) readKeys(ctx context.Context, from control.Caller, q cont
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return control.Keys{}, err
 	}
-	unlock, err := s.gateway.sequencer.Hold(ctx)
+	unlock, err := s.gateway.sequencer.Pause(ctx)
 	if err != nil {
 		return control.Keys{}, err
 	}

@@ -154,7 +154,7 @@ func (d *draft) store(ctx context.Context) error {
 	began := time.Now()
 	var storing errgroup.Group
 	storing.Go(func() error {
-		release, err := d.replica.pins.pin(d.tree())
+		release, err := d.replica.entryRefs.keep(d.tree())
 		d.onClose(release)
 		return err
 	})

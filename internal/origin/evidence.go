@@ -81,7 +81,7 @@ func (g *gateway) haltIfLost(ctx context.Context, e evidence) error {
 	r := g.replica
 	lacks := r.compare(e)
 	if lacks.takedowns {
-		r.saveShownOrders(e.takedowns)
+		r.savePeerOrders(e.takedowns)
 	}
 	if lacks.keys != nil && r.checkKeysNotLost() == nil {
 		if err := g.confirm(ctx); err != nil {
@@ -134,8 +134,8 @@ func (r *replica) checkKeysNotLost() error {
 
 // saveLostKeys keeps the latest key list that the origin lacks, and the newest root under that.
 func (r *replica) saveLostKeys(list trust.KeyList, note, root []byte) error {
-	r.savingShown.Lock()
-	defer r.savingShown.Unlock()
+	r.savingPeerOrders.Lock()
+	defer r.savingPeerOrders.Unlock()
 	if r.checkKeysNotLost() == nil || list.Seq > r.lostKeys.Load().Seq {
 		r.lostKeys.Store(&list)
 		r.log.Error(r.haltReason())
@@ -145,9 +145,9 @@ func (r *replica) saveLostKeys(list trust.KeyList, note, root []byte) error {
 	}
 	latest := *r.lostKeys.Load()
 	saved, _ := r.first.OpenRootUnder(latest, readShown(r.store).Root) // or none
-	shown, _ := r.first.OpenRootUnder(latest, root)
-	if shown.Version <= saved.Version {
+	theirs, _ := r.first.OpenRootUnder(latest, root)
+	if theirs.Version <= saved.Version {
 		return nil
 	}
-	return r.store.SetMeta(lostRootKey, shown.Note)
+	return r.store.SetMeta(lostRootKey, theirs.Note)
 }

@@ -23,17 +23,17 @@ import (
 // catchUp names the job, in the lease table, that fetches many versions.
 const catchUp = "catch-up"
 
-// keepPrefetched pins a tree that the leader is about to propose, so that its
+// keepPrefetched keeps a tree that the leader is about to propose, so that its
 // entry finds nothing left to sync but itself.
 func (r *replica) keepPrefetched(request replication.Request) error {
 	if request.Upload == archiving {
-		return r.recordPins.pinUntil(0, request.Tree)
+		return r.recordRefs.keepUntil(0, request.Tree)
 	}
 	if strings.HasPrefix(request.Upload, stagingJob) {
-		return r.stagePins.pinUntil(0, request.Tree)
+		return r.stageRefs.keepUntil(0, request.Tree)
 	}
 	r.patches.Prepare(r.head().Tree, request.Tree)
-	return r.pins.pinUntil(0, request.Tree)
+	return r.entryRefs.keepUntil(0, request.Tree)
 }
 
 // noteFetch records how a fetch ended. On a full disk its jobs give up what they have
@@ -119,7 +119,7 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 	return nil
 }
 
-// fetchPublished makes trees whole, given the serial of the orders that they were checked against, and pins them until a log index.
+// fetchPublished makes trees whole, given the serial of the orders that they were checked against, and keeps them until a log index.
 func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, trees []object.ID, orders, until uint64) error {
 	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
@@ -138,7 +138,7 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 			return err
 		}
 	}
-	if err := r.pins.pinUntil(until, trees...); err != nil {
+	if err := r.entryRefs.keepUntil(until, trees...); err != nil {
 		return err
 	}
 	return r.replaceDamaged(ctx, leader)
@@ -212,7 +212,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 }
 
 // fetchVersions makes the trees of the versions that the store lacks whole, and
-// pins them until a log index. If one expires on the way, what has arrived is kept
+// keeps them until a log index. If one expires on the way, what has arrived is kept
 // for the next try.
 func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, until uint64) error {
 	lacking, _ := compareVersions(roots, r.store.VersionNumbers())
@@ -223,7 +223,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	defer r.leases.Use(catchUp)()
 	err := r.fetchHistory(ctx, lacking)
 	if err == nil {
-		err = r.pins.pinUntil(until, treesOf(lacking)...)
+		err = r.entryRefs.keepUntil(until, treesOf(lacking)...)
 	}
 	r.noteFetch(err, catchUp)
 	if err != nil {

@@ -114,7 +114,7 @@ func (p *publication) readFolderHistories(ctx context.Context) (folderHistories,
 	}
 
 	current := p.replica.record()
-	release, err := p.replica.recordPins.pin(current.Tree)
+	release, err := p.replica.recordRefs.keep(current.Tree)
 	defer release()
 	if err != nil {
 		return nil, err

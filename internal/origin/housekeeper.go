@@ -32,7 +32,7 @@ func (h *housekeeper) run(ctx context.Context) {
 			if h.replica.behind() != nil {
 				err = errors.Join(err, h.replica.FetchRetained(ctx, nil))
 			}
-			for _, owner := range []*pins{h.replica.pins, h.replica.recordPins, h.replica.stagePins} {
+			for _, owner := range []*refKeeper{h.replica.entryRefs, h.replica.recordRefs, h.replica.stageRefs} {
 				err = errors.Join(err, owner.sweep(status.Applied, h.treesInTransit))
 			}
 		}

@@ -24,8 +24,8 @@ type leaderNews struct {
 	Uploads []string `json:"uploads,omitempty"`
 	// Retained are the versions in the leader's state. Release 0.4.0 gives none.
 	Retained versionRanges `json:"retained,omitempty"`
-	// Heir is the follower that should stand first if the leader is lost, or 0.
-	Heir uint64 `json:"heir,omitempty"`
+	// Successor is the follower that should stand first if the leader is lost, or 0.
+	Successor uint64 `json:"heir,omitempty"`
 }
 
 // serveSync answers a follower's syncCall.
@@ -43,7 +43,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 		Mirrors:   posted.MirrorsNote,
 		Uploads:   l.replica.leases.Largest(renewedUploads),
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
-		Heir:      l.heir(),
+		Successor: l.successor(),
 	}, nil
 }
 
@@ -62,7 +62,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			l.expirer.holds.add(holds...)
 			continue
 		}
-		l.raft.SetHeir(leader.ID, news.Heir)
+		l.raft.SetSuccessor(leader.ID, news.Successor)
 		l.replica.leases.Renew(news.Uploads)
 		// Either note is refused if this node has yet to apply a rotation, and comes again.
 		posted := board.State()

@@ -14,43 +14,43 @@ import (
 // the order, or a thief could erase the origin's own copies. It keeps the note as evidence, until
 // its own orders include all that the note has, or are signed under a later key.
 
-// shownOrdersKey holds that note in the store's metadata.
-const shownOrdersKey = "shown-takedowns"
+// peerOrdersKey holds that note in the store's metadata.
+const peerOrdersKey = "shown-takedowns"
 
 var errLostOrders = errors.New("a mirror has a takedown order or lift that this origin node lacks, so it takes no changes " +
 	"and, if it is an order, gives no files; unless another node has it, the origin has lost data: " +
 	"run slipway recover or, if no admin gave that order, slipway rotate")
 
-// loadShownOrders restores what an earlier run was shown.
-func (r *replica) loadShownOrders() {
-	note, _ := r.store.Meta(shownOrdersKey) // the store is open
-	if shown, err := trust.ParseTakedowns(note); err == nil {
-		r.shownOrders.Store(&shown)
+// loadPeerOrders restores what an earlier run was shown.
+func (r *replica) loadPeerOrders() {
+	note, _ := r.store.Meta(peerOrdersKey) // the store is open
+	if theirs, err := trust.ParseTakedowns(note); err == nil {
+		r.peerOrders.Store(&theirs)
 	}
 }
 
-// saveShownOrders keeps a note that has what this node lacks, if it is the latest such.
-func (r *replica) saveShownOrders(theirs trust.SignedTakedowns) {
-	r.savingShown.Lock()
-	defer r.savingShown.Unlock()
-	if kept := r.shownOrders.Load(); len(r.ordersLacking(kept)) > 0 && kept.Serial >= theirs.Serial {
+// savePeerOrders keeps a note that has what this node lacks, if it is the latest such.
+func (r *replica) savePeerOrders(theirs trust.SignedTakedowns) {
+	r.savingPeerOrders.Lock()
+	defer r.savingPeerOrders.Unlock()
+	if kept := r.peerOrders.Load(); len(r.ordersLacking(kept)) > 0 && kept.Serial >= theirs.Serial {
 		return
 	}
-	r.shownOrders.Store(&theirs)
-	if err := r.store.SetMeta(shownOrdersKey, theirs.Note); err != nil {
+	r.peerOrders.Store(&theirs)
+	if err := r.store.SetMeta(peerOrdersKey, theirs.Note); err != nil {
 		r.log.Warn("can't record a mirror's takedown orders", "error", err)
 	}
 }
 
 // ordersLacking returns the orders of a note that this node doesn't have, or has not lifted.
 // Serials can't tell, since an origin that has lost an order uses its serial again.
-func (r *replica) ordersLacking(shown *trust.SignedTakedowns) []trust.Order {
+func (r *replica) ordersLacking(theirs *trust.SignedTakedowns) []trust.Order {
 	held := r.board.State().Takedowns
-	if shown == nil || held.Serial>>32 > shown.Serial>>32 { // see [trust.TakedownSerial]
+	if theirs == nil || held.Serial>>32 > theirs.Serial>>32 { // see [trust.TakedownSerial]
 		return nil
 	}
 	var lacking []trust.Order
-	for i, order := range shown.Orders {
+	for i, order := range theirs.Orders {
 		if i >= len(held.Orders) || held.Orders[i].File != order.File || (order.Lifted && !held.Orders[i].Lifted) {
 			lacking = append(lacking, order)
 		}
@@ -60,7 +60,7 @@ func (r *replica) ordersLacking(shown *trust.SignedTakedowns) []trust.Order {
 
 // checkOrdersNotLost fails while the node lacks any order or lift that a mirror has shown it.
 func (r *replica) checkOrdersNotLost() error {
-	if len(r.ordersLacking(r.shownOrders.Load())) > 0 {
+	if len(r.ordersLacking(r.peerOrders.Load())) > 0 {
 		return errLostOrders
 	}
 	return nil
@@ -70,7 +70,7 @@ func (r *replica) checkOrdersNotLost() error {
 func (r *replica) checkNoFileExposed() error {
 	held := r.board.State().Takedowns
 	exposed := func(o trust.Order) bool { return !o.Lifted && held.Check(o.File) == nil }
-	if slices.ContainsFunc(r.ordersLacking(r.shownOrders.Load()), exposed) {
+	if slices.ContainsFunc(r.ordersLacking(r.peerOrders.Load()), exposed) {
 		return errLostOrders
 	}
 	return nil

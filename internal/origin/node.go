@@ -3,7 +3,7 @@
 //
 // What the nodes agree on is in package state. This package adds the disk and
 // the network around it, and keeps these invariants:
-//   - A tree is whole, synced and pinned on a node before that node counts for
+//   - A tree is whole, synced and under a ref on a node before that node counts for
 //     the log entry which names it. So an acknowledged version is whole on a majority.
 //   - Publishes are checked and copied to a majority side by side, and while they
 //     are uploaded. Only their turns against the head come one at a time, and they commit in groups.

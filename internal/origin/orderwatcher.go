@@ -144,7 +144,7 @@ func (w *orderWatcher) askMirrors(ctx context.Context) {
 	answered := askMirrors(w.leadership, func(mirror *wire.Client) bool {
 		e, err := w.replica.askMirror(ctx, mirror)
 		if w.replica.compare(e).takedowns {
-			w.replica.saveShownOrders(e.takedowns)
+			w.replica.savePeerOrders(e.takedowns)
 		}
 		return err == nil || e.takedowns.Serial > 0
 	})

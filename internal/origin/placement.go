@@ -32,12 +32,12 @@ func newMoveLimit() *rate.Limiter { return rate.NewLimiter(rate.Every(moveEvery)
 
 // A placement keeps what one term's publishers have said of where they are. The zero value is ready.
 type placement struct {
-	mu      sync.Mutex
-	nearest []string // the names of nodes, with "" for this one; the latest last
-	present int      // the members that were in touch at the last look
-	upset   bool     // one is down, or has come back within the last leastNearest publishes
-	last    time.Time
-	wanted  time.Time // since when another node has been the choice
+	mu       sync.Mutex
+	nearest  []string // the names of nodes, with "" for this one; the latest last
+	present  int      // the members that were in touch at the last look
+	unstable bool     // one is down, or has come back within the last leastNearest publishes
+	last     time.Time
+	wanted   time.Time // since when another node has been the choice
 }
 
 // note takes the [control.Request.Nearest] of a publish that has landed.
@@ -61,7 +61,7 @@ func (p *placement) notePresent(members []consensus.MemberStatus) {
 	if present > p.present {
 		p.nearest, p.wanted = nil, time.Time{}
 	}
-	p.upset = present < len(members) || (p.upset && len(p.nearest) < leastNearest)
+	p.unstable = present < len(members) || (p.unstable && len(p.nearest) < leastNearest)
 	p.present = present
 }
 
@@ -70,7 +70,7 @@ func (p *placement) choice() string {
 	counts := map[string]int{}
 	for _, name := range p.nearest {
 		counts[name]++
-		if (p.upset || counts[name] >= leastNearest) && 4*counts[name] >= 3*len(p.nearest) {
+		if (p.unstable || counts[name] >= leastNearest) && 4*counts[name] >= 3*len(p.nearest) {
 			return name
 		}
 	}
@@ -108,8 +108,8 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 	}
 }
 
-// heir returns the nearest follower that keeps up, or 0. The publishers are most likely near this node, and so near that.
-func (l *leadership) heir() uint64 {
+// successor returns the nearest follower that keeps up, or 0. The publishers are most likely near this node, and so near that.
+func (l *leadership) successor() uint64 {
 	for _, m := range l.replicator.Followers() {
 		if m.Answering && !m.CatchingUp {
 			return m.ID

@@ -38,7 +38,7 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {
 		return err
 	}
-	// The trees are pinned, so a full disk loses nothing. It must not keep the node
+	// The trees have refs, so a full disk loses nothing. It must not keep the node
 	// from counting, since only the log can expire versions and make room.
 	err = r.reconcile()
 	if err != nil && !errors.Is(err, store.ErrFull) {
@@ -136,9 +136,9 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 		}
 	}
 	if command.Staging != nil {
-		return r.stagePins.pinUntil(0, trees...)
+		return r.stageRefs.keepUntil(0, trees...)
 	}
-	return r.pins.pinUntil(0, trees...)
+	return r.entryRefs.keepUntil(0, trees...)
 }
 
 // repairTree replaces the damaged objects of a sealed tree. Only a walk through all

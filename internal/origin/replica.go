@@ -48,9 +48,9 @@ type replica struct {
 	repo    config.Repo
 	first   *trust.Chain // as far as key list 1
 
-	pins       *pins // of publishes
-	recordPins *pins
-	stagePins  *pins
+	entryRefs  *refKeeper // of publishes
+	recordRefs *refKeeper
+	stageRefs  *refKeeper
 
 	gathering keylock.Set[struct{}] // a start's check of the store wants much the same objects as the log does
 
@@ -68,8 +68,8 @@ type replica struct {
 
 	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
 
-	shownOrders atomic.Pointer[trust.SignedTakedowns] // see lostorders.go
-	savingShown sync.Mutex
+	peerOrders       atomic.Pointer[trust.SignedTakedowns] // see lostorders.go
+	savingPeerOrders sync.Mutex
 
 	reconciling  sync.Mutex
 	reconcileErr atomic.Pointer[error] // why the store is behind the state
@@ -96,12 +96,12 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		store: objects, board: board, peers: peers, disk: health, log: log, repo: c.Repo, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		inbox:   &replication.Inbox{Store: objects, Leases: leases},
-		leases:  leases, pins: newPins(objects, refs.Entry), recordPins: newPins(objects, refs.Record), patches: patches,
-		stagePins: newPins(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
+		leases:  leases, entryRefs: newRefKeeper(objects, refs.Entry), recordRefs: newRefKeeper(objects, refs.Record), patches: patches,
+		stageRefs: newRefKeeper(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()
-	r.loadShownOrders()
+	r.loadPeerOrders()
 	return r, nil
 }
 
@@ -188,7 +188,7 @@ func (r *replica) Restore(index uint64, snapshot []byte) error {
 }
 
 // change edits the state as of a log index, and has the store follow. If the
-// store can't, the trees stay pinned and housekeeping tries again.
+// store can't, the trees keep their refs and housekeeping tries again.
 func (r *replica) change(index uint64, edit func()) {
 	r.mu.Lock()
 	before := r.state.Roots()

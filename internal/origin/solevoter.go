@@ -16,18 +16,18 @@ import (
 
 const corroborateEvery = 2 * time.Second
 
-// A testimony is what mirrors' answers say of this node's disk.
-type testimony int
+// A diskVerdict is what mirrors' answers say of this node's disk.
+type diskVerdict int
 
 const (
-	inconclusive testimony = iota
+	inconclusive diskVerdict = iota
 	nothingMore
 	hasMore
 )
 
 // weigh sums up the mirrors that were asked. One that has more proves it with a signature. One that
 // hasn't may have been cut off, so it takes three in four, which still leaves room for dead ones.
-func weigh(answers []testimony) testimony {
+func weigh(answers []diskVerdict) diskVerdict {
 	if slices.Contains(answers, hasMore) {
 		return hasMore
 	}
@@ -65,15 +65,15 @@ func (l *leadership) corroborate(ctx context.Context) {
 	}
 }
 
-func (l *leadership) hearMirrors(ctx context.Context) []testimony {
+func (l *leadership) hearMirrors(ctx context.Context) []diskVerdict {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	return askMirrors(l, func(mirror *wire.Client) testimony { return l.replica.hearMirror(ctx, mirror) })
+	return askMirrors(l, func(mirror *wire.Client) diskVerdict { return l.replica.hearMirror(ctx, mirror) })
 }
 
 // hearMirror compares the applied state with all that a mirror has heard of. One that gives
 // no head, as after its own reboot, can only speak against the disk.
-func (r *replica) hearMirror(ctx context.Context, mirror *wire.Client) testimony {
+func (r *replica) hearMirror(ctx context.Context, mirror *wire.Client) diskVerdict {
 	held, err := r.askMirror(ctx, mirror)
 	if r.compare(held).any() || held.keyList != nil {
 		return hasMore

@@ -8,7 +8,7 @@ import (
 func TestThreeMirrorsInFourMustAnswerAndNoneHaveMore(t *testing.T) {
 	for _, test := range []struct {
 		silent, level, ahead int
-		want                 testimony
+		want                 diskVerdict
 	}{
 		{want: inconclusive},
 		{silent: 1, want: inconclusive},
@@ -19,7 +19,7 @@ func TestThreeMirrorsInFourMustAnswerAndNoneHaveMore(t *testing.T) {
 		{level: 15, ahead: 1, want: hasMore},
 		{silent: 15, ahead: 1, want: hasMore},
 	} {
-		times := func(count int, answer testimony) []testimony { return slices.Repeat([]testimony{answer}, count) }
+		times := func(count int, answer diskVerdict) []diskVerdict { return slices.Repeat([]diskVerdict{answer}, count) }
 		answers := slices.Concat(times(test.silent, inconclusive), times(test.level, nothingMore), times(test.ahead, hasMore))
 		if got := weigh(answers); got != test.want {
 			t.Errorf("%+v gave %d", test, got)

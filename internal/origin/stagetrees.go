@@ -80,7 +80,7 @@ func (r *replica) neededStageTrees() []object.ID {
 	needed := slices.Collect(maps.Keys(r.stageTrees))
 	for tree, known := range r.stageTrees {
 		if !known.replaced.IsZero() && time.Since(known.replaced) >= replacedFor {
-			r.stagePins.linger(tree, lingerFor)
+			r.stageRefs.linger(tree, lingerFor)
 			r.noteExpired(known.index)
 			delete(r.stageTrees, tree)
 		}
@@ -114,7 +114,7 @@ func (r *replica) fetchStaging(ctx context.Context, leader consensus.Member, gro
 	return r.replaceDamaged(ctx, leader)
 }
 
-// fetchStages makes stages' trees whole, and pins them until a log index. What
+// fetchStages makes stages' trees whole, and keeps them until a log index. What
 // has arrived is kept for the next try, by when a stage may have grown.
 func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint64) error {
 	if len(trees) == 0 {
@@ -125,7 +125,7 @@ func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint
 	for _, tree := range trees {
 		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
 		if err == nil {
-			err = r.stagePins.pinUntil(until, tree)
+			err = r.stageRefs.keepUntil(until, tree)
 		}
 		if err != nil {
 			r.noteFetch(err, job)

@@ -64,7 +64,7 @@ func (n *node) serveShown(context.Context, control.Caller, control.None) (Shown,
 func readShown(objects *store.Store) (shown Shown) {
 	shown.KeyList, _ = objects.Meta(lostKeysKey) // the store is open
 	shown.Root, _ = objects.Meta(lostRootKey)
-	shown.Takedowns, _ = objects.Meta(shownOrdersKey)
+	shown.Takedowns, _ = objects.Meta(peerOrdersKey)
 	shown.CutOff, _ = objects.Meta(cutOffRootKey)
 	return shown
 }
@@ -82,8 +82,8 @@ func (r *replica) noteIfCutOff(note []byte) {
 	if _, err := r.keys().OpenRoot(note); !errors.Is(err, trust.ErrRetiredKey) {
 		return
 	}
-	r.savingShown.Lock()
-	defer r.savingShown.Unlock()
+	r.savingPeerOrders.Lock()
+	defer r.savingPeerOrders.Unlock()
 	if saved, _ := trust.ParseRoot(readShown(r.store).CutOff); saved.Version >= root.Version {
 		return
 	}

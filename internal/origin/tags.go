@@ -29,5 +29,5 @@ func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Taggin
 
 // OnlyTagged is for [serve.TagKeeper].
 func (n *node) OnlyTagged(version uint64) bool {
-	return view(n.replica, func(s *state.State) bool { return s.Ledger.IsSpared(version) })
+	return view(n.replica, func(s *state.State) bool { return s.Ledger.IsTagOnly(version) })
 }

@@ -55,7 +55,7 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 	if _, err := finder.search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
 		return err
 	}
-	unlock, err := g.sequencer.Hold(ctx)
+	unlock, err := g.sequencer.Pause(ctx)
 	if err != nil {
 		return err
 	}

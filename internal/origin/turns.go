@@ -125,7 +125,7 @@ func (c *contender) refresh(ctx context.Context, tip sequencer.Head) error {
 		return ctx.Err() // a node that has lost the lead may have judged by an old head
 	case !d.slow:
 		return d.decide(ctx, tip, c.now())
-	case d.refusal != nil, d.bulky && d.result.Overtaken(tip.Head):
+	case d.refusal != nil, d.bulky && d.result.Stale(tip.Head):
 		return sequencer.ErrTooSlow
 	}
 	err := d.rebase(ctx, tip, c.now())
@@ -167,7 +167,7 @@ func (c *contender) catchUp(ctx context.Context) error {
 		return err
 	}
 	c.awaitStamp(ctx)
-	if d.result.Overtaken(c.gateway.sequencer.Committed().Head) {
+	if d.result.Stale(c.gateway.sequencer.Committed().Head) {
 		return nil
 	}
 	return c.follow(ctx) // which leaves little for the turn
@@ -207,7 +207,7 @@ func (c *contender) stampFor(head sequencer.Head) int64 {
 		remake := time.Duration(result.Added+result.Changed+result.Deleted) * remakeEach
 		store := min(c.draft.storeTook*5/4, 4*remake) // the first time, content had to be sent too
 		c.lead = int64((remake + store).Seconds())
-	case result.Overtaken(head.Head):
+	case result.Stale(head.Head):
 		c.lead = 2 * (c.lead + 1 + head.Stamp - result.Stamp)
 	}
 	return max(c.now()+stampMargin, head.Stamp+1) + c.lead

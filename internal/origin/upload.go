@@ -101,12 +101,12 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	}
 	defer end()
 	name := lease.UploadName(from.Identity, request)
-	err = s.storeRecords(grant, name, records(usableObjects{s.possession, grant, name}), leader.uploads.forwarders.get(name))
+	err = s.storeObjects(grant, name, records(usableObjects{s.possession, grant, name}), leader.uploads.forwarders.get(name))
 	return s.succession.onUploadError(ctx, name, err)
 }
 
-// storeRecords verifies and stores records, and has them forwarded to the followers a few at a time.
-func (s *uploadService) storeRecords(grant control.Grant, upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
+// storeObjects verifies and stores records, and has them forwarded to the followers a few at a time.
+func (s *uploadService) storeObjects(grant control.Grant, upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
 	plain := object.BorrowBuffer()
 	defer plain.Return()
 	w := s.store.NewWriter()

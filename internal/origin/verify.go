@@ -29,7 +29,7 @@ func VerifyLog(data string, s *store.Store) (lacked []store.Problem, _ error) {
 	if lastIndex == 0 {
 		return nil, errors.Join(errors.New("the log is empty"), fs.ErrNotExist)
 	}
-	// A node pins a tree before it logs the entry, and lists the version later.
+	// A node keeps a tree before it logs the entry, and lists the version later.
 	newest, _ := s.Newest()
 	for _, version := range slices.Sorted(maps.Keys(logged.trees)) {
 		if tree := logged.trees[version]; version > newest.Version && !tree.IsZero() && !s.Sealed(tree) {

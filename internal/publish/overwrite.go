@@ -31,7 +31,7 @@ func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, b
 	}}
 	err := p.run(ctx, first, box)
 	for range maxAttempts {
-		if _, overtaken := errors.AsType[*manifest.ConflictError](err); !overtaken {
+		if _, conflicted := errors.AsType[*manifest.ConflictError](err); !conflicted {
 			break
 		}
 		err = p.run(ctx, overHead, box)

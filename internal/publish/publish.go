@@ -201,12 +201,12 @@ func (p *Publisher) run(ctx context.Context, from source, box outbox) error {
 		}
 		// A request that others' decisions overtook while it was uploaded has not landed, and needs a new id.
 		// A name that is too old gets the same error under every id, so one with a name is sent only once more.
-		overtaken := errors.Is(err, control.ErrForgotten)
-		if overtaken && p.Request.Name != "" {
-			overtaken = !renewed
+		forgotten := errors.Is(err, control.ErrForgotten)
+		if forgotten && p.Request.Name != "" {
+			forgotten = !renewed
 			renewed = true
 		}
-		if !overtaken && !errors.Is(err, control.ErrIncomplete) {
+		if !forgotten && !errors.Is(err, control.ErrIncomplete) {
 			return err
 		}
 	}

@@ -185,7 +185,7 @@ func (l *batcher) dispatch() error {
 
 // send asks the origin which of a batch's objects it lacks, and uploads those.
 func (u *uploader) send(request string, b *batch) error {
-	batch, ids := u.claim(b.objects)
+	batch, ids := u.dropDuplicates(b.objects)
 	defer u.release(ids)
 	if len(ids) == 0 {
 		return nil
@@ -249,8 +249,8 @@ func (u *uploader) compress(batch []object.Object, wanted []object.ID) (records 
 	return records
 }
 
-// claim drops the objects that some batch, this one included, is already sending.
-func (u *uploader) claim(batch []object.Object) ([]object.Object, []object.ID) {
+// dropDuplicates drops the objects that some batch, this one included, is already sending.
+func (u *uploader) dropDuplicates(batch []object.Object) ([]object.Object, []object.ID) {
 	ids := make([]object.ID, 0, len(batch))
 	u.mu.Lock()
 	defer u.mu.Unlock()

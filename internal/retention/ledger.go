@@ -67,8 +67,8 @@ type Term struct {
 	// Holds raise it, but never past Limit.
 	Deadline time.Duration `json:"deadline,omitempty"`
 	Limit    time.Duration `json:"limit,omitempty"`
-	// Spared says that its own time is over, and only a tag has kept it.
-	Spared bool `json:"spared,omitempty"`
+	// TagOnly says that its own time is over, and only a tag has kept it.
+	TagOnly bool `json:"spared,omitempty"`
 }
 
 // Add records a version, superseding those below it. Adding one again does nothing.
@@ -103,23 +103,23 @@ func (l *Ledger) Advance(elapsed time.Duration) {
 func (l *Ledger) Spare(tagged func(version uint64) bool) {
 	for i := range len(l.Terms) - 1 {
 		t := &l.Terms[i]
-		if due := t.Deadline != 0 && t.Deadline <= l.Now; (t.Spared || due) && tagged(t.Version) {
-			*t = Term{Version: t.Version, Period: t.Period, Spared: true}
+		if due := t.Deadline != 0 && t.Deadline <= l.Now; (t.TagOnly || due) && tagged(t.Version) {
+			*t = Term{Version: t.Version, Period: t.Period, TagOnly: true}
 		}
 	}
 }
 
-// AddSpared is Add for an old version that is wanted only for a tag.
-func (l *Ledger) AddSpared(version uint64, period time.Duration) {
+// AddTagOnly is Add for an old version that is wanted only for a tag.
+func (l *Ledger) AddTagOnly(version uint64, period time.Duration) {
 	if i, found := l.search(version); !found {
-		l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period, Spared: true})
+		l.Terms = slices.Insert(l.Terms, i, Term{Version: version, Period: period, TagOnly: true})
 	}
 }
 
-// IsSpared returns a version's [Term.Spared].
-func (l *Ledger) IsSpared(version uint64) bool {
+// IsTagOnly returns a version's [Term.TagOnly].
+func (l *Ledger) IsTagOnly(version uint64) bool {
 	i, found := l.search(version)
-	return found && l.Terms[i].Spared
+	return found && l.Terms[i].TagOnly
 }
 
 // Restart gives a version a whole period from the next Advance, unless it has longer.

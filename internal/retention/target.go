@@ -30,7 +30,7 @@ const Unmeasured = math.MaxUint64
 // that always jumps may never finish anything.
 func (r Position) KeepTarget() bool {
 	switch {
-	case r.Expired || r.Overtaken():
+	case r.Expired || r.NewestIsCloser():
 		return false
 	case r.InReach():
 		return true
@@ -41,9 +41,9 @@ func (r Position) KeepTarget() bool {
 	return r.Superseded < r.Period/4
 }
 
-// Overtaken reports whether the newest version needs fewer bytes than the target, as it may
+// NewestIsCloser reports whether the newest version needs fewer bytes than the target, as it may
 // after a revert. The margin of 5% allows for the two having been measured at different times.
-func (r Position) Overtaken() bool { return r.NewestLeft < r.Left-r.Left/20 }
+func (r Position) NewestIsCloser() bool { return r.NewestLeft < r.Left-r.Left/20 }
 
 // MostlyObsolete reports whether most of what the target lacks is of no use to the newest
 // version. Otherwise a jump should first finish the objects under way.

@@ -18,9 +18,9 @@ type choice struct {
 	supply  *supply
 	sources [maxSources]*Source // by the position of their bit
 	latency [maxSources]time.Duration
-	// outclassed gives, for each source, those that are so much quicker that it
+	// muchFaster gives, for each source, those that are so much quicker that it
 	// is better to wait for one of them to have room.
-	outclassed [maxSources]sourceSet
+	muchFaster [maxSources]sourceSet
 
 	ordinary        sourceSet // peers and standbys
 	lastResorts     sourceSet
@@ -56,7 +56,7 @@ func (s *Scheduler) choose(now time.Time) *choice {
 		}
 		for _, quick := range s.sources {
 			if 2*c.latency[bits.TrailingZeros64(quick.bit)] < c.latency[i] {
-				c.outclassed[i] |= quick.bit
+				c.muchFaster[i] |= quick.bit
 			}
 		}
 	}
@@ -75,7 +75,7 @@ func (c *choice) add(source *Source) {
 	} else {
 		c.ordinary |= source.bit
 	}
-	if c.now.Before(source.stalledUntil) || c.now.Before(source.shunnedUntil) {
+	if c.now.Before(source.stalledUntil) || c.now.Before(source.demotedUntil) {
 		c.stalled |= source.bit
 	}
 	if source.BackedOff(c.now) {
@@ -118,7 +118,7 @@ func (c *choice) hoping(job *Job) bool {
 
 // canWait reports whether the peers should bring a job's objects in the end, however slowly.
 func (c *choice) canWait(job *Job) bool {
-	return job.spreading() && c.ordinary&^c.failing != 0 && !c.supply.deserted()
+	return job.spreading() && c.ordinary&^c.failing != 0 && !c.supply.cutOff()
 }
 
 // refusable reports whether the origin may refuse an object. A holder whose peers have given
@@ -187,7 +187,7 @@ func (c *choice) candidates(w *Want) (candidates sourceSet) {
 	// One that is still sending the object wouldn't send it faster a second time.
 	for set := holders & c.withRoom(w.job) &^ w.sending; set != 0; set &= set - 1 {
 		i := bits.TrailingZeros64(set)
-		if holders&c.outclassed[i] == 0 {
+		if holders&c.muchFaster[i] == 0 {
 			candidates |= 1 << i
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	// A peer has one hedge, and another for each that it has answered in time, up to mostHedges.
 	mostHedges = 12
 	// A holder is forsaken once no hedge has helped for forsakenAfter.
-	forsakenAfter = 750 * time.Millisecond
+	hedgesFailAfter = 750 * time.Millisecond
 )
 
 // search is the hedging of one transfer.
@@ -77,11 +77,11 @@ func (s *Scheduler) linkHasSlowed() bool {
 	return s.supply.rescuing && origin.seconds > mostGrace.Seconds() && origin.bytes > coldRequest && origin.rate() < s.window.rate()
 }
 
-// forsaken reports whether a holder's peers can be quick, and yet none gives it what it lacks. Then all
+// hedgesFail reports whether a holder's peers can be quick, and yet none gives it what it lacks. Then all
 // who have those objects are bad relays, and the holder must fetch them from the origin as it does its share.
-func (s *Scheduler) forsaken() bool {
+func (s *Scheduler) hedgesFail() bool {
 	h := &s.transfer.search
-	return s.routes.Direct && h.proved && s.planStalled() && s.clockedAt.Sub(h.helpedAt) > forsakenAfter
+	return s.routes.Direct && h.proved && s.planStalled() && s.clockedAt.Sub(h.helpedAt) > hedgesFailAfter
 }
 
 // hedge asks the peers that are helping for more, and in due time tries another.
@@ -116,7 +116,7 @@ func (s *Scheduler) hedge(c *choice) (started []*Request) {
 }
 
 func (s *Source) takesHedges(now time.Time) bool {
-	return !now.Before(later(s.help.restsUntil, s.shunnedUntil))
+	return !now.Before(later(s.help.restsUntil, s.demotedUntil))
 }
 
 // crawls reports whether a relay's lanes have shown it to be too slow for a hedge.

@@ -55,8 +55,8 @@ func TestAHolderClaimsWhatNoQuickPeerHas(t *testing.T) {
 	c.rates[c.originNode] = 450e3
 	c.asked = nil
 	c.play(job, 2*time.Second)
-	claimed := func(r *Request) bool { return r.InShare && r.Wants[0].ID[1]%2 == 1 }
-	c.expect(slices.ContainsFunc(c.asked, claimed), "it didn't")
+	reserved := func(r *Request) bool { return r.InShare && r.Wants[0].ID[1]%2 == 1 }
+	c.expect(slices.ContainsFunc(c.asked, reserved), "it didn't")
 }
 
 func TestAnObjectOnAStuckConnectionIsAskedForAgainAtTheEnd(t *testing.T) {

@@ -231,12 +231,12 @@ func (s *Scheduler) spread(job *Job, now time.Time) {
 	s.awaitPush(job, now)
 	job.lines = map[*Source][]*Want{}
 	if job.Priority == Normal {
-		if !s.overtaking() && slices.ContainsFunc(s.jobs, (*Job).spreading) {
-			s.supply.startAfresh() // a stage goes last everywhere, so its hunger says nothing of a version's
+		if !s.preempting() && slices.ContainsFunc(s.jobs, (*Job).spreading) {
+			s.supply.startAfresh() // a stage goes last everywhere, so its deficit says nothing of a version's
 		}
 		s.versionJobs++
 	}
-	if overtakes := s.versionJobs == 1 && job.Priority == Normal; overtakes || s.transfer.judgedAt.IsZero() {
+	if preempts := s.versionJobs == 1 && job.Priority == Normal; preempts || s.transfer.judgedAt.IsZero() {
 		s.endTransfer()
 		s.transfer.judgedAt = now
 		s.clockedAt = now

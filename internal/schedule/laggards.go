@@ -17,8 +17,8 @@ const (
 	leastGrace = 250 * time.Millisecond
 	hopGrace   = 80 * time.Millisecond
 	mostGrace  = 3 * time.Second
-	// barrenGraces is how many times as long a relay may wait for objects itself.
-	barrenGraces = 2
+	// stallGraces is how many times as long a relay may wait for objects itself.
+	stallGraces = 2
 	// slowFactor is how much slower than the best a laggard is, and how much longer it would take than all together.
 	slowFactor = 2
 	// Each move that doesn't help doubles the grace, up to so many times.
@@ -38,7 +38,7 @@ type effort struct {
 	bytes, seconds float64
 	worked         time.Duration // since it was last passed over; time in which it was waiting counts less
 	silent         time.Duration // with requests, and no sign of life on any of them
-	barren         time.Duration // with requests, and no bytes on any of them
+	stalledFor     time.Duration // with requests, and no bytes on any of them
 	passedOver     bool
 	owed           int           // the most that it owed when it was passed over
 	given          int           // all that it has sent in lanes
@@ -140,10 +140,10 @@ func (s *Scheduler) clock(now time.Time) {
 				relay.effort.worked += elapsed
 				relay.effort.sending += elapsed
 			case !s.awaitsShare():
-				relay.effort.worked += elapsed / barrenGraces
+				relay.effort.worked += elapsed / stallGraces
 			}
 			relay.effort.silent += elapsed
-			relay.effort.barren += elapsed
+			relay.effort.stalledFor += elapsed
 			relay.effort.seconds += elapsed.Seconds()
 		}
 	}
@@ -190,12 +190,12 @@ func (s *Scheduler) judge(now time.Time) {
 			s.transfer.enlisted = true
 		}
 		// A relay may freeze after its replies have begun. Only a holder needs another to compare it with, since it turns to the origin.
-		stuck := !s.routes.Direct && e.barren >= barrenGraces*grace
+		stuck := !s.routes.Direct && e.stalledFor >= stallGraces*grace
 		if (lags || stuck || e.silent >= grace) && s.waiting() {
 			s.passOver(relay, now)
 			s.transfer.moves = moves + 1
 		}
-		keepsPace := e.worked >= laneTick && e.barren < laneTick && slowFactor*e.rate() >= best
+		keepsPace := e.worked >= laneTick && e.stalledFor < laneTick && slowFactor*e.rate() >= best
 		if e.passedOver && keepsPace && s.flowing() {
 			relay.stalledUntil, relay.stagesStalledUntil, relay.laggingSince = time.Time{}, time.Time{}, time.Time{}
 		}
@@ -323,7 +323,7 @@ func (s *Scheduler) passOver(relay *Source, now time.Time) {
 	}
 	relay.frozen = e.silent >= leastGrace
 	e.passedOver, e.owed = true, max(e.owed, relay.owes)
-	e.worked, e.barren, e.silent = 0, 0, 0
+	e.worked, e.stalledFor, e.silent = 0, 0, 0
 
 	c := s.choose(now)
 	for _, r := range s.requests {

@@ -94,7 +94,7 @@ func (s *Scheduler) fillLanes(c *choice) (started []*Request) {
 				if r := l.newRequest(relay, job); len(r.Wants) > 0 {
 					r.Wait = s.parkingFor(r.Wants[0], c)
 					_, all := l.count(relay)
-					r.Piece = int(l.rate * min(s.grace(relay), mostFood).Seconds() * 2 / 3 / float64(all))
+					r.Piece = int(l.rate * min(s.grace(relay), maxCredit).Seconds() * 2 / 3 / float64(all))
 					s.start(r, c.now)
 					c.noteLoad(relay)
 					l.busy++
@@ -201,10 +201,10 @@ func (s *Scheduler) parkingFor(w *Want, c *choice) time.Duration {
 	return 0
 }
 
-// overtaken reports whether a job must stand aside for a version's.
-func (s *Scheduler) overtaken(job *Job) bool { return job.Priority == Staging && s.overtaking() }
+// preempted reports whether a job must stand aside for a version's.
+func (s *Scheduler) preempted(job *Job) bool { return job.Priority == Staging && s.preempting() }
 
-func (s *Scheduler) overtaking() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
+func (s *Scheduler) preempting() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
 
 // stagesAlone reports whether stages are all that is spreading.
 func (s *Scheduler) stagesAlone() bool { return s.versionJobs == 0 && !s.transfer.judgedAt.IsZero() }
@@ -215,7 +215,7 @@ func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {
 		return s.reviewHedge(r, now)
 	}
 	r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
-	return s.lostRace(r, now) || s.outstays(r, now) || r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.overtaken(r.Job) || !r.needed()
+	return s.lostRace(r, now) || s.outstays(r, now) || r.Idle || r.givenUp || r.outranks || r.Source.bit == 0 || s.preempted(r.Job) || !r.needed()
 }
 
 // lostRace reports whether a laggard's request has long had nothing to bring that isn't asked for elsewhere.

@@ -26,7 +26,7 @@ func (s *Scheduler) expected(r *Request) time.Duration {
 // longer, but not so long that slowness could be used to hold objects hostage.
 func (s *Scheduler) deadline(r *Request, now time.Time) time.Time {
 	factor := min(max(lateFactor*r.Source.Slowness(now), 1), 3*lateFactor)
-	if s.window.dripping() {
+	if s.window.trickling() {
 		factor = 1
 	}
 	deadline := r.sent.Add(scale(s.expected(r), factor) + r.held + r.Wait)
@@ -81,7 +81,7 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
 		givenUp := r.Job.abandoned&r.Source.bit != 0
 		crowding := queue > overload && (many || r.oversized(now)) && r.state == released && 2*r.received < r.bytes
-		if r.Idle || givenUp || s.overtaken(r.Job) || crowding || (r.state != onTime && !r.needed()) {
+		if r.Idle || givenUp || s.preempted(r.Job) || crowding || (r.state != onTime && !r.needed()) {
 			r.cancelled = true
 			cancel = append(cancel, r)
 		}
@@ -132,7 +132,7 @@ func (s *Scheduler) markLate(r *Request) {
 
 func (s *Scheduler) leaveWindow(r *Request) {
 	if r.state == onTime {
-		s.window.claimed -= r.claim()
+		s.window.reserved -= r.reservedRate()
 		s.window.requests--
 	}
 }
@@ -176,17 +176,17 @@ func (s *Scheduler) releaseOldest(now time.Time) bool {
 	return true
 }
 
-// releaseOutclassed releases the requests that would hold up the end of a transfer,
+// releaseStragglers releases the requests that would hold up the end of a transfer,
 // and reports whether there were any: those whose objects a much quicker source
 // can bring first.
-func (s *Scheduler) releaseOutclassed(choice *choice) (found bool) {
+func (s *Scheduler) releaseStragglers(choice *choice) (found bool) {
 	for _, r := range s.requests {
 		if r.state >= released || r.cancelled || r.Complete() || s.window.full() {
 			continue
 		}
 		quicker := choice.ordinary // than one that is no longer a source, most likely for being slow
 		if r.Source.bit != 0 {
-			quicker = choice.outclassed[bits.TrailingZeros64(r.Source.bit)]
+			quicker = choice.muchFaster[bits.TrailingZeros64(r.Source.bit)]
 		}
 		last := r.Wants[len(r.Wants)-1]
 		if last.whole { // too large to ask for twice, unless it is late

@@ -23,13 +23,13 @@ const (
 
 // long reports whether much is left of a transfer, in a fleet that isn't starved.
 func (s *Scheduler) long() bool {
-	return s.transfer.search.proved && !s.supply.hungry() && s.left() >= longBytes
+	return s.transfer.search.proved && !s.supply.undersupplied() && s.left() >= longBytes
 }
 
 // feeders names the relays that may be asked for any object. In a long transfer the holders
 // may, so that the weakest doesn't set the pace. They can't wait for each other in that way.
 func (s *Scheduler) feeders() []string {
-	if len(s.routes.Holders) > 0 && !s.routes.Direct && s.transfer.wasLong && !s.supply.hungry() {
+	if len(s.routes.Holders) > 0 && !s.routes.Direct && s.transfer.wasLong && !s.supply.undersupplied() {
 		return s.routes.Holders
 	}
 	return s.routes.Feeders

@@ -10,8 +10,8 @@ const (
 	// busyPause, and twice as long each time. After maxRefusals it counts as failing.
 	busyPause   = 50 * time.Millisecond
 	maxRefusals = 5
-	// shunLiarFor outlasts many publishes, each of which a relay that lies would slow.
-	shunLiarFor = time.Hour
+	// demoteLiarFor outlasts many publishes, each of which a relay that lies would slow.
+	demoteLiarFor = time.Hour
 )
 
 // Outcome is how a request ended.
@@ -79,7 +79,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 	case outcome == Lied:
 		source.Lied(now)
 		if r.state >= inLane {
-			source.shunnedUntil = now.Add(shunLiarFor)
+			source.demotedUntil = now.Add(demoteLiarFor)
 		}
 		r.strike()
 	case outcome != Cancelled:

@@ -35,7 +35,7 @@ func (b *bench) refusing(d time.Duration) (refused int, insisted bool) {
 func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
 	b, _, origin := mirror(t)
 	b.await(1, 100)
-	refused, insisted := b.refusing(desertedAfter - time.Second)
+	refused, insisted := b.refusing(cutOffAfter - time.Second)
 	b.expect(refused >= 7 && refused <= 18 && !insisted, "it asked %d times; insisted: %v", refused, insisted)
 	b.expect(origin.Failures() == 0 && !origin.Cramped(b.now), "the origin was blamed")
 }
@@ -43,7 +43,7 @@ func TestARationedMirrorWaitsAndAsksAgain(t *testing.T) {
 func TestAMirrorWhosePeersOnlySayNoInsists(t *testing.T) {
 	b, _, _ := mirror(t)
 	b.await(1, 100)
-	_, insisted := b.refusing(3*desertedAfter + time.Second)
+	_, insisted := b.refusing(3*cutOffAfter + time.Second)
 	b.expect(insisted, "it is still waiting")
 }
 
@@ -98,7 +98,7 @@ func TestAMirrorSaysWhetherItsPeersHaveFedIt(t *testing.T) {
 			b.await(1, 100)
 			b.answer(to(peer, b.next())...)
 		}
-		asked := to(origin, b.pass(patience+widening+mostFood, func() { b.park(to(peer, b.requests)...) }).Start)
+		asked := to(origin, b.pass(patience+widening+maxCredit, func() { b.park(to(peer, b.requests)...) }).Start)
 		b.expect(len(asked) > 0 && asked[0].Unfed != fed, "fed: %v; it asked %+v", fed, asked)
 	}
 }

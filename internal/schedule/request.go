@@ -93,8 +93,8 @@ func (r *Request) Complete() bool { return r.answered >= r.count() }
 // owed is roughly how many bytes are still to come.
 func (r *Request) owed() int { return max(r.bytes-r.received, 0) }
 
-// claim is the request's part of the window, in bytes a second.
-func (r *Request) claim() float64 {
+// reservedRate is the request's part of the window, in bytes a second.
+func (r *Request) reservedRate() float64 {
 	bytes := r.owed()
 	if r.long {
 		bytes = min(bytes, coldRequest)
@@ -141,7 +141,7 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 		r.Source.lanes++
 		return
 	}
-	s.window.claimed += r.claim()
+	s.window.reserved += r.reservedRate()
 	s.window.requests++
 	r.due = s.deadline(r, now)
 }
@@ -167,10 +167,10 @@ func (s *Scheduler) Progress(r *Request, p Progress, now time.Time) {
 		r.lastByte = now
 	}
 	if more := p.Bytes - r.received; more > 0 {
-		before := r.claim()
+		before := r.reservedRate()
 		r.received = p.Bytes
 		if r.state == onTime {
-			s.window.claimed -= before - r.claim()
+			s.window.reserved -= before - r.reservedRate()
 		}
 		r.lastByte = later(r.lastByte, p.LastByte)
 		r.Source.lastByte = now
@@ -199,7 +199,7 @@ func (s *Scheduler) credit(r *Request) {
 	r.Source.frozen = false
 	r.Source.effort.bytes += float64(gain)
 	r.Source.effort.given += gain
-	r.Source.effort.silent, r.Source.effort.barren = 0, 0
+	r.Source.effort.silent, r.Source.effort.stalledFor = 0, 0
 	s.supply.fed(gain, s.standsFor(r.Source), &s.window)
 }
 

@@ -3,20 +3,20 @@ package schedule
 import "slices"
 
 // needsOrigin reports whether the origin may be asked for anything that the relays owe.
-func (s *Scheduler) needsOrigin() bool { return s.supply.hungry() || s.forsaken() }
+func (s *Scheduler) needsOrigin() bool { return s.supply.undersupplied() || s.hedgesFail() }
 
 // rescue gives the origin some of what the relays owe, while they starve the receiver. That may be
 // the fault of its own link, or the origin may refuse. So it begins with a little, and takes more
 // only as the origin delivers. It reports whether it found anything.
 func (s *Scheduler) rescue(c *choice) bool {
-	if !s.needsOrigin() || (c.rationing != 0 && c.lastResorts&^c.rationing == 0 && !s.supply.deserted()) {
+	if !s.needsOrigin() || (c.rationing != 0 && c.lastResorts&^c.rationing == 0 && !s.supply.cutOff()) {
 		return false
 	}
 	before := s.originOwes
 	most := min(s.supply.rescued, 2*s.window.size()) + coldRequest
-	// Relays that deliver again keep their work, or a near origin would take it before the hunger had passed.
-	recovered := s.supply.food >= mostFood/2
-	if s.forsaken() {
+	// Relays that deliver again keep their work, or a near origin would take it before the deficit had passed.
+	recovered := s.supply.credit >= maxCredit/2
+	if s.hedgesFail() {
 		most, recovered = s.window.size(), false
 	}
 	// So does one that has only just been asked.
@@ -36,7 +36,7 @@ func (s *Scheduler) rescue(c *choice) bool {
 		return line
 	}
 	for _, job := range s.jobs {
-		if !job.spreading() || s.overtaken(job) {
+		if !job.spreading() || s.preempted(job) {
 			continue
 		}
 		job.stranded = take(job.stranded)
@@ -68,5 +68,5 @@ func (s *Scheduler) rescue(c *choice) bool {
 }
 
 func (s *Scheduler) mayRescue(w *Want, c *choice) bool {
-	return (s.supply.rescuing || s.forsaken() || s.supply.covers(w.place)) && c.origins(w) != 0
+	return (s.supply.rescuing || s.hedgesFail() || s.supply.covers(w.place)) && c.origins(w) != 0
 }

@@ -38,9 +38,9 @@ type Routes struct {
 // routing is all that an object's route depends on, apart from its own history.
 // When that changes, every object that has yet to be asked for is routed again.
 type routing struct {
-	revision                               int // of the routes and sources
-	backedOff, stalled, rationing          sourceSet
-	hungry, forsaken, deserted, overtaking bool
+	revision                                      int // of the routes and sources
+	backedOff, stalled, rationing                 sourceSet
+	undersupplied, hedgesFail, cutOff, preempting bool
 }
 
 // SetRoutes replaces the routes. Requests under way run on, unless the mirror has moved up:
@@ -55,7 +55,7 @@ func (s *Scheduler) SetRoutes(r Routes) {
 
 // routeAll puts in line, for a relay or for the origin, the objects that are in no line or the wrong one.
 func (s *Scheduler) routeAll(c *choice) {
-	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.hungry(), s.forsaken(), s.supply.deserted(), s.overtaking()}
+	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.undersupplied(), s.hedgesFail(), s.supply.cutOff(), s.preempting()}
 	changed := next != s.routing
 	s.routing = next
 	for _, job := range s.jobs {
@@ -72,7 +72,7 @@ func (s *Scheduler) routeAll(c *choice) {
 		if changed {
 			job.unrouteAll()
 		}
-		if s.overtaken(job) {
+		if s.preempted(job) {
 			if changed { // what its cancelled requests owed would inflate the version's
 				job.discharge()
 			}
@@ -141,14 +141,14 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 	if s.routes.Relays != nil {
 		planned = s.routes.Relays(w.ID)
 	}
-	w.held = s.routes.Direct && (len(planned) == 0 || s.standsIn(w, planned, c) || s.forsaken())
+	w.held = s.routes.Direct && (len(planned) == 0 || s.standsIn(w, planned, c) || s.hedgesFail())
 	w.rescued = w.rescued && s.needsOrigin()
 	origins := c.origins(w)
 	working := origins&^c.backedOff != 0
 	if w.rescued && working {
 		return nil, true
 	}
-	if w.sending&c.ordinary != 0 && c.rationing != 0 && s.supply.hungry() {
+	if w.sending&c.ordinary != 0 && c.rationing != 0 && s.supply.undersupplied() {
 		return nil, false // the whole fleet is slow, and another relay would be no quicker
 	}
 

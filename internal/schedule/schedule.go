@@ -46,7 +46,7 @@ const (
 	// maxRequests bounds the requests in flight, and so the connections in use.
 	maxRequests = 128
 	// tick is how often waiting objects are looked at again, since the mere
-	// passing of time ends backoffs and adds to hunger.
+	// passing of time ends backoffs and adds to the deficit.
 	tick = 50 * time.Millisecond
 )
 
@@ -138,7 +138,7 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	s.widenFeed(now)
 	choice := s.choose(now)
 	plan.Start = s.ask(choice, now)
-	if s.rescue(choice) || s.releaseOldest(now) || s.releaseOutclassed(choice) {
+	if s.rescue(choice) || s.releaseOldest(now) || s.releaseStragglers(choice) {
 		plan.Start = append(plan.Start, s.ask(choice, now)...)
 	}
 	plan.Start = slices.Concat(plan.Start, s.finishUp(choice), s.hedge(choice))
@@ -176,7 +176,7 @@ func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 	started = s.fillLanes(choice)
 	s.window.saturated = s.lanesFull
 	for _, job := range s.jobs {
-		if s.overtaken(job) {
+		if s.preempted(job) {
 			continue
 		}
 		more := s.askFor(job, choice, now)
@@ -236,7 +236,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	}
 
 	// A rationed copy must reach one receiver whole, since nobody can pass parts on.
-	scarce := r.Refusable && s.supply.hungry() && choice.now.Before(source.rationedUntil.Add(maxBackoff))
+	scarce := r.Refusable && s.supply.undersupplied() && choice.now.Before(source.rationedUntil.Add(maxBackoff))
 	tooLarge := first.size > size && !scarce
 	if (tooLarge || first.begun() || first.cut) && first.divisible() && !source.wholeOnly(choice.now) {
 		// The parts that remain are spread evenly, which leaves no runt.

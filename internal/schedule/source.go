@@ -126,7 +126,7 @@ type Source struct {
 	noPartnerUntil      time.Time // it is not asked as a partner
 	backoffUntil        time.Time // it is asked only after even the last resorts
 	bannedUntil         time.Time // its backoff is for lying, and nothing ends it early
-	shunnedUntil        time.Time // it has lied as a relay, and counts as stalled whatever else it does
+	demotedUntil        time.Time // it has lied as a relay, and counts as stalled whatever else it does
 	wholeOnlyUntil      time.Time // it is not asked for parts
 	singlyUntil         time.Time // it is asked for one object at a time
 	failedAt            time.Time

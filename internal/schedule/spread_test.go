@@ -236,7 +236,7 @@ func TestALiarIsLeftAloneForAnHourUnlessItIsTheOnlyRelay(t *testing.T) {
 func TestAStarvedMirrorStillPrefersAReadyRelay(t *testing.T) {
 	c := newCell(t, fastLink)
 	job := c.await(64, chunk)
-	c.supply.hunger = patience + widening
+	c.supply.deficit = patience + widening
 	c.play(job, time.Minute)
 	c.expect(job.Done() && len(to(c.originNode, c.asked)) == 0, "the origin was asked")
 }
@@ -272,7 +272,7 @@ func TestNodesPassFullLanesAndAreParkedBriefly(t *testing.T) {
 	c.expect(r.Job == nodes && r.Wait == parkNodesFor, "%+v", r)
 }
 
-func TestAVersionOvertakesAStageAtOnce(t *testing.T) {
+func TestAVersionPreemptsAStageAtOnce(t *testing.T) {
 	alone := newCell(t, 3e6, 3e6, 3e6, 3e6)
 	usual := alone.play(alone.await(64, chunk), time.Minute)
 

@@ -21,7 +21,7 @@ const (
 	mostFedRate  = 500e3
 	// A burst makes up for no more than mostFood of waiting. Otherwise starved mirrors
 	// that trade a few objects would each take that for a supply, and start waiting again.
-	mostFood = 600 * time.Millisecond
+	maxCredit = 600 * time.Millisecond
 
 	// An origin node that has refused a starved receiver is left alone for between
 	// one and two times rationPause. That grows to a tenth of the transfer's age.
@@ -29,7 +29,7 @@ const (
 	longestRationPause = 5 * time.Second
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
-	desertedAfter = 20 * time.Second
+	cutOffAfter = 20 * time.Second
 	// Relays that have long been crawling get as long again, up to mostCrawl.
 	mostCrawl = 2 * time.Minute
 	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
@@ -44,11 +44,11 @@ const (
 // refuses those that still have relays.
 type supply struct {
 	widenFrom float64 // a random place on the ring
-	// hunger grows with the time spent waiting, and shrinks as ordinary sources
+	// deficit grows with the time spent waiting, and shrinks as ordinary sources
 	// deliver. It outlasts a job that is abandoned, so that a receiver that keeps
 	// changing its target doesn't start the wait afresh each time.
-	hunger    time.Duration
-	food      time.Duration // the waiting that bytes have yet to make up for
+	deficit   time.Duration
+	credit    time.Duration // the waiting that bytes have yet to make up for
 	updatedAt time.Time
 	// unfed is the time spent waiting since an ordinary source last gave anything.
 	unfed time.Duration
@@ -58,12 +58,12 @@ type supply struct {
 	heard  bool // since the receiver last had no job
 	// flowing says that a peer has given an object or a part since then.
 	flowing bool
-	// crumbs counts the bytes from ordinary sources that have yet to add up to a part.
-	crumbs int
+	// looseBytes counts the bytes from ordinary sources that have yet to add up to a part.
+	looseBytes int
 
-	// rescuing lasts from when the receiver is starved until its hunger is back within patience.
+	// rescuing lasts from when the receiver is starved until its deficit is back within patience.
 	rescuing  bool
-	rescuedAt time.Time // when hunger last ended with the origin having given what the others should have
+	rescuedAt time.Time // when the deficit last ended with the origin having given what the others should have
 	// crawled is how long that had lasted when the sources last gave anything.
 	rescuingFor, crawled time.Duration
 	rescued              int // bytes that the origin has given since then
@@ -79,25 +79,25 @@ type supply struct {
 func (s *supply) advance(now time.Time, waiting bool) {
 	elapsed := now.Sub(s.updatedAt)
 	s.updatedAt = now
-	// Food lessens hunger up to twice as fast as waiting adds to it.
-	eaten := min(s.food, 2*min(elapsed, mostFood))
-	s.food -= eaten
+	// Credit lessens the deficit up to twice as fast as waiting adds to it.
+	spent := min(s.credit, 2*min(elapsed, maxCredit))
+	s.credit -= spent
 	if waiting {
 		s.unfed += elapsed
 		if !s.heard {
 			s.silent += min(elapsed, 2*tick)
 		}
-		s.hunger = min(max(s.hunger+elapsed-eaten, 0), patience+widening)
+		s.deficit = min(max(s.deficit+elapsed-spent, 0), patience+widening)
 	} else {
-		s.hunger = max(s.hunger-elapsed, 0)
+		s.deficit = max(s.deficit-elapsed, 0)
 	}
-	relapsed := s.hunger > relapseAfter && now.Sub(s.rescuedAt) < rescueRemembered
-	if s.rescuing = s.starved() || relapsed || (s.rescuing && s.hunger > patience); s.rescuing {
+	relapsed := s.deficit > relapseAfter && now.Sub(s.rescuedAt) < rescueRemembered
+	if s.rescuing = s.starved() || relapsed || (s.rescuing && s.deficit > patience); s.rescuing {
 		s.rescuingFor += elapsed
 	} else {
 		s.rescuingFor, s.crawled = 0, 0
 	}
-	if !s.hungry() && s.rescued > 0 {
+	if !s.undersupplied() && s.rescued > 0 {
 		s.rescued, s.rescuedAt = 0, now.Add(-elapsed)
 	}
 }
@@ -108,10 +108,10 @@ func (s *supply) fed(bytes int, worth float64, link *window) {
 		s.usual = link.rate()
 	}
 	fedRate := min(max(s.usual/16, leastFedRate, s.outrun), mostFedRate)
-	s.food = min(s.food+timeFor(bytes, fedRate/worth), mostFood)
+	s.credit = min(s.credit+timeFor(bytes, fedRate/worth), maxCredit)
 	s.hear()
-	if s.crumbs += bytes; s.crumbs >= partSize { // a lane brings no parts, and a whole object may take minutes
-		s.crumbs = 0
+	if s.looseBytes += bytes; s.looseBytes >= partSize { // a lane brings no parts, and a whole object may take minutes
+		s.looseBytes = 0
 		s.progress()
 	}
 }
@@ -140,24 +140,24 @@ func (s *supply) progress() {
 	s.crawled = s.rescuingFor
 }
 
-// deserted reports whether the ordinary sources have given nothing for too long to be merely slow.
-func (s *supply) deserted() bool {
-	return s.frozen() || s.unfed >= scale(desertedAfter, 1+2*s.widenFrom)+min(s.crawled, mostCrawl)
+// cutOff reports whether the ordinary sources have given nothing for too long to be merely slow.
+func (s *supply) cutOff() bool {
+	return s.frozen() || s.unfed >= scale(cutOffAfter, 1+2*s.widenFrom)+min(s.crawled, mostCrawl)
 }
 
 func (s *supply) frozen() bool { return s.silent >= frozenAfter }
 
 // satisfied follows a job that needed no help, while the oldest other has waited
 // that long. Small jobs over a long link bring few bytes, yet starve nobody.
-func (s *supply) satisfied(waited time.Duration) { s.hunger = min(s.hunger, waited) }
+func (s *supply) satisfied(waited time.Duration) { s.deficit = min(s.deficit, waited) }
 
-// hungry reports whether the origin may be asked for anything that the others owe.
-func (s *supply) hungry() bool { return s.rescuing || s.hunger > patience }
+// undersupplied reports whether the origin may be asked for anything that the others owe.
+func (s *supply) undersupplied() bool { return s.rescuing || s.deficit > patience }
 
-// starved reports whether hunger is at its height.
-func (s *supply) starved() bool { return s.hunger >= patience+widening }
+// starved reports whether the deficit is at its height.
+func (s *supply) starved() bool { return s.deficit >= patience+widening }
 
 func (s *supply) covers(place float64) bool {
 	offset := place - s.widenFrom
-	return offset-math.Floor(offset) < float64(s.hunger-patience)/float64(widening)
+	return offset-math.Floor(offset) < float64(s.deficit-patience)/float64(widening)
 }

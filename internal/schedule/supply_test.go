@@ -84,7 +84,7 @@ func TestSmallJobsFromFarStarveNobody(t *testing.T) {
 	b.expect(b.untilAsked() >= patience, "the origin was asked at once")
 }
 
-func TestHungerOutlastsAJob(t *testing.T) {
+func TestTheDeficitOutlastsAJob(t *testing.T) {
 	b, _, _ := mirror(t)
 	abandoned := b.await(100, 100)
 	b.pass(patience)
@@ -98,6 +98,6 @@ func TestHungerOutlastsAJob(t *testing.T) {
 func TestAStarvedMirrorStillPrefersAReadyPeer(t *testing.T) {
 	b, peer, _ := mirror(t)
 	b.want(1, 100)
-	b.supply.hunger = patience + widening
+	b.supply.deficit = patience + widening
 	b.expect(b.one().Source == peer, "the origin was asked")
 }

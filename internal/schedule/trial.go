@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A fetch that has run for trialAfter at under doubtfulRate, in bytes a second, makes a trial.
+	// A fetch that has run for trialAfter at under trialBelowRate, in bytes a second, makes a trial.
 	// The wait then doubles each time. That rate is half the slowest link that is planned for.
-	trialAfter   = 3 * time.Second
-	doubtfulRate = 64e3
+	trialAfter     = 3 * time.Second
+	trialBelowRate = 64e3
 	// A trial that is trialMargin times as fast as the fetch shows that the link isn't the limit.
 	trialMargin = 4
 )
@@ -34,7 +34,7 @@ func (s *Scheduler) startTrial(now time.Time) *Request {
 		t.next = now.Add(trialAfter)
 	}
 	job := s.jobs[len(s.jobs)-1]
-	if now.Before(t.next) || job.spreading() || s.window.limit > 0 || s.window.rate() >= doubtfulRate || !s.waiting() {
+	if now.Before(t.next) || job.spreading() || s.window.limit > 0 || s.window.rate() >= trialBelowRate || !s.waiting() {
 		return nil
 	}
 	idle := slices.DeleteFunc(slices.Clone(s.sources), func(source *Source) bool {

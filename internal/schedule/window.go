@@ -35,23 +35,23 @@ const (
 	shortSample = 100 * time.Millisecond
 	longSample  = 500 * time.Millisecond
 	sampleBytes = 128 << 10
-	// lumpySample is long enough that an object on each lane makes little difference.
-	lumpySample = time.Second
+	// burstySample is long enough that an object on each lane makes little difference.
+	burstySample = time.Second
 	// rateSamples is how many samples the rate is the best of.
 	rateSamples = 8
 )
 
-// window bounds the requests that aren't late. Each claims the rate at which it
+// window bounds the requests that aren't late. Each reserves the rate at which it
 // would have to arrive to be in time, so far and near ones weigh alike on the link.
 //
 // TCP can't do this: each connection carries one short burst after another and
 // never learns its share, so together they would overrun the link's queue. The
-// claims may add up to the link's rate times a gain. Cold or lossy connections
+// reservations may add up to the link's rate times a gain. Cold or lossy connections
 // need more than a gain of 1, so it rises while replies start promptly, and falls
 // when they queue.
 type window struct {
 	backlog  int     // bytes that are wanted
-	claimed  float64 // bytes a second, by the requests that aren't late
+	reserved float64 // bytes a second, by the requests that aren't late
 	requests int     // the number of those
 	gain     float64
 	limited  bool // more would have been asked for, had the window had room
@@ -69,8 +69,8 @@ type window struct {
 	sampleStart     time.Time
 	sampleBytes     int
 	sampleSaturated bool // throughout
-	// lumpy says that it began while lanes had bytes that had arrived unseen.
-	lumpy bool
+	// bursty says that it began while lanes had bytes that had arrived unseen.
+	bursty bool
 }
 
 func newWindow(limit units.Rate) window {
@@ -93,15 +93,15 @@ func (w *window) rate() float64 {
 	return rate
 }
 
-// dripping reports whether the rate is too low to be believed, and not of the receiver's own choosing.
-func (w *window) dripping() bool {
+// trickling reports whether the rate is too low to be believed, and not of the receiver's own choosing.
+func (w *window) trickling() bool {
 	return w.rate() < dripRate && (w.limit == 0 || w.limit >= leastRate)
 }
 
 // believedRate is rate for judging whether a request is late. A source that drips
 // would otherwise set its own deadline.
 func (w *window) believedRate() float64 {
-	if w.dripping() {
+	if w.trickling() {
 		return leastRate
 	}
 	return w.rate()
@@ -111,7 +111,7 @@ func (w *window) believedRate() float64 {
 func (w *window) size() int { return int(w.gain * w.rate() * w.nominal.Seconds()) }
 
 func (w *window) full() bool {
-	return w.requests >= minRequests && w.claimed >= w.gain*max(w.rate(), leastRate)
+	return w.requests >= minRequests && w.reserved >= w.gain*max(w.rate(), leastRate)
 }
 
 // sawReply adjusts the gain for a reply that began after a queue of that length.
@@ -141,7 +141,7 @@ func (w *window) beginSample(now time.Time) {
 	w.sampleStart = now
 	w.sampleBytes = 0
 	w.sampleSaturated = true
-	w.lumpy = false
+	w.bursty = false
 }
 
 // sample ends the sample if it is long enough. One that wasn't saturated
@@ -152,11 +152,11 @@ func (w *window) sample(now time.Time, lanes bool) {
 	}
 	w.sampleSaturated = w.sampleSaturated && w.saturated
 	span := now.Sub(w.sampleStart)
-	if span < max(shortSample, w.nominal) || (span < longSample && w.sampleBytes < sampleBytes) || (w.lumpy && span < lumpySample) {
+	if span < max(shortSample, w.nominal) || (span < longSample && w.sampleBytes < sampleBytes) || (w.bursty && span < burstySample) {
 		return
 	}
 	rate := float64(w.sampleBytes) / span.Seconds()
-	if lanes && span < lumpySample { // the first sample runs on, since a routine change is over before a second could end
+	if lanes && span < burstySample { // the first sample runs on, since a routine change is over before a second could end
 		if rate > w.rate() {
 			w.addRate(rate)
 		}
@@ -166,7 +166,7 @@ func (w *window) sample(now time.Time, lanes bool) {
 		w.addRate(rate)
 	}
 	w.beginSample(now)
-	w.lumpy = lanes
+	w.bursty = lanes
 }
 
 func (w *window) addRate(rate float64) {

@@ -82,8 +82,8 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 		if left.Gained {
 			gainedAt = time.Now()
 		}
-		hopeful := left.Interrupted && time.Since(gainedAt) < s.reader.opts.Timeout
-		if last != nil && !hopeful {
+		mayRetry := left.Interrupted && time.Since(gainedAt) < s.reader.opts.Timeout
+		if last != nil && !mayRetry {
 			return left
 		}
 		if last != nil && !left.Gained {
@@ -97,7 +97,7 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 			return fmt.Errorf("version %d: %w", s.root.Version, err)
 		case ctx.Err() != nil:
 			return mostTelling(ctx, ctx.Err(), left)
-		case err != nil && !hopeful:
+		case err != nil && !mayRetry:
 			return left
 		}
 		items = among(items, left.IDs)

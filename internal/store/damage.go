@@ -140,7 +140,7 @@ func (t *entryTable) setDamaged(read index.Item, damaged bool) (current bool) {
 		p.drained = false // compaction can now move this object too
 	}
 	if damaged && !p.reported {
-		p.doubt()
+		p.distrust()
 		p.reported = true
 		t.log.Warn("found damage in the store", "pack", pack.Name(e.Pack), "object", read.ID)
 		t.gate.wakeMaintenance() // compaction checks the rest of the pack

@@ -114,7 +114,7 @@ func (rd *objectReader) readFrame(item index.Item, buf []byte) (object.Record, e
 	if err == nil && r.ID != item.ID {
 		err = fmt.Errorf("found %s in its place", r.ID)
 	}
-	if err == nil && p.doubted.Load() {
+	if err == nil && p.distrusted.Load() {
 		_, err = r.Verify()
 	}
 	return r, err

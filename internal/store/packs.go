@@ -51,7 +51,7 @@ type packFile struct {
 	synced     int64       // the bytes known to be durable
 	attempted  int64       // the furthest that any write may have reached; one that was given up leaves bytes past Size
 	open       atomic.Bool // a lane may append to it; may be read without mu
-	doubted    atomic.Bool // a frame has failed a check, so each that is read is hashed; may be read without mu
+	distrusted atomic.Bool // a frame has failed a check, so each that is read is hashed; may be read without mu
 	syncFailed bool        // a sync failed, so it can never be trusted past synced
 	recounted  bool        // for the objects that it lost then; under [packWriter.syncing]
 	drained    bool        // compaction has moved all that it could read
@@ -63,10 +63,10 @@ type packFile struct {
 	piece      object.ID   // what last kept it suspect; under [compactor.collecting]
 }
 
-// doubt follows a frame that has failed a check. The caller holds mu.
-func (p *packFile) doubt() {
+// distrust follows a frame that has failed a check. The caller holds mu.
+func (p *packFile) distrust() {
 	p.Flawed = true
-	p.doubted.Store(true)
+	p.distrusted.Store(true)
 }
 
 // sweepAgain has the collector search the pack for unreferenced objects once more.

@@ -30,10 +30,10 @@ type packWriter struct {
 	lanes   lanes
 }
 
-// append writes a batch through a locked lane. Then, holding mu, it calls claim for each
-// frame, with the object's present index entry and the entry for the new frame. If claim
+// append writes a batch through a locked lane. Then, holding mu, it calls onFrame for each
+// frame, with the object's present index entry and the entry for the new frame. If onFrame
 // doesn't point the index at the new frame, that is dead space.
-func (pw *packWriter) append(l *lane, frames *batch, claim func(old index.Item, stored index.Entry)) error {
+func (pw *packWriter) append(l *lane, frames *batch, onFrame func(old index.Item, stored index.Entry)) error {
 	for {
 		if l.pack == nil || !l.pack.open.Load() {
 			if err := pw.startPack(l); err != nil {
@@ -62,7 +62,7 @@ func (pw *packWriter) append(l *lane, frames *batch, claim func(old index.Item, 
 				if err != nil {
 					return err
 				}
-				claim(old.Item, index.Entry{Place: place, Length: o.frameLength, Size: o.plainSize})
+				onFrame(old.Item, index.Entry{Place: place, Length: o.frameLength, Size: o.plainSize})
 				place.Offset += o.frameLength
 			}
 			return nil

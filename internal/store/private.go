@@ -77,13 +77,13 @@ func (d *discloser) IsPublic(id object.ID) bool {
 	}
 	found, err := d.index.Locate(id)
 	if err == nil && found.Private {
-		found, err = d.awaitMark(id)
+		found, err = d.awaitDisclosure(id)
 	}
 	return err == nil && found.Exists() && !found.Private // one that is absent could arrive before it is read
 }
 
-// awaitMark returns an object's entry once it is public, or no tree that has been disclosed so far can make it so.
-func (d *discloser) awaitMark(id object.ID) (index.Item, error) {
+// awaitDisclosure returns an object's entry once it is public, or no tree that has been disclosed so far can make it so.
+func (d *discloser) awaitDisclosure(id object.ID) (index.Item, error) {
 	for awaited := d.startWalk(); ; {
 		d.listing.Lock()
 		ended := d.ended

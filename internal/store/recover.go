@@ -176,7 +176,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) erro
 	for number, p := range packs {
 		p.file = rv.entries.packs.finished.Add(rv.packDir.File(pack.Name(number), nil))
 		p.synced = p.Size
-		p.doubted.Store(p.Flawed)
+		p.distrusted.Store(p.Flawed)
 		p.seen = rv.entries.epoch.Load()
 		if old := rv.entries.packs.get(number); old != nil {
 			p.syncFailed = old.syncFailed

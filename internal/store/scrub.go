@@ -125,7 +125,7 @@ func (sc *scrubber) isSound(p *packFile, each func(pack.Item) error) bool {
 		if _, err := item.VerifyInto(buffer[:]); err != nil {
 			sc.entries.mu.Lock()
 			defer sc.entries.mu.Unlock()
-			p.doubt() // even for a dead frame, which a [Cursor] may come upon
+			p.distrust() // even for a dead frame, which a [Cursor] may come upon
 			return err
 		}
 		return each(item)

@@ -24,7 +24,7 @@ import (
 // at its own path, and an edited one still gives its unchanged chunks. Adopt
 // only reads dir, and passes over what it can't. It adds the bytes taken to adopted.
 //
-// The tree's nodes must be in the store, as they are after a [Survey].
+// The tree's nodes must be in the store, as they are after a [ScanMissing].
 func Adopt(ctx context.Context, s *store.Store, tree object.ID, dir string, adopted *atomic.Uint64) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {

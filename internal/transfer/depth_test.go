@@ -23,7 +23,7 @@ func TestAWalkStopsAtANodeThatIsNestedTooDeep(t *testing.T) {
 	}
 	for name, err := range map[string]error{
 		"Sync":   Sync(t.Context(), s, l.pool(), top, SyncOptions{}),
-		"Survey": Survey(t.Context(), s, l.pool(), trust.Root{Tree: top}, func(manifest.Ref) {}),
+		"Survey": ScanMissing(t.Context(), s, l.pool(), trust.Root{Tree: top}, func(manifest.Ref) {}),
 	} {
 		if !errors.Is(err, fail.ErrCorrupt) {
 			t.Errorf("%s gave %v", name, err)

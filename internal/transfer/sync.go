@@ -58,7 +58,7 @@ type SyncOptions struct {
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
 	// Prefetched, unless nil, is called once Sync has stopped fetching nodes ahead.
-	// A [Survey] begun sooner would ask for the same ones.
+	// A [ScanMissing] begun sooner would ask for the same ones.
 	Prefetched func()
 }
 

@@ -198,7 +198,7 @@ func TestUpdateFetchesOnlyWhatIsNew(t *testing.T) {
 	tree := l.publish(2, map[string][]byte{"big": edited, "wide/7": []byte("new")})
 
 	var missing uint64
-	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { missing += blob.Size }))
+	check(t, ScanMissing(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { missing += blob.Size }))
 	var fetched atomic.Uint64
 	check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{Fetched: &fetched}))
 	l.checkCopy(s)
@@ -244,7 +244,7 @@ func TestPassesFetchTheOldestFilesFirst(t *testing.T) {
 	l.publish(20, map[string][]byte{"m/middle": noise(2, 1<<20)})
 	tree := l.publish(30, map[string][]byte{"a/new": noise(3, 1<<20), "z/newer": []byte("x")})
 	stamps := map[object.ID]int64{}
-	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { stamps[blob.ID] = blob.Stamp }))
+	check(t, ScanMissing(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { stamps[blob.ID] = blob.Stamp }))
 	l.asked()
 	check(t, Sync(t.Context(), s, l.pool(), tree, SyncOptions{Cutoffs: []int64{10, 25}}))
 	l.checkCopy(s)
@@ -282,7 +282,7 @@ func TestAdoptTakesWhatMatchesAndLeavesTheRest(t *testing.T) {
 		os.Symlink(outside, filepath.Join(seed, "escapes")),
 	))
 	var adopted, fetched atomic.Uint64
-	check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(manifest.Ref) {}))
+	check(t, ScanMissing(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(manifest.Ref) {}))
 	check(t, Adopt(t.Context(), s, tree, seed, &adopted))
 	for content, want := range map[string]bool{"same": true, "old": false, "secret": false} {
 		if held, _ := s.Has(object.Sum([]byte(content))); held != want {
@@ -428,7 +428,7 @@ func TestASyncAsksForFilesInTheTreesOrder(t *testing.T) {
 		}
 		tree := l.publish(1, files)
 		var want []object.ID
-		check(t, Survey(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { want = append(want, blob.ID) }))
+		check(t, ScanMissing(t.Context(), s, l.pool(), trust.Root{Tree: tree}, func(blob manifest.Ref) { want = append(want, blob.ID) }))
 		source := timedLibrary{slowLibrary{l}, map[object.ID]time.Time{}}
 		start := time.Now()
 		check(t, Sync(t.Context(), s, poolOf(source), tree, SyncOptions{InOrder: true}))

@@ -106,7 +106,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.recordEdits(results, newBase); err != nil {
 		return err
 	}
-	if err := c.relabel(func(l *label) { l.cure(stale) }); err != nil {
+	if err := c.relabel(func(l *label) { l.clearStale(stale) }); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(c.file(leftoversName)); err != nil {

@@ -77,13 +77,13 @@ type Options struct {
 // A Copy is an open working copy. It need not have a record yet.
 type Copy struct {
 	Place
-	options   Options
-	dir       string
-	locks     []*flock.Flock
-	draft     *draft    // nil unless one is being written
-	work      pending   // the last to be saved or resumed
-	syncCures staleness // see [Copy.SetSync]
-	list      string    // see [Copy.SetList]
+	options         Options
+	dir             string
+	locks           []*flock.Flock
+	draft           *draft    // nil unless one is being written
+	work            pending   // the last to be saved or resumed
+	syncClearsStale staleness // see [Copy.SetSync]
+	list            string    // see [Copy.SetList]
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.

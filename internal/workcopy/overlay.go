@@ -54,7 +54,7 @@ func (c *Copy) addOverlaid(into *Edits, pairs iter.Seq2[pairing, error], deletes
 				return err
 			}
 			if !deleted {
-				c.syncCures = notStale // the tree may still be out of date here
+				c.syncClearsStale = notStale // the tree may still be out of date here
 				continue
 			}
 			e.Path = recorded.Path

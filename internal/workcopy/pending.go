@@ -27,14 +27,14 @@ const (
 )
 
 type pending struct {
-	Stage     stage     `json:"stage"`
-	Request   string    `json:"request,omitempty"`   // when publishing
-	Publisher string    `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
-	Whole     bool      `json:"whole,omitempty"`     // the request is of a whole tree
-	List      string    `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
-	Base      *base     `json:"base,omitempty"`      // when recording a finished checkout
-	Serial    uint64    `json:"serial,omitempty"`
-	Cures     staleness `json:"cures,omitempty"` // if the request lands
+	Stage       stage     `json:"stage"`
+	Request     string    `json:"request,omitempty"`   // when publishing
+	Publisher   string    `json:"publisher,omitempty"` // of the request; release 0.4.0 left it out
+	Whole       bool      `json:"whole,omitempty"`     // the request is of a whole tree
+	List        string    `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
+	Base        *base     `json:"base,omitempty"`      // when recording a finished checkout
+	Serial      uint64    `json:"serial,omitempty"`
+	ClearsStale staleness `json:"cures,omitempty"` // if the request lands
 }
 
 // A Settler decides a request for good, and says whether it landed.
@@ -87,7 +87,7 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 			return err
 		}
 	}
-	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, Cures: c.syncCures}
+	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, ClearsStale: c.syncClearsStale}
 	if err := c.start(request, edits); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 func (c *Copy) Landed(edits *Edits) error {
 	err := c.relabel(func(l *label) {
 		l.Partial = l.Partial && !c.work.Whole
-		l.cure(c.work.Cures)
+		l.clearStale(c.work.ClearsStale)
 	})
 	if err != nil {
 		return err

@@ -60,12 +60,12 @@ const (
 // SetSync says that this publish makes the repository equal to the tree, whatever the record has.
 // [Copy.AfterOverlay] takes that back if the publish leaves out a recorded path.
 func (c *Copy) SetSync() (err error) {
-	c.syncCures, err = c.staleness()
+	c.syncClearsStale, err = c.staleness()
 	return err
 }
 
-// cure ends the staleness that some work has dealt with, but not one that has arisen since.
-func (l *label) cure(s staleness) {
+// clearStale ends the staleness that some work has dealt with, but not one that has arisen since.
+func (l *label) clearStale(s staleness) {
 	if l.Stale == s {
 		l.Stale = notStale
 	}

@@ -23,7 +23,7 @@
 // not yet proven again: one of any majority's nodes is then intact. That second
 // kind of quorum is what lets a cluster start after all of its machines rebooted.
 // It says nothing if there is one voter, or every disk is empty. Such a cluster
-// waits for an outsider's word (word.go).
+// waits for an outsider's word (vouch.go).
 //
 // # How the rule is kept
 //

@@ -19,7 +19,7 @@ type election struct {
 	failures  int64 // candidacies since there was last a leader
 	grants    []grant
 	lastLoss  string // see [Status]
-	heir      uint64 // see [Replica.SetHeir]
+	successor uint64 // see [Replica.SetSuccessor]
 	// regressed says that this node's last candidacy had every vote it needed, but
 	// a majority of the voters remember holding more than it does.
 	regressed bool
@@ -64,26 +64,26 @@ func (r *Replica) suspect(id uint64, why string) {
 	}
 }
 
-// heirTicks are enough for a pre-vote across the world.
-const heirTicks = 4
+// successorTicks are enough for a pre-vote across the world.
+const successorTicks = 4
 
-// SetHeir says which node should stand first if this leader is lost. Only the timing of an election rests on that.
-func (r *Replica) SetHeir(leader, heir uint64) {
+// SetSuccessor says which node should stand first if this leader is lost. Only the timing of an election rests on that.
+func (r *Replica) SetSuccessor(leader, successor uint64) {
 	if leader == r.leader {
-		r.election.heir = heir
+		r.election.successor = successor
 	}
 }
 
-// loseLeader is suspect for a leader that may be gone. One that has given way has no heir, as that might be no fitter.
+// loseLeader is suspect for a leader that may be gone. One that has given way has no successor, as that might be no fitter.
 func (r *Replica) loseLeader(id uint64, why string) {
 	if r.leaderState != nil || id != r.leader || id == 0 {
 		return
 	}
 	r.suspect(id, why)
-	if r.election.heir == r.id {
+	if r.election.successor == r.id {
 		r.election.due = r.now + 1 // by when the others have lost it too
-	} else if p := r.peer(r.election.heir); p != nil && r.reachable(p) && !p.disconnected && p.proven() {
-		r.election.due = r.now + heirTicks + r.random.Int64N(3)
+	} else if p := r.peer(r.election.successor); p != nil && r.reachable(p) && !p.disconnected && p.proven() {
+		r.election.due = r.now + successorTicks + r.random.Int64N(3)
 	}
 }
 
@@ -95,7 +95,7 @@ func (r *Replica) awaitVotes() {
 }
 
 func (r *Replica) tickElection() {
-	if r.proof.doubt.Forked {
+	if r.proof.taint.Forked {
 		return
 	}
 	if r.now-r.election.contact >= silenceTicks {
@@ -145,7 +145,7 @@ func (r *Replica) listening() bool {
 
 // campaignAlone spares a sole voter the wait for its timer.
 func (r *Replica) campaignAlone() bool {
-	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.awaitsWord() || r.diskError() != nil || r.proof.doubt.Forked {
+	if r.role != raft.StateFollower || len(r.peers) > 0 || r.listening() || r.awaitsWord() || r.diskError() != nil || r.proof.taint.Forked {
 		return false
 	}
 	must(r.raft.Campaign())
@@ -195,7 +195,7 @@ func (r *Replica) sendVote(vote reply) {
 	if vote.boot == 0 || vote.boot != p.boot {
 		return
 	}
-	if former := r.proof.doubt.Former; former.Index != 0 {
+	if former := r.proof.taint.Former; former.Index != 0 {
 		vote.message.Context = value(binary.Append(nil, binary.LittleEndian, former))
 	}
 	e := r.envelope(p, vote.boot, vote.message)
@@ -212,7 +212,7 @@ func (r *Replica) majorityHeldMore(grants []grant) bool {
 	for _, g := range grants {
 		var former LogEnd
 		if g.message.GetFrom() == r.id {
-			former = r.proof.doubt.Former
+			former = r.proof.taint.Former
 		} else if _, err := binary.Decode(g.message.Context, binary.LittleEndian, &former); err != nil {
 			continue // that voter knows of no loss
 		}
@@ -242,17 +242,17 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 	grants = append(grants, grant{m, wasProven})
 	r.election.grants = grants
 
-	claimOf := func(id uint64) claim {
+	ackOf := func(id uint64) ack {
 		i := slices.IndexFunc(grants, func(g grant) bool { return g.message.GetFrom() == id })
 		if i < 0 {
-			return claim{}
+			return ack{}
 		}
 		// An unproven candidate needs everyone. Where a proven majority could elect
 		// it, they can elect one of their own, which is sure to have its objects.
-		return claim{upTo: 1, proven: grants[i].proven && r.proven()}
+		return ack{upTo: 1, proven: grants[i].proven && r.proven()}
 	}
 	// Its own vote comes once that is on disk, and must be among them.
-	if claimOf(r.id).upTo == 0 || r.quorum(claimOf) == 0 {
+	if ackOf(r.id).upTo == 0 || r.quorum(ackOf) == 0 {
 		return
 	}
 	r.election.regressed = r.majorityHeldMore(grants)

@@ -30,13 +30,13 @@ type bootName struct {
 	Boot  uint64 `json:"boot"`
 }
 
-// A bootRecord lists every bootName past an index, in order.
-type bootRecord struct {
+// A bootHistory lists every bootName past an index, in order.
+type bootHistory struct {
 	Since uint64     `json:"since"`
 	Names []bootName `json:"names"`
 }
 
-func (b bootRecord) with(name bootName) bootRecord {
+func (b bootHistory) with(name bootName) bootHistory {
 	b.Names = append(slices.Clip(b.Names), name)
 	if len(b.Names) > maxBootNames {
 		b.Since = b.Names[0].Index
@@ -47,7 +47,7 @@ func (b bootRecord) with(name bootName) bootRecord {
 
 // lastThrough returns the last name at or before index. If it has none, it returns
 // the index at which the record starts, with no boot.
-func (b bootRecord) lastThrough(index uint64) bootName {
+func (b bootHistory) lastThrough(index uint64) bootName {
 	after, _ := slices.BinarySearchFunc(b.Names, index+1, func(n bootName, i uint64) int { return cmp.Compare(n.Index, i) })
 	if after == 0 {
 		return bootName{Index: b.Since}
@@ -127,8 +127,8 @@ func (r *Replica) noteFork(p *peer) {
 
 // stopAsFork has this node count for nothing until it is given another disk.
 func (r *Replica) stopAsFork() {
-	r.proof.doubt.Altered = true
-	r.proof.doubt.Forked = true
+	r.proof.taint.Altered = true
+	r.proof.taint.Forked = true
 	r.disk.dirty = true
 	r.gate.clear()
 	if r.leaderState != nil {
@@ -140,7 +140,7 @@ const forkAdvice = "stop it, set its folder aside, and start it on an empty one 
 
 // forkProblem describes a fork that this node knows of, if there is one.
 func (r *Replica) forkProblem() string {
-	if r.proof.doubt.Forked {
+	if r.proof.taint.Forked {
 		return "this node has another history than the rest of the cluster: " + forkAdvice
 	}
 	for _, p := range r.peers {

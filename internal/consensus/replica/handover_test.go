@@ -45,7 +45,7 @@ func TestRandomHistoriesWithHandOvers(t *testing.T) {
 					for _, n := range w.nodes {
 						if n.replica != nil && !n.paused {
 							n.replica.HandOver(pick(w, w.nodes...).ID)
-							n.replica.SetHeir(n.replica.leader, n.replica.hard.Commit%uint64(size)+1)
+							n.replica.SetSuccessor(n.replica.leader, n.replica.hard.Commit%uint64(size)+1)
 						}
 					}
 					w.after(w.upTo(2*second), handOver)
@@ -61,21 +61,21 @@ func TestRandomHistoriesWithHandOvers(t *testing.T) {
 func TestALostLeaderIsFollowedByItsHeirOrElseByAnyOther(t *testing.T) {
 	run(t, 5, false, func(w *world) {
 		w.delay = 40 * time.Millisecond
-		for _, heirDies := range []bool{false, true} {
+		for _, successorDies := range []bool{false, true} {
 			n := w.found()
 			w.wait(second)
-			heir := pick(w, n[1:]...)
+			successor := pick(w, n[1:]...)
 			n[0].crash()
 			for _, follower := range n[1:] {
-				follower.replica.SetHeir(n[0].ID, heir.ID)
+				follower.replica.SetSuccessor(n[0].ID, successor.ID)
 				follower.replica.Disconnected(n[0].ID)
 			}
-			if heirDies {
-				heir.crash()
+			if successorDies {
+				successor.crash()
 			}
 			w.commit(3 * second)
-			if !heirDies && w.leader() != heir {
-				violated("node %d leads, and not %d", w.leader().ID, heir.ID)
+			if !successorDies && w.leader() != successor {
+				violated("node %d leads, and not %d", w.leader().ID, successor.ID)
 			}
 		}
 	})

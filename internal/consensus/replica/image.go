@@ -15,7 +15,7 @@ type Image struct {
 	HardState
 	Snapshot *pb.Snapshot // nil if there is none
 	Entries  []*pb.Entry  // consecutive
-	Doubt    Doubt
+	Taint    Taint
 }
 
 // A Position is all that a node has promised its peers. Two disks of one node
@@ -51,7 +51,7 @@ func (im Image) membershipAt(index uint64) (ms membership, err error) {
 // Add extends an image by a later part, whose entries replace those from the
 // same index on. It changes nothing if the part doesn't fit.
 func (im *Image) Add(part Image) error {
-	next := Image{part.HardState, im.Snapshot, im.Entries, part.Doubt}
+	next := Image{part.HardState, im.Snapshot, im.Entries, part.Taint}
 	if part.Snapshot != nil {
 		next.Snapshot = part.Snapshot
 		next.Entries = nil
@@ -90,14 +90,14 @@ const (
 // Append appends the image's encoding to dst.
 func (im Image) Append(dst []byte) []byte {
 	m := &pb.Message{Term: &im.Term, Vote: &im.Vote, Commit: &im.Commit, Snapshot: im.Snapshot, Entries: im.Entries}
-	if im.Doubt != (Doubt{}) {
-		m.Reject = &im.Doubt.Altered
-		m.LogTerm = &im.Doubt.Former.Term
-		m.Index = &im.Doubt.Former.Index
+	if im.Taint != (Taint{}) {
+		m.Reject = &im.Taint.Altered
+		m.LogTerm = &im.Taint.Former.Term
+		m.Index = &im.Taint.Former.Index
 	}
-	if im.Doubt.Forked {
+	if im.Taint.Forked {
 		m.RejectHint = new(uint64(hintForked))
-	} else if im.Doubt.Disputed {
+	} else if im.Taint.Disputed {
 		m.RejectHint = new(uint64(hintDisputed))
 	}
 	return value(proto.MarshalOptions{}.MarshalAppend(dst, m))
@@ -111,7 +111,7 @@ func ParseImage(b []byte) (Image, error) {
 		HardState: HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()},
 		Snapshot:  m.Snapshot,
 		Entries:   m.Entries,
-		Doubt: Doubt{
+		Taint: Taint{
 			Altered:  m.GetReject(),
 			Former:   LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()},
 			Forked:   m.GetRejectHint() == hintForked,

@@ -36,9 +36,9 @@ type leaderState struct {
 // A follower is what one boot of a member has told this leader, in this term. It
 // is replaced when the member restarts. The leader is its own follower.
 type follower struct {
-	// claim is the highest index that it has acknowledged, and whether it is proven.
-	claim
-	// passed is how much of that raft has been told. It is never above the claim,
+	// ack is the highest index that it has acknowledged, and whether it is proven.
+	ack
+	// passed is how much of that raft has been told. It is never above the ack,
 	// and is below it only while the follower is unproven: see countable.
 	passed   uint64
 	replied  int64 // when, to anything
@@ -97,21 +97,21 @@ func (r *Replica) countReply(wasProven bool, m *pb.Message) {
 		f.levelUntil = r.now + silenceTicks
 	}
 	r.step(m)
-	r.releaseClaims()
+	r.releaseAcks()
 }
 
-// countable returns how much of a follower's claim raft may know. Raft commits
-// what any majority has, so an unproven claim is cut to what has a quorum already.
+// countable returns how much of a follower's ack raft may know. Raft commits
+// what any majority has, so an unproven ack is cut to what has a quorum already.
 func (r *Replica) countable(f *follower) uint64 {
 	if f.proven {
 		return f.upTo
 	}
-	agreed := r.quorum(func(id uint64) claim { return r.leaderState.follower(id).claim })
+	agreed := r.quorum(func(id uint64) ack { return r.leaderState.follower(id).ack })
 	return min(f.upTo, max(agreed, r.hard.Commit))
 }
 
-// releaseClaims tells raft of the acknowledgements that have come to count.
-func (r *Replica) releaseClaims() {
+// releaseAcks tells raft of the acknowledgements that have come to count.
+func (r *Replica) releaseAcks() {
 	r.leaderState.follower(r.id).proven = r.proven() // the others say so in every reply
 	for _, s := range r.members() {
 		f := r.leaderState.follower(s.ID)
@@ -166,7 +166,7 @@ func (r *Replica) tickLeader() {
 		r.yield("no quorum can fetch an entry's objects")
 	}
 	if r.leaderState != nil {
-		r.releaseClaims()
+		r.releaseAcks()
 		r.checkSnapshots()
 		r.raft.Tick()
 	}
@@ -179,14 +179,14 @@ func (r *Replica) answers(p *peer) bool {
 
 // hasQuorumOf reports whether this node and the peers that pass a test are a quorum.
 func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
-	return r.quorum(func(id uint64) claim {
+	return r.quorum(func(id uint64) ack {
 		if id == r.id {
-			return claim{upTo: 1, proven: r.proven()}
+			return ack{upTo: 1, proven: r.proven()}
 		}
 		if p := r.peer(id); test(p) {
-			return claim{upTo: 1, proven: p.proven()}
+			return ack{upTo: 1, proven: p.proven()}
 		}
-		return claim{}
+		return ack{}
 	}) > 0
 }
 
@@ -269,7 +269,7 @@ func (r *Replica) checkSnapshots() {
 // proposeUpkeep makes the next of the leader's own proposals, if one is due: the
 // founding membership, a name for a boot, a vote for a new member.
 func (r *Replica) proposeUpkeep() bool {
-	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil || r.proof.doubt.Forked {
+	if r.leaderState == nil || !r.leaderState.caughtUp || r.diskError() != nil || r.proof.taint.Forked {
 		return false
 	}
 	if !r.membership.founded() {

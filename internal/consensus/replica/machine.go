@@ -84,7 +84,7 @@ func (r *Replica) runMachine() bool {
 				m.queue = m.queue[1:]
 				m.applied = index
 				r.noteMembership(restored)
-				r.abandonOvertaken(index)
+				r.abandonSnapshotted(index)
 			}
 		}))
 	}
@@ -99,8 +99,8 @@ func (r *Replica) endTask(what string, err error) bool {
 	return r.machine.end(r.now, err)
 }
 
-// abandonOvertaken gives up on proposals that arrived inside a snapshot.
-func (r *Replica) abandonOvertaken(index uint64) {
+// abandonSnapshotted gives up on proposals that arrived inside a snapshot.
+func (r *Replica) abandonSnapshotted(index uint64) {
 	if len(r.proposals) > 0 && r.proposals[0].index <= index {
 		r.abandonProposals(0, errLeadershipLost)
 	}

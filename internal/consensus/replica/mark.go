@@ -40,12 +40,12 @@ type Evidence struct {
 	Moved bool
 	// Trusted says that a sole voter may take its disk to be current, if nothing speaks against that.
 	Trusted bool
-	Doubt
+	Taint
 }
 
-// Doubt is what a node knows against its log. It is saved with the log, so that it
+// Taint is what a node knows against its log. It is saved with the log, so that it
 // outlasts restarts and reboots, and ends only when the log is shown to be current.
-type Doubt struct {
+type Taint struct {
 	// Altered says that a start found the log empty, damaged, or not as the node left it.
 	Altered bool
 	// Former is the end that the log used to have, if a start found it behind that.
@@ -57,14 +57,14 @@ type Doubt struct {
 	Disputed bool
 }
 
-func (d Doubt) and(other Doubt) Doubt {
-	d.Altered = d.Altered || other.Altered
-	d.Forked = d.Forked || other.Forked
-	d.Disputed = d.Disputed || other.Disputed
-	if d.Former.before(other.Former) {
-		d.Former = other.Former
+func (t Taint) and(other Taint) Taint {
+	t.Altered = t.Altered || other.Altered
+	t.Forked = t.Forked || other.Forked
+	t.Disputed = t.Disputed || other.Disputed
+	if t.Former.before(other.Former) {
+		t.Former = other.Former
 	}
-	return d
+	return t
 }
 
 // Check compares the mark with the disk that a start has found. The host must
@@ -86,7 +86,7 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep Mark) {
 	}
 	switch {
 	case at.end().before(former):
-		evidence.Doubt = Doubt{Altered: true, Former: former}
+		evidence.Taint = Taint{Altered: true, Former: former}
 	case at.follows(m.From), at.follows(m.To): // the node has run elsewhere, perhaps on a backup
 		evidence.Disputed = true
 	default:

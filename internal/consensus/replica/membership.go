@@ -56,7 +56,7 @@ type membership struct {
 	Members []member          `json:"seats"` // in order of ID; none before the cluster is founded
 	Removed []uint64          `json:"removed,omitempty"`
 	Boots   map[uint64]uint64 `json:"boots,omitempty"` // the last that an entry named, by node
-	Record  bootRecord        `json:"boot_record,omitzero"`
+	Record  bootHistory       `json:"boot_record,omitzero"`
 }
 
 func foundingMembers(members []Member) []member {

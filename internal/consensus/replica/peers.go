@@ -129,7 +129,7 @@ func (r *Replica) admit(e Envelope) *peer {
 	if !p.forked && r.contradicts(e) {
 		r.noteFork(p)
 	}
-	if p.forked || r.proof.doubt.Forked {
+	if p.forked || r.proof.taint.Forked {
 		return nil
 	}
 	r.heedSuperseded(e)

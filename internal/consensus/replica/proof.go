@@ -18,7 +18,7 @@ var ErrLost = errors.New("no member has its objects")
 // show two things, in either order:
 //
 //   - Its log is current: it holds every promise of earlier boots that can still
-//     matter. Any one of these shows it: a matching mark; the admin's word (word.go); or
+//     matter. Any one of these shows it: a matching mark; the admin's word (vouch.go); or
 //     applying an entry that names this boot, since that entry was committed after
 //     all those promises.
 //   - Its store is whole: it holds the objects of the entries in that log, and of
@@ -27,13 +27,13 @@ var ErrLost = errors.New("no member has its objects")
 //
 // All of the booleans but superseded only ever go from false to true.
 type proof struct {
-	doubt   Doubt // none once the log is current, unless it has forked
+	taint   Taint // none once the log is current, unless it has forked
 	lineage Lineage
 	// superseded says that the log overrules the mark: see lineage.go.
 	superseded bool
 	// copied, moved and trusted are the start's [Evidence].
 	copied, moved, trusted bool
-	// founding and corroborated are outsiders' words: see word.go.
+	// founding and corroborated are outsiders' words: see vouch.go.
 	founding, corroborated bool
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
@@ -60,8 +60,8 @@ func newProof(disk Image, evidence Evidence, boot uint64) proof {
 		lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked,
 		copied: evidence.Copied, moved: evidence.Moved, trusted: evidence.Trusted,
 	}
-	if !evidence.Marked || disk.Doubt.Forked {
-		p.doubt = evidence.and(disk.Doubt).and(Doubt{Altered: disk.Position().LastIndex == 0})
+	if !evidence.Marked || disk.Taint.Forked {
+		p.taint = evidence.and(disk.Taint).and(Taint{Altered: disk.Position().LastIndex == 0})
 	}
 	for _, e := range disk.Entries {
 		if _, isCommand := payload(e); isCommand && e.GetIndex() > disk.Commit {
@@ -73,16 +73,16 @@ func newProof(disk Image, evidence Evidence, boot uint64) proof {
 
 func (r *Replica) proven() bool {
 	p := &r.proof
-	return p.logCurrent && p.marked && p.storeWhole && !p.superseded && !p.doubt.Forked
+	return p.logCurrent && p.marked && p.storeWhole && !p.superseded && !p.taint.Forked
 }
 
 // trustLog records that the log is current, and has the mark say so.
 func (r *Replica) trustLog() {
-	if r.proof.logCurrent || r.proof.doubt.Forked {
+	if r.proof.logCurrent || r.proof.taint.Forked {
 		return
 	}
 	r.proof.logCurrent = true
-	r.proof.doubt = Doubt{}
+	r.proof.taint = Taint{}
 	r.disk.dirty = true
 }
 

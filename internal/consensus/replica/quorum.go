@@ -7,39 +7,39 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A claim is how far one voter has gone along with something: the index that it
+// An ack is how far one voter has gone along with something: the index that it
 // has stored, or 1 for a vote.
-type claim struct {
+type ack struct {
 	upTo   uint64
 	proven bool // when it said so
 }
 
-// quorum returns the most that a quorum has claimed: a majority of the voters
+// quorum returns the most that a quorum has acknowledged: a majority of the voters
 // counting only the proven, or else every voter.
 //
 // Say that three voters have stored up to 9, 7 and 5. If all are proven, that
 // is 7. If only the first is, the proven majority has nothing, and it is 5.
-func (r *Replica) quorum(claimOf func(id uint64) claim) uint64 {
-	provenClaims := make([]uint64, 0, 8) // with a zero for each unproven voter
+func (r *Replica) quorum(ackOf func(id uint64) ack) uint64 {
+	provenAcks := make([]uint64, 0, 8) // with a zero for each unproven voter
 	byEveryone := uint64(math.MaxUint64)
 	for _, s := range r.members() {
 		if !s.Voter {
 			continue
 		}
-		c := claimOf(s.ID)
+		c := ackOf(s.ID)
 		byEveryone = min(byEveryone, c.upTo)
 		if c.proven {
-			provenClaims = append(provenClaims, c.upTo)
+			provenAcks = append(provenAcks, c.upTo)
 		} else {
-			provenClaims = append(provenClaims, 0)
+			provenAcks = append(provenAcks, 0)
 		}
 	}
-	slices.Sort(provenClaims)
-	voters := len(provenClaims)
+	slices.Sort(provenAcks)
+	voters := len(provenAcks)
 	if voters == 1 && slices.ContainsFunc(r.peers, r.knowsMore) {
 		return 0 // its mark is on a machine that it had left
 	}
-	byProvenMajority := provenClaims[voters-majorityOf(voters)]
+	byProvenMajority := provenAcks[voters-majorityOf(voters)]
 	if byEveryone > byProvenMajority && len(r.awaitedNonVoters()) == 0 {
 		return byEveryone
 	}

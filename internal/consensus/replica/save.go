@@ -153,7 +153,7 @@ func (r *Replica) runDisk() {
 func (r *Replica) nextWrite() Write {
 	end := r.endAt(r.lastIndex())
 	w := Write{
-		Image:   Image{HardState: r.hard, Doubt: r.proof.doubt.and(Doubt{Altered: r.proof.superseded})},
+		Image:   Image{HardState: r.hard, Taint: r.proof.taint.and(Taint{Altered: r.proof.superseded})},
 		failed:  r.disk.failed,
 		lineage: r.proof.lineage,
 		Whole:   r.disk.rewrite,

@@ -54,7 +54,7 @@ type MemberStatus struct {
 // Status reports what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{
-		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(), Forked: r.proof.doubt.Forked,
+		Term: r.hard.Term, Leading: r.leading(), Proven: r.proven(), Forked: r.proof.taint.Forked,
 		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.membership.Removed, AwaitsMirrors: r.awaitsMirrors(),
 	}
@@ -125,7 +125,7 @@ func (r *Replica) waiting(s Status) string {
 		return "this node has run on another machine since it last ran here, and must reach a leader to catch up"
 	case r.leader == 0 && r.awaitsWord() && !slices.ContainsFunc(r.peers, r.knowsMore):
 		return notFounded
-	case r.leader == 0 && r.now-r.election.contact > 4*silenceTicks && r.endAt(r.lastIndex()).before(r.proof.doubt.Former):
+	case r.leader == 0 && r.now-r.election.contact > 4*silenceTicks && r.endAt(r.lastIndex()).before(r.proof.taint.Former):
 		return ownRegressed
 	case r.leader == 0:
 		return "electing a leader"

@@ -37,14 +37,14 @@ func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ 
 	}
 	r.Added -= madeByBoth
 	r.On = head
-	if !r.Overtaken(head) && r.Added+r.Changed+r.Deleted > 0 {
+	if !r.Stale(head) && r.Added+r.Changed+r.Deleted > 0 {
 		return r, nil
 	}
 	return c.restamp(ctx, r, now)
 }
 
-// Overtaken reports whether a head has reached the result's stamp.
-func (r Result) Overtaken(head Head) bool { return r.Stamp <= head.Stamp }
+// Stale reports whether a head has reached the result's stamp.
+func (r Result) Stale(head Head) bool { return r.Stamp <= head.Stamp }
 
 // restamp makes a result's changes again, under no rule but that for stamps.
 func (c *Commit) restamp(ctx context.Context, r Result, now int64) (Result, error) {

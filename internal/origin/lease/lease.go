@@ -264,7 +264,7 @@ func (t *Table) expireJobs(now time.Time, takedownWaits bool) (needed map[string
 				moved = append(moved, j.objects...)
 			}
 		case t.refused[publisher] || old:
-			// The job loses what it has stored. A tree that lacks an object can't be pinned.
+			// The job loses what it has stored. A tree that lacks an object can't get a ref.
 			j.lease = t.current
 			j.began = now
 			j.done = j.done || j.calls == 0

@@ -30,7 +30,7 @@ func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[
 	next, stop := iter.Pull2(records)
 	defer stop()
 	for {
-		if err := in.receiveParcel(next); err != nil {
+		if err := in.receiveBatch(next); err != nil {
 			return err
 		}
 	}
@@ -40,14 +40,14 @@ func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[
 func (in *Inbox) ReceiveBulk(_ context.Context, _ control.Caller, _ string, records iter.Seq2[object.Record, error]) error {
 	next, stop := iter.Pull2(records)
 	defer stop()
-	if err := in.receiveParcel(next); !errors.Is(err, io.EOF) {
+	if err := in.receiveBatch(next); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
 }
 
-// receiveParcel passes over a failure to store, which the fetch will meet again.
-func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
+// receiveBatch passes over a failure to store, which the fetch will meet again.
+func (in *Inbox) receiveBatch(next func() (object.Record, error, bool)) error {
 	release := in.Leases.UseOnce()
 	life := time.Duration(0)
 	defer func() { time.AfterFunc(life, release) }()
@@ -69,7 +69,7 @@ func (in *Inbox) receiveParcel(next func() (object.Record, error, bool)) error {
 		}
 		_ = w.Put(verified)
 		in.received.Add(uint64(len(record.Data)))
-		life = parcelLife
+		life = batchLife
 	}
 }
 

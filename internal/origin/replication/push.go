@@ -15,23 +15,23 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// PushCall carries parcels of objects to a follower, for as long as the leader's term lasts. A record that is
-// [object.Missing] ends each parcel. Nothing is acknowledged: the follower fetches whatever it turns out to lack.
-const PushCall control.RecordCall = "/v1/peer/push"
+// PushCall carries batches of objects to a follower, for as long as the leader's term lasts. A record that is
+// [object.Missing] ends each batch. Nothing is acknowledged: the follower fetches whatever it turns out to lack.
+const PushCall control.ObjectsCall = "/v1/peer/push"
 
 const (
 	// PushBytes is the most content that one publish has pushed. More is fetched ahead.
 	PushBytes = 256 << 10
 	// PushNodes is the same for its new manifest nodes, which then take about a megabyte.
 	PushNodes = 500
-	// queuedParcels may wait for one follower. It misses any more.
-	queuedParcels = 1024
-	// idleParcelEvery keeps the call from timing out.
-	idleParcelEvery = time.Second
-	redialEvery     = 100 * time.Millisecond
+	// queuedBatches may wait for one follower. It misses any more.
+	queuedBatches = 1024
+	// keepaliveEvery keeps the call from timing out.
+	keepaliveEvery = time.Second
+	redialEvery    = 100 * time.Millisecond
 
-	// parcelLife is how long a follower keeps a parcel for which nothing has asked.
-	parcelLife = time.Second
+	// batchLife is how long a follower keeps a batch for which nothing has asked.
+	batchLife = time.Second
 )
 
 // A Pusher sends objects to the followers without being asked, on connections that it keeps open.
@@ -53,7 +53,7 @@ func (p *Pusher) Run(ctx context.Context) {
 			if m.ID == p.Members.Self || !m.Reachable || p.queue(m.ID) != nil {
 				continue
 			}
-			queue := make(chan []object.ID, queuedParcels)
+			queue := make(chan []object.ID, queuedBatches)
 			p.queues.Store(m.ID, queue)
 			calls.Go(func() {
 				defer p.queues.Delete(m.ID)
@@ -70,7 +70,7 @@ func (p *Pusher) queue(to uint64) chan []object.ID {
 	return queue
 }
 
-// Push sends a parcel to every follower, in the given order. It doesn't wait.
+// Push sends a batch to every follower, in the given order. It doesn't wait.
 func (p *Pusher) Push(ids []object.ID) {
 	for _, m := range p.Members.Status().Members {
 		select {
@@ -96,9 +96,9 @@ func (p *Pusher) write(ctx context.Context, to io.Writer, queue <-chan []object.
 	w := bufio.NewWriterSize(to, 64<<10)
 	buffer := object.BorrowBuffer()
 	defer buffer.Return()
-	var parcel []object.ID
+	var batch []object.ID
 	for {
-		for _, id := range parcel {
+		for _, id := range batch {
 			record, err := p.Store.Record(id, buffer[:])
 			if err != nil {
 				continue // the follower's fetch reports it
@@ -111,9 +111,9 @@ func (p *Pusher) write(ctx context.Context, to io.Writer, queue <-chan []object.
 			return err
 		}
 		select {
-		case parcel = <-queue:
-		case <-time.After(idleParcelEvery):
-			parcel = nil
+		case batch = <-queue:
+		case <-time.After(keepaliveEvery):
+			batch = nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -80,9 +80,9 @@ func (s *Sequencer) Committed() Head {
 	return head
 }
 
-// Hold waits until every verdict has its outcome, and lets no other in until
+// Pause waits until every verdict has its outcome, and lets no other in until
 // release is called. That may be done more than once.
-func (s *Sequencer) Hold(ctx context.Context) (release func(), err error) {
+func (s *Sequencer) Pause(ctx context.Context) (release func(), err error) {
 	_, release, err = s.acquire(ctx, true)
 	return release, err
 }

@@ -57,12 +57,12 @@ func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes 
 // A pathHistory adds up what some revisions say of one path.
 type pathHistory struct {
 	sum     manifest.Change
-	changed bool // or else they only claim it: see [Effect.changes]
+	changed bool // or else they only assert it: see [Effect.changes]
 }
 
 func (h pathHistory) isUndone() bool { return h.changed && h.sum.Old.Same(h.sum.New) }
 
-// flush makes of a claim what its publish would be if it came now. So it replaces nothing without
+// flush makes of an assertion what its publish would be if it came now. So it replaces nothing without
 // a conflict, and puts a deleted path back only if its publisher took that for new.
 func (h pathHistory) flush(yield func(manifest.Change, error) bool) (more bool) {
 	if h.sum.Path == "" || h.isUndone() {
@@ -125,19 +125,19 @@ func (r *fileReader) Read(p []byte) (int, error) {
 type Effect struct {
 	Head          commit.Head
 	Before, After object.ID
-	// Asked is nil for a request that claims nothing.
+	// Asked is nil for a request that asserts nothing.
 	Asked func(context.Context) commit.Changes
 	// Base is the tree of the request's base, or nil.
 	Base *object.ID
 }
 
-// changes yields those that a revision must hold: the difference that its request made, and then the request's claims.
+// changes yields those that a revision must hold: the difference that its request made, and then the request's assertions.
 //
-// A claim is a change from an entry to itself, at a path that the request named, and that the head or the stage had that way already.
+// An assertion is a change from an entry to itself, at a path that the request named, and that the head or the stage had that way already.
 // Its publisher is told that the path is saved, though a version may yet change it, or the revision that it rests on be dropped.
 // Its Old has a stamp only if the publisher knew the path to exist: see [pathHistory.flush].
 //
-// Unless withAll is set, it leaves out the claims whose entries are in the difference too.
+// Unless withAll is set, it leaves out the assertions whose entries are in the difference too.
 func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
 		for c, err := range manifest.Diff(ctx, nodes, e.Before, e.After) {
@@ -149,19 +149,19 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 			return
 		}
 		for asked, err := range withoutFilledFolders(e.Asked(ctx)) {
-			var claim manifest.Change
+			var assertion manifest.Change
 			if err == nil {
-				claim, err = e.claim(ctx, nodes, asked, withAll)
+				assertion, err = e.assertion(ctx, nodes, asked, withAll)
 			}
-			if (claim.Path != "" || err != nil) && !yield(claim, err) {
+			if (assertion.Path != "" || err != nil) && !yield(assertion, err) {
 				return
 			}
 		}
 	}
 }
 
-// claim returns the zero change if the request needs none for the path.
-func (e Effect) claim(ctx context.Context, nodes manifest.Loader, asked manifest.Change, withAll bool) (none manifest.Change, err error) {
+// assertion returns the zero change if the request needs none for the path.
+func (e Effect) assertion(ctx context.Context, nodes manifest.Loader, asked manifest.Change, withAll bool) (none manifest.Change, err error) {
 	find := func(tree object.ID) (entry manifest.Entry) {
 		if err == nil {
 			entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, asked.Path)
@@ -179,11 +179,11 @@ func (e Effect) claim(ctx context.Context, nodes manifest.Loader, asked manifest
 	if e.Base != nil {
 		seen = find(*e.Base)
 	}
-	claim := manifest.Change{Path: asked.Path, Old: after, New: after}
+	assertion := manifest.Change{Path: asked.Path, Old: after, New: after}
 	if seen.Kind == manifest.Absent {
-		claim.Old.Stamp = 0
+		assertion.Old.Stamp = 0
 	}
-	return claim, err
+	return assertion, err
 }
 
 // withoutFilledFolders leaves out the folders that have changes beneath them, which speak for them.

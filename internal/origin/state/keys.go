@@ -124,12 +124,12 @@ func (s *State) Lacks(note []byte) (trust.SignedRoot, bool) {
 	if len(note) == 0 || slices.ContainsFunc(s.roots[max(0, len(s.roots)-16):], func(r trust.SignedRoot) bool { return bytes.Equal(r.Note, note) }) {
 		return trust.SignedRoot{}, false // the usual case, with no signature to check
 	}
-	shown, err := s.chain.OpenRoot(note)
+	theirs, err := s.chain.OpenRoot(note)
 	if err != nil {
-		return shown, false
+		return theirs, false
 	}
-	own, retained := s.Root(shown.Version)
-	return shown, shown.Version > s.Head().Version || (retained && own.ID() != shown.ID())
+	own, retained := s.Root(theirs.Version)
+	return theirs, theirs.Version > s.Head().Version || (retained && own.ID() != theirs.ID())
 }
 
 // haltFormat is all that a state keeps of the root that halted it, as in release 0.4.0.
@@ -141,25 +141,25 @@ func (s *State) LacksCheckpoint(note []byte) (trust.SignedCheckpoint, bool) {
 	if len(note) == 0 || bytes.Equal(note, s.checkpoint.Signed().Note) {
 		return trust.SignedCheckpoint{}, false // the usual case, with no signature to check
 	}
-	shown, err := s.chain.OpenCheckpoint(note)
+	theirs, err := s.chain.OpenCheckpoint(note)
 	if err != nil {
-		return shown, false
+		return theirs, false
 	}
-	relation := checkpoint.Compare(s.checkpoint, checkpoint.PositionOf(shown.Checkpoint))
-	return shown, relation == checkpoint.Ahead || relation == checkpoint.Forked
+	relation := checkpoint.Compare(s.checkpoint, checkpoint.PositionOf(theirs.Checkpoint))
+	return theirs, relation == checkpoint.Ahead || relation == checkpoint.Forked
 }
 
 func (s *State) witness(note []byte) {
 	if s.Halt != "" {
 		return
 	}
-	if shown, lacks := s.Lacks(note); lacks {
-		s.Halt = fmt.Sprintf(haltFormat, shown.Version, s.Head().Version)
+	if theirs, lacks := s.Lacks(note); lacks {
+		s.Halt = fmt.Sprintf(haltFormat, theirs.Version, s.Head().Version)
 	}
-	if shown, lacks := s.LacksCheckpoint(note); lacks {
-		s.HaltedAt = checkpoint.PositionOf(shown.Checkpoint)
+	if theirs, lacks := s.LacksCheckpoint(note); lacks {
+		s.HaltedAt = checkpoint.PositionOf(theirs.Checkpoint)
 		s.Halt = fmt.Sprintf("publishing has stopped: the origin was shown a signed checkpoint %d that it lacks, "+
-			"so it has lost data or its key is in other hands; run slipway recover", shown.Seq)
+			"so it has lost data or its key is in other hands; run slipway recover", theirs.Seq)
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 	announcingTime = 750 * time.Millisecond
 )
 
-// lookOut finds the news that the mirror's sources don't bring, until ctx ends.
-func (m *Mirror) lookOut(ctx context.Context) {
+// pollForNews finds the news that the mirror's sources don't bring, until ctx ends.
+func (m *Mirror) pollForNews(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { m.pollOrigin(ctx) })

@@ -45,11 +45,11 @@ func (r *Replica) Found() {
 func (r *Replica) Vouch() error {
 	defer r.advance()
 	switch {
-	case r.proof.doubt.Forked:
+	case r.proof.taint.Forked:
 		return fail.As(fail.ErrUsage, "%s", r.forkProblem())
 	case r.proof.superseded:
 		return fail.As(fail.ErrUsage, "this node has run on another machine since it last ran here, so this disk may lack acknowledged publishes")
-	case r.proof.doubt.Altered:
+	case r.proof.taint.Altered:
 		return fail.As(fail.ErrUsage, "this node found its log empty, damaged or not as it left it, and has not caught up since, "+
 			"so it may have forgotten acknowledged publishes")
 	case r.mayHaveMarkElsewhere():
@@ -61,7 +61,7 @@ func (r *Replica) Vouch() error {
 }
 
 // unvouchable reports whether Vouch would refuse. A log that has forked counts as altered.
-func (r *Replica) unvouchable() bool { return r.proof.doubt.Altered || r.proof.superseded }
+func (r *Replica) unvouchable() bool { return r.proof.taint.Altered || r.proof.superseded }
 
 // mayHaveMarkElsewhere reports whether a machine that this node has left may still hold a mark
 // that has not lapsed. The node's process there ended before this one began.
@@ -85,7 +85,7 @@ func (r *Replica) Corroborate() {
 // counts from then on, in this boot or a later one. It does nothing unless [Status.AwaitsMirrors].
 func (r *Replica) Dispute() {
 	if r.awaitsMirrors() {
-		r.proof.doubt.Disputed = true
+		r.proof.taint.Disputed = true
 		r.disk.dirty = true
 		r.advance()
 	}
@@ -97,7 +97,7 @@ func (r *Replica) alone() bool {
 }
 
 // suspect reports whether anything speaks against the disk.
-func (p *proof) suspect() bool { return p.copied || p.doubt != Doubt{} }
+func (p *proof) suspect() bool { return p.copied || p.taint != Taint{} }
 
 // awaitsWord reports whether this node must not stand for election without an outsider's word.
 func (r *Replica) awaitsWord() bool {
@@ -128,7 +128,7 @@ func (r *Replica) missingWord() string {
 	switch {
 	case len(missing) > 0:
 		return waitingForNonVoters(missing)
-	case p.doubt.Former != LogEnd{}:
+	case p.taint.Former != LogEnd{}:
 		return majorityRegressed
 	case r.lastIndex() == 0:
 		return notFounded
@@ -137,7 +137,7 @@ func (r *Replica) missingWord() string {
 	case p.copied:
 		return "this node's folder is a copy: a backup may lack acknowledged publishes, and needs slipway recover, " +
 			"but a folder that was only moved counts as the node's own disk"
-	case p.doubt.Disputed:
+	case p.taint.Disputed:
 		return "a mirror or this machine knows of another state of this origin than its disk has, so the disk may lack acknowledged publishes: " +
 			"start it on its current disk, or run slipway recover"
 	}
