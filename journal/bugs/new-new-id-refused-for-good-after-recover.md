@@ -19,7 +19,7 @@ For the other versions, three changes, none of which lets a used id through:
 **What remains** No root gives the ids if 0.4.0 signed or relayed it, if the mirrors skipped more than eight ids in a row, or if none of the last 1,000 requests had one. Nor are they believed with `--up-to`, after a fork, or under a retired key,
 since a false one would pass for a publish that has landed. Then the same publisher's new job with a plain id is refused. It differs from the old job only in a name that nobody has any more. See [the options](../recovery.md#ids-that-a-recovery-loses).
 
-**Test** `TestARecoveryFromAMirrorTellsNewIDsFromUsedOnes` and the others in `e2e/keptid_test.go`, and those in `trust/names_test.go` and `state/names_test.go`.
+**Test** `TestARecoveryFromAMirrorTellsNewIDsFromUsedOnes` and the others in `e2e/recover_ids_test.go`, and those in `trust/names_test.go` and `state/names_test.go`.
 The older tests recover through a proxy that drops the ids, as 0.4.0 does: `TestAnIDThatARecoveryLostHoldsUpOnlyItsOwnPublisher` and `TestANewIDThatNamesTheRecoveryRepeatsItsChangeOnce`, each seen to fail without its part of the fix. Four older tests
 now expect exit 1 where they expected 3. `TestKnownANewIDMayDeleteAPathThatARecoverySawDeleted` is an expected failure, through that proxy too.
 

@@ -11,7 +11,7 @@ And the rules for asking a second source took a new request to be small, so they
 
 **Fix** Requests for parts no longer count once an object must come whole. Its request is repeated only if it is late and a new one would end sooner.
 
-**Test** The three in `schedule/mismatch_test.go`, each seen to fail without its part of the fix. The test that found it is unchanged, and then passed 1,862 cases in a row, at about 2.4 times the bytes or less.
+**Test** The three in `schedule/wholeobjects_test.go`, each seen to fail without its part of the fix. The test that found it is unchanged, and then passed 1,862 cases in a row, at about 2.4 times the bytes or less.
 A peer that lies in everything can still cost 2.35, if it is asked for half of the whole objects before the first arrives.
 
 **Cost** None.
