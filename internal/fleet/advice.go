@@ -38,7 +38,7 @@ func (r *Register) advise(m *member, report Report, now time.Time) Advice {
 		r.age(now)
 		r.planner.arrange(r.due, roundFor(r.size()), now)
 	}
-	if m.Mesh && m.Relay && !n.relay && (m.awaitsCheck() || n.unplaced()) {
+	if m.Relay && !n.relay && (m.awaitsCheck() || n.unplaced()) {
 		r.relayDue = now.Add(checkInSoon)
 	}
 

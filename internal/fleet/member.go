@@ -63,4 +63,4 @@ func (m *member) record(report Report, interval time.Duration, now time.Time) {
 func (m *member) alive(now time.Time) bool { return !m.Leaving && now.Before(m.silentAt) }
 
 // relays reports whether m says that other mirrors can fetch from it.
-func (m *member) relays() bool { return m.Mesh && m.Relay && !m.Stopped && !m.Leaving }
+func (m *member) relays() bool { return m.Relay && !m.Stopped && !m.Leaving }

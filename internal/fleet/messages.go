@@ -31,7 +31,7 @@ type Report struct {
 	// URL is where the mirror can be reached; empty behind NAT.
 	URL   string `json:"url,omitempty"`
 	Relay bool   `json:"relay,omitempty"`
-	// Mesh says that its release can feed other mirrors. Release 0.3.0 can only follow them.
+	// Mesh is always set. Only an origin on 0.5.0 reads it, and uses no relay without it.
 	Mesh bool `json:"mesh,omitempty"`
 	// Release is the release of Slipway that it runs.
 	Release string `json:"release,omitempty"`

@@ -203,22 +203,6 @@ func TestAColdFleetIsJoinedUpAtOnce(t *testing.T) {
 	}
 }
 
-func TestMirrorsOutsideTheMeshOnlyFollow(t *testing.T) {
-	w := newWorld(t, 100)
-	for _, m := range w.mirrors[:50] {
-		m.Mesh = false
-	}
-	w.run(time.Minute)
-	for _, m := range w.mirrors {
-		if len(m.sources) != spareCount {
-			t.Errorf("%s has spares %v", m.name, m.sources)
-		}
-		if slices.ContainsFunc(m.follows(), func(url string) bool { return !w.byURL[url].Mesh }) {
-			t.Errorf("%s is told to follow a mirror outside the mesh", m.name)
-		}
-	}
-}
-
 func BenchmarkTenSecondsOf2000Mirrors(b *testing.B) {
 	w := settledWorld(b, 2000)
 	for b.Loop() {

@@ -21,7 +21,7 @@ func TestRandomReportsGetPlansThatLeadUpwards(t *testing.T) {
 			name := anyName()
 			other := "http://" + anyName()
 			report := Report{
-				URL: []string{"http://" + name, other, ""}[max(0, random.IntN(30)-27)], Relay: random.IntN(8) > 0, Mesh: true, Stopped: random.IntN(30) == 0,
+				URL: []string{"http://" + name, other, ""}[max(0, random.IntN(30)-27)], Relay: random.IntN(8) > 0, Stopped: random.IntN(30) == 0,
 				Version: min(amount(), w.version), PlanSum: random.Uint64N(8), OriginRTT: time.Duration(amount()),
 				Link:    Link{Down: units.Rate(amount()), Up: units.Rate(amount()), Sent: units.Rate(amount())},
 				Sources: []string{other}, PassedOver: []string{other}, Received: map[string]uint64{other: amount()},

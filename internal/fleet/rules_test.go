@@ -133,7 +133,7 @@ func TestAStoppedOrLimitedRelayIsNoHolder(t *testing.T) {
 
 // join adds a fast relay near the origin.
 func (w *world) join(name string) *simulated {
-	m := &simulated{name: name, claim: 30e6, Report: Report{URL: "http://" + name, Relay: true, Mesh: true, Version: w.version}}
+	m := &simulated{name: name, claim: 30e6, Report: Report{URL: "http://" + name, Relay: true, Version: w.version}}
 	w.mirrors = append(w.mirrors, m)
 	w.byURL[m.URL] = m
 	return m

@@ -53,7 +53,7 @@ func newWorld(t testing.TB, n int) *world {
 	w.publish()
 	for i := range n {
 		m := &simulated{name: fmt.Sprintf("m%04d", i), fast: i%7 < 3}
-		m.Report = Report{URL: "http://" + m.name, Relay: true, Mesh: true, Version: w.version}
+		m.Report = Report{URL: "http://" + m.name, Relay: true, Version: w.version}
 		switch {
 		case i%20 >= 16:
 			m.region = 2
@@ -129,7 +129,7 @@ func (w *world) checkIn(m *simulated) {
 	default:
 		m.Link.Down = units.Rate(10e6 + w.random.Int64N(2.5e6))
 	}
-	if m.Mesh && !m.old {
+	if !m.old {
 		m.PlanSum, m.Sources = m.plan.Sum(), m.plan.Sources()
 	}
 	advice, err := w.register.CheckIn(m.name, w.withTraffic(m), w.now)

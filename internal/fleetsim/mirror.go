@@ -88,7 +88,7 @@ func (m *mirror) checkIn() {
 		return
 	}
 	report := fleet.Report{
-		URL: m.url, Relay: m.Relay, Mesh: true, Advised: m.advised, Version: m.whole,
+		URL: m.url, Relay: m.Relay, Advised: m.advised, Version: m.whole,
 		Link:      fleet.Link{Down: units.Rate(m.scheduler.Rate()), Sent: m.sending.take()},
 		OriginRTT: m.pathBetween(&m.host, m.origins[0]).roundTrip,
 		SparesSum: fleet.SumOf(m.candidates), Received: m.verified, PlanSum: m.plan.Sum(),

@@ -30,12 +30,7 @@ func newCounterparts(before manifest.Tree) *counterparts {
 
 // find returns the entry of that kind which is most like path, or an Absent one.
 func (c *counterparts) find(ctx context.Context, path string, kind manifest.Kind) (manifest.Entry, error) {
-	parent := ""
-	name := path
-	if slash := strings.LastIndexByte(path, '/'); slash >= 0 {
-		parent = path[:slash]
-		name = path[slash+1:]
-	}
+	parent, name := manifest.Split(path)
 	dir, known := c.dirs[parent]
 	if !known {
 		var err error

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -11,7 +10,7 @@ import (
 
 // deletes reports whether a path is at or beneath one that the user has named for deletion.
 func (p *Publisher) deletes(path string) bool {
-	for ; ; path = path[:max(0, strings.LastIndexByte(path, '/'))] {
+	for ; ; path = manifest.Parent(path) {
 		if _, found := slices.BinarySearch(p.Delete, path); found || path == "" {
 			return found
 		}
