@@ -26,7 +26,7 @@ const (
 	foundingTokenLifetime = 24 * time.Hour
 )
 
-// A foundingToken has the admin's first command found the origin. It is no secret.
+// A foundingToken lets the admin's first command start a new origin's history. It is no secret.
 type foundingToken struct {
 	Admin   credential.Identity `json:"admin"`
 	Expires time.Time           `json:"expires"`

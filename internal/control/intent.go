@@ -34,7 +34,7 @@ type Intent struct {
 	SpreadOnly bool `json:"spread_only,omitempty"`
 }
 
-// A Spelling is a path as a list had it, and one for which that would be a common mistake.
+// A Spelling pairs a path from a list with a similar path that the user may have meant.
 type Spelling struct {
 	Listed Path `json:"listed"`
 	Meant  Path `json:"meant"`

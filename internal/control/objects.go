@@ -99,7 +99,7 @@ func HandleUpload(mux *http.ServeMux, serve func(ctx context.Context, from Calle
 	})
 }
 
-// A ObjectsCall names an endpoint between nodes, whose request is any number of records.
+// An ObjectsCall names an endpoint between nodes, whose request is any number of records.
 type ObjectsCall string
 
 // Do sends encoded records. They can't be sent twice, so the client must be from [NewPeer].

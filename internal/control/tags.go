@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 )
 
-// A Tagging gives a version a name or, with Delete, ends that.
+// A Tagging is a request to create a tag or, with Delete, to remove it.
 type Tagging struct {
 	Name    string `json:"name"`
 	Version uint64 `json:"version,omitempty"`

@@ -28,7 +28,7 @@ type Compliance struct {
 	Head uint64 `json:"head,omitempty"`
 }
 
-// ServerCompliance is an origin node's or a mirror's own word.
+// ServerCompliance is what an origin node or a mirror claims of itself.
 type ServerCompliance struct {
 	Name  string          `json:"name"`
 	Role  string          `json:"role"` // "origin" or "mirror"

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// trouble is how one source has let one job down.
-type trouble struct {
+// sourceFaults is how one source has failed one job.
+type sourceFaults struct {
 	refused     map[object.ID]error // objects that it lacked or spoiled
 	lastErr     error
 	interrupted bool // lastErr is a silence, or came in the middle of a reply

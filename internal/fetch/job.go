@@ -161,7 +161,7 @@ type job struct {
 
 	// These are under Pool.mu.
 	assemblies map[*schedule.Want]assembly
-	troubles   map[string]*trouble // by source
+	troubles   map[string]*sourceFaults // by source
 }
 
 // run fetches a batch of distinct objects, and returns what it didn't get, if anything, or a receiver's error.
@@ -176,7 +176,7 @@ func (p *Pool) run(ctx context.Context, b Batch, queued func(), open func() Rece
 		arrived:    make([]bool, len(b.Items)),
 		end:        end,
 		assemblies: map[*schedule.Want]assembly{},
-		troubles:   map[string]*trouble{},
+		troubles:   map[string]*sourceFaults{},
 	}
 	p.update(func(now time.Time) {
 		j.Job = p.scheduler.Add(b, now)
@@ -215,7 +215,7 @@ func (j *job) stop(err error) {
 	j.end()
 }
 
-func (j *job) trouble(source string) *trouble {
-	j.troubles[source] = cmp.Or(j.troubles[source], &trouble{refused: map[object.ID]error{}})
+func (j *job) sourceFaults(source string) *sourceFaults {
+	j.troubles[source] = cmp.Or(j.troubles[source], &sourceFaults{refused: map[object.ID]error{}})
 	return j.troubles[source]
 }

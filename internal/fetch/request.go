@@ -157,7 +157,7 @@ func (r *request) flush() {
 
 func (r *request) refuse(want *schedule.Want, cause error) {
 	r.pool.note(func(time.Time) {
-		r.job.trouble(r.Source.Name).refused[want.ID] = cause
+		r.job.sourceFaults(r.Source.Name).refused[want.ID] = cause
 		r.pool.scheduler.Refused(r.Request, want)
 	})
 }
@@ -171,9 +171,9 @@ func (r *request) end(ctx context.Context, err error, now time.Time) {
 		err = errIdle
 	}
 	if r.Idle || outcome == schedule.Failed || outcome == schedule.Busy || outcome == schedule.Lied {
-		trouble := r.job.trouble(r.Source.Name)
-		trouble.lastErr = err
-		trouble.interrupted = r.Idle || errors.Is(err, wire.ErrInterrupted)
+		sourceFaults := r.job.sourceFaults(r.Source.Name)
+		sourceFaults.lastErr = err
+		sourceFaults.interrupted = r.Idle || errors.Is(err, wire.ErrInterrupted)
 		p.log.Debug("a request failed", "source", r.Source.Name, "error", err)
 	}
 	if outcome == schedule.Lied && !r.Source.BackedOff(now) {

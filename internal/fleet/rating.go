@@ -62,9 +62,9 @@ func (r *rating) rate() units.Rate {
 // proven reports whether the rating rests on what followers have seen.
 func (r *rating) proven() bool { return r.Proven > trialRate && r.rate() > trialRate }
 
-// claim takes the relay's word for its link, which can earn it a trial and no more. luck, from
+// claim takes the relay's word for its link, which can earn it a trial and no more. random, from
 // 0 to 1, spreads out the trials of relays that lagged together and show no sign of a better link.
-func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
+func (r *rating) claim(link Link, promising Link, random float64, now time.Time) {
 	r.uploadLimit = link.Up
 	r.measures = r.measures || link.Sent > 0
 	r.lately = Link{Down: max(r.lately.Down, link.Down), Sent: max(r.lately.Sent, link.Sent)}
@@ -76,9 +76,9 @@ func (r *rating) claim(link Link, promising Link, luck float64, now time.Time) {
 	switch {
 	case r.Promising, r.Failed:
 	case r.Proven > trialRate:
-		wait += time.Duration(luck * float64(min(100*wait, longestPenalty)))
+		wait += time.Duration(random * float64(min(100*wait, longestPenalty)))
 	default:
-		wait += time.Duration(luck * float64(longestPenalty))
+		wait += time.Duration(random * float64(longestPenalty))
 	}
 	if now.Sub(r.judgedAt) >= wait {
 		r.Limit, r.Failed = 0, false

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/units"
 )
 
-// StageProgress is a mirror's word on a stage that is spreading.
+// StageProgress is what a mirror claims of a stage that is spreading.
 type StageProgress struct {
 	// Held is the last revision that it has had whole.
 	Held uint64 `json:"held,omitempty"`

@@ -70,7 +70,7 @@ type MirrorView struct {
 	Alive   bool          `json:"alive"`
 	Left    uint64        `json:"left,omitempty"`
 	Stopped bool          `json:"stopped,omitempty"`
-	// Problem, Release and Stages are the mirror's own word.
+	// Problem, Release and Stages are the mirror's own claim.
 	Stages  map[string]StageProgress `json:"stages,omitempty"`
 	Problem string                   `json:"problem,omitempty"`
 	Release string                   `json:"release,omitempty"`

@@ -23,7 +23,7 @@ const (
 	checkpointTimeout = time.Minute
 )
 
-// A checkpointOffer is a source's word that it has a checkpoint. A nil source is the origin.
+// A checkpointOffer is a source's claim that it has a checkpoint. A nil source is the origin.
 type checkpointOffer struct {
 	source *wire.Client
 	at     checkpoint.Position

@@ -44,7 +44,7 @@ type follower struct {
 	// expiries is the expirer's count of expired versions when the lease was last renewed.
 	expiries   uint64
 	roomMadeAt fullState
-	stall      stall
+	stall      stepSearch
 }
 
 // follow fetches and switches to newer versions until ctx ends.
@@ -291,7 +291,7 @@ func (f *follower) originLacks(ctx context.Context, cause error) bool {
 	return len(refused) > 0 && holdAt(ctx, refused, version) == nil && (len(others) == 0 || holdAt(ctx, others, version) != nil)
 }
 
-// A fullState is what decides how much room a full mirror can make.
+// A fullState holds the values that decide how much room a full mirror can free.
 type fullState struct {
 	target   uint64
 	expiries uint64

@@ -17,7 +17,7 @@ const (
 	listTimeout = 20 * time.Second
 )
 
-// A listOffer is a source's word that it has a mirror list of that time.
+// A listOffer is a source's claim that it has a mirror list of that time.
 type listOffer struct {
 	source *wire.Client
 	at     time.Time

@@ -25,7 +25,7 @@ const (
 	assumedRate = 1e6
 )
 
-// A subscription is a holder's wish to be sent its share unasked. The zero value is none.
+// A subscription asks the origin to push a holder's share to it. The zero value means no subscription.
 type subscription struct {
 	wire.Push
 	nodes []*wire.Client

@@ -12,9 +12,9 @@ import (
 // maxReplaced bounds the files that are put off, at about 60 bytes each.
 const maxReplaced = 1 << 16
 
-// replaced holds the files of a first copy's target that newer versions have dropped. The sync
-// leaves them until last. Everything else counts towards the newest version too, so the mirror
-// can then finish whichever of the two needs less, with nothing wasted.
+// replaced holds the files that are in a first copy's target, but no longer in the newest version. The sync
+// fetches them last. Until then all that it fetches serves both versions, so the mirror can finish whichever
+// needs less.
 type replaced struct {
 	files atomic.Pointer[map[object.ID]bool]
 	by    object.ID // the newer tree, whose nodes are held

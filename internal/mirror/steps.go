@@ -22,8 +22,9 @@ const (
 	shortestTrial, longestTrial = 6, 768
 )
 
-// stall counts a mirror's trials. It is saved, so that restarts and runs with --once add up.
-type stall struct {
+// A stepSearch tracks the trials by which a full mirror finds a version that fits. It is saved, so that failures
+// add up across restarts and runs with --once.
+type stepSearch struct {
 	Served   uint64    `json:"served"`
 	Since    time.Time `json:"since"`    // the first failure of this trial
 	Failures int       `json:"failures"` // for want of room, in this trial
@@ -38,7 +39,7 @@ func (f *follower) nextTrial(ctx context.Context) trust.SignedRoot {
 		return job.target
 	}
 	if f.stall.Served != f.version() {
-		f.stall = stall{Served: f.version(), Patience: shortestTrial}
+		f.stall = stepSearch{Served: f.version(), Patience: shortestTrial}
 	}
 	defer func() { _ = saveMeta(f.store, stallKey, f.stall) }() // or else a restart only waits longer
 	if f.stall.Failures == 0 {

@@ -20,8 +20,8 @@ const (
 	maxPrehashed = 32
 )
 
-// activeUploads is the work that a leader does on uploads while they arrive, in one term.
-// All of it is a head start: the publish does whatever is left.
+// activeUploads forwards uploads to the followers and hashes them while they arrive, during one term as leader.
+// That only saves time: the publish does whatever is left.
 type activeUploads struct {
 	leases     *lease.Table
 	replicator *replication.Leader
@@ -59,7 +59,7 @@ func (a *activeUploads) prune() {
 	}
 }
 
-// headStarts holds one kind of that work, by [lease.UploadName].
+// headStarts holds the forwarders or the prehashers of active uploads, by [lease.UploadName].
 type headStarts[T any] struct {
 	term  context.Context
 	start func(ctx context.Context, name string) T

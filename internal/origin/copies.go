@@ -46,7 +46,8 @@ func (p *publication) expandCopies(ctx context.Context) error {
 	return p.spoolChanges(r)
 }
 
-// A chargedSorter counts against the publisher's share of the disk, since a short request can copy any amount.
+// A chargedSorter is a sorter whose data counts against the publisher's disk quota, since a short request can
+// copy any amount.
 type chargedSorter struct {
 	*spill.Sorter
 	charge        func(bytes int) error

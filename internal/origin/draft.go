@@ -22,7 +22,7 @@ import (
 // maxTurnChanges is the most that are judged in a turn.
 const maxTurnChanges = 1000
 
-// A draft is what a request makes of the last head that it has met: a new tree, a refusal or no change at all.
+// A draft is the result of applying a request to the last head tried: a new tree, a refusal or no change.
 type draft struct {
 	*publication
 	judge *commit.Commit

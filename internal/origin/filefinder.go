@@ -30,7 +30,8 @@ type fileFinder struct {
 	waited   time.Duration // for repairs
 }
 
-// A placedEntry tells a file's entries apart. Versions may share a stamp, but then not a path.
+// A placedEntry identifies one of a file's entries by path and stamp. Versions that share a stamp never change
+// the same path.
 type placedEntry struct {
 	path  string
 	stamp int64

@@ -16,8 +16,8 @@ const (
 	lateTimeout = time.Minute
 )
 
-// A lateReader takes into force the checkpoints from before a recovery that turn up
-// on mirrors afterwards. state/late.go has the rules.
+// A lateReader applies checkpoints that were signed before a recovery, but found on mirrors only after it.
+// state/late.go has the rules.
 type lateReader struct {
 	gateway *gateway
 	replica *replica
@@ -28,6 +28,7 @@ type lateReader struct {
 	applying sync.Mutex // one checkpoint at a time
 }
 
+// A lateOffer names a mirror that has such a checkpoint.
 type lateOffer struct {
 	url string
 	at  checkpoint.Position

@@ -14,6 +14,7 @@ import (
 // progressCall asks a member how far it has got.
 const progressCall control.Call[control.None, memberProgress] = "/v1/peer/takedowns"
 
+// memberProgress is a member's reply to a progressCall.
 type memberProgress struct {
 	Erased uint64 `json:"erased"`           // see [bulletin.State]; 0 until the store has complied
 	Serial uint64 `json:"serial,omitempty"` // of the orders that it has

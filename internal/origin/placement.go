@@ -30,7 +30,8 @@ const (
 
 func newMoveLimit() *rate.Limiter { return rate.NewLimiter(rate.Every(moveEvery), movesAtOnce) }
 
-// A placement keeps what one term's publishers have said of where they are. The zero value is ready.
+// A placement tracks which node is nearest to recent publishers, so that the lead can move there. It lasts for
+// one term. The zero value is ready to use.
 type placement struct {
 	mu       sync.Mutex
 	nearest  []string // the names of nodes, with "" for this one; the latest last
@@ -96,7 +97,7 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 	if len(chosen) == 0 || !l.replica.hasGroups() || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {
 		return
 	}
-	for _, fit := range []question{agrees(fitCall), agrees(fastCall)} {
+	for _, fit := range []memberTest{agrees(fitCall), agrees(fastCall)} {
 		if !l.succession.pollAmong(ctx, chosen, reviewTimeout, 1, fit) {
 			return
 		}

@@ -63,9 +63,9 @@ const (
 	fruitlessPerSecond = 1
 )
 
-// A fruitlessLimit paces each publisher's decisions that make no version: settles,
-// refusals and no-ops. They cost it nothing, and [state.MaxRequests] of them would
-// have the log forget every request of the others, those under way included.
+// A fruitlessLimit rate-limits each publisher's decisions that make no version: settles, refusals and no-ops.
+// They are cheap to cause, and [state.MaxRequests] of them would push every other publisher's requests out of
+// the state, even those under way.
 type fruitlessLimit struct {
 	byKey sync.Map // of *rate.Limiter
 }

@@ -33,7 +33,8 @@ const (
 // checkStageCall fails unless the node holds some revisions of a stage sound.
 const checkStageCall control.Call[stageCheck, control.None] = "/v1/peer/check-stage"
 
-// A stageCheck names revisions by their tree, since a follower's state may lag.
+// A stageCheck asks a follower to check some revisions of a stage. It names the stage by its tree, since the
+// follower's state may lag.
 type stageCheck struct {
 	Tree      object.ID `json:"tree"`
 	Revisions []uint64  `json:"revisions"`

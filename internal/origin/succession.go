@@ -110,7 +110,7 @@ func (s *succession) absentVoters() (count int) {
 
 // stepDown gives up the lead if a majority, without this node, say that they would
 // do better. It reports whether this node no longer leads.
-func (s *succession) stepDown(ctx context.Context, why error, better question) bool {
+func (s *succession) stepDown(ctx context.Context, why error, better memberTest) bool {
 	if s.raft.Status().Leader.ID != s.members.Self {
 		return true
 	}
@@ -220,10 +220,10 @@ func (s *succession) checkRoomWithout(ctx context.Context, id uint64) error {
 		"without node %d there would be no quorum: too few of the other %d voters are up, proven and able to store entries, with room on their disks", id, len(remaining)))
 }
 
-// A question has the answer no if the member gives none.
-type question func(ctx context.Context, member *control.Client) bool
+// A memberTest asks a member a yes-or-no question. Silence counts as no.
+type memberTest func(ctx context.Context, member *control.Client) bool
 
-func roomFor(bytes uint64) question {
+func roomFor(bytes uint64) memberTest {
 	return func(ctx context.Context, member *control.Client) bool {
 		room, err := roomCall.Do(ctx, member, control.None{})
 		return err == nil && room > bytes+bytes/8+spareRoom
@@ -231,7 +231,7 @@ func roomFor(bytes uint64) question {
 }
 
 // agrees returns the question that a call puts.
-func agrees(call control.Call[control.None, bool]) question {
+func agrees(call control.Call[control.None, bool]) memberTest {
 	return func(ctx context.Context, member *control.Client) bool {
 		yes, err := call.Do(ctx, member, control.None{})
 		return err == nil && yes
@@ -240,11 +240,11 @@ func agrees(call control.Call[control.None, bool]) question {
 
 // poll asks the other proven voters, and reports whether the needed number say
 // yes. The slower calls run on, since cancelling one closes its connection.
-func (s *succession) poll(ctx context.Context, timeout time.Duration, needed int, ask question) bool {
+func (s *succession) poll(ctx context.Context, timeout time.Duration, needed int, ask memberTest) bool {
 	return s.pollAmong(ctx, s.raft.Status().Members, timeout, needed, ask)
 }
 
-func (s *succession) pollAmong(ctx context.Context, members []consensus.MemberStatus, timeout time.Duration, needed int, ask question) bool {
+func (s *succession) pollAmong(ctx context.Context, members []consensus.MemberStatus, timeout time.Duration, needed int, ask memberTest) bool {
 	answers := make(chan bool, len(members))
 	asked := 0
 	for _, m := range members {

@@ -37,17 +37,17 @@ const (
 	stampMargin = 2
 )
 
-// A postponed turn is taken again once the function has returned.
-type postponed func(context.Context) error
+// A turnWait is the work or the wait that must end before a publish takes its turn again.
+type turnWait func(context.Context) error
 
-func (postponed) Error() string { return "the turn was given up" }
+func (turnWait) Error() string { return "the turn was given up" }
 
 // commit takes turns until the request is decided.
 func (c *contender) commit(ctx context.Context) state.Result {
 	c.changes = c.whileGranted(c.changes)
 	for {
 		result := c.takeTurn(ctx)
-		wait, again := errors.AsType[postponed](result.Err)
+		wait, again := errors.AsType[turnWait](result.Err)
 		switch {
 		case errors.Is(result.Err, state.ErrStale):
 			continue
@@ -114,7 +114,7 @@ func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 	if blocking == nil {
 		return err
 	}
-	return postponed(blocking.Wait)
+	return turnWait(blocking.Wait)
 }
 
 // refresh brings the draft to the tip, or fails with [sequencer.ErrTooSlow] if it knows that to take long.
@@ -141,7 +141,7 @@ func (c *contender) payIfFruitless() error {
 	if paid {
 		return nil
 	}
-	return postponed(c.leader.fruitless.of(c.by).Wait)
+	return turnWait(c.leader.fruitless.of(c.by).Wait)
 }
 
 // catchUp does beside the other publishes what a turn was too short for.

@@ -16,7 +16,7 @@ import (
 // amend checks out the result of a revert in a temporary folder, runs the user's
 // command there, and adds the revert and what the command changed to the draft. Of two
 // changes to a path, the first counts.
-func (u *undoing) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, d *draft) error {
+func (u *undoPlanner) amend(ctx context.Context, head *session.Session, reverse *workcopy.Edits, d *draft) error {
 	result := &unpublished{Session: head, nodes: map[object.ID][]byte{}}
 	applied, err := head.Tree().Apply(ctx, reverse.Changes(u.prefix), manifest.ApplyOptions{
 		Stamp: time.Now().Unix(), Overwrite: u.overwrite, Put: result.put,

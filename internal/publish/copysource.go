@@ -30,7 +30,7 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 		return err
 	}
 	if !s.Request.AllowMassDelete {
-		if err := wc.GuardMassDelete(d.edits, control.Handful.Files); err != nil {
+		if err := wc.GuardMassDelete(d.edits, control.SmallDeletion.Files); err != nil {
 			return err
 		}
 	}

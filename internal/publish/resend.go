@@ -17,8 +17,9 @@ const (
 	recordOverhead = 100
 )
 
-// A resender keeps a small upload, which may be only on a leader that is then lost. Without it the next leader
-// would wait for the lost one, and the publisher settle its request and begin again. The zero value is ready.
+// A resender keeps a small upload in memory, to send it again if the leader is lost before any follower has it.
+// Otherwise the next leader would wait for the lost one, and the publisher would have to settle its request and
+// begin again. The zero value is ready to use.
 type resender struct {
 	mu      sync.Mutex
 	bytes   int64             // that all the batches offered would take

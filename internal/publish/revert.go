@@ -54,7 +54,7 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	}
 	defer box.unlock()
 
-	undo := &undoing{Publisher: p, Reversal: r, prefix: prefix}
+	undo := &undoPlanner{Publisher: p, Reversal: r, prefix: prefix}
 	if r.Since || r.Amend != nil {
 		p.Request.Overwrite = false // at the origin, a conflict is a publish that came meanwhile and went unseen
 		return p.run(ctx, source{compare: undo.compare}, box)
@@ -66,12 +66,12 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 			return nil
 		}}
 	}
-	overwriting := &undoing{Publisher: p, Reversal: r, prefix: prefix, checkRest: true}
+	overwriting := &undoPlanner{Publisher: p, Reversal: r, prefix: prefix, checkRest: true}
 	return p.overwriteSafely(ctx, plain, source{compare: overwriting.compare}, box)
 }
 
-// An undoing works out a revert's changes on the publisher's side.
-type undoing struct {
+// An undoPlanner works out a revert's changes on the publisher's side.
+type undoPlanner struct {
 	*Publisher
 	Reversal
 	prefix string
@@ -79,7 +79,7 @@ type undoing struct {
 	checkRest bool
 }
 
-func (u *undoing) compare(ctx context.Context, d *draft, ticket control.Ticket) error {
+func (u *undoPlanner) compare(ctx context.Context, d *draft, ticket control.Ticket) error {
 	named, err := u.Reader.At(ctx, u.Version)
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (u *undoing) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 }
 
 // checkPrefix refuses a mistyped prefix, under which a revert would succeed and undo nothing.
-func (u *undoing) checkPrefix(ctx context.Context, trees ...manifest.Tree) error {
+func (u *undoPlanner) checkPrefix(ctx context.Context, trees ...manifest.Tree) error {
 	for _, tree := range trees {
 		e, err := tree.Find(ctx, u.prefix)
 		if err != nil {
@@ -147,7 +147,7 @@ func (u *undoing) checkPrefix(ctx context.Context, trees ...manifest.Tree) error
 
 // reverse returns the changes between two trees, but leaves in place the folders
 // above a publisher's prefixes, which it may make and may not remove.
-func (u *undoing) reverse(ctx context.Context, s *session.Session, from, to object.ID, granted []control.Path) (*workcopy.Edits, error) {
+func (u *undoPlanner) reverse(ctx context.Context, s *session.Session, from, to object.ID, granted []control.Path) (*workcopy.Edits, error) {
 	all := workcopy.NewEdits(u.StateDir)
 	defer all.Close()
 	if err := u.diff(ctx, s, from, to, all); err != nil {
@@ -203,7 +203,7 @@ func refuseSymlinkAbove(ctx context.Context, tree manifest.Tree, name string) er
 	return nil
 }
 
-func (u *undoing) refuseMixture(ctx context.Context, undone, head *session.Session, reverse *workcopy.Edits) error {
+func (u *undoPlanner) refuseMixture(ctx context.Context, undone, head *session.Session, reverse *workcopy.Edits) error {
 	later := workcopy.NewEdits(u.StateDir)
 	defer later.Close()
 	if err := u.diff(ctx, undone, undone.Root().Tree, head.Root().Tree, later); err != nil {

@@ -68,7 +68,7 @@ func refuseSecret(path, secret string) error {
 		"if the key is no secret, as a test's isn't, give that path to --allow-key", path, secret)
 }
 
-// A searcher gives only bytes that no secret begins in.
+// A searcher is a reader that returns bytes only once it has checked that no secret begins in them.
 type searcher struct {
 	path    string
 	source  *bufio.Reader

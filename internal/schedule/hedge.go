@@ -25,7 +25,7 @@ const (
 	hedgesFailAfter = 750 * time.Millisecond
 )
 
-// search is the hedging of one transfer.
+// search is the state of one transfer's hedged requests.
 type search struct {
 	link    float64 // the best fair rate so far, which slow relays can't talk down
 	planned effort  // of all requests but the hedges, in the last moments
@@ -38,7 +38,7 @@ type search struct {
 	triedAt  time.Time
 }
 
-// help is what a peer has done with the hedges of one transfer.
+// help is how one peer has answered the hedged requests of one transfer.
 type help struct {
 	answers int // that brought something in time; it is halved by each that brings nothing
 	// It isn't asked until restsUntil, and the peer whose rest ended first is tried first.

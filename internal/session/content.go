@@ -145,7 +145,7 @@ func (r *Reader) cachedList(path string) []object.ID {
 	return ids
 }
 
-// run is neighbouring pieces that the disk cache has. They fit in an object.Buffer.
+// A run is a series of neighbouring pieces that are in the disk cache, and fit in one object.Buffer.
 type run []piece
 
 // plan sorts pieces into those to be fetched and runs.

@@ -93,7 +93,7 @@ func (r *Reader) refreshList(ctx context.Context, waves [][]*wire.Client, offers
 	return err
 }
 
-// A listOffer is a server's word that it has a mirror list of that time.
+// A listOffer is a server's claim that it has a mirror list of that time.
 type listOffer struct {
 	from *wire.Client
 	at   time.Time // zero if it has none

@@ -239,7 +239,7 @@ func TestAHandfulIsAMassDeleteIfItLeavesNoFile(t *testing.T) {
 		t.Helper()
 		edits, err := scan(t, c, Scan{})
 		check(t, err)
-		if err := c.GuardMassDelete(edits, control.Handful.Files); !errors.Is(err, want) {
+		if err := c.GuardMassDelete(edits, control.SmallDeletion.Files); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}

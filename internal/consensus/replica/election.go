@@ -17,7 +17,7 @@ type election struct {
 	due       int64 // when to ask for votes
 	restUntil int64 // a leader that gave way does not stand before
 	failures  int64 // candidacies since there was last a leader
-	grants    []grant
+	ballots   []ballot
 	lastLoss  string // see [Status]
 	successor uint64 // see [Replica.SetSuccessor]
 	// regressed says that this node's last candidacy had every vote it needed, but
@@ -25,8 +25,8 @@ type election struct {
 	regressed bool
 }
 
-// A grant is a vote or a pre-vote for this node.
-type grant struct {
+// A ballot is a vote or a pre-vote for this node.
+type ballot struct {
 	message *pb.Message
 	proven  bool // whether the voter was, when it voted
 }
@@ -174,7 +174,7 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 	better := theirEnd.before(end) || (theirEnd == end && r.id < m.GetFrom())
 	switch {
 	case r.role == raft.StatePreCandidate && !better:
-		r.election.grants = nil // if both went on, they would split the vote
+		r.election.ballots = nil // if both went on, they would split the vote
 	case r.role == raft.StateCandidate && better && m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term:
 		r.election.due = min(r.election.due, r.now+retryTicks) // it is split: try again before the rival does
 	}
@@ -206,10 +206,10 @@ func (r *Replica) sendVote(vote reply) {
 // majorityHeldMore reports whether a majority of the voters know that their logs
 // used to be ahead of this one. The part that they have lost may have been
 // committed, so to lead from here could give a version's number to other content.
-func (r *Replica) majorityHeldMore(grants []grant) bool {
+func (r *Replica) majorityHeldMore(ballots []ballot) bool {
 	end := r.endAt(r.lastIndex())
 	ahead := 0
-	for _, g := range grants {
+	for _, g := range ballots {
 		var former LogEnd
 		if g.message.GetFrom() == r.id {
 			former = r.proof.taint.Former
@@ -223,7 +223,7 @@ func (r *Replica) majorityHeldMore(grants []grant) bool {
 	return ahead >= majorityOf(len(r.otherVoters())+1)
 }
 
-// countVote holds grants back until they make a quorum, and then steps them all.
+// countVote holds ballots back until they make a quorum, and then steps them all.
 func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 	if m.GetReject() {
 		r.step(m)
@@ -238,28 +238,28 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 	if r.role != role || m.GetTerm() != term {
 		return
 	}
-	grants := slices.DeleteFunc(r.election.grants, func(g grant) bool { return g.message.GetFrom() == m.GetFrom() })
-	grants = append(grants, grant{m, wasProven})
-	r.election.grants = grants
+	ballots := slices.DeleteFunc(r.election.ballots, func(g ballot) bool { return g.message.GetFrom() == m.GetFrom() })
+	ballots = append(ballots, ballot{m, wasProven})
+	r.election.ballots = ballots
 
 	ackOf := func(id uint64) ack {
-		i := slices.IndexFunc(grants, func(g grant) bool { return g.message.GetFrom() == id })
+		i := slices.IndexFunc(ballots, func(g ballot) bool { return g.message.GetFrom() == id })
 		if i < 0 {
 			return ack{}
 		}
 		// An unproven candidate needs everyone. Where a proven majority could elect
 		// it, they can elect one of their own, which is sure to have its objects.
-		return ack{upTo: 1, proven: grants[i].proven && r.proven()}
+		return ack{upTo: 1, proven: ballots[i].proven && r.proven()}
 	}
 	// Its own vote comes once that is on disk, and must be among them.
 	if ackOf(r.id).upTo == 0 || r.quorum(ackOf) == 0 {
 		return
 	}
-	r.election.regressed = r.majorityHeldMore(grants)
+	r.election.regressed = r.majorityHeldMore(ballots)
 	if r.election.regressed {
 		return
 	}
-	for _, g := range grants {
+	for _, g := range ballots {
 		r.step(g.message)
 	}
 }

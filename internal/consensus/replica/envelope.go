@@ -27,7 +27,7 @@ const (
 	standInType                  = pb.MsgUnreachable // raft never sends it
 )
 
-// A Header says which boots an envelope is between, and how its sender stands.
+// A Header names the boots that send and receive an envelope, and gives the sender's state.
 type Header struct {
 	From, FromBoot, ToBoot uint64
 	// Challenge changes whenever the sender accepts a new boot of the receiver, and

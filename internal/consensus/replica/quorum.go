@@ -7,8 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// An ack is how far one voter has gone along with something: the index that it
-// has stored, or 1 for a vote.
+// An ack is what one voter has acknowledged: the index that it has stored, or 1 for a vote.
 type ack struct {
 	upTo   uint64
 	proven bool // when it said so

@@ -236,7 +236,7 @@ func (r *Replica) drain() {
 
 // changeRole drops what belonged to the previous term or role.
 func (r *Replica) changeRole() {
-	r.election.grants = nil
+	r.election.ballots = nil
 	r.election.successor = 0
 	if r.role == raft.StateCandidate {
 		r.awaitVotes()

@@ -10,7 +10,7 @@ import (
 )
 
 // onlyAdds holds a key that may not change anything to paths that hold nothing. To name what a path has already is no change.
-func onlyAdds(t *trial) rule {
+func onlyAdds(t *transaction) rule {
 	denied := t.Grant.Check(control.MayChange)
 	if denied == nil {
 		return rule{}
@@ -44,7 +44,7 @@ func onlyAdds(t *trial) rule {
 }
 
 // undoesStagedDeletion reports whether a path, or a folder above it, is absent from a stage's preview only because the stage deletes it.
-func (t *trial) undoesStagedDeletion(ctx context.Context, name string) (bool, error) {
+func (t *transaction) undoesStagedDeletion(ctx context.Context, name string) (bool, error) {
 	if t.Stage == "" {
 		return false, nil
 	}

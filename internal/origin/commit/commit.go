@@ -26,7 +26,7 @@ import (
 // Changes come in tree order.
 type Changes = iter.Seq2[manifest.Change, error]
 
-// A Request is a publisher's, with what the origin has looked up for it.
+// A Request is a publisher's request, with what the origin has looked up for it.
 type Request struct {
 	control.Request
 	Grant control.Grant
@@ -94,8 +94,8 @@ type Result struct {
 	On       Head
 	Stamp    int64 // of whatever it changes
 
-	links Links
-	trial *trial // that passed it
+	links       Links
+	transaction *transaction // that passed it
 }
 
 // IsNoOp reports whether there was nothing to change.
@@ -161,8 +161,8 @@ func (c *Commit) Apply(ctx context.Context, head Head, now int64) (Result, error
 	return t.result, nil
 }
 
-// A trial is one application of a request to one head.
-type trial struct {
+// A transaction is one application of a request to one head.
+type transaction struct {
 	*Commit
 	Head
 	before, after manifest.Tree // after is set once all the changes are in
@@ -178,17 +178,17 @@ type trial struct {
 	otherDateFell bool
 }
 
-func (c *Commit) try(ctx context.Context, head Head, stamp int64, rules []func(*trial) rule) (*trial, error) {
-	t := &trial{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
-	t.result = Result{On: head, Stamp: stamp, trial: t}
-	t.exclusions.trial = t
+func (c *Commit) try(ctx context.Context, head Head, stamp int64, rules []func(*transaction) rule) (*transaction, error) {
+	t := &transaction{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
+	t.result = Result{On: head, Stamp: stamp, transaction: t}
+	t.exclusions.transaction = t
 	for _, newRule := range rules {
 		t.rules = append(t.rules, newRule(t))
 	}
 	return t, t.run(ctx)
 }
 
-func (t *trial) run(ctx context.Context) error {
+func (t *transaction) run(ctx context.Context) error {
 	for _, r := range t.rules {
 		if r.first == nil {
 			continue
@@ -219,7 +219,7 @@ func (t *trial) run(ctx context.Context) error {
 }
 
 // build merges the request's own changes into a tree, and shows each step to the rules.
-func (t *trial) build(ctx context.Context, writer Writer) error {
+func (t *transaction) build(ctx context.Context, writer Writer) error {
 	changed := each(ctx, t.rules, func(r rule) hook[manifest.Change] { return r.changed })
 	options := manifest.ApplyOptions{
 		Stamp: t.result.Stamp, Base: t.BaseTree, Overwrite: t.Overwrite, Put: writer.Put,

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/spill"
 )
 
-// A Sorter is as [spill.Sorter].
+// A Sorter sorts more data than fits in memory, like [spill.Sorter].
 type Sorter interface {
 	Add(key, value []byte) error
 	All() iter.Seq2[spill.Pair, error]
@@ -28,7 +28,7 @@ type Expansion struct {
 	sorted  Sorter
 	deletes pathSet
 
-	// refusal is kept for the trial, so that it is decided through the log.
+	// refusal is kept for the transaction, so that it is decided through the log.
 	refusal error
 	// copied and moved are the sources that the head must still have.
 	copied, moved readSet
@@ -179,7 +179,7 @@ func (x *Expansion) Merge(listed Changes) Changes {
 		if own.Path == "" || (own.DeletesUnseen() && isLeaf(copied.New)) {
 			return copied
 		}
-		own.New.Stamp = 0 // so that only a copy has one; see [trial.isCopy]
+		own.New.Stamp = 0 // so that only a copy has one; see [transaction.isCopy]
 		return own
 	})
 }

@@ -15,7 +15,7 @@ var errOlderIndex = errors.New("older index")
 
 // indexDatesAdvance refuses to replace an apt Release file by one with an earlier Date, directly or through a symlink.
 // apt would silently keep the index that it has, and then get 404 for the packages that only that index names.
-func indexDatesAdvance(t *trial) rule {
+func indexDatesAdvance(t *transaction) rule {
 	if t.AllowOlderIndex {
 		return rule{}
 	}
@@ -41,7 +41,7 @@ func indexDatesAdvance(t *trial) rule {
 }
 
 // mayMoveAnIndex reports whether a change may alter the dates that are found through some symlink.
-func (t *trial) mayMoveAnIndex(ctx context.Context, c manifest.Change) (bool, error) {
+func (t *transaction) mayMoveAnIndex(ctx context.Context, c manifest.Change) (bool, error) {
 	if c.New.Kind != manifest.File {
 		return c.New.Kind == manifest.Symlink || relinks(c), nil
 	}
@@ -55,7 +55,7 @@ func isRelease(file string) bool { return slices.Contains(releaseNames, path.Bas
 
 // checkIndexDate judges one replaced file. A symlink anywhere may give a file an index's name,
 // so one with an index's fields counts under any.
-func (t *trial) checkIndexDate(ctx context.Context, c manifest.Change) error {
+func (t *transaction) checkIndexDate(ctx context.Context, c manifest.Change) error {
 	if c.Old.Kind != manifest.File || c.New.Kind != manifest.File {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (t *trial) checkIndexDate(ctx context.Context, c manifest.Change) error {
 }
 
 // unreadIndex says what follows if a new file can't be read.
-func (t *trial) unreadIndex(path string, cause error) error {
+func (t *transaction) unreadIndex(path string, cause error) error {
 	switch {
 	case t.DryRun: // which gives the dates of those that have one
 		return nil
@@ -95,7 +95,7 @@ func (t *trial) unreadIndex(path string, cause error) error {
 }
 
 // dateOf returns the Date in a file's first chunk, or nil.
-func (t *trial) dateOf(ctx context.Context, file manifest.Entry) (*control.IndexDate, error) {
+func (t *transaction) dateOf(ctx context.Context, file manifest.Entry) (*control.IndexDate, error) {
 	if date, given := t.intent.Dates[file.Sum]; given && t.DryRun {
 		return &date, nil
 	}

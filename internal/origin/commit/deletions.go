@@ -9,7 +9,7 @@ import (
 
 // deletionsTakeEffect keeps a user who meant to withdraw a file from being told that all went well while it stays.
 // A path that is simply not there gets only a note, since a job that is run again names what it has deleted.
-func deletionsTakeEffect(t *trial) rule {
+func deletionsTakeEffect(t *transaction) rule {
 	return rule{first: t.refuseMisspelt, asked: func(ctx context.Context, c manifest.Change) error {
 		switch {
 		case c.DeletesUnseen() && !t.deletes.covers(manifest.Parent(c.Path)):
@@ -21,7 +21,7 @@ func deletionsTakeEffect(t *trial) rule {
 	}}
 }
 
-func (t *trial) checkPresent(ctx context.Context, path string) error {
+func (t *transaction) checkPresent(ctx context.Context, path string) error {
 	found, err := descend(ctx, t.withStaged, path)
 	switch {
 	case err != nil:
@@ -41,7 +41,7 @@ func refuseThroughSymlink(path string, link manifest.Item) error {
 }
 
 // refusePutBack refuses to delete a file or symlink that the source puts back just as the base has it.
-func (t *trial) refusePutBack(ctx context.Context, c manifest.Change) error {
+func (t *transaction) refusePutBack(ctx context.Context, c manifest.Change) error {
 	seen := t.before
 	if t.BaseTree != nil {
 		seen.Root = *t.BaseTree
@@ -57,7 +57,7 @@ func (t *trial) refusePutBack(ctx context.Context, c manifest.Change) error {
 }
 
 // refuseMisspelt refuses a listed deletion that names nothing, and is plainly a mistake for a path that the head has.
-func (t *trial) refuseMisspelt(ctx context.Context) error {
+func (t *transaction) refuseMisspelt(ctx context.Context) error {
 	for _, spelling := range t.intent.Spellings {
 		if t.isEmbargoed(string(spelling.Meant)) {
 			continue

@@ -13,7 +13,7 @@ import (
 // Conflicts guard the paths that a request writes. These rules guard the paths that its publisher read.
 
 // scopeAsExpected refuses a request whose scope has changed at all since its publisher looked, but for excluded paths.
-func scopeAsExpected(t *trial) rule {
+func scopeAsExpected(t *transaction) rule {
 	if t.Expect == nil {
 		return rule{}
 	}
@@ -47,7 +47,7 @@ func scopeAsExpected(t *trial) rule {
 
 // unexpected yields the changes from the folder that the publisher expects. In a stage it leaves out the paths that
 // the request names too, as they may be its own earlier revision's. If they hold anything else, that is a conflict.
-func (t *trial) unexpected(ctx context.Context, folder object.ID) Changes {
+func (t *transaction) unexpected(ctx context.Context, folder object.ID) Changes {
 	moves := func(yield func(manifest.Change, error) bool) {
 		for c, err := range manifest.Diff(ctx, t.nodes, *t.Expect, folder) {
 			c.Path = manifest.Join(string(t.Scope), c.Path)
@@ -64,7 +64,7 @@ func (t *trial) unexpected(ctx context.Context, folder object.ID) Changes {
 
 // mattersToSource reports whether someone else's change is to a path that the source speaks for.
 // A folder that comes or goes with something in it counts only through that.
-func (t *trial) mattersToSource(ctx context.Context, c manifest.Change) (bool, error) {
+func (t *transaction) mattersToSource(ctx context.Context, c manifest.Change) (bool, error) {
 	if !isLeaf(c.Old) && !isLeaf(c.New) && c.Old.Count+c.New.Count > 0 {
 		return false, nil
 	}
@@ -75,7 +75,7 @@ func (t *trial) mattersToSource(ctx context.Context, c manifest.Change) (bool, e
 
 // dependenciesIntact makes it a conflict if something that the request depends on has changed
 // or gone since the base. Additions are none.
-func dependenciesIntact(t *trial) rule {
+func dependenciesIntact(t *transaction) rule {
 	if t.BaseTree == nil {
 		return rule{}
 	}
@@ -92,12 +92,12 @@ func dependenciesIntact(t *trial) rule {
 	}
 }
 
-func (t *trial) newDependencies(base, head manifest.Tree) *dependencies {
-	return &dependencies{trial: t, base: base, head: head, compared: map[[2]object.ID]bool{}}
+func (t *transaction) newDependencies(base, head manifest.Tree) *dependencies {
+	return &dependencies{transaction: t, base: base, head: head, compared: map[[2]object.ID]bool{}}
 }
 
 type dependencies struct {
-	*trial
+	*transaction
 	base, head manifest.Tree
 	compared   map[[2]object.ID]bool // pairs of folders, so that naming one many times costs no more
 	conflicts  manifest.ConflictError

@@ -13,10 +13,10 @@ import (
 // unless the user names it. Where the rest of the request can take effect around it, as in a
 // sync, it stays. Where it can't, as when a file takes its folder's place, the request is refused.
 
-// exclusions says which paths a trial's source leaves out. It compiles no pattern until it is
+// exclusions says which paths a transaction's source leaves out. It compiles no pattern until it is
 // asked, so a publish that only adds and edits files pays nothing.
 type exclusions struct {
-	*trial
+	*transaction
 	budget pathlist.Budget
 	// source has the source's own rules. An ignore file leaves the disk with its folder,
 	// so guard also has the head's, wherever the source has none.
@@ -63,7 +63,7 @@ func (e *exclusions) fate(ctx context.Context, held manifest.Item) (manifest.Fat
 }
 
 // excludedPathsStay refuses to delete what the source, or a published ignore file that the source lacks, excludes.
-func excludedPathsStay(t *trial) rule {
+func excludedPathsStay(t *transaction) rule {
 	e := &t.exclusions
 	return rule{deleted: e.refuseAnyExcluded, moved: func(ctx context.Context, m move) error {
 		return m.overlaps(ctx, func(_ context.Context, c manifest.Change) (bool, error) {
@@ -73,7 +73,7 @@ func excludedPathsStay(t *trial) rule {
 }
 
 // syncLeavesNothingElse has a sync judged again after any change to its scope, but for one that it would have left alone.
-func syncLeavesNothingElse(t *trial) rule {
+func syncLeavesNothingElse(t *transaction) rule {
 	if !t.Sync {
 		return rule{}
 	}

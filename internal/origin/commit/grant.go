@@ -10,7 +10,7 @@ import (
 )
 
 // withinGrant refuses what lies outside the publisher's prefixes, whether or not it would also conflict.
-func withinGrant(t *trial) rule {
+func withinGrant(t *transaction) rule {
 	check := func(_ context.Context, c manifest.Change) error {
 		if permits(t.Grant, c) {
 			return nil

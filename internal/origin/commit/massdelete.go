@@ -13,7 +13,7 @@ import (
 // noMassDelete refuses a publish that deletes over half of the entries that it
 // covers, or of the files, unless that is a handful and a file is left.
 // Entries alone would let folders that stay outweigh files that go.
-func noMassDelete(t *trial) rule {
+func noMassDelete(t *transaction) rule {
 	if t.AllowMassDelete || t.Undoes != "" { // a revert names what it undoes, so it is no accident
 		return rule{}
 	}

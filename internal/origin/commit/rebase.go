@@ -32,7 +32,7 @@ func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ 
 		return Result{}, err
 	}
 	m.after.Root = r.Root.Tree
-	if err := r.trial.checkMove(ctx, m); err != nil {
+	if err := r.transaction.checkMove(ctx, m); err != nil {
 		return Result{}, err
 	}
 	r.Added -= madeByBoth
@@ -52,7 +52,7 @@ func (c *Commit) restamp(ctx context.Context, r Result, now int64) (Result, erro
 		Request: control.Request{Overwrite: true, KeepTimes: c.KeepTimes},
 		Changes: func(ctx context.Context) Changes { return manifest.Diff(ctx, c.nodes, r.On.Tree, r.Root.Tree) },
 	})
-	t, err := replay.withStamp(ctx, r.On, now, []func(*trial) rule{timesRise})
+	t, err := replay.withStamp(ctx, r.On, now, []func(*transaction) rule{timesRise})
 	if err != nil {
 		return Result{}, err
 	}
@@ -77,7 +77,7 @@ func (m move) changes(ctx context.Context) Changes {
 type changeTest func(context.Context, manifest.Change) (bool, error)
 
 // inScope limits a test to the request's scope.
-func (t *trial) inScope(matters changeTest) changeTest {
+func (t *transaction) inScope(matters changeTest) changeTest {
 	return func(ctx context.Context, c manifest.Change) (bool, error) {
 		if !manifest.Within(c.Path, string(t.Scope)) {
 			return false, nil
@@ -103,8 +103,8 @@ func (m move) overlaps(ctx context.Context, matters changeTest) error {
 	return nil
 }
 
-// checkMove asks each rule whether its verdict still holds. One that would now refuse does so at the next full trial.
-func (t *trial) checkMove(ctx context.Context, m move) error {
+// checkMove asks each rule whether its verdict still holds. One that would now refuse does so at the next full transaction.
+func (t *transaction) checkMove(ctx context.Context, m move) error {
 	err := each(ctx, t.rules, func(r rule) hook[move] { return r.moved })(m)
 	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
 		return &manifest.OverlapError{Path: conflict.Paths[0]}
@@ -119,7 +119,7 @@ func (t *trial) checkMove(ctx context.Context, m move) error {
 }
 
 // keptTimesStayFirst has a request judged again once somebody has filled a folder in which it kept its source's times.
-func keptTimesStayFirst(t *trial) rule {
+func keptTimesStayFirst(t *transaction) rule {
 	return rule{moved: func(ctx context.Context, _ move) error {
 		for _, dir := range t.keptTimes {
 			unfilled, err := t.store.NeverFilled(ctx, dir)

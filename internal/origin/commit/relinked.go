@@ -26,10 +26,10 @@ func relinks(c manifest.Change) bool {
 	return isLink && c.Old.Kind != manifest.Absent && c.New.Kind != manifest.Absent
 }
 
-// checkRelinkedDates is [trial.checkIndexDate] for the files that readers reach
+// checkRelinkedDates is [transaction.checkIndexDate] for the files that readers reach
 // through a symlink, if the publish changes that or what it leads to.
-func (t *trial) checkRelinkedDates(ctx context.Context) error {
-	r := relinked{trial: t, compared: map[[2]object.ID]bool{}, followed: map[[2]string]bool{}, exitless: map[object.ID]bool{}}
+func (t *transaction) checkRelinkedDates(ctx context.Context) error {
+	r := relinked{transaction: t, compared: map[[2]object.ID]bool{}, followed: map[[2]string]bool{}, exitless: map[object.ID]bool{}}
 	if err := r.compare(ctx, "", t.before.Root, t.after.Root); err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (t *trial) checkRelinkedDates(ctx context.Context) error {
 }
 
 type relinked struct {
-	*trial
+	*transaction
 	compared map[[2]object.ID]bool // pairs of folders, since symlinks can make a loop
 	followed map[[2]string]bool    // the same, by their real paths
 	exitless map[object.ID]bool    // the folders in which followExits has found nothing

@@ -8,7 +8,7 @@ import (
 
 // rules is all that a request must pass, besides having no conflicts. At each step
 // they run in this order, and the first refusal counts.
-var rules = []func(*trial) rule{
+var rules = []func(*transaction) rule{
 	withinGrant,
 	onlyAdds,
 	nothingTakenDown,
@@ -26,7 +26,7 @@ var rules = []func(*trial) rule{
 	timesRise,
 }
 
-// A rule has a function for each step of a trial at which it has something to check.
+// A rule has a function for each step of a transaction at which it has something to check.
 type rule struct {
 	first func(context.Context) error
 	// asked sees each change as the request has it, before any conflict is found.
@@ -39,7 +39,7 @@ type rule struct {
 	// last may read the new tree.
 	last func(context.Context) error
 	// moved fails unless the rule would also pass on another head, where the paths that the request names are
-	// as they were. A rule that reads any other path needs it, or must add that path to the trial's reads.
+	// as they were. A rule that reads any other path needs it, or must add that path to the transaction's reads.
 	moved hook[move]
 }
 

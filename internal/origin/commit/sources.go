@@ -9,7 +9,7 @@ import (
 )
 
 // copiesAsMeant judges a request's copies and moves by their sources, which their changes don't show.
-func copiesAsMeant(t *trial) rule {
+func copiesAsMeant(t *transaction) rule {
 	x := t.Expansion
 	if x == nil {
 		return rule{}
@@ -28,11 +28,11 @@ func copiesAsMeant(t *trial) rule {
 }
 
 // isCopy reports whether a change, as it was asked, is to a file that a copy names.
-func (t *trial) isCopy(c manifest.Change) bool { return t.Expansion != nil && c.New.Stamp > 0 }
+func (t *transaction) isCopy(c manifest.Change) bool { return t.Expansion != nil && c.New.Stamp > 0 }
 
 // checkSources makes it a conflict if a source has changed or gone between two trees, or if one that is
 // to be moved has gained something. Overwrite doesn't win those, since a move would then lose that change.
-func (t *trial) checkSources(ctx context.Context, from, to object.ID) error {
+func (t *transaction) checkSources(ctx context.Context, from, to object.ID) error {
 	x := t.Expansion
 	if len(x.copied.hashes)+len(x.moved.hashes) == 0 {
 		return nil
@@ -56,7 +56,7 @@ func (t *trial) checkSources(ctx context.Context, from, to object.ID) error {
 }
 
 // refuseFileOverFolder stops a user who meant to put a file into the folder.
-func (t *trial) refuseFileOverFolder(ctx context.Context, c manifest.Change) error {
+func (t *transaction) refuseFileOverFolder(ctx context.Context, c manifest.Change) error {
 	if !t.isCopy(c) || t.deletes.covers(c.Path) {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (t *trial) refuseFileOverFolder(ctx context.Context, c manifest.Change) err
 }
 
 // noteDangling names the copied symlinks whose targets can't be reached from their new place.
-func (t *trial) noteDangling(ctx context.Context) error {
+func (t *transaction) noteDangling(ctx context.Context) error {
 	for _, link := range t.Expansion.links {
 		target, embargoed, err := t.resolveVisible(ctx, t.after, link)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 // applyStaged merges a stage's changes into the head, ahead of the request's own. Each says itself what its path held, whatever the
 // request's base. The rules see those that take effect, but not what was asked or deleted: that they
 // judge by what a user meant, and they did so when each change was staged.
-func (t *trial) applyStaged(ctx context.Context) (result manifest.Result, err error) {
+func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, err error) {
 	if t.Staged == nil {
 		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root, Count: t.Count}}, nil
 	}
@@ -43,7 +43,7 @@ func (t *trial) applyStaged(ctx context.Context) (result manifest.Result, err er
 }
 
 // countStaged adds a stage's changes to the result's totals, in which no path counts twice.
-func (t *trial) countStaged(ctx context.Context, staged manifest.Result) error {
+func (t *transaction) countStaged(ctx context.Context, staged manifest.Result) error {
 	totals := &t.result.Result
 	switch t.withStaged.Root {
 	case t.before.Root:
@@ -63,7 +63,7 @@ func (t *trial) countStaged(ctx context.Context, staged manifest.Result) error {
 }
 
 // checkStaged judges a staged change whether or not it takes effect.
-func (t *trial) checkStaged(c manifest.Change) error {
+func (t *transaction) checkStaged(c manifest.Change) error {
 	if err := CheckControls(t.Grant, c); err != nil {
 		return err
 	}
@@ -90,12 +90,12 @@ func CheckControls(g control.Grant, c manifest.Change) error {
 func MayRead(g control.Grant, c manifest.Change) bool { return permits(g, c) }
 
 // isEmbargoed reports whether the verdict must not depend on a path, since that would tell what a stage has there.
-func (t *trial) isEmbargoed(path string) bool {
+func (t *transaction) isEmbargoed(path string) bool {
 	return t.Stage != "" && !MayRead(t.Grant, manifest.Change{Path: path})
 }
 
 // resolveVisible follows a path's symlinks. It finds nothing if they lead to or through an embargoed path, and reports that.
-func (t *trial) resolveVisible(ctx context.Context, tree manifest.Tree, path string) (_ manifest.Item, embargoed bool, _ error) {
+func (t *transaction) resolveVisible(ctx context.Context, tree manifest.Tree, path string) (_ manifest.Item, embargoed bool, _ error) {
 	found, err := resolveAvoiding(ctx, tree, path, func(step string) bool {
 		embargoed = t.isEmbargoed(step) && !slices.ContainsFunc(t.Grant.Prefixes, func(prefix control.Path) bool { return manifest.Within(string(prefix), step) })
 		return embargoed

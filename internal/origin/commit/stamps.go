@@ -22,8 +22,8 @@ const (
 
 var errStampTaken = errors.New("the head's stamp can't be shared")
 
-// withStamp runs a trial under the first stamp that it may have, at or after now.
-func (c *Commit) withStamp(ctx context.Context, head Head, now int64, rules []func(*trial) rule) (*trial, error) {
+// withStamp runs a transaction under the first stamp that it may have, at or after now.
+func (c *Commit) withStamp(ctx context.Context, head Head, now int64, rules []func(*transaction) rule) (*transaction, error) {
 	if now <= head.Stamp && head.mayShareStamp() {
 		t, err := c.try(ctx, head, head.Stamp, rules)
 		if !errors.Is(err, errStampTaken) {
@@ -68,7 +68,7 @@ func (l *Links) requireFiles(ctx context.Context, tree manifest.Tree, skip int) 
 }
 
 // timesRise fails with errStampTaken if a path that has the head's stamp would change under that same stamp.
-func timesRise(t *trial) rule {
+func timesRise(t *transaction) rule {
 	shared := t.result.Stamp == t.Stamp
 	links := &t.result.links
 	links.Known = true
@@ -113,7 +113,7 @@ func timesRise(t *trial) rule {
 }
 
 // checkTimes compares what a reader finds at and beneath some paths, before and after.
-func (t *trial) checkTimes(ctx context.Context, paths []string) error {
+func (t *transaction) checkTimes(ctx context.Context, paths []string) error {
 	for next := 0; next < len(paths); next++ {
 		before, err := asRead(ctx, t.before, paths[next])
 		if err != nil {

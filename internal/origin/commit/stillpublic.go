@@ -19,11 +19,11 @@ import (
 //
 // A sync says that the scope is to equal the source. So it is refused if the
 // ignore file that it brings would keep a path that it would otherwise delete.
-func newlyExcludedPathsAreNamed(t *trial) rule {
+func newlyExcludedPathsAreNamed(t *transaction) rule {
 	if t.intent.Exclusions == nil {
 		return rule{}
 	}
-	s := &exclusionSearch{trial: t, given: *t.intent.Exclusions, edited: pathSet{}}
+	s := &exclusionSearch{transaction: t, given: *t.intent.Exclusions, edited: pathSet{}}
 	s.already = t.newFilter(&s.budget, control.Exclusions{}, t.before)
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
@@ -33,9 +33,9 @@ func newlyExcludedPathsAreNamed(t *trial) rule {
 	return rule{ownOnly: true, changed: s.noteEdit, last: s.search, moved: s.moved}
 }
 
-// A exclusionSearch looks for the published paths that a source has newly excluded.
+// An exclusionSearch looks for the published paths that a source has newly excluded.
 type exclusionSearch struct {
-	*trial
+	*transaction
 	given                control.Exclusions
 	budget               pathlist.Budget
 	already, commandLine *filter

@@ -10,7 +10,7 @@ import (
 // symlinkedFoldersStay refuses a folder in the place of a symlink to one, unless the user asked for that.
 // Readers go through such a symlink, so a build that adds to its folder has a real one there.
 // Publishing that would hide all that the symlink led to.
-func symlinkedFoldersStay(t *trial) rule {
+func symlinkedFoldersStay(t *transaction) rule {
 	// Without a base, a change that doesn't name the symlink is a conflict.
 	seesWhatItReplaces := t.BaseTree == nil && !t.Overwrite
 	if t.Intent == nil || t.Undoes != "" || seesWhatItReplaces {
@@ -50,7 +50,7 @@ func symlinkedFoldersStay(t *trial) rule {
 	}}
 }
 
-func (t *trial) refuseReplacing(ctx context.Context, head manifest.Tree, link manifest.Item) error {
+func (t *transaction) refuseReplacing(ctx context.Context, head manifest.Tree, link manifest.Item) error {
 	if _, aboveScope := beneath(string(t.Scope), link.Path); aboveScope {
 		return refuseThroughSymlink(string(t.Scope), link)
 	}

@@ -8,9 +8,11 @@ import (
 )
 
 // nothingTakenDown refuses to bring withdrawn bytes back.
-func nothingTakenDown(t *trial) rule { return rule{asked: t.refuseErased, changed: t.refuseTakenDown} }
+func nothingTakenDown(t *transaction) rule {
+	return rule{asked: t.refuseErased, changed: t.refuseTakenDown}
+}
 
-func (t *trial) refuseTakenDown(_ context.Context, c manifest.Change) error {
+func (t *transaction) refuseTakenDown(_ context.Context, c manifest.Change) error {
 	if c.New.Kind != manifest.File {
 		return nil
 	}
@@ -25,7 +27,7 @@ func (t *trial) refuseTakenDown(_ context.Context, c manifest.Change) error {
 
 // refuseErased refuses a revert or copy that restores a file which a takedown has erased. Lifting
 // the order brings no bytes back, and neither uploads any.
-func (t *trial) refuseErased(_ context.Context, c manifest.Change) error {
+func (t *transaction) refuseErased(_ context.Context, c manifest.Change) error {
 	restored := (t.Undoes != "" || t.isCopy(c)) && c.New.Kind == manifest.File && c.New.Stamp > 0
 	if !restored {
 		return nil

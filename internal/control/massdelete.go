@@ -3,9 +3,9 @@ package control
 // A Deletion is how many files a publish deletes, symlinks included, and how many entries of any kind.
 type Deletion struct{ Files, Entries uint64 }
 
-// Handful is what the mass-delete guard lets through, whatever share it is, if a file is left. A job that
+// SmallDeletion is what the mass-delete guard lets through, whatever share it is, if a file is left. A job that
 // replaces two nightly images of three would otherwise have to turn the guard off for good.
-var Handful = Deletion{Files: 10, Entries: 100}
+var SmallDeletion = Deletion{Files: 10, Entries: 100}
 
 // Within reports whether neither count is above the limit's.
 func (d Deletion) Within(limit Deletion) bool {
