@@ -61,7 +61,7 @@ func answering(prefix string, handler http.HandlerFunc) func(http.Handler) http.
 }
 
 func (s standIn) checkIn(version uint64) fleet.Advice {
-	advice, err := s.client.CheckIn(s.t.Context(), fleet.Report{URL: s.url, Version: version, Mesh: true, Relay: true})
+	advice, err := s.client.CheckIn(s.t.Context(), fleet.Report{URL: s.url, Version: version, Relay: true})
 	check(s.t, err)
 	return advice
 }
@@ -290,10 +290,10 @@ func TestARelaysRatingAndPlanOutlastTheLeader(t *testing.T) {
 		old := c.Leader()
 		behind := c.Nodes[(slices.Index(c.Nodes, old)+1)%len(c.Nodes)]
 		relay, leaf := newStandIn(t, c, "relay", behind, honestly), newStandIn(t, c, "leaf", behind, honestly)
-		asRelay := fleet.Report{URL: relay.url, Relay: true, Mesh: true, Version: version, OriginRTT: time.Millisecond, PlanSum: fleet.Plan{}.Sum()}
+		asRelay := fleet.Report{URL: relay.url, Relay: true, Version: version, OriginRTT: time.Millisecond, PlanSum: fleet.Plan{}.Sum()}
 		second := map[string]time.Duration{relay.url: time.Second}
 		asLeaf := fleet.Report{
-			Mesh: true, Version: version, OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum, Link: fleet.Link{Down: 20e6},
+			Version: version, OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum, Link: fleet.Link{Down: 20e6},
 			Received: map[string]uint64{relay.url: 15e6}, Waited: second, Sending: second,
 		}
 		for range 4 {
@@ -306,7 +306,7 @@ func TestARelaysRatingAndPlanOutlastTheLeader(t *testing.T) {
 
 		old.Stop()
 		c.Leader()
-		advice, err := leaf.client.CheckIn(t.Context(), fleet.Report{Mesh: true, OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum})
+		advice, err := leaf.client.CheckIn(t.Context(), fleet.Report{OriginRTT: time.Millisecond, PlanSum: asRelay.PlanSum})
 		if err != nil || advice.Plan == nil || !slices.Equal(advice.Plan.Sources(), []string{relay.url}) {
 			t.Fatalf("before the relay has checked in, the advice is %+v, %v", advice, err)
 		}
