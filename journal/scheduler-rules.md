@@ -25,7 +25,7 @@ each was switched off to prove it. A second run asked what the rule is worth to 
 What failed:
 
 - **Believing a collapsed rate at once** took the slowed link from 1.05 to 1.03 times the bytes in the simulator. But then peers that all trickle look like a slow
-  link before hunger has reached the origin, and a 2 s transfer took 160.
+  link before the deficit has reached the origin, and a 2 s transfer took 160.
 - **Marking every object as offered when a source holds the version** also marked the origin, which seeds follow. It sent 12 copies. Only the simulator noticed.
 - I expected asking again first to halve what a liar costs. It still spoils all that is under way, since each object's parts come from several peers: one
   liar in four makes 10 MB cost 1.5 to 2.2 times the bytes, and up to 0.8 s, once an hour. Fetching only the suspect parts again would save some of that.
@@ -55,7 +55,7 @@ They are the ones to try deleting on real machines, where CPU time and deep queu
 | A client starts wide | `AClientStartsWide` | same |
 | A pause stops requests | `APauseStopsRequests` | same |
 | A hopeless job fails | `AnIdleRequestEndsItsSourcesOthers` and 1 more | same |
-| The caller's slowness is no hunger | `TimeInTheCallerIsNotTheSourcesFault` | same |
+| The caller's slowness is no deficit | `TimeInTheCallerIsNotTheSourcesFault` | same |
 | The sources' limits saturate a sample | `ASampleLowersTheRateOnlyIfMoreWasToBeHad` and 2 more | noise |
 | One late request is released if none is on time | `LateRequestsAreReleasedOneAtATimeWhileTheLinkCouldExplainThem` | noise |
 | An outclassed request is released | `AFarRequestGivesWayToANearOfferUnlessItIsNearlyDue` | median 1.23 s, p99 1.99 s |
@@ -115,12 +115,12 @@ They are the ones to try deleting on real machines, where CPU time and deep queu
 | A slow link's samples are long | `ABurstOnASlowLinkIsNotItsRate` | noise |
 | The download limit bounds the rate | `TheDownloadLimitNarrowsTheWindow` | same |
 | A seed asks the origin for its share | `ASeedAsksTheOriginOnlyForItsShare` and 2 more | median 3.76 s, p99 6.54 s, received 1.09, copies 10.5, requests 284, trickling 13.4 s, long 21.6 s, its requests 1451 |
-| Hunger widens the share | `AStarvedShareWidensFromARandomPlace` and 2 more | same |
+| The deficit widens the share | `AStarvedShareWidensFromARandomPlace` and 2 more | same |
 | From a random place | `AStarvedShareWidensFromARandomPlace` | same |
 | Sooner for a seed | `ASeedWidensItsShareSooner` | same |
-| Peers' bytes lessen hunger | `APeerThatDeliversPutsTheOriginOff` | copies 5.7 |
+| Peers' bytes lessen the deficit | `APeerThatDeliversPutsTheOriginOff` | copies 5.7 |
 | So does a job that needed no help | `SmallJobsFromFarStarveNobody` | same |
-| Hunger outlasts a job | `HungerOutlastsAJob` | same |
+| The deficit outlasts a job | `TheDeficitOutlastsAJob` | same |
 | Each receiver starts at another object | `ReceiversStartAtDifferentObjects` | noise |
 | What must be asked for again goes first | `AnObjectWhosePartsDidNotFitIsAskedForWholeAndFirst` | noise |
 | Manifest nodes go before content | `ManifestNodesDoNotWaitBehindContent` | not run |

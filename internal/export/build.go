@@ -151,11 +151,13 @@ func (b *builder) prepareFile(ctx context.Context, here *place, want logged) err
 		b.old.note(here, want.Entry)
 	} else {
 		err := here.clear()
-		if err == nil && b.old != nil {
-			present, err = b.old.lend(ctx, here, want.Entry)
-		}
 		if err != nil {
 			return err
+		}
+		if b.old != nil {
+			if present, err = b.old.lend(ctx, here, want.Entry); err != nil {
+				return err
+			}
 		}
 	}
 	if !present {

@@ -132,18 +132,24 @@ func (d *differ) compare(ctx context.Context, dir string, from, to object.ID) er
 		if readOlder {
 			c.Old, err = older.advance(ctx, d.nodes)
 		}
-		if err == nil && readNewer && b.entry == nil {
-			err = d.opened(b.node)
-		}
-		if err == nil && readNewer {
-			c.New, err = newer.advance(ctx, d.nodes)
-		}
-		if err == nil && c.Old != c.New {
-			c.Path = Join(dir, max(c.Old.Name, c.New.Name))
-			err = d.differs(c)
-		}
 		if err != nil {
 			return err
+		}
+		if readNewer && b.entry == nil {
+			if err := d.opened(b.node); err != nil {
+				return err
+			}
+		}
+		if readNewer {
+			if c.New, err = newer.advance(ctx, d.nodes); err != nil {
+				return err
+			}
+		}
+		if c.Old != c.New {
+			c.Path = Join(dir, max(c.Old.Name, c.New.Name))
+			if err := d.differs(c); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

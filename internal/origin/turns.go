@@ -37,17 +37,17 @@ const (
 	stampMargin = 2
 )
 
-// A turnWait is the work or the wait that must end before a publish takes its turn again.
-type turnWait func(context.Context) error
+// A postponedError gives a turn up. The publish takes another once the function has returned.
+type postponedError func(context.Context) error
 
-func (turnWait) Error() string { return "the turn was given up" }
+func (postponedError) Error() string { return "the turn was given up" }
 
 // commit takes turns until the request is decided.
 func (c *contender) commit(ctx context.Context) state.Result {
 	c.changes = c.whileGranted(c.changes)
 	for {
 		result := c.takeTurn(ctx)
-		wait, again := errors.AsType[turnWait](result.Err)
+		wait, again := errors.AsType[postponedError](result.Err)
 		switch {
 		case errors.Is(result.Err, state.ErrStale):
 			continue
@@ -114,7 +114,7 @@ func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 	if blocking == nil {
 		return err
 	}
-	return turnWait(blocking.Wait)
+	return postponedError(blocking.Wait)
 }
 
 // refresh brings the draft to the tip, or fails with [sequencer.ErrTooSlow] if it knows that to take long.
@@ -141,7 +141,7 @@ func (c *contender) payIfFruitless() error {
 	if paid {
 		return nil
 	}
-	return turnWait(c.leader.fruitless.of(c.by).Wait)
+	return postponedError(c.leader.fruitless.of(c.by).Wait)
 }
 
 // catchUp does beside the other publishes what a turn was too short for.

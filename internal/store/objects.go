@@ -111,10 +111,13 @@ func (rd *objectReader) readFrame(item index.Item, buf []byte) (object.Record, e
 		return object.Record{}, err
 	}
 	r, _, err := pack.Parse(buf, item.Place)
-	if err == nil && r.ID != item.ID {
-		err = fmt.Errorf("found %s in its place", r.ID)
+	if err != nil {
+		return r, err
 	}
-	if err == nil && p.distrusted.Load() {
+	if r.ID != item.ID {
+		return r, fmt.Errorf("found %s in its place", r.ID)
+	}
+	if p.distrusted.Load() {
 		_, err = r.Verify()
 	}
 	return r, err

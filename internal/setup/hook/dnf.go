@@ -19,7 +19,7 @@ import (
 // no repository too, so a source that can't be pinned only gets a warning here, and fails if it is loaded.
 func (r *Run) Dnf(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
 	dnf := newDnfProcess(in, out)
-	if !dnf.claim() {
+	if !dnf.takeFirst() {
 		return dnf.err
 	}
 	dirs, err := os.ReadDir(sourcesDir)

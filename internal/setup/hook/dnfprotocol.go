@@ -46,8 +46,8 @@ func (d *dnfProcess) call(op, domain string, args map[string]string) (dnfValues,
 	return reply.Return, err
 }
 
-// claim reports whether this is the first of our actions that dnf has run. Each source has one.
-func (d *dnfProcess) claim() bool {
+// takeFirst reports whether this is the first of our actions that dnf has run. Each source has one.
+func (d *dnfProcess) takeFirst() bool {
 	const variable = "slipway_ran"
 	earlier, getErr := d.call("get", "actions_vars", map[string]string{"name": variable})
 	_, setErr := d.call("set", "actions_vars", map[string]string{"name": variable, "value": "1"})

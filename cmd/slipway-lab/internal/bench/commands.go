@@ -64,13 +64,14 @@ func (s *slipway) checkout(ctx context.Context) (err error) {
 func (s *slipway) listing(ctx context.Context, name string, lines int, args ...string) error {
 	var printed lineCounter
 	used, err := measure(ctx, s.reader(nil).Command(append(args, "--mirror", s.mirror.URL)...), &printed)
-	if err == nil && int(printed) != lines {
-		err = fmt.Errorf("%s printed %d lines, not %d", name, printed, lines)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		s.report(name, []cost{used})
+	if int(printed) != lines {
+		return fmt.Errorf("%s printed %d lines, not %d", name, printed, lines)
 	}
-	return err
+	s.report(name, []cost{used})
+	return nil
 }
 
 type lineCounter int

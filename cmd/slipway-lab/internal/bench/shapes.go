@@ -94,13 +94,14 @@ func (s *slipway) page(ctx context.Context, folder string, count int) error {
 		page, err = cluster.Get(ctx, s.web, s.url(s.mirror, folder+"/"))
 		return err
 	})
-	if links := bytes.Count(page, []byte(`.pkg"`)); err == nil && links != count {
-		err = fmt.Errorf("the listing has %d links, not %d", links, count)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		s.report("wide listing", []cost{used}, fmt.Sprint(len(page)/1e6, " MB"))
+	if links := bytes.Count(page, []byte(`.pkg"`)); links != count {
+		return fmt.Errorf("the listing has %d links, not %d", links, count)
 	}
-	return err
+	s.report("wide listing", []cost{used}, fmt.Sprint(len(page)/1e6, " MB"))
+	return nil
 }
 
 func (s *slipway) huge(ctx context.Context) error {

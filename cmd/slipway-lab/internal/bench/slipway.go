@@ -130,10 +130,13 @@ func (s *slipway) publishing(ctx context.Context, c process.Command) (cost, erro
 func (s *slipway) reaching(ctx context.Context, c process.Command) (cost, error) {
 	var out bytes.Buffer
 	used, err := measure(ctx, c, &out)
-	if got := strings.TrimSpace(out.String()); err == nil && got != strconv.FormatUint(s.head, 10) {
-		err = fmt.Errorf("%s printed %q, not version %d", c.Args[0], got, s.head)
+	if err != nil {
+		return used, err
 	}
-	return used, err
+	if got := strings.TrimSpace(out.String()); got != strconv.FormatUint(s.head, 10) {
+		return used, fmt.Errorf("%s printed %q, not version %d", c.Args[0], got, s.head)
+	}
+	return used, nil
 }
 
 // publishStream publishes files as a tar stream over the newest version.
