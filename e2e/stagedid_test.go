@@ -64,9 +64,9 @@ func TestABackupsStagesLoseWhatHasSinceLandedOrBeenDropped(t *testing.T) {
 		d.recover(true, "Stages kept: s@2.", "--backup old --mirror http://"+d.mirror)
 		node.Start()
 		d.want("A open", "slipway stage show s")
-		d.sh("rm -r backup; cp -a old-disk backup") // a backup's folder counts only until the first recovery
+		d.sh("rm -r backup; cp -a old-disk backup")
 	}
-	d.want("2000000002", "slipway publish --from-stage s")
+	d.want("2000000002", "slipway stage resume s >&2; slipway publish --from-stage s")
 	d.awaitLatest(d.mirror, 2000000002)
 	d.want("open", "slipway ls | grep -ow -e open -e undone")
 }

@@ -63,7 +63,7 @@ func TestABackupsStageUnderEmbargoCountsOverAnOlderLog(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "Stages kept: secret@1.", "--backup saved")
 	d.origin.Nodes[0].Start()
-	d.want("1000000002\nsecret", "slipway publish --from-stage secret; slipway cat secret")
+	d.want("1000000002\nsecret", "slipway stage resume secret >&2; slipway publish --from-stage secret; slipway cat secret")
 }
 
 func TestARecoveryKeepsTheStagesOfBothHistories(t *testing.T) {
@@ -76,17 +76,19 @@ func TestARecoveryKeepsTheStagesOfBothHistories(t *testing.T) {
 	d.origin.Nodes[0].Stop()
 	d.recover(true, "Stages kept: a@1, b@1.", "--backup saved")
 	d.origin.Nodes[0].Start()
-	d.want("a\nb", "slipway publish --from-stage a >&2; slipway publish --from-stage b >&2; slipway cat a; slipway cat b")
+	d.want("a\nb", "for s in a b; do slipway stage resume $s; slipway publish --from-stage $s; done >&2; slipway cat a; slipway cat b")
 }
 
-func TestARecoveryNamesTheStageThatLosesItsNameToAnother(t *testing.T) {
+func TestARecoveryRenamesTheStageThatLosesItsNameToAnother(t *testing.T) {
 	d := newDisaster(t)
 	d.stopMirror()
 	d.sh("mkdir a b; echo a >a/a; echo b >b/b; slipway publish a --stage s; slipway backup saved")
 	d.startOnBackup()
 	d.sh("slipway publish b --stage s")
 	d.origin.Nodes[0].Stop()
-	d.recover(true, "were set aside: s@1.", "--backup saved")
+	d.recover(true, "Stages kept: s@1, s.recovered-1@1.", "--backup saved")
+	d.origin.Nodes[0].Start()
+	d.want("A b\nA a", "slipway stage show s; slipway stage show s.recovered-1")
 }
 
 func TestASymlinkTellsNothingOfAStageOutsideTheGrant(t *testing.T) {

@@ -187,6 +187,8 @@ func TestStagesComeBackFromABackupStillUnderEmbargo(t *testing.T) {
 		t.Errorf("recover said:\n%s", said)
 	}
 	d.startOrigin(0)
+	d.awaitStatus("404", d.origins[0]+"/objects/$(sha256sum <open/open | cut -c-64)")
+	d.sh("slipway stage resume secret; slipway stage resume open; slipway stage spread open")
 	d.awaitStatus("200", d.origins[0]+"/objects/$(sha256sum <open/open | cut -c-64)")
 	d.awaitStatus("404", d.origins[0]+"/objects/$(sha256sum <secret/secret | cut -c-64)")
 	d.want("1000000002", "echo other >secret/lost; slipway publish secret --stage secret")

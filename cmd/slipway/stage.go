@@ -28,8 +28,8 @@ func init() { register(newStageCommand) }
 
 func newStageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "stage [show|spread|drop NAME]",
-		Short: "List, show, spread or drop stages",
+		Use:   "stage [show|spread|drop|resume NAME]",
+		Short: "List, show, spread, drop or resume stages",
 		Long: `A stage is a saved set of changes that is no version yet. "publish --stage NAME"
 adds to one, and "publish --from-stage NAME" lands it. With no argument, this
 lists the stages.`,
@@ -38,7 +38,7 @@ lists the stages.`,
 			return withStages(func(s stages) error { return s.list(cmd) })
 		},
 	}
-	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageDropCommand())
+	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageDropCommand(), newStageResumeCommand())
 	return cmd
 }
 
@@ -119,6 +119,30 @@ func newStageDropCommand() *cobra.Command {
 	return cmd
 }
 
+func newStageResumeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume NAME",
+		Short: "Let a stage spread and land again after a recovery",
+		Long: `A recovery suspends the stages that it keeps, since it may have missed a drop or
+the last changes. Check one with "slipway stage show", and then resume it. It stays
+under embargo until it is spread again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withStages(func(s stages) error {
+				stage, err := s.origin.FindStage(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				if _, err := control.ResumeStage.Do(cmd.Context(), s.origin, stage.StageRevision); err != nil {
+					return err
+				}
+				stage.Suspended = false
+				return printResult(cmd, stage, stage.Name+" may be spread and landed")
+			})
+		},
+	}
+}
+
 // stages are a repository's, as the user's key may see them.
 type stages struct {
 	repo   config.Repo
@@ -183,6 +207,9 @@ func (r stageRow) state() string {
 	} else if r.Spreading {
 		text = "yes"
 	}
+	if r.Suspended {
+		text += "; suspended since a recovery"
+	}
 	if len(r.Revoked) > 0 {
 		text += fmt.Sprintf("; can't land, as the keys of %q are revoked", r.Revoked)
 	}
@@ -209,7 +236,7 @@ type spreader struct {
 }
 
 func (s spreader) Spread(ctx context.Context, at control.StageRevision) error {
-	if _, err := control.SpreadStage.Do(ctx, s.origin, at); err != nil {
+	if err := s.start(ctx, at); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -217,12 +244,29 @@ func (s spreader) Spread(ctx context.Context, at control.StageRevision) error {
 	goal := admin.Goal{Stage: at, Fraction: s.fraction, Observe: func(status admin.Status) {
 		if view, known := status.Stage(at.Name); known {
 			s.progress.Spreading(view.String())
-		} else if _, err := s.origin.FindStage(ctx, at.Name); errors.Is(err, fail.ErrNotFound) {
+			return
+		}
+		switch stage, err := s.origin.FindStage(ctx, at.Name); {
+		case errors.Is(err, fail.ErrNotFound):
 			stop(publish.ErrStageEnded)
+		case err == nil && !stage.Spreading:
+			stop(fail.As(fail.ErrUnavailable, "a recovery of the origin has stopped it from spreading"))
 		}
 	}}
 	_, err := admin.AwaitFleet(ctx, s.repo, goal, timeout())
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// start resumes the stage if need be. It has only the changes that this run has just sent.
+func (s spreader) start(ctx context.Context, at control.StageRevision) error {
+	if _, err := control.SpreadStage.Do(ctx, s.origin, at); !errors.Is(err, control.ErrDenied) {
+		return err
+	}
+	if _, err := control.ResumeStage.Do(ctx, s.origin, at); err != nil {
+		return err
+	}
+	_, err := control.SpreadStage.Do(ctx, s.origin, at)
+	return err
 }
 
 func (s spreader) Drop(ctx context.Context, at control.StageRevision) error {

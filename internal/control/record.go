@@ -47,6 +47,7 @@ const (
 	Staged        Action = "stage"
 	SpreadAStage  Action = "spread"
 	DroppedAStage Action = "drop"
+	ResumedAStage Action = "resume-stage"
 )
 
 // A RecordQuery asks for acts, newest first.

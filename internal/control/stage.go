@@ -65,6 +65,8 @@ type Stage struct {
 	Since     time.Time `json:"since"`   // when the oldest of those was saved
 	Updated   time.Time `json:"updated"` // and the newest
 	Spreading bool      `json:"spreading"`
+	// Suspended says that a recovery has brought it back, so that it can't spread or land until it is resumed.
+	Suspended bool `json:"suspended,omitempty"`
 	// Revoked names the publishers who have changes in it, and whose keys have been revoked.
 	Revoked []string `json:"revoked,omitempty"`
 }
@@ -84,6 +86,8 @@ const (
 	// SpreadStage needs a revision, so that a repeated call spreads no later stage of that name.
 	SpreadStage Call[StageRevision, None] = "/v1/stage/spread"
 	DropStage   Call[StageDrop, None]     = "/v1/stage/drop"
+	// ResumeStage needs a revision from since the last recovery.
+	ResumeStage Call[StageRevision, None] = "/v1/stage/resume"
 )
 
 // FindStage describes a stage as it is now.

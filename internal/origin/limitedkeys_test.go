@@ -65,6 +65,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 				return sending(request{Revert: c.Publish(nil, "g"), DryRun: true}, nil)(by)
 			}},
 			{"spread", "full", func(by *control.Client) error { return errorOf(control.SpreadStage.Do(ctx, by, staged())) }},
+			{"resume a stage", "full", func(by *control.Client) error { return errorOf(control.ResumeStage.Do(ctx, by, staged())) }},
 			{"land", "full", func(by *control.Client) error { return errorOf(landStage(t, by, staged())) }},
 			{"drop", "full", func(by *control.Client) error {
 				return errorOf(control.DropStage.Do(ctx, by, control.StageDrop{Name: staged().Name, Through: 1}))

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // This file has a publication's steps for stages, and the other calls about them. stagequeue.go
@@ -274,6 +275,19 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 			}
 		}
 		return s.gateway.propose(state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}).Err
+	})
+}
+
+// resumeStage serves [control.ResumeStage].
+func (s *publishService) resumeStage(ctx context.Context, from control.Caller, seen control.StageRevision) (control.None, error) {
+	return control.None{}, s.controlStage(ctx, from, seen.Name, func(_ *leaderState, found state.Stage) error {
+		if !found.Suspended {
+			return nil
+		}
+		if trust.Epoch(seen.Revision) < trust.Epoch(found.Last) { // it was seen before the recovery
+			return found.CheckResumed()
+		}
+		return s.gateway.propose(state.Command{By: from.Identity, ResumeStage: &found.Landing().StageRevision}).Err
 	})
 }
 

@@ -44,8 +44,8 @@ type Report struct {
 	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
 	Stages     []string `json:"stages,omitempty"`
 	LostStages []string `json:"lost_stages,omitempty"`
-	// SetAsideStages are in a log or backup, and are not kept as that has them.
-	SetAsideStages []string `json:"set_aside_stages,omitempty"`
+	// RenamedStages are the names of the kept stages whose own were taken.
+	RenamedStages []string `json:"renamed_stages,omitempty"`
 	// LostTags have been deleted, since their versions could not be kept. The names stay taken.
 	LostTags []string `json:"lost_tags,omitempty"`
 
@@ -96,11 +96,7 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	for _, stage := range p.LostStages {
 		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
 	}
-	for _, stage := range p.SetAsideStages {
-		report.SetAsideStages = append(report.SetAsideStages, fmt.Sprint(stage.Name, "@", stage.Last))
-	}
-	slices.Sort(report.SetAsideStages)
-	report.SetAsideStages = slices.Compact(report.SetAsideStages)
+	report.RenamedStages = p.RenamedStages
 	for _, tag := range p.LostTags {
 		report.LostTags = append(report.LostTags, tag.Name)
 	}
@@ -154,6 +150,7 @@ func (r Report) Text() string {
 	}
 	text.addIf(r.InForce+r.Suspended+r.Revoked > 0, "Keys: %d in force, %d suspended, %d revoked.", r.InForce, r.Suspended, r.Revoked)
 	text.addIf(len(r.Stages) > 0, "Stages kept: %s.", strings.Join(r.Stages, ", "))
+	text.addIf(len(r.RenamedStages) > 0, "These have the revisions that only another log or backup had, under a name that is in use: %s.", strings.Join(r.RenamedStages, ", "))
 	r.addLosses(&text)
 	text.addIf(len(r.MirrorsKnow) > 0, "No mirror knows this node's address: add a member at one of %s, or give each mirror the new repo.toml.", strings.Join(r.MirrorsKnow, ", "))
 	if dryRun {
@@ -163,6 +160,7 @@ func (r Report) Text() string {
 	text = append(text, `Start this node, and add members with "slipway member add".`)
 	text.addIf(r.Suspended > r.ByName, `Then let publishers in again with "slipway grant resume --all".`)
 	text.addIf(r.ByName > 0, `A revocation may have been missed. Check the suspended keys in "slipway grants", and resume each by name.`)
+	text.addIf(len(r.Stages) > 0, `No stage spreads or lands until you have checked it with "slipway stage show", and run "slipway stage resume".`)
 	return strings.Join(text, "\n")
 }
 
@@ -183,7 +181,6 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.IDsGuarded && r.Version > 0, "End each new job's id in @%d.", r.Version)
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
-	text.addIf(len(r.SetAsideStages) > 0, "These stages of another log or backup were set aside: %s. Stage again any of their changes that are neither published nor in a kept stage, unless they were dropped.", strings.Join(r.SetAsideStages, ", "))
 	text.addIf(len(r.LostStages) > 0, "No log or backup has these stages as they last were, so stage their changes again: %s. Any that was not spreading is unknown.", strings.Join(r.LostStages, ", "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
 }

@@ -8,8 +8,6 @@ State: fixed
 
 **Cause** A name holds one stage, and nothing noted the one that lost it.
 
-**Fix** The report names each stage of a believed log or backup that is not kept as that has it (`set_aside_stages` in JSON). Its changes must be staged again.
+**Fix** At first the report only named the stage that was left out. Now [a revision has an identity](v6-old-backup-gives-no-stages.md), and those that only the other history had come back as `s.recovered-1`.
 
-**Test** `TestARecoveryNamesTheStageThatLosesItsNameToAnother`, seen to fail without the fix.
-
-**Cost** It also names an older backup's stage that has since grown, landed or been dropped. A revision has no identity but its number, so that can't be told from a fork.
+**Test** `TestARecoveryRenamesTheStageThatLosesItsNameToAnother`.

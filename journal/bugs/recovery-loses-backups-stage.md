@@ -17,4 +17,4 @@ A recovery also keeps each stage of a believed log or backup that the chosen his
 
 **Cost** The public learns when some stage changed. Each group of publishes to a stage signs a checkpoint, which mirrors fetch, as for a spreading one.
 
-**Left** If both histories have used a name, only one stage is kept, and [the other is named](recovery-drops-stage-unnamed.md).
+**Left** If both histories have used a name, [the other stage gets a new one](recovery-drops-stage-unnamed.md).

@@ -38,15 +38,16 @@ type Command struct {
 	Raise ClusterVersion `json:"raise,omitempty"`
 
 	// These need [Version6].
-	Group     []Verdict              `json:"group,omitempty"`   // publishes, each with its own outcome
-	Cluster   *checkpoint.Cluster    `json:"cluster,omitempty"` // the log's members, for the checkpoint
-	LateGrant *LateGrant             `json:"late_grant,omitempty"`
-	Staging   *Staging               `json:"staging,omitempty"`
-	Spread    *control.StageRevision `json:"spread,omitempty"`
-	Drop      *control.StageDrop     `json:"drop,omitempty"`
-	Tag       *control.Tagging       `json:"tag,omitempty"`
-	LateTag   *checkpoint.Tag        `json:"late_tag,omitempty"`
-	Renew     string                 `json:"renew,omitempty"` // a request id
+	Group       []Verdict              `json:"group,omitempty"`   // publishes, each with its own outcome
+	Cluster     *checkpoint.Cluster    `json:"cluster,omitempty"` // the log's members, for the checkpoint
+	LateGrant   *LateGrant             `json:"late_grant,omitempty"`
+	Staging     *Staging               `json:"staging,omitempty"`
+	Spread      *control.StageRevision `json:"spread,omitempty"`
+	ResumeStage *control.StageRevision `json:"resume_stage,omitempty"`
+	Drop        *control.StageDrop     `json:"drop,omitempty"`
+	Tag         *control.Tagging       `json:"tag,omitempty"`
+	LateTag     *checkpoint.Tag        `json:"late_tag,omitempty"`
+	Renew       string                 `json:"renew,omitempty"` // a request id
 	// DateList asks for the date of a mirror list that is made at this time.
 	DateList time.Time `json:"date_list,omitzero"`
 

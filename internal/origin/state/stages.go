@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxRevisions is how many all stages together may hold, at about 200 bytes each in a snapshot.
+	// MaxRevisions is how many all stages together may hold, at about 250 bytes each in a snapshot.
 	MaxRevisions = 50_000
 	// maxEndedStages is how many names keep their last revision after their stages have ended.
 	maxEndedStages = 1000
@@ -43,6 +43,9 @@ type Stage struct {
 	ValidFrom uint64 `json:"valid_from,omitempty"`
 	StageTrees
 	Spreading bool `json:"spreading,omitempty"`
+	// Suspended says that a recovery has brought it back, and may have missed its drop or its
+	// last revisions. So it neither spreads nor lands until it is resumed.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // StageTrees hold a stage's revisions, and perhaps some that have ended. Package origin/stage has their layout.
@@ -54,10 +57,11 @@ type StageTrees struct {
 
 // A Revision is one publish to a stage.
 type Revision struct {
-	Number uint64              `json:"n"`
-	By     credential.Identity `json:"by"`
-	Time   time.Time           `json:"time"`
-	Size   uint64              `json:"size,omitempty"`
+	Number  uint64              `json:"n"`
+	By      credential.Identity `json:"by"`
+	Request string              `json:"request"` // its ID
+	Time    time.Time           `json:"time"`
+	Size    uint64              `json:"size,omitempty"`
 }
 
 // Stages returns them as they are now.
@@ -78,6 +82,15 @@ func (all Stages) Find(name string) Stage {
 
 func (all Stages) search(name string) (int, bool) {
 	return slices.BinarySearchFunc(all.Open, name, func(s Stage, name string) int { return cmp.Compare(s.Name, name) })
+}
+
+func (all Stages) revision(at control.StageRevision) (Revision, bool) {
+	revisions := all.Find(at.Name).Revisions
+	i, found := slices.BinarySearchFunc(revisions, at.Revision, func(r Revision, n uint64) int { return cmp.Compare(r.Number, n) })
+	if !found {
+		return Revision{}, false
+	}
+	return revisions[i], true
 }
 
 // with returns the stages with one replaced, added or ended.
@@ -165,7 +178,8 @@ func (s *State) Describe(stage Stage) control.Stage {
 	described := control.Stage{
 		StageRevision: control.StageRevision{Name: stage.Name, Revision: stage.Last},
 		First:         stage.Revisions[0].Number,
-		Size:          stage.Size(), Since: stage.Revisions[0].Time, Updated: stage.Revisions[len(stage.Revisions)-1].Time, Spreading: stage.Spreading,
+		Size:          stage.Size(), Since: stage.Revisions[0].Time, Updated: stage.Revisions[len(stage.Revisions)-1].Time,
+		Spreading: stage.Spreading, Suspended: stage.Suspended,
 	}
 	for _, r := range stage.Revisions {
 		if s.Revoked(r.By) {
@@ -206,13 +220,22 @@ func (s *State) CheckLanding(l *Landing) error {
 				`the admin must run "slipway grant resume" or "slipway revoke" for it`, r.By.Name)
 		}
 	}
-	return nil
+	return stage.CheckResumed()
+}
+
+// CheckResumed refuses a stage that is suspended.
+func (s Stage) CheckResumed() error {
+	if !s.Suspended {
+		return nil
+	}
+	return fail.As(control.ErrDenied, `stage %q is suspended since the origin was recovered, which may have missed its drop or its last changes; `+
+		`check "slipway stage show %[1]s", and run "slipway stage resume %[1]s" or drop it`, s.Name)
 }
 
 func (s *State) land(l Landing) {
 	stage := s.Staged.Find(l.Name)
 	for _, r := range stage.Revisions[:l.Count] {
-		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: stage.Hash(r), Version: s.Head().Version})
+		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version})
 	}
 	stage.Revisions = stage.Revisions[l.Count:]
 	s.setStage(stage)
@@ -229,19 +252,40 @@ func (s *State) setStage(stage Stage) {
 	s.unsigned.stages = true
 }
 
-// spreadStage needs the stage's last revision, up to which the leader has checked the caller's grant.
-func (s *State) spreadStage(by credential.Identity, at control.StageRevision) error {
+// checkedStage returns a stage if it is still at the revision up to which the leader has checked the caller's grant.
+func (s *State) checkedStage(by credential.Identity, at control.StageRevision) (Stage, error) {
 	if err := s.MayPublish(by); err != nil {
-		return err
+		return Stage{}, err
 	}
 	stage, err := s.Staged.At(control.StageRevision{Name: at.Name})
 	if err != nil {
-		return err
+		return Stage{}, err
 	}
 	if stage.Last != at.Revision {
-		return ErrStale
+		return Stage{}, ErrStale
+	}
+	return stage, nil
+}
+
+func (s *State) spreadStage(by credential.Identity, at control.StageRevision) error {
+	stage, err := s.checkedStage(by, at)
+	if err != nil {
+		return err
+	}
+	if err := stage.CheckResumed(); err != nil {
+		return err
 	}
 	stage.Spreading = true
+	s.setStage(stage)
+	return nil
+}
+
+func (s *State) resumeStage(by credential.Identity, at control.StageRevision) error {
+	stage, err := s.checkedStage(by, at)
+	if err != nil {
+		return err
+	}
+	stage.Suspended = false
 	s.setStage(stage)
 	return nil
 }
@@ -255,7 +299,7 @@ func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool {
 		if r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By)) {
 			dropped[r.Number] = true
-			s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: stage.Hash(r), Version: s.Head().Version, Dropped: true})
+			s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version, Dropped: true})
 		}
 		return dropped[r.Number]
 	})
@@ -279,18 +323,4 @@ func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool)
 			*r = record{ID: r.ID, Refusal: &control.Failure{Message: why}}
 		}
 	}
-}
-
-// restoreStages takes the stages that a recovery has kept. A request whose revision they lack may be
-// made again, unless it is known to have landed.
-func (s *State) restoreStages(kept Stages) {
-	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
-	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First}
-	for i := range s.Staged.Open {
-		s.Staged.Open[i].Last = s.Staged.Floor
-	}
-	s.Requests.undoStaged("its stage was lost when the origin was recovered", func(at control.StageRevision) bool {
-		_, found := slices.BinarySearchFunc(kept.Find(at.Name).Revisions, at.Revision, func(r Revision, n uint64) int { return cmp.Compare(r.Number, n) })
-		return !found
-	})
 }

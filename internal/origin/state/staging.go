@@ -58,7 +58,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 		if a.Made {
 			stage.Last++
-			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Time: now, Size: a.Size})
+			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size})
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
 		added := record{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
@@ -83,6 +83,9 @@ func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 	switch {
 	case c.Spread != nil && !before.Find(c.Spread.Name).Spreading:
 		act.Action, act.Subject = control.SpreadAStage, c.Spread.String()
+		acts = append(acts, act)
+	case c.ResumeStage != nil && before.Find(c.ResumeStage.Name).Suspended:
+		act.Action, act.Subject = control.ResumedAStage, c.ResumeStage.String()
 		acts = append(acts, act)
 	case c.Drop != nil && len(before.Find(c.Drop.Name).Revisions) > len(s.Staged.Find(c.Drop.Name).Revisions):
 		act.Action, act.Subject = control.DroppedAStage, control.StageRevision{Name: c.Drop.Name, Revision: c.Drop.Through}.String()

@@ -210,6 +210,8 @@ func (s *State) execute(c Command) Result {
 		return s.publish(c.By, *c.Publish)
 	case c.Staging != nil:
 		return s.stage(*c.Staging, c.Time)
+	case c.ResumeStage != nil:
+		err = s.resumeStage(c.By, *c.ResumeStage)
 	case c.Spread != nil:
 		err = s.spreadStage(c.By, *c.Spread)
 	case c.Drop != nil:

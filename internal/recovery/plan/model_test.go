@@ -27,6 +27,8 @@ type disaster struct {
 	forked bool
 	// oldMirrors says that some have no checkpoint, so that a fork may not show.
 	oldMirrors bool
+	// staging says that the histories have stages, and backups of them.
+	staging bool
 	// plain says that nothing is amiss but the loss of the disks.
 	plain bool
 	// everything is each state that any origin has been in.
@@ -40,6 +42,10 @@ func (d *disaster) chance(percent int) bool { return d.random.IntN(100) < percen
 func pick[T any](d *disaster, from []T) T { return from[d.random.IntN(len(from))] }
 
 func (d *disaster) step(o origin) {
+	if d.staging && d.chance(60) {
+		d.stepStages(o)
+		return
+	}
 	orders := o.Takedowns().Orders
 	switch n := d.random.IntN(14); {
 	case n < 2:
@@ -69,8 +75,8 @@ func (d *disaster) run(from origin, steps int, mayRotate bool) (past []origin) {
 	return past
 }
 
-func newDisaster(seed uint64) *disaster {
-	d := &disaster{random: rand.New(rand.NewPCG(seed, 0))}
+func newDisaster(seed uint64, staging bool) *disaster {
+	d := &disaster{random: rand.New(rand.NewPCG(seed, 0)), staging: staging}
 	oldOrigin := d.chance(10)
 	first := newOrigin(!oldOrigin).publish()
 	d.world, d.forked, d.oldMirrors = first.world, d.chance(40), oldOrigin || d.chance(15)
@@ -88,7 +94,7 @@ func newDisaster(seed uint64) *disaster {
 func (d *disaster) again(p plan.Plan, recovered origin) *disaster {
 	head := recovered.Head()
 	d.roots[head.ID()], d.recoveredFrom[head.ID()] = head, p.Content.ID()
-	next := &disaster{world: d.world, random: d.random, forked: d.forked, oldMirrors: d.oldMirrors, earlier: &recovered}
+	next := &disaster{world: d.world, random: d.random, staging: d.staging, forked: d.forked, oldMirrors: d.oldMirrors, earlier: &recovered}
 	past := append([]origin{recovered}, next.run(recovered, 6, true)...)
 	// One with a rotation that the recovery never saw is of another chain of keys.
 	old := slices.DeleteFunc([]origin{pick(d, d.everything), pick(d, d.everything)}, func(o origin) bool { return o.Chain().Seq() > p.Rekey.Chain.Seq() })
@@ -116,17 +122,28 @@ func (d *disaster) strike(past []origin) {
 		d.scene = withTail(past[at], end)
 	case 4: // a deposed leader
 		end := log.clone()
+		if d.staging {
+			if d.stepStages(end); end.Head().Version > log.Head().Version {
+				d.uncommitted[end.Head().ID()] = true
+			}
+		}
 		for range 1 + d.random.IntN(2) {
 			d.uncommitted[end.publish().Head().ID()] = true
 		}
 		d.scene = withTail(log, end)
 	}
 	d.plain = !d.forked && !d.Log.Complete && d.earlier == nil && d.chance(60)
+	d.plain = d.plain && (!d.staging || !d.oldMirrors) // those can't say what has landed
 	if d.plain || d.earlier != nil {
 		d.addMirror(newest)
 	}
 	for range d.random.IntN(4) {
 		d.addMirror(pick(d, everything))
+	}
+	for d.staging && d.chance(50) {
+		if saved := pick(d, everything); saved.Checkpoint() != nil {
+			d.withBackup(saved).withOldMirror(saved) // which has its key lists
+		}
 	}
 	if d.chance(50) {
 		d.Keys.Remembered.Lists = state.Lists(newest.Chain())
@@ -312,7 +329,11 @@ func (d *disaster) checkOrderOfAnswers(p plan.Plan, _ origin) error {
 	return nil
 }
 
-func TestDecisionsAgainstModel(t *testing.T) {
+func TestDecisionsAgainstModel(t *testing.T) { checkAgainstModel(t, *histories, false) }
+
+func TestDecisionsAgainstModelWithStages(t *testing.T) { checkAgainstModel(t, *histories/4, true) }
+
+func checkAgainstModel(t *testing.T, histories uint64, staging bool) {
 	outcomes := map[string]int{}
 	count := func(outcome string, happened bool) {
 		outcomes[outcome] += 0
@@ -321,11 +342,11 @@ func TestDecisionsAgainstModel(t *testing.T) {
 		}
 	}
 	seeds := []uint64{4497, 8981} // which have failed
-	for seed := range *histories {
+	for seed := range histories {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		d := newDisaster(seed)
+		d := newDisaster(seed, staging)
 		for recovery := 1; recovery <= 2; recovery++ {
 			p, rounds, err := d.answer()
 			if err != nil {
@@ -336,7 +357,7 @@ func TestDecisionsAgainstModel(t *testing.T) {
 			}
 			after := d.execute(*p)
 			for _, check := range []func(plan.Plan, origin) error{
-				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkOrderOfAnswers,
+				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkStages, d.checkOrderOfAnswers,
 			} {
 				if err := check(*p, after); err != nil {
 					t.Errorf("seed %d, recovery %d, with %+v: %v", seed, recovery, d.Choices, err)

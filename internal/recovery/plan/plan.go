@@ -6,6 +6,7 @@
 //   - A version that the log speaks against becomes the head only if the operator names it.
 //   - An id counts as landed only if the head descends from its version, and may land again only if it doesn't.
 //   - A takedown or revocation that any believed witness knows of stands.
+//   - A revision that a log or backup has stays in a stage, unless it is known to have ended or the operator gave it up.
 package plan
 
 import (
@@ -29,9 +30,8 @@ type Plan struct {
 	Lost []string
 	// LostStages were spreading, and are at revisions that no log or backup has.
 	LostStages []checkpoint.Stage
-	// SetAsideStages are in a log or backup, and are not kept as that has them. Nothing
-	// tells an earlier state of a stage from one that another history made under its name.
-	SetAsideStages []state.Stage
+	// RenamedStages are the names of the kept stages whose own were taken.
+	RenamedStages []string
 	// LostTags are those that it deletes, since their versions can't be kept.
 	LostTags []checkpoint.Tag
 	// Exports are the histories whose changes are left out of the head.

@@ -41,6 +41,8 @@ const (
 	TaggedVersions = "tagged-versions"
 	// StageHistory is the knowledge of which revisions of a saved stage have since landed or been dropped.
 	StageHistory = "stage-history"
+	// ExcessStages are those beyond an origin's limits, when several histories have stages.
+	ExcessStages = "excess-stages"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.
@@ -113,13 +115,19 @@ func missing(name, format string, args ...any) Question {
 	return Question{fmt.Sprintf(format, args...), []Answer{{flagWithout, name}}}
 }
 
-// ask returns the questions that no --without has answered, or nil.
+// ask returns the questions that no --without has answered, once each, or nil.
 func (c Choices) ask(questions ...Question) error {
-	open := slices.DeleteFunc(questions, func(q Question) bool { return q.Answers[0].Flag == flagWithout && c.gaveUp(q.Answers[0].Value) })
+	var open Questions
+	for _, q := range questions {
+		answered := q.Answers[0].Flag == flagWithout && c.gaveUp(q.Answers[0].Value)
+		if !answered && !slices.ContainsFunc(open, func(asked Question) bool { return asked.Why == q.Why }) {
+			open = append(open, q)
+		}
+	}
 	if len(open) == 0 {
 		return nil
 	}
-	return Questions(open)
+	return open
 }
 
 // CheckServers refuses to go on beside a working origin, or without a server that hasn't been given up.

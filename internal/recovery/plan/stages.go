@@ -3,6 +3,7 @@ package plan
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,26 +19,85 @@ type endings struct {
 	from     uint64 // none is missing from this version to the content
 }
 
-// trimStages takes out of the kept stages what has landed or been dropped since their log or
-// backup was written. To land a revision again could undo a revert, so it asks if it can't tell.
-func (d *decision) trimStages() (questions []Question) {
+// mergeStages keeps each revision of every log and backup, unless it is known to have ended. Even a doubted
+// backup counts, since a stage comes back suspended. The chosen account's stages have first claim to their names.
+func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (questions []Question) {
 	p := &d.plan
 	ended := d.mergeEndings()
-	p.Unmirrored.Stages = p.Unmirrored.Stages.WithoutEnded(ended.certain)
 	p.Checkpoint.EndingsFrom = ended.from
 	p.Checkpoint.Endings = slices.SortedFunc(maps.Values(ended.certain), func(a, b checkpoint.Ending) int {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), bytes.Compare(a.Revision[:], b.Revision[:]))
 	})
 
-	for _, stage := range p.Unmirrored.Stages.Open {
-		next := d.lastSeenOpen(stage) + 1
-		doubted := slices.ContainsFunc(stage.Revisions, func(r state.Revision) bool { return ended.doubtful[stage.Hash(r)] })
-		if doubted || (next <= p.Content.Version && next < ended.from) {
-			questions = append(questions, missing(StageHistory, "some of stage %q may have landed or been dropped since it was saved, and to land that again could undo a revert: "+
-				`give a newer backup, or a mirror that has the checkpoint, or else keep it whole and read "slipway stage show" before it lands`, stage.Name))
+	p.LostStages = slices.Clone(spreading)
+	kept := map[checkpoint.RevisionHash]bool{}
+	for _, saved := range d.logAndBackups(chosen) {
+		stages := saved.Unmirrored.Stages
+		p.LostStages = slices.DeleteFunc(p.LostStages, func(s checkpoint.Stage) bool { return s.Revision <= stages.Find(s.Name).Last })
+		for _, stage := range stages.Open {
+			stage = ended.trim(stage, kept)
+			if len(stage.Revisions) == 0 {
+				continue
+			}
+			if question, failed := d.keepStage(stage); failed {
+				questions = append(questions, question)
+				continue
+			}
+			for _, r := range stage.Revisions {
+				kept[r.Hash()] = true
+			}
+			if d.mayHaveEnded(stage, ended) {
+				questions = append(questions, missing(StageHistory, "some of stage %q may have landed or been dropped since it was saved, and to land that again could undo a revert: "+
+					`give a newer backup, or a mirror that has the checkpoint, or else keep it whole and read "slipway stage show" before it lands`, stage.Name))
+			}
 		}
 	}
 	return questions
+}
+
+// logAndBackups returns the accounts that have stages, with one of them first. The log
+// counts twice, since a landing at its end may never have been committed.
+func (d *decision) logAndBackups(first Account) []Account {
+	others := slices.DeleteFunc(append([]Account{d.log.Account, d.Log.Committed.Account}, d.Accounts...), func(a Account) bool {
+		return a.Unmirrored == nil || a.Unmirrored == first.Unmirrored
+	})
+	return append([]Account{first}, others...)
+}
+
+// trim takes out of a saved stage the revisions that have since ended, or that another stage keeps.
+func (e endings) trim(stage state.Stage, kept map[checkpoint.RevisionHash]bool) state.Stage {
+	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r state.Revision) bool {
+		hash := r.Hash()
+		ending, ended := e.certain[hash]
+		if ending.Dropped || kept[hash] {
+			stage.ValidFrom = stage.Last + 1
+		}
+		return ended || kept[hash]
+	})
+	return stage
+}
+
+func (d *decision) keepStage(stage state.Stage) (_ Question, failed bool) {
+	p := &d.plan
+	what := fmt.Sprint("stage ", stage.Name, "@", stage.Last)
+	if !d.isWhole(stage.Tree) {
+		return p.lose(what), true
+	}
+	stages, name, err := p.Unmirrored.Stages.Restore(stage)
+	if err != nil {
+		return missing(ExcessStages, "the logs and backups together have more stages or revisions than an origin may hold, so there is no room for %s", what), true
+	}
+	p.Unmirrored.Stages = stages
+	if name != stage.Name {
+		p.RenamedStages = append(p.RenamedStages, name)
+	}
+	return Question{}, false
+}
+
+func (d *decision) mayHaveEnded(stage state.Stage, ended endings) bool {
+	next := d.lastSeenOpen(stage) + 1
+	doubted := slices.ContainsFunc(stage.Revisions, func(r state.Revision) bool { return ended.doubtful[r.Hash()] })
+	return doubted || (next <= d.plan.Content.Version && next < ended.from)
 }
 
 // mergeEndings leaves out the landings of versions that are given up, so their revisions stay staged.
@@ -64,7 +124,7 @@ func (d *decision) mergeEndings() endings {
 // lastSeenOpen returns the last of the content's versions at which a log or backup had a stage.
 func (d *decision) lastSeenOpen(stage state.Stage) (version uint64) {
 	for _, w := range d.witnessesAndLog() {
-		if w.believed && w.Unmirrored != nil && w.Unmirrored.Stages.Find(stage.Name).Tree == stage.Tree {
+		if w.Unmirrored != nil && w.Unmirrored.Stages.Find(stage.Name).Tree == stage.Tree {
 			version = max(version, min(w.head(), d.descentFrom(w.Versions).DroppedFrom-1))
 		}
 	}

@@ -86,44 +86,25 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 			from = w.Account
 		}
 	}
-	found := p.mergeStages(*from.Unmirrored, *d.log.Unmirrored)
-	for _, w := range d.witnesses() {
-		if w.believed && w.Unmirrored != nil {
-			found = p.mergeStages(found, *w.Unmirrored)
-		}
-	}
-	p.Unmirrored = found
-	questions = d.trimStages()
 	p.Recorded = state.Recorded{Head: from.head(), Orders: from.orders(), Grants: from.Grants}
 	if from.Position == d.log.Position {
 		p.Recorded.Head = p.Certain
 	}
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
-	for _, ref := range p.Unmirrored.Refs() {
-		if !d.isWhole(ref.Tree) {
-			lost := p.Unmirrored.Describe(ref)
-			p.Unmirrored = p.Unmirrored.Without(ref)
-			p.Lost = append(p.Lost, lost)
-			questions = append(questions, missing(DamagedFiles, "no origin node or backup gave all of %s, which mirrors never have", lost))
-		}
+	p.Unmirrored.Record = from.Unmirrored.Record
+	if !d.isWhole(p.Unmirrored.Record.Tree) {
+		p.Unmirrored.Record = state.Record{Pending: p.Unmirrored.Record.Pending}
+		questions = append(questions, p.lose(state.UnmirroredKinds[refs.Record]))
 	}
-	for _, stage := range newest.Stages {
-		if stage.Revision > found.Stages.Find(stage.Name).Last {
-			p.LostStages = append(p.LostStages, stage)
-		}
-	}
-	return questions
+	return append(questions, d.mergeStages(from, newest.Stages)...)
 }
 
-// mergeStages adds the stages of another log or backup, and notes those that it can't.
-func (p *Plan) mergeStages(kept, other state.Unmirrored) state.Unmirrored {
-	kept = kept.WithStagesOf(other)
-	for _, stage := range other.Stages.Open {
-		if kept.Stages.Find(stage.Name).Tree != stage.Tree {
-			p.SetAsideStages = append(p.SetAsideStages, stage)
-		}
+// lose notes that nobody has the whole of a tree that is no version, and returns the question about it.
+func (p *Plan) lose(what string) Question {
+	if !slices.Contains(p.Lost, what) {
+		p.Lost = append(p.Lost, what)
 	}
-	return kept
+	return missing(DamagedFiles, "no origin node or backup gave all of %s, which mirrors never have", what)
 }
 
 func (d *decision) checkContentWhole() error {

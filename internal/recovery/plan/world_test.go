@@ -36,6 +36,12 @@ type world struct {
 	landedAs      map[string]object.ID // by --id
 	keys          []credential.Identity
 	lifted        map[object.ID]bool // by file
+
+	// These are of stages' revisions, by their requests' IDs.
+	landedIn map[string][]object.ID
+	dropped  map[string]bool
+	// doubtedStages says that an operator has kept stages whose history was unknown.
+	doubtedStages bool
 }
 
 // An origin is one history.
@@ -61,7 +67,7 @@ func (w *world) unique(kind string) string {
 func newOrigin(checkpoints bool) origin {
 	w := &world{
 		recoveredFrom: map[object.ID]object.ID{}, roots: map[object.ID]trust.SignedRoot{}, uncommitted: map[object.ID]bool{},
-		landedAs: map[string]object.ID{}, lifted: map[object.ID]bool{},
+		landedAs: map[string]object.ID{}, lifted: map[object.ID]bool{}, landedIn: map[string][]object.ID{}, dropped: map[string]bool{},
 	}
 	_, w.rootKey = w.newKey()
 	secret, online := w.newKey()

@@ -8,6 +8,7 @@ const (
 	Add    StageVerb = "add"    // Files were acknowledged as Revision
 	Get    StageVerb = "get"    // it had Files, as of Revision, or was NotFound, or met a Conflict with a landing
 	Spread StageVerb = "spread" // which ends its embargo
+	Resume StageVerb = "resume" // after a recovery
 	Drop   StageVerb = "drop"   // all of it, or the changes of a revoked Key; no more are added
 	// Misland is a landing of Revision that must be refused: that has landed, was dropped,
 	// or has a revoked key's change or a file that was taken down.

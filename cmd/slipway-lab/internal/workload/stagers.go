@@ -156,6 +156,7 @@ func (l *Ledger) landStages(ctx context.Context) {
 	a := l.actor("lander")
 	for _, stage := range drillStages {
 		if read := a.getStage(ctx, stage); read.Outcome == history.OK {
+			a.onStage(ctx, history.StageAct{Stage: stage, Verb: history.Resume}, "stage", "resume", stage)
 			a.land(ctx, history.Publish{Change: a.newChange(), Stage: stage, Revision: read.Revision, New: read.Files})
 		}
 	}

@@ -1,0 +1,48 @@
+package e2e
+
+import "testing"
+
+func TestABackupFromBeforeAnEarlierRecoveryGivesItsStages(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.sh("for job in landed open; do mkdir $job; echo $job >$job/$job; slipway publish $job --stage s; done; slipway backup old")
+	d.sh("slipway publish --from-stage s@1; slipway revert 2")
+	for _, head := range []int{3, 1000000001} {
+		d.awaitLatest(d.mirror, head)
+		d.loseDisk()
+		d.recover(true, "Stages kept: s@2.", "--backup old --mirror http://"+d.mirror)
+		node.Start()
+	}
+	d.want("2000000002", "slipway stage resume s >&2; slipway publish --from-stage s")
+	d.want("open", "slipway ls --version 2000000002 | grep -ow -e open -e landed")
+}
+
+func TestAStageWhoseDropWasLostNeitherSpreadsNorLands(t *testing.T) {
+	d := newDisaster(t)
+	node := d.origin.Nodes[0]
+	d.sh("mkdir bad next; echo bad >bad/bad; echo secret >next/secret; slipway publish bad --stage s; slipway stage spread s; slipway backup saved")
+	d.stopMirror()
+	d.sh("slipway stage drop s")
+	d.loseDisk()
+	d.recover(true, "Stages kept: s@1.", "--backup saved")
+	node.Start()
+
+	d.sh("slipway publish next --stage s") // which its owner takes for a new stage, under embargo
+	d.wantExit(1, "slipway stage resume s", "slipway stage spread s")
+	d.wantExit(1, "slipway stage resume s", "slipway publish --from-stage s")
+	d.want("404", "curl -so /dev/null -w '%{http_code}' "+node.URL+"/objects/$(sha256sum <next/secret | cut -c-64)")
+	d.sh("slipway stage | grep suspended; slipway stage drop s; slipway publish next --stage s")
+	d.want("A secret\n1000000002", "slipway stage show s; slipway publish --from-stage s")
+}
+
+func TestWhenSpreadGoesOnAfterARecovery(t *testing.T) {
+	d := newDisaster(t) // whose mirror has no key, and so is waited for in vain
+	const untilSpreading = `slipway publish big --when-spread 1 --timeout 2m & waiting=$!
+		until slipway status | grep -q 'stage when-spread'; do kill -0 $waiting; sleep 0.1; done
+		kill $waiting; wait $waiting || true`
+	d.sh("mkdir big; echo big >big/big; " + untilSpreading + "; slipway backup saved")
+	d.loseDisk()
+	d.recover(true, "Stages kept: when-spread-", "--backup saved")
+	d.origin.Nodes[0].Start()
+	d.sh(untilSpreading)
+}

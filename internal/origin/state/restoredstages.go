@@ -1,0 +1,48 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// Hash returns what a checkpoint calls a revision, whichever stage has it. Nobody can guess it, since a request's ID is random.
+func (r Revision) Hash() checkpoint.RevisionHash {
+	sum := object.Sum(fmt.Appendf(nil, "%d %s %d %s", r.Number, r.By.Key, r.Time.Unix(), r.Request))
+	return checkpoint.RevisionHash(sum[:])
+}
+
+// Restore adds a stage of a log or backup, and returns its name. That is a new one if another stage has its own.
+func (all Stages) Restore(stage Stage) (_ Stages, name string, _ error) {
+	name = stage.Name
+	for n := 1; len(all.Find(name).Revisions) > 0; n++ {
+		suffix := fmt.Sprint(".recovered-", n)
+		name = fmt.Sprintf("%.*s%s", control.MaxStageName-len(suffix), stage.Name, suffix)
+	}
+	if err := all.CheckRoom(name, len(stage.Revisions)); err != nil {
+		return all, "", err
+	}
+	stage.Name = name
+	return all.with(stage), name, nil
+}
+
+// restoreStages takes the stages that a recovery has kept, and suspends them. A request whose
+// revision its stage now lacks may be made again, unless it is known to have landed.
+func (s *State) restoreStages(kept Stages) {
+	logged := s.Staged
+	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
+	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First}
+	for i := range s.Staged.Open {
+		stage := &s.Staged.Open[i]
+		stage.Last = s.Staged.Floor
+		stage.Suspended, stage.Spreading = true, false
+	}
+	s.Requests.undoStaged("its stage was lost when the origin was recovered", func(at control.StageRevision) bool {
+		own, _ := logged.revision(at)
+		restored, found := kept.revision(at)
+		return !found || restored.Hash() != own.Hash()
+	})
+}
