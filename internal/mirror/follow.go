@@ -318,8 +318,8 @@ func (f *follower) makeRoom(ctx context.Context) error {
 	})
 }
 
-// holdAtOrigin names a version to every origin node, which extends its retention: the first
-// to answer may be cut off from the leader. It returns nil as soon as one has the version.
+// holdAtOrigin asks the origin to hold a version. It asks every node, since the first to answer may be cut off
+// from the leader, and returns nil as soon as one has the version.
 func (m *Mirror) holdAtOrigin(ctx context.Context, version uint64) error {
 	return holdAt(ctx, m.sources.origins(), version)
 }

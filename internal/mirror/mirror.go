@@ -217,7 +217,7 @@ func (m *Mirror) version() uint64 { return m.board.State().Whole }
 // node is a Mirror as the HTTP reader sees it.
 type node struct{ *Mirror }
 
-// Ready never objects: a whole version is right for those who name it, however
+// Ready never refuses: a whole version is right for those who name it, however
 // far behind the mirror is. It only waits after a start, to hear of what
 // was taken down meanwhile.
 func (n node) Ready() error {
@@ -239,7 +239,7 @@ func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 
 // offer returns the version that readers are given as the current one.
 func (m *Mirror) offer() (uint64, error) {
-	// The switch is the commit, so the store's word counts and not the board's.
+	// The switch is the commit, so it asks the store and not the board.
 	return m.floor.admit(func() uint64 {
 		root, _ := m.store.Newest()
 		return root.Version

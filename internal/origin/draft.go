@@ -19,7 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// maxTurnChanges is the most that are judged in a turn.
+// maxTurnChanges is the most changes that are judged in a turn.
 const maxTurnChanges = 1000
 
 // A draft is the result of applying a request to the last head tried: a new tree, a refusal or no change.
@@ -27,7 +27,7 @@ type draft struct {
 	*publication
 	judge *commit.Commit
 
-	on      *commit.Head // nil until it has met one
+	on      *commit.Head // nil until the request has been applied to one
 	result  commit.Result
 	refusal *control.Failure
 	// refusalStands says that its head had committed, so that it was right at a moment during the call. It
@@ -111,7 +111,8 @@ func (d *draft) rebase(ctx context.Context, head sequencer.Head, stamp int64) er
 	return d.seal(ctx)
 }
 
-// keep holds on to a head, which a long publish may outlast, and returns it as the rules may use it.
+// keep protects a head from expiry, which a long publish may outlast, and returns it in the form that the rules
+// take.
 func (d *draft) keep(head sequencer.Head) commit.Head {
 	if _, release, err := d.replica.store.Acquire(head.Version); err == nil {
 		d.onClose(release)
@@ -133,7 +134,8 @@ func (d *draft) seal(ctx context.Context) error {
 	return d.sealTree(ctx, d.tree())
 }
 
-// sealTree tells what the publisher has failed to upload from what this node has lost.
+// sealTree seals a tree. Its error tells objects that the publisher never uploaded from those that this node has
+// lost.
 func (d *draft) sealTree(ctx context.Context, tree object.ID) error {
 	err := d.replica.store.Seal(ctx, tree)
 	missing, lacks := errors.AsType[*store.MissingError](err)
@@ -186,7 +188,7 @@ func (d *draft) item() sequencer.Item {
 	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.unsentNodes)}
 }
 
-// notes returns the result's, or nil.
+// notes returns the result's notes for the user, or nil.
 func (d *draft) notes() *control.Notes {
 	notes := d.result.Notes
 	if notes.Absent.Total+notes.StillPublic.Total+notes.Dangling.Total == 0 && !notes.Unsearched {
@@ -195,9 +197,9 @@ func (d *draft) notes() *control.Notes {
 	return &notes
 }
 
-// chargeNode counts a manifest node against the publisher's share of the disk, since a fold
-// or a revert makes any number from a short request. The first few always fit, so that a
-// publish which only deletes gets a hearing on a full disk.
+// chargeNode counts a manifest node against the publisher's disk quota, since a fold or a revert can make any
+// number from a short request. The first few always fit, so that a publish which only deletes is still tried on
+// a full disk.
 func (d *draft) chargeNode(node object.Object) error {
 	d.replica.leases.Charge(d.upload, node.Size)
 	if len(d.unsentNodes) < fetch.MaxBatch {

@@ -101,7 +101,7 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 
 func (p *publication) now() int64 { return p.gateway.clock.now(p.sent).Unix() }
 
-// smallIntent is the largest with which a publish may wait beyond its publisher's share of calls.
+// smallIntent is the largest intent with which a publish may wait beyond its publisher's share of calls.
 const smallIntent = 64 << 10
 
 // yieldSlot lets in another of the publisher's calls while this one waits, unless it holds much memory.
@@ -220,7 +220,7 @@ func (p *publication) fetchMissing(ctx context.Context) bool {
 	if d.build(ctx, p.gateway.sequencer.Committed(), p.now()) != nil {
 		return false
 	}
-	p.yieldSlot() // or a farm would wait for a silent leader eight at a time
+	p.yieldSlot() // or one publisher's many calls would each wait out a silent leader, eight at a time
 	return d.makesVersion() && p.replica.fetcher.InterruptedUpload(ctx, p.members, d.tree(), d.result.NewBytes) == nil
 }
 

@@ -97,7 +97,7 @@ func (c *contender) submit(ctx context.Context) (<-chan state.Result, error) {
 	return turn.Submit(c.draft.item(), c.draft.result.Next()), nil
 }
 
-// useTurn makes the draft fit to submit.
+// useTurn brings the draft up to the tip during a turn, so that it can be submitted.
 func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 	if err := c.refresh(ctx, tip); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *contender) payIfFruitless() error {
 	return postponedError(c.leader.fruitless.of(c.by).Wait)
 }
 
-// catchUp does beside the other publishes what a turn was too short for.
+// catchUp does the work that was too slow for a turn. It runs outside any turn, so it blocks no other publish.
 func (c *contender) catchUp(ctx context.Context) error {
 	defer c.activity.begin()()
 	d := c.draft
@@ -197,7 +197,7 @@ func (c *contender) follow(ctx context.Context) error {
 	return d.decide(ctx, head, stamp)
 }
 
-// stampFor returns one that the head should not have reached by the time that the draft has been remade.
+// stampFor returns a stamp that should still be ahead of the head's once the draft has been remade.
 func (c *contender) stampFor(head sequencer.Head) int64 {
 	result := c.draft.result
 	switch {
@@ -213,7 +213,7 @@ func (c *contender) stampFor(head sequencer.Head) int64 {
 	return max(c.now()+stampMargin, head.Stamp+1) + c.lead
 }
 
-// awaitStamp lets the clock come near the draft's stamp, unless the head's has left it behind anyway.
+// awaitStamp waits until the clock is near the draft's stamp, unless the head's stamp has already passed it.
 func (c *contender) awaitStamp(ctx context.Context) {
 	for ctx.Err() == nil {
 		near := c.now() + stampMargin

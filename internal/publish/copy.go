@@ -64,7 +64,8 @@ func (box *copyOutbox) remove(edits *workcopy.Edits, applied bool) (err error) {
 	return nil
 }
 
-// repeated records what the named version has of the edits. They would otherwise go out again, even after a revert.
+// repeated handles a request whose id had already landed. It records those edits that the earlier version
+// contains, or they would be published again, even after a revert.
 func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
 	if err := box.ForgetResumed(); err != nil {
 		return err

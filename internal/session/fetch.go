@@ -104,7 +104,7 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 	}
 }
 
-// mostTelling returns what the servers last said, if err only means that the clock ran out.
+// mostTelling returns the servers' last error in place of err, if err is only a timeout.
 func mostTelling(ctx context.Context, err error, said *fetch.IncompleteError) error {
 	if said != nil && errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), silence.ErrTimedOut) {
 		return said

@@ -351,10 +351,9 @@ func (r *Reader) findRoot(ctx context.Context, set *serverset.Set, version uint6
 	return root, nil, fmt.Errorf("no server can give version %d: %w", version, err)
 }
 
-// savedRoot follows a findRoot that failed with cause. It returns this client's
-// own copy of the root, and the servers that are up but lack the version. If
-// there is no such copy or server, or findRoot judged that the version has
-// expired, it returns cause.
+// savedRoot is the fallback when findRoot has failed with cause. It returns this client's own copy of the root,
+// and the servers that are up but lack the version. It returns cause if there is no such copy or server, or the
+// version has expired.
 func (r *Reader) savedRoot(version uint64, cause error) (root trust.SignedRoot, live []*wire.Client, err error) {
 	said, _ := errors.AsType[hedge.Refusals](cause)
 	for _, reply := range said {
