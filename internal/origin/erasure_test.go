@@ -192,3 +192,44 @@ func TestAPieceUploadedAfterTheOrderIsErasedWhilePublishingGoesOn(t *testing.T) 
 		}
 	})
 }
+
+// While a node is down, the others keep an expired version's objects for it.
+func TestAnExpiredVersionKeepsNoPieceOfATakenDownFileReadable(t *testing.T) {
+	for name, expiresFirst := range map[string]bool{"expiry first": true, "order first": false} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: 20 * time.Second}, func(t *testing.T, c *cluster) {
+				bad := noise(7, 900_000)
+				records, _, err := change{Files: files{"bad": bad}}.Build()
+				check(t, err)
+				// The rest keeps their pack from being worth a compaction.
+				old := c.Publish(files{"bad": bad, "edition": bad[:len(bad)-1], "rest": noise(8, 12_000_000)})
+				leader := c.Leader()
+				c.Nodes[(slices.Index(c.Nodes, leader)+1)%3].Stop()
+				c.Publish(nil, "edition")
+				if !expiresFirst {
+					takeDownBad(t, c)
+					time.Sleep(5 * time.Second)
+					if alone, batched := givesByHash(t, leader, records[0].ID); !alone || !batched {
+						t.Fatal("a chunk of a retained file is withheld")
+					}
+				}
+				for status := 0; status != http.StatusGone; time.Sleep(100 * time.Millisecond) {
+					status, _ = get(fmt.Sprintf("%s/v/%d/absent", leader.URL, old))
+				}
+				if expiresFirst {
+					takeDownBad(t, c)
+				}
+				for second := range 10 {
+					if alone, batched := givesByHash(t, leader, records[0].ID); alone || batched {
+						t.Errorf("after %d s the shared chunk is given: alone %v, in a batch %v", second, alone, batched)
+					}
+					time.Sleep(time.Second)
+				}
+				time.Sleep(time.Minute)
+				if packsHave(leader, bad[:64]) {
+					t.Error("the shared chunk is still in a pack")
+				}
+			})
+		})
+	}
+}

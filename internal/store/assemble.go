@@ -48,7 +48,9 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 		gate: s.changeGate, entries: s.entryTable, space: s.diskSpace, writer: s.packWriter, checkpoints: s.checkpointer,
 		minPack: s.minPack,
 	}
+	pieces := loadPieces(reservedCatalog{s.catalog, reserve})
 	s.withholder = &withholder{
+		pieces: pieces, expired: &expiredObjects{entries: s.entryTable, reader: s.objectReader, pieces: pieces, index: s.index, refs: s.refs},
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, options: s.options, index: s.index, refs: s.refs,
 	}
 	s.eraser = &eraser{

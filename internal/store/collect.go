@@ -116,6 +116,9 @@ func (gc *collector) collectOnce(ctx context.Context, quietSince uint32) error {
 	if err == nil && !gc.index.Damaged() {
 		err = gc.freeUnneeded(ctx, quietSince)
 	}
+	gc.entries.mu.Lock()
+	gc.entries.collections++
+	gc.entries.mu.Unlock()
 	err = errors.Join(err, gc.compactor.compact(ctx))
 	if gc.space.full.Load() {
 		err = errors.Join(err, gc.checkpoints.shrinkIndex())
@@ -161,12 +164,14 @@ func (gc *collector) uncountReleased() error {
 // leaves unreferenced. Protected objects stay listed for a later collection.
 // orphans says that they were found by a search, and so may never have been in a version.
 func (gc *collector) freeGarbage(ctx context.Context, orphans bool) error {
-	var deferred []object.ID
 	var unsaved bool
+	kept := 0 // how many of the deferred stay listed; after them comes the one in hand
 	banned := gc.entries.withdrawals().Contents()
 	defer func() {
 		gc.entries.mu.Lock()
 		defer gc.entries.mu.Unlock()
+		deferred := gc.entries.deferred[:kept]
+		gc.entries.deferred = nil
 		slices.SortFunc(deferred, compareIDs)
 		gc.entries.garbage = append(slices.Compact(deferred), gc.entries.garbage...)
 	}()
@@ -180,10 +185,11 @@ func (gc *collector) freeGarbage(ctx context.Context, orphans bool) error {
 		last := len(gc.entries.garbage) - 1
 		id := gc.entries.garbage[last]
 		gc.entries.garbage = gc.entries.garbage[:last]
+		gc.entries.deferred = append(gc.entries.deferred[:kept], id)
 		gc.entries.mu.Unlock()
 		if banned[id] {
 			if gc.entries.Holds(id) {
-				deferred = append(deferred, id) // its order may be lifted before an erasure takes it
+				kept++ // its order may be lifted before an erasure takes it
 			}
 			continue
 		}
@@ -192,8 +198,8 @@ func (gc *collector) freeGarbage(ctx context.Context, orphans bool) error {
 		if err != nil {
 			return err
 		}
-		if protected && len(deferred) < maxDeferred {
-			deferred = append(deferred, id)
+		if protected && kept < maxDeferred {
+			kept++
 		}
 		// If a checkpoint lacks room, or waits for the objects that a failed sync lost, freeing more is the way on.
 		if !unsaved {
@@ -247,7 +253,7 @@ func (gc *collector) free(ctx context.Context, id object.ID, orphan bool) (prote
 		return true, nil
 	}
 	switch p := gc.entries.packs.get(found.Pack); {
-	case orphan && gc.erasesOrphans():
+	case orphan && gc.erasesOrphans(), gc.withholder.isPiece(id):
 		p.markToErase()
 	case orphan || p.Suspect:
 		p.markOrphan()

@@ -31,12 +31,30 @@ type withholder struct {
 	options Options
 	index   *index.Index
 	refs    *refs.List
+	pieces  *pieceSet
+	expired *expiredObjects
+}
+
+// isPiece reports whether an object was in a file that has been taken down, while any order is in force. It needs mu.
+func (wh *withholder) isPiece(id object.ID) bool {
+	return wh.pieces.has(id) && wh.entries.remnants.orders.InForce()
+}
+
+// isExpiredPiece reports whether the other files that share a piece are all in expired versions.
+func (wh *withholder) isExpiredPiece(id object.ID) bool {
+	if !wh.pieces.has(id) {
+		return false // without the lock
+	}
+	wh.entries.mu.Lock()
+	isPiece := wh.isPiece(id)
+	wh.entries.mu.Unlock()
+	return isPiece && wh.expired.contains(id, wh.currentRemnants)
 }
 
 // MayBeWithdrawn reports whether a stored object may be a piece of a file that has been taken
-// down, and of no other.
+// down, and of no other that is retained.
 func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
-	if wh.currentRemnants()[id] {
+	if wh.currentRemnants()[id] || wh.isExpiredPiece(id) {
 		return true
 	}
 	if !wh.entries.withdrawals().InForce() || wh.entries.Needed(id) {

@@ -79,6 +79,9 @@ func (rc *refCounter) delete(item index.Item, counted []child) error {
 			rc.entries.dropRef(c.Item)
 		}
 	}
+	if item.Sealed {
+		rc.entries.freedNodes++
+	}
 	rc.entries.set(item, index.Entry{})
 	rc.reader.nodes.Forget(item.ID)
 	delete(rc.entries.carriers, item.ID)

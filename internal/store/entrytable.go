@@ -30,6 +30,9 @@ type entryTable struct {
 	counted        countedTrees
 	released       map[object.ID]bool // counted trees that may no longer be held
 	garbage        []object.ID        // objects that have lost their last reference
+	deferred       []object.ID        // garbage that the collector has taken, and not freed
+	collections    int                // how many have ended
+	freedNodes     int                // how many sealed nodes have been freed
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
 	unreadableNode *unreadableNode
 	miscounted     bool               // the counts and seals may be untrue; see recount.go

@@ -280,6 +280,7 @@ func (er *eraser) purgeWithdrawn(ctx context.Context) error {
 	if err := er.noteParts(ctx, fresh); err != nil {
 		return err
 	}
+	_ = er.withholder.pieces.save() // a full disk mustn't stop the erasure, and the next one tries again
 	if err := er.purge(ctx, append(roots, fresh...), forTakedown); err != nil {
 		return err
 	}
@@ -298,6 +299,7 @@ func (er *eraser) noteParts(ctx context.Context, content []manifest.Ref) error {
 		parts[c.ID] = struct{}{}
 		return true
 	})
+	er.withholder.pieces.add(maps.Keys(parts))
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
 	maps.Copy(er.entries.erasure.parts, parts)

@@ -108,6 +108,7 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	for id := range carriers {
 		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool { return orders.Forbids(ref.File) })
 	}
+	wh.pieces.add(maps.Keys(search.taken))
 
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()

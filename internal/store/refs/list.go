@@ -48,6 +48,8 @@ type List struct {
 	roots      *simplelru.LRU[uint64, trust.SignedRoot] // of versions in the list
 	freeing    []uint64                                 // ended versions that no collection has yet dealt with, in that order
 	holds      map[object.ID]int                        // refs, readers and commits under way, by tree
+	readers    map[object.ID]int                        // those of the holds that may outlast their ref
+	endings    int                                      // how often a tree has stopped being wanted
 	unheld     map[object.ID]bool                       // trees that have lost their last hold since TakeReleased
 	incomplete map[object.ID]bool                       // held trees that were found to have lost objects
 }
@@ -55,7 +57,7 @@ type List struct {
 // Load reads the list in a catalog. released is called whenever a tree loses its last hold, and
 // must neither block nor use the list.
 func Load(catalog Catalog, released func()) (*List, error) {
-	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, unheld: map[object.ID]bool{}, incomplete: map[object.ID]bool{}}
+	l := &List{catalog: catalog, released: released, refs: map[string]Ref{}, holds: map[object.ID]int{}, readers: map[object.ID]int{}, unheld: map[object.ID]bool{}, incomplete: map[object.ID]bool{}}
 	l.roots, _ = simplelru.NewLRU[uint64, trust.SignedRoot](cachedRoots, nil) // fails only for a size below 1
 	if err := l.loadVersions(); err != nil {
 		return nil, err
@@ -180,18 +182,32 @@ func (l *List) Acquire(ref Ref) (release func(), ok bool) {
 	if !l.has(ref) {
 		return nil, false
 	}
-	return l.hold(ref.Tree), true
+	return l.holdForReader(ref.Tree), true
+}
+
+// holdForReader needs mu, and release takes it.
+func (l *List) holdForReader(tree object.ID) (release func()) {
+	l.holds[tree]++
+	l.readers[tree]++
+	held := true
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !held {
+			return
+		}
+		held = false
+		if l.readers[tree]--; l.readers[tree] == 0 {
+			delete(l.readers, tree)
+		}
+		l.unhold(tree)
+	}
 }
 
 // Hold holds trees that are about to get refs, until release.
 func (l *List) Hold(trees ...object.ID) (release func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.hold(trees...)
-}
-
-// hold needs mu, and release takes it.
-func (l *List) hold(trees ...object.ID) (release func()) {
 	for _, tree := range trees {
 		l.holds[tree]++
 	}
@@ -207,6 +223,9 @@ func (l *List) hold(trees ...object.ID) (release func()) {
 
 func (l *List) unhold(tree object.ID) {
 	l.holds[tree]--
+	if l.holds[tree] == l.readers[tree] {
+		l.endings++
+	}
 	if l.holds[tree] == 0 {
 		delete(l.holds, tree)
 		delete(l.incomplete, tree)
@@ -222,6 +241,33 @@ func (l *List) TakeReleased() map[object.ID]bool {
 	trees := l.unheld
 	l.unheld = map[object.ID]bool{}
 	return trees
+}
+
+// IsWanted reports whether a tree has a ref, or is about to get one.
+func (l *List) IsWanted(tree object.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holds[tree] > l.readers[tree]
+}
+
+// Ended returns the trees that only readers hold, and those that TakeReleased would.
+func (l *List) Ended() []object.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	trees := slices.Collect(maps.Keys(l.unheld))
+	for tree, readers := range l.readers {
+		if l.holds[tree] == readers {
+			trees = append(trees, tree)
+		}
+	}
+	return trees
+}
+
+// Endings rises whenever Ended may have gained a tree.
+func (l *List) Endings() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.endings
 }
 
 // HeldCount returns how many trees are held.

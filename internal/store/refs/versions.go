@@ -190,7 +190,7 @@ func (l *List) AcquireVersion(version uint64, whole bool) (root trust.SignedRoot
 	case whole && l.incomplete[root.Tree]:
 		return trust.SignedRoot{}, nil, fail.As(fail.ErrUnavailable, "the disk has lost part of it, so it is not offered until that has been fetched again")
 	}
-	return root, l.hold(root.Tree), nil
+	return root, l.holdForReader(root.Tree), nil
 }
 
 // Root returns a version's root, if it is in the list.
