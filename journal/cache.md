@@ -43,3 +43,6 @@ The heap gains 3% on steady traffic and loses when the files change, so three qu
 
 An order names a file and its chunk list, and the sources erase that list. A cache that was asked by hash doesn't know whose chunks it has. Tagging each object with its file would spare only those fetched by path,
 so each order empties the cache, as it does a client's. The chunks could then come back from a mirror that lacks the order, so a reply with an older serial is refused.
+
+An order does name the one object of a small file. [Forgetting only that](experiments/cache-small-takedowns.patch) was written and dropped: it helps only files of up to 64 KiB, and needs a second way to erase,
+with races of its own. Its test was never seen to pass; the fixture's orders list no objects.
