@@ -34,24 +34,24 @@ func followsRedirects(r *http.Request) bool {
 }
 
 // identity names a file's bytes and its Last-Modified, so a cache that has the same bytes from before a change gives no old time.
-func (s *Server) identity(root trust.SignedRoot, file manifest.Entry) string {
-	return fmt.Sprintf("%s-%d", file.Sum, s.modified(root, file))
+func (f *fileHandler) identity(root trust.SignedRoot, file manifest.Entry) string {
+	return fmt.Sprintf("%s-%d", file.Sum, f.modified(root, file))
 }
 
 // redirectByHash answers a request for /v/N/PATH with a redirect, if it should, and reports whether it did.
 // That is never cached, so this server still decides on absence, expiry and takedowns.
-func (s *Server) redirectByHash(w *reply, r *http.Request, root trust.SignedRoot, path string) bool {
-	if !s.RedirectByHash || r.Method != http.MethodGet || !followsRedirects(r) {
+func (f *fileHandler) redirectByHash(w *reply, r *http.Request, root trust.SignedRoot, path string) bool {
+	if !f.redirects || r.Method != http.MethodGet || !followsRedirects(r) {
 		return false
 	}
 	// A flat apt repository has "./" in its paths.
 	clean := strings.Join(slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." }), "/")
-	file, err := s.find(r.Context(), root, path)
-	if err != nil || file.Kind != manifest.File || manifest.CheckPath(clean) != nil || s.Board.State().Takedowns.Check(file.Sum) != nil {
+	file, err := f.reader.find(r.Context(), root, path)
+	if err != nil || file.Kind != manifest.File || manifest.CheckPath(clean) != nil || f.board.State().Takedowns.Check(file.Sum) != nil {
 		return false
 	}
 	// apt takes no relative address but one from the top of the site.
-	w.Header().Set("Location", s.prefix+pathFiles+s.identity(root, file)+"/"+pages.EscapePath(clean)+filesSuffix)
+	w.Header().Set("Location", f.urls.prefix+pathFiles+f.identity(root, file)+"/"+pages.EscapePath(clean)+filesSuffix)
 	w.Header()["Cache-Control"] = noStore
 	w.Header().Set("Content-Length", "0")
 	w.WriteHeader(http.StatusFound)
@@ -59,13 +59,13 @@ func (s *Server) redirectByHash(w *reply, r *http.Request, root trust.SignedRoot
 }
 
 // readByHash answers the URL to which redirectByHash leads, from the newest version that has that file.
-func (s *Server) readByHash(w *reply, r *http.Request, rest string) error {
+func (f *fileHandler) readByHash(w *reply, r *http.Request, rest string) error {
 	identity, path, _ := strings.Cut(rest, "/")
 	path, ok := strings.CutSuffix(path, filesSuffix)
-	if !ok || !s.RedirectByHash || manifest.CheckPath(path) != nil {
+	if !ok || !f.redirects || manifest.CheckPath(path) != nil {
 		return refusal{http.StatusNotFound, "no such page; files are under /v/VERSION/"}
 	}
-	root, release, err := s.acquireHaving(r.Context(), path, identity)
+	root, release, err := f.acquireHaving(r.Context(), path, identity)
 	if err != nil {
 		return err
 	}
@@ -75,30 +75,30 @@ func (s *Server) readByHash(w *reply, r *http.Request, rest string) error {
 	delete(h, wire.HeaderVersion)
 	_, name := manifest.Split(path)
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	return s.sendPath(w, r, root, path)
+	return f.sendPath(w, r, root, path)
 }
 
 // acquireHaving is acquire for the newest version in which a path is a certain file.
-func (s *Server) acquireHaving(ctx context.Context, path, identity string) (_ trust.SignedRoot, release func(), _ error) {
+func (f *fileHandler) acquireHaving(ctx context.Context, path, identity string) (_ trust.SignedRoot, release func(), _ error) {
 	const unlimited = 4 // a reader's version is nearly always among the newest
-	numbers := s.Store.VersionNumbers()
+	numbers := f.store.VersionNumbers()
 	for i, version := range slices.Backward(numbers) {
 		if i == len(numbers)-1-unlimited {
-			endScan, err := s.limits.acquireScan(ctx)
+			endScan, err := f.limits.acquireScan(ctx)
 			if err != nil {
 				return trust.SignedRoot{}, nil, err
 			}
 			defer endScan()
 		}
-		root, release, err := s.acquire(version)
+		root, release, err := f.versions.acquire(version)
 		if _, gone := errors.AsType[refusal](err); gone {
 			continue
 		}
 		if err != nil {
 			return root, nil, err
 		}
-		file, err := s.find(ctx, root, path)
-		if err == nil && file.Kind == manifest.File && s.identity(root, file) == identity {
+		file, err := f.reader.find(ctx, root, path)
+		if err == nil && file.Kind == manifest.File && f.identity(root, file) == identity {
 			return root, release, nil
 		}
 		release()

@@ -119,7 +119,7 @@ func TestAMalformedWayIsNotRemembered(t *testing.T) {
 	top := object.New(link)
 	check(s.put(top))
 	root.Tree = top.ID
-	if entry, err := s.server.resolve(t.Context(), root, "d/absent/f"); !errors.Is(err, fail.ErrCorrupt) {
+	if entry, err := s.server.reader.resolve(t.Context(), root, "d/absent/f"); !errors.Is(err, fail.ErrCorrupt) {
 		t.Errorf("got %+v, %v", entry, err)
 	}
 }

@@ -9,24 +9,24 @@ import (
 
 var errNoCheckpoint = refusal{http.StatusNotFound, "this server has no such checkpoint"}
 
-func (s *Server) checkpointNote(w *reply, _ *http.Request, _ string) error {
-	return sendCheckpointNote(w, s.Board.State().Checkpoint)
+func (n *noteHandler) checkpointNote(w *reply, _ *http.Request, _ string) error {
+	return sendCheckpointNote(w, n.board.State().Checkpoint)
 }
 
-func (s *Server) displacedNote(w *reply, _ *http.Request, _ string) error {
-	return sendCheckpointNote(w, s.Board.State().Displaced)
+func (n *noteHandler) displacedNote(w *reply, _ *http.Request, _ string) error {
+	return sendCheckpointNote(w, n.board.State().Displaced)
 }
 
-func (s *Server) checkpointAfter(w *reply, _ *http.Request, number string) error {
+func (n *noteHandler) checkpointAfter(w *reply, _ *http.Request, number string) error {
 	after, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return refusal{http.StatusBadRequest, "give a checkpoint's number, or 0 for all of it"}
 	}
-	return s.sendCheckpoint(w, s.Board.State().Checkpoint, after)
+	return n.sendCheckpoint(w, n.board.State().Checkpoint, after)
 }
 
-func (s *Server) displaced(w *reply, _ *http.Request, _ string) error {
-	return s.sendCheckpoint(w, s.Board.State().Displaced, 0)
+func (n *noteHandler) displaced(w *reply, _ *http.Request, _ string) error {
+	return n.sendCheckpoint(w, n.board.State().Displaced, 0)
 }
 
 func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
@@ -38,8 +38,8 @@ func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
 
 // sendCheckpoint streams, so that a slow reader holds no copy. Anyone may ask for
 // the whole megabyte, so it counts as reading and doesn't go ahead of relaying.
-func (s *Server) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
-	if err := s.silenced(); err != nil {
+func (n *noteHandler) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
+	if err := n.gate.silenced(); err != nil {
 		return unavailable{err}
 	}
 	if c == nil {

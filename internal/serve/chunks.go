@@ -23,8 +23,8 @@ func readInto(ctx context.Context, store Store, id object.ID, buf []byte) (objec
 }
 
 // chunk returns a chunk, verified, with its stored form.
-func (s *Server) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (object.Object, error) {
-	o, err := readInto(ctx, s.Store, c.ID, buf)
+func (rd *storeReader) chunk(ctx context.Context, c manifest.Chunk, buf []byte) (object.Object, error) {
+	o, err := readInto(ctx, rd.store, c.ID, buf)
 	if err != nil {
 		return o, fmt.Errorf("chunk at %d: %w", c.Offset, err)
 	}
@@ -69,7 +69,7 @@ func (s *sender) sendChunks(file manifest.Entry, part extent) (err error) {
 
 // nextChunks appends the first chunks of a part of a file, as many as there is room for.
 func (s *sender) nextChunks(chunks []manifest.Chunk, file manifest.Entry, part extent) ([]manifest.Chunk, error) {
-	for chunk, err := range manifest.Chunks(s.ctx, s.server.Store.Nodes(), file, part.from) {
+	for chunk, err := range manifest.Chunks(s.ctx, s.reader.store.Nodes(), file, part.from) {
 		if err != nil {
 			return nil, err
 		}
@@ -83,7 +83,7 @@ func (s *sender) nextChunks(chunks []manifest.Chunk, file manifest.Entry, part e
 
 // loadChunks returns the bytes of the first chunk, and perhaps of some that follow.
 func (s *sender) loadChunks(chunks []manifest.Chunk, buf []byte) (piece, error) {
-	cache := s.server.copies
+	cache := s.reader.copies
 	if data, at := cache.Read(chunks, buf); data != nil {
 		return piece{data, at}, nil
 	}
@@ -108,7 +108,7 @@ func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []by
 	scratch := object.BorrowBuffer()
 	defer scratch.Return()
 	for _, chunk := range chunks {
-		if chunk.Size > uint64(cap(plain)-len(plain)) || s.server.copies.Has(chunk.ID) {
+		if chunk.Size > uint64(cap(plain)-len(plain)) || s.reader.copies.Has(chunk.ID) {
 			break
 		}
 		p, err := s.loadChunk(chunk, scratch[:])
@@ -129,7 +129,7 @@ func (s *sender) appendCompressed(plain []byte, chunks []manifest.Chunk) (_ []by
 func (s *sender) checkHash(chunk manifest.Chunk, plain []byte) (copies.Checked, error) {
 	checked, ok := copies.Check(chunk, plain)
 	if !ok {
-		_, _ = s.server.Store.Get(s.ctx, chunk.ID) // which has the store note the damage
+		_, _ = s.reader.store.Get(s.ctx, chunk.ID) // which has the store note the damage
 		return copies.Checked{}, fail.As(fail.ErrCorrupt, "object %s fails its hash", chunk.ID)
 	}
 	return checked, nil

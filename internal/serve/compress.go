@@ -3,6 +3,7 @@ package serve
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -79,30 +80,30 @@ func underGzip(write func(io.Writer) error) func(*bufio.Writer) error {
 
 // gzipped sends the gzip stream that write produces, and reports whether it did:
 // not if the client doesn't accept it, or all the compressors are busy.
-func (s *Server) gzipped(w *reply, r *http.Request, write func(*bufio.Writer) error) (sent bool, err error) {
-	if !r.ProtoAtLeast(1, 1) || !accepts(r, "gzip") || !s.limits.gzippers.TryAcquire(1) {
+func (w *reply) gzipped(r *http.Request, write func(*bufio.Writer) error) (sent bool, err error) {
+	if !r.ProtoAtLeast(1, 1) || !accepts(r, "gzip") || !w.limits.gzippers.TryAcquire(1) {
 		return false, nil
 	}
-	defer s.limits.gzippers.Release(1)
+	defer w.limits.gzippers.Release(1)
 	encoded(w.Header(), "gzip")
 	if r.Method == http.MethodHead {
 		return true, nil
 	}
-	return true, s.limits.buffered(w, write)
+	return true, w.limits.buffered(w, write)
 }
 
 // stream sends what write produces, which is of unknown length and the same
 // each time, so that a client can tell if it was cut off.
-func (s *Server) stream(w *reply, r *http.Request, long bool, write func(io.Writer) error) error {
+func (w *reply) stream(r *http.Request, long bool, write func(io.Writer) error) error {
 	varyOnEncoding(w.Header())
 	if w.settle() {
 		return nil
 	}
-	if sent, err := s.gzipped(w, r, underGzip(write)); sent || r.Method == http.MethodHead {
+	if sent, err := w.gzipped(r, underGzip(write)); sent || r.Method == http.MethodHead {
 		return err
 	}
 	// Chunks wouldn't do: wget takes a connection that ends inside one for a success.
-	length, err := s.measure(r.Context(), long, write)
+	length, err := w.limits.measure(r.Context(), long, write)
 	if err != nil {
 		return err
 	}
@@ -111,9 +112,9 @@ func (s *Server) stream(w *reply, r *http.Request, long bool, write func(io.Writ
 }
 
 // measure counts what write produces. No client's pace limits that work, so a long count takes its turn.
-func (s *Server) measure(ctx context.Context, long bool, write func(io.Writer) error) (length byteCounter, err error) {
+func (l *limits) measure(ctx context.Context, long bool, write func(io.Writer) error) (length byteCounter, err error) {
 	if long {
-		release, err := s.limits.acquireScan(ctx)
+		release, err := l.acquireScan(ctx)
 		if err != nil {
 			return 0, err
 		}
@@ -131,13 +132,24 @@ func (n *byteCounter) Write(p []byte) (int, error) {
 }
 
 // sendText sends a whole body, under gzip if that would save a few packets.
-func (s *Server) sendText(w *reply, r *http.Request, contentType []string, body []byte) error {
+func (w *reply) sendText(r *http.Request, contentType []string, body []byte) error {
 	w.Header()["Content-Type"] = contentType
 	varyOnEncoding(w.Header())
 	if len(body) > 4<<10 {
-		if sent, err := s.gzipped(w, r, underGzip(func(w io.Writer) error { _, err := w.Write(body); return err })); sent {
+		if sent, err := w.gzipped(r, underGzip(func(w io.Writer) error { _, err := w.Write(body); return err })); sent {
 			return err
 		}
 	}
 	return w.send(contentType, body)
 }
+
+func (w *reply) sendJSON(r *http.Request, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	w.speakProtocol()
+	return w.sendText(r, jsonType, append(body, '\n'))
+}
+
+var jsonType = []string{"application/json"}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -55,7 +56,7 @@ type content struct {
 	// small says that the file is one object, and that plain is its verified bytes.
 	small bool
 	plain []byte
-	// reserved is what it holds of limits.smallFiles until [Server.close].
+	// reserved is what it holds of limits.smallFiles until [fileHandler.close].
 	reserved int64
 }
 
@@ -70,11 +71,21 @@ func (c *content) mediaType() []string {
 
 func (c *content) etag() string { return `"` + c.file.Sum.String() + `"` }
 
+// The storeReader gives responses verified nodes and bytes, within the limits on memory. On a cache it has them fetched first.
+type storeReader struct {
+	store   Store
+	fetcher Fetcher     // or nil
+	gate    *objectGate // so that nothing forbidden is fetched
+	limits  *limits
+	cache   *cache
+	copies  *copies.Cache
+}
+
 // folders finds names in cached nodes, and leaves all else to the store's.
-type folders struct{ *Server }
+type folders struct{ *storeReader }
 
 func (f folders) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	return f.Store.Nodes().Load(ctx, id)
+	return f.store.Nodes().Load(ctx, id)
 }
 
 func (f folders) Search(ctx context.Context, id object.ID, name string) (step manifest.Step, err error) {
@@ -84,7 +95,7 @@ func (f folders) Search(ctx context.Context, id object.ID, name string) (step ma
 		return manifest.Packed(node).Search(name), nil
 	}
 	err = f.miss(ctx, func(scratch []byte) error {
-		o, err := readInto(ctx, f.Store, id, scratch)
+		o, err := readInto(ctx, f.store, id, scratch)
 		if err != nil {
 			return err
 		}
@@ -101,28 +112,28 @@ func (f folders) Search(ctx context.Context, id object.ID, name string) (step ma
 
 // miss runs a read of the store. They are few at a time, or a slow disk would
 // have every connection holding memory and a thread.
-func (s *Server) miss(ctx context.Context, read func(scratch []byte) error) error {
-	return Fetching(ctx, s.Store.Await, func() error {
-		if err := s.limits.misses.Acquire(ctx, 1); err != nil {
+func (rd *storeReader) miss(ctx context.Context, read func(scratch []byte) error) error {
+	return Fetching(ctx, rd.store.Await, func() error {
+		if err := rd.limits.misses.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer s.limits.misses.Release(1)
+		defer rd.limits.misses.Release(1)
 		scratch := object.BorrowBuffer()
 		defer scratch.Return()
 		return read(scratch[:])
 	})
 }
 
-func (s *Server) tree(root trust.SignedRoot) manifest.Tree {
-	return manifest.Tree{Nodes: folders{s}, Root: root.Tree}
+func (rd *storeReader) tree(root trust.SignedRoot) manifest.Tree {
+	return manifest.Tree{Nodes: folders{rd}, Root: root.Tree}
 }
 
 // resolve is [manifest.Tree.Resolve], but skips the way to a folder that it has
 // been to before.
-func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
-	tree := s.tree(root)
+func (rd *storeReader) resolve(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
+	tree := rd.tree(root)
 	if parent, name := manifest.Split(path); parent != "" {
-		dir, err := s.folder(ctx, tree, parent, 2)
+		dir, err := rd.folder(ctx, tree, parent, 2)
 		if err != nil {
 			return manifest.Entry{}, err
 		}
@@ -138,8 +149,8 @@ func (s *Server) resolve(ctx context.Context, root trust.SignedRoot, path string
 }
 
 // find is resolve, but a path that leads nowhere gives an absent entry.
-func (s *Server) find(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
-	entry, err := s.resolve(ctx, root, path)
+func (rd *storeReader) find(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
+	entry, err := rd.resolve(ctx, root, path)
 	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
 		return manifest.Entry{}, nil
 	}
@@ -148,97 +159,46 @@ func (s *Server) find(ctx context.Context, root trust.SignedRoot, path string) (
 
 // folder finds a folder by its real path: a way through a symlink gives none. It
 // starts from the nearest remembered one that is up to so many levels above.
-func (s *Server) folder(ctx context.Context, tree manifest.Tree, path string, levels int) (dir manifest.Entry, err error) {
+func (rd *storeReader) folder(ctx context.Context, tree manifest.Tree, path string, levels int) (dir manifest.Entry, err error) {
 	key := keyOf(object.Sum(append(append(make([]byte, 0, 256), tree.Root[:]...), path...)), keptFolder)
-	if id, ok := s.cache.get(key); ok {
+	if id, ok := rd.cache.get(key); ok {
 		return manifest.Entry{Kind: manifest.Dir, Tree: object.ID(id)}, nil
 	}
 	if parent, name := manifest.Split(path); parent == "" || levels == 0 {
 		dir, err = tree.Find(ctx, path)
-	} else if dir, err = s.folder(ctx, tree, parent, levels-1); err == nil {
+	} else if dir, err = rd.folder(ctx, tree, parent, levels-1); err == nil {
 		dir, err = tree.Child(ctx, dir, name)
 	}
 	if dir.Kind == manifest.Dir {
-		s.cache.put(key, dir.Tree[:])
+		rd.cache.put(key, dir.Tree[:])
 	}
 	return dir, err
 }
 
-// open resolves a path, and reads the content too if it leads to a file.
-func (s *Server) open(ctx context.Context, root trust.SignedRoot, path string) (c content, err error) {
-	c.file, err = s.resolve(ctx, root, path)
-	if err != nil {
-		return c, err
-	}
-	if c.file.Kind != manifest.File {
-		return c, nil
-	}
-	if err := s.Board.State().Takedowns.Check(c.file.Sum); err != nil {
-		return c, err // before a cache would fetch it
-	}
-	c.modified = s.modified(root, c.file)
-	kept, ok := s.cache.get(keyOf(c.file.Sum, keptFile))
-	if !ok {
-		if kept, err = s.keepContent(ctx, c.file); err != nil {
-			return c, err
-		}
-	}
-	traits := kept[len(kept)-1]
-	c.text = traits&isText != 0
-	c.compressible = traits&isCompressible != 0
-	c.plain = kept[:len(kept)-1]
-	c.small = uint64(len(c.plain)) == c.file.Size && c.file.Tree.IsZero()
-	if c.small && len(c.plain) > tinyFile {
-		// It and its zstd frame may outlast their places in the cache, for as long as
-		// the client likes. With no memory free for that, it is sent as a large file is.
-		cost := 2 * int64(len(c.plain))
-		if s.limits.smallFiles.TryAcquire(cost) {
-			c.reserved = cost
-		} else {
-			c.small = false
-			c.plain = nil
-		}
-	}
-	if c.small && c.file.Size > 0 {
-		s.want(c.file.Sum)
-	}
-	return c, nil
-}
-
-func (s *Server) modified(root trust.SignedRoot, file manifest.Entry) int64 {
-	return max(file.Stamp, s.Board.State().Checkpoint.RecoveredAt(root.Version))
-}
-
 // keepContent reads a file's first chunk, and returns what it puts in the cache.
-func (s *Server) keepContent(ctx context.Context, file manifest.Entry) (kept []byte, err error) {
+func (rd *storeReader) keepContent(ctx context.Context, file manifest.Entry) (kept []byte, err error) {
 	var first manifest.Chunk
-	for first, err = range manifest.Chunks(ctx, s.Store.Nodes(), file, 0) {
+	for first, err = range manifest.Chunks(ctx, rd.store.Nodes(), file, 0) {
 		break
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = s.miss(ctx, func(scratch []byte) error {
-		read, err := s.readContent(ctx, file, first, scratch)
+	err = rd.miss(ctx, func(scratch []byte) error {
+		read, err := rd.readContent(ctx, file, first, scratch)
 		if err == nil {
-			kept = s.cache.put(keyOf(file.Sum, keptFile), read)
+			kept = rd.cache.put(keyOf(file.Sum, keptFile), read)
 		}
 		return err
 	})
 	return kept, err
 }
 
-func (s *Server) close(c *content) {
-	if c.reserved > 0 {
-		s.limits.smallFiles.Release(c.reserved)
-	}
-}
-
 // readContent returns what the cache keeps of a file, in scratch's memory.
-func (s *Server) readContent(ctx context.Context, file manifest.Entry, chunk manifest.Chunk, scratch []byte) (_ []byte, err error) {
+func (rd *storeReader) readContent(ctx context.Context, file manifest.Entry, chunk manifest.Chunk, scratch []byte) (_ []byte, err error) {
 	var first object.Object
 	if file.Size > 0 {
-		if first, err = s.chunk(ctx, chunk, scratch); err != nil {
+		if first, err = rd.chunk(ctx, chunk, scratch); err != nil {
 			return nil, err
 		}
 	}
@@ -260,14 +220,14 @@ func (s *Server) readContent(ctx context.Context, file manifest.Entry, chunk man
 //
 // The stored frame is a peer's. Its hash shows only what our decoder makes of
 // it, and a client's may differ, so the frame is made afresh.
-func (s *Server) smallFrame(ctx context.Context, c *content) (frame []byte, err error) {
+func (rd *storeReader) smallFrame(ctx context.Context, c *content) (frame []byte, err error) {
 	key := keyOf(c.file.Sum, keptFrame)
-	if frame, ok := s.cache.get(key); ok {
+	if frame, ok := rd.cache.get(key); ok {
 		return frame, nil
 	}
-	err = s.miss(ctx, func([]byte) error {
+	err = rd.miss(ctx, func([]byte) error {
 		if o := object.New(c.plain).Compress(); o.Codec == object.Zstd {
-			frame = s.cache.put(key, o.Data)
+			frame = rd.cache.put(key, o.Data)
 		}
 		return nil
 	})

@@ -32,13 +32,13 @@ var (
 )
 
 // sendGzip writes a whole file as one gzip stream. The caller has one of limits.gzippers.
-func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.Entry) error {
+func (rd *storeReader) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.Entry) error {
 	buffer := object.BorrowBuffer()
 	defer buffer.Return()
 	var piece bytes.Buffer
 	var crc uint32
 	_, _ = out.WriteString(gzipHeader) // an error sticks
-	for chunk, err := range s.chunksToSend(ctx, file) {
+	for chunk, err := range rd.chunksToSend(ctx, file) {
 		if err != nil {
 			return err
 		}
@@ -47,12 +47,12 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 			to := min(from+deflatePiece, chunk.Size)
 			key := cacheKey{chunk.ID, keptDeflated, uint8(from / deflatePiece)}
 			piece.Reset()
-			if kept, ok := s.cache.get(key); ok {
+			if kept, ok := rd.cache.get(key); ok {
 				piece.Write(kept)
 			} else {
 				if o.Plain == nil {
-					err := Fetching(ctx, s.Store.Await, func() (err error) {
-						o, err = s.chunk(ctx, chunk, buffer[:])
+					err := Fetching(ctx, rd.store.Await, func() (err error) {
+						o, err = rd.chunk(ctx, chunk, buffer[:])
 						return err
 					})
 					if err != nil {
@@ -60,8 +60,8 @@ func (s *Server) sendGzip(ctx context.Context, out *bufio.Writer, file manifest.
 					}
 				}
 				deflate(&piece, o.Plain[from:to])
-				if file.Size < 2*uint64(s.cache.room()) { // a larger one would displace itself
-					s.cache.put(key, piece.Bytes())
+				if file.Size < 2*uint64(rd.cache.room()) { // a larger one would displace itself
+					rd.cache.put(key, piece.Bytes())
 				}
 			}
 			crc = crc32.Update(crc, crc32.IEEETable, zeros[:to-from]) ^ binary.LittleEndian.Uint32(piece.Next(4))

@@ -23,9 +23,9 @@ func (s *Server) sendErrorPage(w *reply, r *http.Request, reason error) bool {
 	if !strings.HasPrefix(r.Header.Get("Accept"), "text/html,application/xhtml+xml") {
 		return false
 	}
-	home, path := s.locate(r)
+	home, path := s.urls.locate(r)
 	page, err := pages.Render("error.html", pages.ErrorData{
-		Frame:  s.frame(cmp.Or(errorTitles[w.status], http.StatusText(w.status)), home),
+		Frame:  pageFrame(s.Board, cmp.Or(errorTitles[w.status], http.StatusText(w.status)), home),
 		Status: w.status,
 		Reason: reason.Error(),
 		WaysOn: waysOn(w.status, reason, home, path),
@@ -38,7 +38,7 @@ func (s *Server) sendErrorPage(w *reply, r *http.Request, reason error) bool {
 	return true
 }
 
-// waysOn suggests where to go after a refusal. home and path are from [Server.locate].
+// waysOn suggests where to go after a refusal. home and path are from [urlLayout.locate].
 func waysOn(status int, reason error, home, path string) (links []pages.Link) {
 	if status == http.StatusServiceUnavailable {
 		return []pages.Link{{Text: "See this server's status", URL: home}}

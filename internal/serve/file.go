@@ -14,7 +14,7 @@ var (
 )
 
 // file sends a published file.
-func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string) error {
+func (f *fileHandler) file(w *reply, r *http.Request, c *content, mediaType []string) error {
 	h := w.Header()
 	h.Set("Etag", c.etag())
 	h.Set("Last-Modified", time.Unix(c.modified, 0).UTC().Format(http.TimeFormat))
@@ -25,7 +25,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string)
 	if c.text {
 		varyOnEncoding(h)
 	}
-	body := &fileBody{server: s, ctx: r.Context(), reply: w, content: c}
+	body := &fileBody{reader: f.reader, ctx: r.Context(), reply: w, content: c}
 	coding := c.coding(r)
 	parts, partial := body.ranges(r, c.mayCompress(r))
 	if coding != "" && !partial {
@@ -50,7 +50,7 @@ func (s *Server) file(w *reply, r *http.Request, c *content, mediaType []string)
 
 // fileBody writes a file's verified bytes.
 type fileBody struct {
-	server *Server
+	reader *storeReader
 	ctx    context.Context
 	reply  *reply
 	*content
@@ -62,7 +62,7 @@ func (b *fileBody) sendSpan(part extent) error {
 		_, err := b.reply.Write(b.plain[part.from:part.to])
 		return err
 	}
-	return b.server.limits.withBody(b.reply, func(out *body) error { return b.writeSpan(out, part) })
+	return b.reader.limits.withBody(b.reply, func(out *body) error { return b.writeSpan(out, part) })
 }
 
 // writeSpan adds a part of the file to a body of stated length.
@@ -71,9 +71,9 @@ func (b *fileBody) writeSpan(out *body, part extent) error {
 		_, err := out.writer().Write(b.plain[part.from:part.to])
 		return err
 	}
-	s := &sender{server: b.server, ctx: b.ctx, reply: b.reply, body: out, cursor: b.server.Store.NewCursor(part.to - part.from)}
+	s := &sender{reader: b.reader, ctx: b.ctx, reply: b.reply, body: out, cursor: b.reader.store.NewCursor(part.to - part.from)}
 	s.direct = b.reply.conn != nil && b.reply.conn.CanWriteFrom()
-	if b.server.Fetcher != nil {
+	if b.reader.fetcher != nil {
 		return s.sendAsFetched(b.file, part)
 	}
 	return s.sendChunks(b.file, part)
@@ -108,9 +108,9 @@ func (b *fileBody) serveCompressed(w *reply, r *http.Request, coding string) (se
 	case "":
 		return false, nil
 	case "gzip":
-		return b.server.gzipped(w, r, func(out *bufio.Writer) error { return b.server.sendGzip(b.ctx, out, b.file) })
+		return w.gzipped(r, func(out *bufio.Writer) error { return b.reader.sendGzip(b.ctx, out, b.file) })
 	}
-	frame, err := b.server.smallFrame(b.ctx, b.content)
+	frame, err := b.reader.smallFrame(b.ctx, b.content)
 	if err != nil {
 		return true, err
 	}

@@ -20,16 +20,16 @@ func wantsPythonIndex(r *http.Request) bool {
 
 // sendFolder sends a folder's index page to a Python installer, and its listing to all others.
 // wget -r and rclone would take a page for the listing, and leave out whatever it doesn't link to.
-func (s *Server) sendFolder(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
-	page, err := s.find(r.Context(), root, path+indexPage)
+func (f *fileHandler) sendFolder(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
+	page, err := f.reader.find(r.Context(), root, path+indexPage)
 	if err != nil {
 		return err
 	}
 	if page.Kind == manifest.File {
 		w.Header().Set("Vary", "Accept")
 		if wantsPythonIndex(r) {
-			return s.sendPath(w, r, root, path+indexPage)
+			return f.sendPath(w, r, root, path+indexPage)
 		}
 	}
-	return s.listing(w, r, root, path, dir)
+	return f.listing(w, r, root, path, dir)
 }

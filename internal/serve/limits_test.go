@@ -69,8 +69,8 @@ func TestSmallFilesAreHeldOnlyWithinTheirMemory(t *testing.T) {
 	s.publish(files{"f": content})
 	var open []string
 	for range s.server.MaxConnections {
-		c := must(s.server.open(t.Context(), s.head, "f"))
-		defer s.server.close(&c)
+		c := must(s.server.files.open(t.Context(), s.head, "f"))
+		defer s.server.files.close(&c)
 		open = append(open, string(c.plain))
 	}
 	if held := len(strings.Join(open, "")); held == 0 || held > 4<<20 {

@@ -48,7 +48,7 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return errors.Join(err, ln.Close())
 	}
 	defer closeLog()
-	defer s.copies.Clear()
+	defer s.reader.copies.Clear()
 	s.Board.OnTakedown(s.withholdTakenDown, s.forgetTakenDown)
 	return s.port.Serve(ctx, ln, s, func() time.Duration {
 		s.stop()
@@ -63,4 +63,31 @@ func (s *Server) admit(w *reply, r *http.Request, class uplink.Class) error {
 		return errBusy
 	}
 	return nil
+}
+
+// Sent counts the bytes sent since the server was made, headers included.
+func (s *Server) Sent() uint64 { return s.port.Link.Sent() }
+
+const linkIsFull = "the link is full, so readers are being slowed to let new versions through"
+
+// LinkProblem says that the server's link is full, or is empty if it isn't.
+func (s *Server) LinkProblem() string {
+	if !s.port.Link.Full() {
+		return ""
+	}
+	return linkIsFull
+}
+
+// withholdTakenDown cuts off the responses that a new order forbids, and empties the caches. It waits for no disk.
+func (s *Server) withholdTakenDown() {
+	s.port.CutForbidden()
+	s.reader.cache.clear()
+	go s.reader.copies.Clear()
+}
+
+// forgetTakenDown is withholdTakenDown, but waits until the plain copies have left the disk.
+func (s *Server) forgetTakenDown() {
+	s.port.CutForbidden()
+	s.reader.cache.clear()
+	s.reader.copies.Clear()
 }

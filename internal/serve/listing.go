@@ -16,9 +16,9 @@ const wideListing = 4096
 // listing streams a folder as a page that wget -r, rclone and lftp can copy from.
 // They need each link to be "./" and an escaped name, and a folder's to end in
 // a slash. Every other link must lead out of the folder.
-func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
+func (f *fileHandler) listing(w *reply, r *http.Request, root trust.SignedRoot, path string, dir manifest.Entry) error {
 	ctx := r.Context()
-	tree := s.tree(root)
+	tree := f.reader.tree(root)
 	trail, err := tree.TrailTo(ctx, path)
 	if err != nil {
 		return err
@@ -27,8 +27,8 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 		dir.Count = root.Count
 		dir.Size = root.Size
 	}
-	home, urlPath := s.locate(r)
-	data := pages.ListingData{Frame: s.frame(pages.Visible("/"+path), home), Version: root.Version, Folder: dir, Crumbs: s.crumbs(urlPath), Up: "../"}
+	home, urlPath := f.urls.locate(r)
+	data := pages.ListingData{Frame: pageFrame(f.board, pages.Visible("/"+path), home), Version: root.Version, Folder: dir, Crumbs: f.urls.crumbs(urlPath), Up: "../"}
 	if path == "" {
 		data.Up = home
 	}
@@ -38,8 +38,8 @@ func (s *Server) listing(w *reply, r *http.Request, root trust.SignedRoot, path 
 	}
 	asPage(w.Header())
 	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
-	return s.stream(w, r, dir.Count > wideListing, func(out io.Writer) error {
-		return s.limits.buffered(out, func(out *bufio.Writer) error {
+	return w.stream(r, dir.Count > wideListing, func(out io.Writer) error {
+		return f.limits.buffered(out, func(out *bufio.Writer) error {
 			_, _ = out.Write(head) // an error sticks
 			for entry, err := range tree.List(ctx, dir, "") {
 				target := manifest.Item{Entry: entry}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -32,12 +31,12 @@ var errLookupFull = errors.New("the lookup has reached its limit")
 
 // lookup answers POST /lookup by resolving the paths itself, and sending each
 // node that it had to read. The client then repeats the work and verifies it.
-func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
+func (o *objectHandler) lookup(w *reply, r *http.Request, _ string) error {
 	version, err := wire.ParseNumber(r.URL.Query(), "version")
 	if err != nil {
 		return badRequest(err)
 	}
-	body, release, err := s.limits.readBody(w, r, wire.MaxLookupBytes)
+	body, release, err := o.limits.readBody(w, r, wire.MaxLookupBytes)
 	if err != nil {
 		return err
 	}
@@ -48,14 +47,14 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 	}
 	l.Depth = wire.Depth(r.URL.Query().Get("depth"))
 	// A server that skipped the version may still have most of the tree named.
-	if root, release, err := s.acquireLookedUp(r.Context(), version); err == nil {
+	if root, release, err := o.versions.acquireLookedUp(r.Context(), version); err == nil {
 		defer release()
 		l.Tree = cmp.Or(l.Tree, root.Tree)
 	}
-	s.fetchPaths(r.Context(), l)
+	o.reader.fetchPaths(r.Context(), l)
 	w.speakProtocol()
-	return s.limits.buffered(w, func(out *bufio.Writer) error {
-		p := &proof{batch: batch{server: s, ctx: r.Context(), reply: w, out: out}, known: make(map[object.ID]bool, len(l.Have))}
+	return o.limits.buffered(w, func(out *bufio.Writer) error {
+		p := &proof{batch: batch{reader: o.reader, ctx: r.Context(), reply: w, out: out}, known: make(map[object.ID]bool, len(l.Have))}
 		p.room = freeLookupRecords + len(body)/bytesPerRecord
 		for _, id := range l.Have {
 			p.known[id] = true
@@ -66,20 +65,6 @@ func (s *Server) lookup(w *reply, r *http.Request, _ string) error {
 		}
 		return p.err
 	})
-}
-
-func (s *Server) acquireLookedUp(ctx context.Context, version uint64) (root trust.SignedRoot, release func(), err error) {
-	if version == 0 {
-		return s.acquireLatest(ctx, false)
-	}
-	if err := s.fetchVersion(ctx, version); err != nil {
-		return root, nil, err
-	}
-	root, release, err = s.Store.AcquireWhole(version)
-	if err == nil {
-		s.Node.Hold(version)
-	}
-	return root, release, err
 }
 
 // proof is a manifest.Loader that sends the client each node that it loads.
@@ -114,7 +99,7 @@ func (p *proof) resolve(l wire.Lookup) {
 			p.send(file.Tree)
 		}
 	}
-	content = p.server.wantFirst(content, maxLookupContent)
+	content = p.reader.wantFirst(content, maxLookupContent)
 	full := p.bytes + maxLookupContent
 	for _, ref := range content {
 		if p.bytes < full {
@@ -142,10 +127,10 @@ func (p *proof) Load(ctx context.Context, id object.ID) (*manifest.Node, error) 
 	if p.err != nil {
 		return nil, p.err
 	}
-	if p.server.isPrivate(id) {
+	if p.reader.gate.isPrivate(id) {
 		return nil, errNoSuchObject
 	}
-	node, err := p.server.Store.Nodes().Load(ctx, id)
+	node, err := p.reader.store.Nodes().Load(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -179,14 +164,13 @@ func (p *proof) isNew(id object.ID) bool {
 // sendNode sends a node's record through the cache, since every lookup sends the
 // same upper nodes.
 func (p *proof) sendNode(id object.ID) error {
-	s := p.server
 	key := keyOf(id, keptRecord)
-	record, ok := s.cache.get(key)
+	record, ok := p.reader.cache.get(key)
 	if !ok {
-		err := s.miss(p.ctx, func(scratch []byte) error {
-			o, err := readInto(p.ctx, s.Store, id, scratch)
+		err := p.reader.miss(p.ctx, func(scratch []byte) error {
+			o, err := readInto(p.ctx, p.reader.store, id, scratch)
 			if err == nil {
-				record = s.cache.put(key, o.Append(nil))
+				record = p.reader.cache.put(key, o.Append(nil))
 			}
 			return err
 		})

@@ -25,9 +25,9 @@ type metrics struct {
 	logFault rate.Sometimes // keeps a damaged, popular file from flooding the log
 }
 
-func newMetrics(s *Server) *metrics {
-	s.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
-	auto := promauto.With(s.Registry)
+func newMetrics(registry *prometheus.Registry, status *statusHandler) *metrics {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{status})
+	auto := promauto.With(registry)
 	return &metrics{
 		requests: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "slipway_http_requests_total", Help: "Requests answered.",
@@ -39,7 +39,7 @@ func newMetrics(s *Server) *metrics {
 		cutOff: auto.NewCounter(prometheus.CounterOpts{
 			Name: "slipway_http_cut_off_total", Help: "Responses left unfinished, because the client left or the store failed.",
 		}),
-		handler:  promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
+		handler:  promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}),
 		logFault: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -52,14 +52,14 @@ func (m *metrics) observe(route string, w *reply, cutOff bool) {
 	}
 }
 
-func (s *Server) scrape(w *reply, r *http.Request, _ string) error {
-	s.metrics.handler.ServeHTTP(w, r)
+func (m *metrics) scrape(w *reply, r *http.Request, _ string) error {
+	m.handler.ServeHTTP(w, r)
 	return nil
 }
 
 // stateCollector reads the server's state afresh for each scrape, from the same
 // sources as /status and the page, so that the three agree.
-type stateCollector struct{ *Server }
+type stateCollector struct{ *statusHandler }
 
 // Describe names nothing, since which metrics there are depends on the state.
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
@@ -82,7 +82,7 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 	out.add("sync_left_bytes", "Bytes that the version being fetched still lacks.", float64(progress.BytesLeft))
 	out.add("sync_cannot_keep_up", "1 if the tree changes faster than the link carries.", flag(progress.CannotKeepUp))
 	out.add("sync_disk_full", "1 if syncing has stopped for want of room.", flag(st.DiskFull))
-	stats := s.Store.Stats()
+	stats := s.store.Stats()
 	out.add("store_objects", "Objects stored.", float64(stats.Objects))
 	out.add("store_live_bytes", "Bytes of the objects, as stored.", float64(stats.LiveBytes))
 	out.add("store_disk_bytes", "Bytes on disk, with the index and what awaits compaction.", float64(stats.DiskBytes))
@@ -99,13 +99,13 @@ func (s stateCollector) Collect(ch chan<- prometheus.Metric) {
 		out.add("origin_member_healthy", "1 if the member counts towards a quorum.", flag(m.Healthy), "member", m.Address)
 		out.add("origin_member_leader", "1 if the member leads.", flag(m.Leader), "member", m.Address)
 	}
-	if s.Fleet != nil {
+	if s.fleet != nil {
 		s.collectFleet(out)
 	}
 }
 
 func (s stateCollector) collectFleet(out samples) {
-	view, err := s.fleetView()
+	view, err := s.fleet.get()
 	if err != nil || !view.Settled {
 		return // no figure is better than a low one
 	}

@@ -74,27 +74,27 @@ func (s *sender) await(ctx context.Context, id object.ID) error {
 	if s.fetchFailed {
 		return FetchError{Cause: NotFetched(id)}
 	}
-	err := s.server.Store.Await(ctx, id)
+	err := s.reader.store.Await(ctx, id)
 	s.fetchFailed = err != nil
 	return err
 }
 
-func (s *Server) fetchVersion(ctx context.Context, version uint64) error {
-	if s.Fetcher == nil {
+func (v *versionGate) fetchVersion(ctx context.Context, version uint64) error {
+	if v.fetcher == nil {
 		return nil
 	}
-	return s.Fetcher.Open(ctx, version)
+	return v.fetcher.Open(ctx, version)
 }
 
-func (s *Server) want(ids ...object.ID) {
-	if s.Fetcher != nil {
-		s.Fetcher.Want(slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return s.checkObject(id) != nil }))
+func (rd *storeReader) want(ids ...object.ID) {
+	if rd.fetcher != nil {
+		rd.fetcher.Want(slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return rd.gate.checkObject(id) != nil }))
 	}
 }
 
 // wantFirst has a cache fetch as many of some objects as fit in so many bytes, and returns those.
-func (s *Server) wantFirst(refs []manifest.Ref, bytes uint64) []manifest.Ref {
-	if s.Fetcher == nil {
+func (rd *storeReader) wantFirst(refs []manifest.Ref, bytes uint64) []manifest.Ref {
+	if rd.fetcher == nil {
 		return refs
 	}
 	var ids []object.ID
@@ -107,16 +107,16 @@ func (s *Server) wantFirst(refs []manifest.Ref, bytes uint64) []manifest.Ref {
 		}
 		ids = append(ids, ref.ID)
 	}
-	s.want(ids...)
+	rd.want(ids...)
 	return refs[:len(ids)]
 }
 
 // fetchPaths has a cache fetch a lookup's nodes, in a round trip for each level and not for each node.
-func (s *Server) fetchPaths(ctx context.Context, l wire.Lookup) {
-	if s.Fetcher == nil || len(l.Paths) < 2 {
+func (rd *storeReader) fetchPaths(ctx context.Context, l wire.Lookup) {
+	if rd.fetcher == nil || len(l.Paths) < 2 {
 		return
 	}
-	tree := manifest.Tree{Nodes: s.Store.Nodes(), Root: l.Tree}
+	tree := manifest.Tree{Nodes: rd.store.Nodes(), Root: l.Tree}
 	var group errgroup.Group
 	group.SetLimit(pathsAtOnce)
 	for _, path := range l.Paths {
@@ -132,11 +132,11 @@ func (s *Server) fetchPaths(ctx context.Context, l wire.Lookup) {
 }
 
 // chunksToSend yields all of a file's chunks.
-func (s *Server) chunksToSend(ctx context.Context, file manifest.Entry) iter.Seq2[manifest.Chunk, error] {
-	if s.Fetcher != nil {
-		return s.Fetcher.Chunks(ctx, file, 0, file.Size)
+func (rd *storeReader) chunksToSend(ctx context.Context, file manifest.Entry) iter.Seq2[manifest.Chunk, error] {
+	if rd.fetcher != nil {
+		return rd.fetcher.Chunks(ctx, file, 0, file.Size)
 	}
-	return manifest.Chunks(ctx, s.Store.Nodes(), file, 0)
+	return manifest.Chunks(ctx, rd.store.Nodes(), file, 0)
 }
 
 // sendAsFetched is [sender.sendChunks] for a cache.
@@ -144,7 +144,7 @@ func (s *sender) sendAsFetched(file manifest.Entry, part extent) error {
 	if part.from == part.to {
 		return nil
 	}
-	for chunk, err := range s.server.Fetcher.Chunks(s.ctx, file, part.from, part.to) {
+	for chunk, err := range s.reader.fetcher.Chunks(s.ctx, file, part.from, part.to) {
 		if err != nil {
 			return err
 		}

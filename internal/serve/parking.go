@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
@@ -28,9 +29,12 @@ type parking struct {
 	wait        time.Duration // since the last one came
 	version     uint64        // unless 0, it ends once the server holds this version or a later one
 	own, theirs fleet.Place
+	relay       Relay // or nil
+	board       *bulletin.Board
+	stopping    <-chan struct{}
 }
 
-func (s *Server) parkingFor(query url.Values) (p parking, err error) {
+func (o *objectHandler) parkingFor(query url.Values) (p parking, err error) {
 	if p.wait, err = wire.ParseWait(query); err != nil {
 		return p, err
 	}
@@ -39,8 +43,9 @@ func (s *Server) parkingFor(query url.Values) (p parking, err error) {
 		return p, err
 	}
 	p.version = spread.Version
-	if relay, ok := s.Node.(Relay); ok {
-		p.own = relay.Place()
+	p.relay, p.board, p.stopping = o.relay, o.board, o.stopping.Done()
+	if p.relay != nil {
+		p.own = p.relay.Place()
 	}
 	if spread.Place != "" {
 		p.theirs, err = fleet.ParsePlace(spread.Place)
@@ -89,7 +94,7 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 				return err
 			}
 		}
-		id, came := b.server.nextArrival(ended, p)
+		id, came := p.nextArrival(ended)
 		if !came {
 			giveUp()
 			id = <-ended
@@ -102,23 +107,23 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 }
 
 // nextArrival receives an id, unless the parking ends first.
-func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, came bool) {
+func (p parking) nextArrival(ended <-chan object.ID) (_ object.ID, came bool) {
 	idle := time.NewTimer(p.wait)
 	defer idle.Stop()
 	review := time.NewTicker(reviewParkingEvery)
 	defer review.Stop()
-	for state := s.Board.State(); p.version == 0 || state.Whole < p.version; state = s.Board.State() {
+	for state := p.board.State(); p.version == 0 || state.Whole < p.version; state = p.board.State() {
 		select {
 		case id := <-ended:
 			return id, true
 		case <-state.Changed:
 			continue
 		case <-review.C:
-			if !s.movedDown(p) && !s.skipped(p) {
+			if !p.movedDown() && !p.skipped() {
 				continue
 			}
 		case <-idle.C:
-		case <-s.stopping.Done():
+		case <-p.stopping:
 		}
 		break
 	}
@@ -126,30 +131,28 @@ func (s *Server) nextArrival(ended <-chan object.ID, p parking) (_ object.ID, ca
 }
 
 // skipped reports whether this server is fetching a later version. Only the objects which that has too will come.
-func (s *Server) skipped(p parking) bool {
-	relay, ok := s.Node.(Relay)
-	return ok && p.version > 0 && relay.Target() > p.version
+func (p parking) skipped() bool {
+	return p.relay != nil && p.version > 0 && p.relay.Target() > p.version
 }
 
 // movedDown reports whether a new plan may have this server wait for the one that asks.
-func (s *Server) movedDown(p parking) bool {
-	relay, ok := s.Node.(Relay)
-	if !ok || p.theirs == (fleet.Place{}) {
+func (p parking) movedDown() bool {
+	if p.relay == nil || p.theirs == (fleet.Place{}) {
 		return false
 	}
-	now := relay.Place()
+	now := p.relay.Place()
 	return now.Level >= p.theirs.Level && (now.Level > p.own.Level || now.Weight < p.own.Weight)
 }
 
 // await starts waiting for one object, unless the server waits for too many
 // already. A request may always wait for one.
 func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<- object.ID) bool {
-	awaits := b.server.limits.awaits
+	awaits := b.reader.limits.awaits
 	if !first && !awaits.TryAcquire(1) {
 		return false
 	}
 	go func() {
-		_ = b.server.Store.Await(ctx, id) // sendAll finds out how it ended
+		_ = b.reader.store.Await(ctx, id) // sendAll finds out how it ended
 		if !first {
 			awaits.Release(1)
 		}

@@ -7,14 +7,14 @@ import (
 )
 
 // patches answers GET /patches.
-func (s *Server) patches(w *reply, r *http.Request, _ string) error {
+func (n *noteHandler) patches(w *reply, r *http.Request, _ string) error {
 	query, err := wire.ParsePatchQuery(r.URL.Query())
 	if err != nil {
 		return badRequest(err)
 	}
-	ctx, cancel := s.untilStopping(r)
+	ctx, cancel := untilStopping(n.stopping, r)
 	defer cancel()
-	notes := s.Board.AwaitPatches(ctx, query)
+	notes := n.board.AwaitPatches(ctx, query)
 
 	var answer wire.Patches
 	var size int64
@@ -27,13 +27,13 @@ func (s *Server) patches(w *reply, r *http.Request, _ string) error {
 	if withObjects {
 		size += int64(last.Size)
 	}
-	release, err := acquireShare(r.Context(), 2*size, s.limits.bodies)
+	release, err := acquireShare(r.Context(), 2*size, n.limits.bodies)
 	if err != nil {
 		return err
 	}
 	defer release()
 	if withObjects {
-		answer.Objects = s.Board.PatchObjects(r.Context(), last.Tree)
+		answer.Objects = n.board.PatchObjects(r.Context(), last.Tree)
 	}
 	body, err := answer.Encode()
 	if err != nil {

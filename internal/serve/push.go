@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -25,10 +26,22 @@ const pushSettles = 700 * time.Millisecond
 // maxDeals is more than the holders that fetch from the origin.
 const maxDeals = 128
 
+// The pushHandler sends each holder its share of a new version, unasked.
+type pushHandler struct {
+	isOrigin bool
+	board    *bulletin.Board
+	gate     *objectGate
+	reader   *storeReader
+	limits   *limits
+	stopping context.Context
+	cursor   store.Cursor // which all streams share
+	deals    deals
+}
+
 // push answers GET /push with a stream of parts. Those of a version are sent once it is
 // committed, when anyone could ask for them, and never before.
-func (s *Server) push(w *reply, r *http.Request, _ string) error {
-	if s.Fleet == nil {
+func (p *pushHandler) push(w *reply, r *http.Request, _ string) error {
+	if !p.isOrigin {
 		return refusal{http.StatusNotFound, "only the origin pushes"}
 	}
 	asked, err := wire.ParsePush(r.URL.Query())
@@ -39,18 +52,18 @@ func (s *Server) push(w *reply, r *http.Request, _ string) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	ctx, cancel := s.untilStopping(r)
+	ctx, cancel := untilStopping(p.stopping, r)
 	defer cancel()
 	w.speakProtocol()
 	w.last = true
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	key := dealKey{to: s.Board.State().Whole, place: plan.Self, cell: strings.Join(asked.Cell, "-"), streams: asked.Streams}
+	key := dealKey{to: p.board.State().Whole, place: plan.Self, cell: strings.Join(asked.Cell, "-"), streams: asked.Streams}
 	pushed := false
 	for due := time.Now(); ctx.Err() == nil; {
 		waiting, stop := context.WithDeadline(ctx, due)
-		state, quiet := s.Board.Wait(waiting, func(state *bulletin.State) bool { return state.Whole > key.to })
+		state, quiet := p.board.Wait(waiting, func(state *bulletin.State) bool { return state.Whole > key.to })
 		stop()
 		hand := []fleet.Dealt{{}}
 		if quiet != nil && pushed && w.conn != nil && w.conn.LostPacket() {
@@ -58,9 +71,9 @@ func (s *Server) push(w *reply, r *http.Request, _ string) error {
 		}
 		if quiet == nil {
 			key.from, key.to = key.to, state.Whole
-			hand = s.deal(plan, key)[asked.Stream]
+			hand = p.deal(plan, key)[asked.Stream]
 		}
-		if err := s.pushHand(ctx, w, hand); err != nil {
+		if err := p.pushHand(ctx, w, hand); err != nil {
 			return err
 		}
 		if quiet != nil {
@@ -86,12 +99,12 @@ func planOf(asked wire.Push) (plan fleet.Plan, err error) {
 }
 
 // pushable returns the first of the objects that are new in a version.
-func (s *Server) pushable(from, to uint64) (items []schedule.Item) {
-	if s.silenced() != nil || (s.Withholds != nil && s.Withholds() != nil) {
+func (p *pushHandler) pushable(from, to uint64) (items []schedule.Item) {
+	if p.gate.silenced() != nil || p.gate.closed() != nil {
 		return nil
 	}
 	var bytes uint64
-	for _, blob := range s.Board.NewBlobs(from, to) {
+	for _, blob := range p.board.NewBlobs(from, to) {
 		if bytes += blob.Size; bytes > schedule.MaxPush || len(items) == wire.MaxPushedObjects {
 			break
 		}
@@ -101,15 +114,15 @@ func (s *Server) pushable(from, to uint64) (items []schedule.Item) {
 }
 
 // pushHand sends each part in its time. Those of one time go together.
-func (s *Server) pushHand(ctx context.Context, w *reply, hand []fleet.Dealt) error {
+func (p *pushHandler) pushHand(ctx context.Context, w *reply, hand []fleet.Dealt) error {
 	for began := time.Now(); len(hand) > 0; {
 		after := hand[0].After
 		if !delay.For(ctx, after-time.Since(began)) {
 			return nil
 		}
-		err := s.limits.buffered(w, func(out *bufio.Writer) (err error) {
+		err := p.limits.buffered(w, func(out *bufio.Writer) (err error) {
 			for ; err == nil && len(hand) > 0 && hand[0].After == after; hand = hand[1:] {
-				err = s.pushPart(ctx, w, out, hand[0])
+				err = p.pushPart(ctx, w, out, hand[0])
 			}
 			return err
 		})
@@ -121,11 +134,11 @@ func (s *Server) pushHand(ctx context.Context, w *reply, hand []fleet.Dealt) err
 }
 
 // pushPart sends a part. In place of one that can't be given, it shows that the stream is alive.
-func (s *Server) pushPart(ctx context.Context, w *reply, out *bufio.Writer, part fleet.Dealt) error {
+func (p *pushHandler) pushPart(ctx context.Context, w *reply, out *bufio.Writer, part fleet.Dealt) error {
 	if part.Span.Of > 0 {
 		prefix := func(int) { _, _ = out.Write(wire.PushPrefix(part.Span)) } // an error sticks
-		sender := s.bufferedSender(ctx, w, out)
-		sender.cursor = s.pushCursor
+		sender := p.reader.bufferedSender(ctx, w, out)
+		sender.cursor = p.cursor
 		held, err := sender.sendRecord(part.ID, part.Span, prefix)
 		if err != nil {
 			return err
@@ -155,8 +168,8 @@ type deals struct {
 	items    []schedule.Item // new between those versions
 }
 
-func (s *Server) deal(plan fleet.Plan, key dealKey) [][]fleet.Dealt {
-	d := &s.deals
+func (p *pushHandler) deal(plan fleet.Plan, key dealKey) [][]fleet.Dealt {
+	d := &p.deals
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.recent == nil {
@@ -166,7 +179,7 @@ func (s *Server) deal(plan fleet.Plan, key dealKey) [][]fleet.Dealt {
 		return hands
 	}
 	if d.from != key.from || d.to != key.to {
-		d.from, d.to, d.items = key.from, key.to, s.pushable(key.from, key.to)
+		d.from, d.to, d.items = key.from, key.to, p.pushable(key.from, key.to)
 	}
 	hands := plan.Deal(d.items, key.streams)
 	d.recent.Add(key, hands)

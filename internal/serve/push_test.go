@@ -89,7 +89,7 @@ func TestOnlyWhatACommittedVersionAddsIsPushed(t *testing.T) {
 func TestOnlyTheStartOfALargeChangeIsPushed(t *testing.T) {
 	s := newPushingSite(t)
 	s.publish(files{"large": incompressible(schedule.MaxPush + 1)})
-	if items := s.server.pushable(1, 2); len(items) != len(s.chunks("large"))-1 {
+	if items := s.server.pushes.pushable(1, 2); len(items) != len(s.chunks("large"))-1 {
 		t.Errorf("%d objects would be", len(items))
 	}
 }

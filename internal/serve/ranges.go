@@ -102,7 +102,7 @@ func (b *fileBody) serveRanges(w *reply, parts []extent) error {
 	}
 	h.Set("Content-Type", "multipart/byteranges; boundary="+boundary)
 	h.Set("Content-Length", strconv.FormatUint(length, 10))
-	return b.server.limits.withBody(w, func(out *body) error {
+	return b.reader.limits.withBody(w, func(out *body) error {
 		for i, part := range parts {
 			_, _ = out.writer().WriteString(heads[i]) // an error sticks
 			if err := b.writeSpan(out, part); err != nil {

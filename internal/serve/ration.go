@@ -3,8 +3,10 @@ package serve
 import (
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
@@ -14,21 +16,29 @@ import (
 // mirrors that turn to the origin more likely do so because those relays can't carry them.
 const enoughRelays = 8
 
+// The rationer keeps a fleet that can feed itself from taking many copies from the origin.
+type rationer struct {
+	board       *bulletin.Board
+	fleet       *fleetCache // or nil
+	ration      fleet.Ration
+	knownRelays atomic.Int64 // see [rationer.workingRelays]
+}
+
 // rationed reports whether an origin node must refuse a mirror some objects, or that part of one.
-func (s *Server) rationed(query url.Values, ids []object.ID, part float64) bool {
+func (r *rationer) rationed(query url.Values, ids []object.ID, part float64) bool {
 	ping := len(ids) == 1 && ids[0] == object.ID{}
-	if s.Fleet == nil || !query.Has(wire.QueryRelay) || ping {
+	if r.fleet == nil || !query.Has(wire.QueryRelay) || ping {
 		return false
 	}
-	nodes := max(len(s.Board.State().Mirrors.Origins), 1)
+	nodes := max(len(r.board.State().Mirrors.Origins), 1)
 	claim := fleet.Claim(wire.ParseClaim(query))
-	return !s.ration.Admit(claim, ids, part, nodes, time.Now()) && s.workingRelays() >= enoughRelays
+	return !r.ration.Admit(claim, ids, part, nodes, time.Now()) && r.workingRelays() >= enoughRelays
 }
 
 // workingRelays asks the leader. Its last answer and the signed list stand in while none can tell, but may count dead relays.
 // A relay that is making its first copy isn't listed, and counts if it is in other mirrors' plans.
-func (s *Server) workingRelays() int {
-	view, err := s.fleetView()
+func (r *rationer) workingRelays() int {
+	view, err := r.fleet.get()
 	var working, listed int
 	for _, m := range view.Mirrors {
 		if m.Relay && !m.Stopped && (m.Listed || (m.Alive && m.Level > 0)) {
@@ -36,12 +46,12 @@ func (s *Server) workingRelays() int {
 		}
 	}
 	if err == nil && view.Settled {
-		s.knownRelays.Store(int64(working))
+		r.knownRelays.Store(int64(working))
 		return working
 	}
-	working = max(working, int(s.knownRelays.Load()))
-	s.knownRelays.Store(int64(working))
-	for _, m := range s.Board.State().Mirrors.Mirrors {
+	working = max(working, int(r.knownRelays.Load()))
+	r.knownRelays.Store(int64(working))
+	for _, m := range r.board.State().Mirrors.Mirrors {
 		if m.Relay {
 			listed++
 		}

@@ -90,12 +90,12 @@ func TestOnlyAFleetWithEnoughWorkingRelaysIsRationed(t *testing.T) {
 func TestAColdFleetStaysRationedWhileThereIsNoLeader(t *testing.T) {
 	s, id := originOf(t, 0, nil) // none is listed before it has a version
 	copying := fleet.MirrorView{Alive: true, Relay: true, Level: 1}
-	s.server.fleet.view = fleet.View{Mirrors: slices.Repeat([]fleet.MirrorView{copying}, enoughRelays)}
-	s.server.fleet.at = time.Now().Add(time.Hour)
+	s.server.status.fleet.view = fleet.View{Mirrors: slices.Repeat([]fleet.MirrorView{copying}, enoughRelays)}
+	s.server.status.fleet.at = time.Now().Add(time.Hour)
 	copiesToStarved(t, s, id)
-	s.server.fleet.mu.Lock()
-	s.server.fleet.at = time.Time{}
-	s.server.fleet.mu.Unlock()
+	s.server.status.fleet.mu.Lock()
+	s.server.status.fleet.at = time.Time{}
+	s.server.status.fleet.mu.Unlock()
 	if copies := copiesToStarved(t, s, id); copies > 1 {
 		t.Errorf("it sent %d more copies", copies)
 	}

@@ -23,7 +23,7 @@ func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length
 	}
 	var first uint32
 	err = s.send(func(buf []byte) (piece, error) {
-		if err := s.server.beginObject(s.reply, id); err != nil {
+		if err := s.reader.gate.beginObject(s.reply, id); err != nil {
 			return piece{}, err
 		}
 		record, at, err := s.cursor.Locate(id, buf)

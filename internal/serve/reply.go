@@ -19,6 +19,7 @@ import (
 // failure before then can still be an error response.
 type reply struct {
 	http.ResponseWriter
+	limits *limits
 	// conditions are the headers of a request whose preconditions have yet to be weighed.
 	conditions http.Header
 	settled    bool        // they were, and have taken the body's place
@@ -166,7 +167,7 @@ type unavailable struct{ error }
 func (s *Server) refuse(w *reply, r *http.Request, err error) {
 	h := w.Header()
 	clear(h)
-	s.mentionTakedowns(h)
+	s.gate.mentionTakedowns(h)
 	w.status = http.StatusServiceUnavailable
 	if e, ok := errors.AsType[refusal](err); ok {
 		w.status = e.status

@@ -21,7 +21,7 @@ const minDirect = 8 << 10
 
 // sender writes stored bytes to one response.
 type sender struct {
-	server *Server
+	reader *storeReader
 	ctx    context.Context
 	reply  *reply
 	body   *body
@@ -33,8 +33,8 @@ type sender struct {
 }
 
 // bufferedSender returns a sender for a response that has its buffer already.
-func (s *Server) bufferedSender(ctx context.Context, w *reply, out *bufio.Writer) *sender {
-	return &sender{server: s, ctx: ctx, reply: w, body: &body{buffer: out}, cursor: s.Store.NewCursor(0)}
+func (rd *storeReader) bufferedSender(ctx context.Context, w *reply, out *bufio.Writer) *sender {
+	return &sender{reader: rd, ctx: ctx, reply: w, body: &body{buffer: out}, cursor: rd.store.NewCursor(0)}
 }
 
 // piece is bytes that have just been checked.
@@ -94,7 +94,7 @@ func (s *sender) sendSome(load loader, sent int) (n, left int, err error) {
 // prepare loads a piece, of which some has been sent. It returns how much is left, and the
 // cheapest way to write some or all of that which holds only memory that was free.
 func (s *sender) prepare(load loader, sent int) (left int, write func() (int, error), err error) {
-	l := s.server.limits
+	l := s.reader.limits
 	loads := s.loads()
 	if err := loads.Acquire(s.ctx, 1); err != nil {
 		return 0, nil, err
@@ -146,7 +146,7 @@ func (s *sender) prepare(load loader, sent int) (left int, write func() (int, er
 	}, nil
 }
 
-func (s *sender) loads() *semaphore.Weighted { return s.server.limits.loads[s.reply.class()] }
+func (s *sender) loads() *semaphore.Weighted { return s.reader.limits.loads[s.reply.class()] }
 
 func (s *sender) sendDirect(rest *remainder) (int, error) {
 	defer rest.Release(rest.length)

@@ -93,7 +93,7 @@ func TestAnyChunksMayLackAPlainCopy(t *testing.T) {
 	s := newSite(t)
 	content := indexText(30000)
 	s.publish(files{"f": content})
-	random, cache := rand.New(rand.NewPCG(1, 2)), s.server.copies
+	random, cache := rand.New(rand.NewPCG(1, 2)), s.server.reader.copies
 	for range 100 {
 		cache.Clear()
 		for _, chunk := range s.chunks("f") {
@@ -251,7 +251,7 @@ func TestARecordThatARepairRecodesMidwayIsCutOff(t *testing.T) {
 		check(errors.Join(s.store.Put(o), s.store.Collect(t.Context())))
 	})
 	out := bufio.NewWriter(onWrite(repair))
-	_, err := s.server.bufferedSender(t.Context(), &reply{}, out).sendRecord(o.ID, wholeRecord, func(int) {})
+	_, err := s.server.reader.bufferedSender(t.Context(), &reply{}, out).sendRecord(o.ID, wholeRecord, func(int) {})
 	if !errors.Is(err, errContentChanged) {
 		t.Errorf("got %v", err)
 	}
@@ -310,13 +310,13 @@ func TestADownloadOutlastsItsPlainCopiesAndATakedownDropsThem(t *testing.T) {
 	s.publish(files{"index": content, "bad": "bad"})
 	s.wantBody(s.do("/v/1/index"), 200, content)
 	first := s.chunks("index")[0].ID
-	if !s.server.copies.Has(first) {
+	if !s.server.reader.copies.Has(first) {
 		t.Fatal("no copy was made")
 	}
 	underWay := s.begin("/v/1/index")
 	bad := object.Sum([]byte("bad"))
 	s.takeDown(trust.Order{File: bad, Objects: []object.ID{bad}, Versions: []uint64{1}})
-	if got, err := io.ReadAll(underWay); string(got) != content || s.server.copies.Has(first) {
+	if got, err := io.ReadAll(underWay); string(got) != content || s.server.reader.copies.Has(first) {
 		t.Errorf("got %d bytes, %v, or the copies stayed", len(got), err)
 	}
 }

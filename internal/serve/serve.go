@@ -12,6 +12,9 @@
 //     stopped moving, or whose host has more than its share, is cut.
 //   - On a full link replication goes first, then relaying, then readers, then stages.
 //
+// routes.go lists the requests, and the handler of each. Handlers ask the versionGate and the objectGate
+// what may be given, and get its bytes from the storeReader.
+//
 // Package conns runs the port, package uplink paces it, and package pages writes the HTML.
 package serve
 
@@ -21,14 +24,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborline/slipway/internal/bulletin"
@@ -117,24 +118,17 @@ type Config struct {
 	Settings
 }
 
-// Server is the HTTP reader. Run adds the limits on connections and time.
+// Server is the HTTP reader. It admits each request, gives it to a handler, and turns an error into a response.
+// Run adds the limits on connections and time.
 type Server struct {
 	Config
-	prefix      string // PublicURL's path
-	cache       *cache
-	copies      *copies.Cache
-	limits      *limits
-	port        *conns.Port
-	metrics     *metrics
-	fleet       fleetCache
-	ration      fleet.Ration
-	deals       deals
-	pushCursor  store.Cursor
-	knownRelays atomic.Int64 // see [Server.workingRelays]
-	visits      *lru.Cache[object.ID, visit]
-	bans        atomic.Pointer[bans]
-	// verdicts has the results of [Server.cutOff].
-	verdicts *lru.Cache[verdictKey, bool]
+	port   *conns.Port
+	limits *limits
+	urls   *urlLayout
+	router *router
+	gate   *objectGate
+	reader *storeReader
+	handlers
 	// public is set on a server for other origin nodes, and shares its link.
 	public    *Server
 	accessLog *os.File     // or nil
@@ -148,27 +142,56 @@ type Server struct {
 func New(c Config) *Server {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
-	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
 	size := sizeFor(c)
 	c.MaxConnections = size.connections
 	link := uplink.Options{Unsent: size.unsent}
 	if c.Fleet != nil {
 		link.Received = func() uint64 { return c.Node.Status().FetchedBytes }
 	}
-	s := &Server{Config: c, limits: newLimits(size)}
+	s := &Server{Config: c, limits: newLimits(size), urls: newURLLayout(c)}
 	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Certificate: c.Certificate, Link: link, Logger: c.Logger})
 	s.Tune(c.Tuning)
-	s.pushCursor = c.Store.NewSharedCursor(schedule.MaxPush, pushSettles)
-	s.copies = copies.New(c.ScratchDir, size.copies, func() int64 { return c.Store.Room() })
-	s.cache = newCache(func() int { return size.cacheRoom(s.port.Open()) })
-	s.visits, _ = lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
-	s.verdicts, _ = lru.New[verdictKey, bool](maxVerdicts)
-	if public, err := url.Parse(c.PublicURL); err == nil {
-		s.prefix = public.Path
-	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.metrics = newMetrics(s)
+	s.gate = &objectGate{store: c.Store, board: c.Board, isPublic: c.IsPublic, whySilenced: c.Silenced, whyClosed: c.Withholds}
+	s.reader = &storeReader{
+		store: c.Store, fetcher: c.Fetcher, gate: s.gate, limits: s.limits,
+		cache:  newCache(func() int { return size.cacheRoom(s.port.Open()) }),
+		copies: copies.New(c.ScratchDir, size.copies, c.Store.Room),
+	}
+	s.handlers = s.newHandlers()
+	s.router = newRouter(s.urls, s.handlers, newUnpinnedHandler(s.files))
 	return s
+}
+
+func (s *Server) newHandlers() (h handlers) {
+	versions := newVersionGate(s.Config)
+	relay, _ := s.Node.(Relay)
+	var fleet *fleetCache
+	if s.Fleet != nil {
+		fleet = &fleetCache{ask: s.Fleet, stopping: s.stopping}
+	}
+	h.files = &fileHandler{
+		store: s.Store, board: s.Board, versions: versions, gate: s.gate, reader: s.reader, limits: s.limits,
+		urls: s.urls, redirects: s.RedirectByHash,
+	}
+	h.objects = &objectHandler{
+		board: s.Board, versions: versions, gate: s.gate, reader: s.reader, limits: s.limits,
+		rationer: &rationer{board: s.Board, fleet: fleet}, relay: relay, stopping: s.stopping,
+	}
+	h.pushes = &pushHandler{
+		isOrigin: fleet != nil, board: s.Board, gate: s.gate, reader: s.reader, limits: s.limits,
+		stopping: s.stopping, cursor: s.Store.NewSharedCursor(schedule.MaxPush, pushSettles),
+	}
+	h.notes = &noteHandler{
+		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,
+		fence: s.Fence, stopping: s.stopping,
+	}
+	h.status = &statusHandler{
+		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,
+		port: s.port, urls: s.urls, fleet: fleet, settings: s.Settings, stopping: s.stopping,
+	}
+	h.metrics = newMetrics(s.Registry, h.status)
+	return h
 }
 
 // ForPeers returns a handler for the other origin nodes. It has memory of its
@@ -176,110 +199,17 @@ func New(c Config) *Server {
 func (s *Server) ForPeers() *Server {
 	peers := New(Config{Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
 	peers.public = s
+	peers.gate.forPeers = true
 	return peers
 }
 
 // MakeRoom is told of bytes that are pushed to another origin node, which go before all that s sends.
 func (s *Server) MakeRoom(bytes int) { s.port.Link.Count(uplink.Replicating, bytes) }
 
-// route is one kind of request.
-type route struct {
-	// path is matched whole, or as a prefix if it ends in a slash.
-	path   string
-	name   string // in metrics
-	method string // GET implies HEAD
-	class  uplink.Class
-	// handle gets what follows path, percent-decoded once. To stream, it writes and
-	// calls [reply.flush].
-	handle func(s *Server, w *reply, r *http.Request, rest string) error
-}
-
-var routes = []route{
-	{"/v/", "read", http.MethodGet, uplink.Reading, (*Server).read},
-	{pathFiles, "read", http.MethodGet, uplink.Reading, (*Server).readByHash},
-	{wire.PathObjects, "objects", http.MethodPost, uplink.Reading, (*Server).objects},
-	{wire.PathParts, "parts", http.MethodGet, uplink.Reading, (*Server).parts},
-	{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, (*Server).offers},
-	{wire.PathPush, "push", http.MethodGet, uplink.Relaying, (*Server).push},
-	{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, (*Server).lookup},
-	{wire.PathWatch, "watch", http.MethodGet, uplink.Announcing, (*Server).watch},
-	{wire.PathPatches, "patches", http.MethodGet, uplink.Announcing, (*Server).patches},
-	{wire.PathHead, "head", http.MethodGet, uplink.Reading, (*Server).head},
-	{wire.PathObject, "object", http.MethodGet, uplink.Reading, (*Server).object},
-	{wire.PathRoot, "root", http.MethodGet, uplink.Reading, (*Server).root},
-	{wire.PathKeyList, "keys", http.MethodGet, uplink.Reading, (*Server).keyList},
-	{wire.PathHeartbeat, "heartbeat", http.MethodGet, uplink.Reading, (*Server).heartbeat},
-	{wire.PathMirrors, "mirrors", http.MethodGet, uplink.Reading, (*Server).mirrors},
-	{wire.PathTakedowns, "takedowns", http.MethodGet, uplink.Announcing, (*Server).takedowns},
-	{wire.PathCheckpointNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).checkpointNote},
-	{wire.PathCheckpoint, "checkpoint", http.MethodGet, uplink.Reading, (*Server).checkpointAfter},
-	{wire.PathTag, "checkpoint", http.MethodGet, uplink.Reading, (*Server).tagProof},
-	{wire.PathGaps, "gaps", http.MethodGet, uplink.Reading, (*Server).gaps},
-	{wire.PathDisplacedNote, "checkpoint", http.MethodGet, uplink.Announcing, (*Server).displacedNote},
-	{wire.PathDisplaced, "checkpoint", http.MethodGet, uplink.Reading, (*Server).displaced},
-	{"/latest", "latest", http.MethodGet, uplink.Reading, (*Server).latest},
-	{"/latest/", "latest", http.MethodGet, uplink.Reading, (*Server).latestPath},
-	{"/robots.txt", "robots", http.MethodGet, uplink.Reading, (*Server).robots},
-	{wire.PathStatus, "status", http.MethodGet, uplink.Monitoring, (*Server).statusJSON},
-	{wire.PathFleet, "fleet", http.MethodGet, uplink.Reading, (*Server).fleetJSON},
-	{"/healthz", "healthz", http.MethodGet, uplink.Monitoring, (*Server).healthz},
-	{"/metrics", "metrics", http.MethodGet, uplink.Monitoring, (*Server).scrape},
-	{"/", "page", http.MethodGet, uplink.Reading, (*Server).homePage},
-	{"/versions", "page", http.MethodGet, uplink.Reading, (*Server).versionsPage},
-	{"/changes/", "page", http.MethodGet, uplink.Reading, (*Server).changesPage},
-}
-
-// pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
-var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathPush, wire.PathLookup, wire.PathPatches}
-
-var noRoute = route{name: "other"}
-
-var knownMethods = strings.Fields("GET HEAD POST PUT DELETE CONNECT OPTIONS TRACE PATCH")
-
-// findRoute is used in place of http.ServeMux, which redirects any path with
-// "//" or "/./" in it to one that has lost a proxy's prefix. apt sends both.
-func findRoute(path string) (*route, string) {
-	for i := range routes {
-		rt := &routes[i]
-		isPrefix := len(rt.path) > 1 && strings.HasSuffix(rt.path, "/")
-		if rest, ok := strings.CutPrefix(path, rt.path); ok && (rest == "" || isPrefix) {
-			return rt, rest
-		}
-	}
-	return &noRoute, ""
-}
-
-// route returns what answers a URL's path. The API's paths come before aliases.
-func (s *Server) route(path string) (*route, string) {
-	// A proxy in front may or may not have taken the public prefix off.
-	unprefixed := strings.TrimPrefix(path, s.prefix)
-	for _, path := range [...]string{path, unprefixed} {
-		if rt, rest := findRoute(path); rt != &noRoute {
-			return rt, rest
-		}
-	}
-	return s.routeAlias(path, unprefixed)
-}
-
-// classFor says how urgent a request is. Clients and mirrors both ask for
-// objects. A mirror says that it is one, or is ready to wait for them.
-func (rt *route) classFor(r *http.Request) uplink.Class {
-	if rt.path != wire.PathObjects && rt.path != wire.PathParts {
-		return rt.class
-	}
-	switch query := r.URL.Query(); {
-	case query.Has(wire.QueryStage):
-		return uplink.Staging
-	case query.Has(wire.QueryRelay) || query.Has("wait"):
-		return uplink.Relaying
-	}
-	return rt.class
-}
-
 // ServeHTTP answers one request.
 func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
-	rt, rest := s.route(r.URL.Path)
-	w := &reply{ResponseWriter: out, status: http.StatusOK, asked: time.Now(), client: s.ClientAddress(r), conn: conns.Of(r.Context())}
+	rt, rest := s.router.route(r.URL.Path)
+	w := &reply{ResponseWriter: out, limits: s.limits, status: http.StatusOK, asked: time.Now(), client: s.ClientAddress(r), conn: conns.Of(r.Context())}
 	if s.public != nil {
 		w.replication = s.public.port.Link
 	}
@@ -289,7 +219,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	if rt.method == http.MethodGet && conditional(r.Header) {
 		w.conditions = r.Header
 	}
-	s.mentionTakedowns(w.Header())
+	s.gate.mentionTakedowns(w.Header())
 	err := s.admit(w, r, rt.classFor(r))
 	if err == nil {
 		err = s.dispatch(rt, w, r, rest)
@@ -321,41 +251,32 @@ func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) err
 		return refusal{http.StatusBadRequest, "this server speaks Slipway protocol " + wire.Protocol}
 	}
 	if rt.class == uplink.Announcing {
-		if err := s.silenced(); err != nil {
+		if err := s.gate.silenced(); err != nil {
 			return unavailable{err}
 		}
 	}
 	if s.Informed != nil && byHash {
 		select {
 		case <-s.Informed:
-			s.mentionTakedowns(w.Header())
+			s.gate.mentionTakedowns(w.Header())
 		case <-r.Context().Done():
 			return r.Context().Err()
 		case <-s.stopping.Done():
 			return unavailable{errors.New("this server is stopping")}
 		}
 	}
-	if s.Withholds != nil && byHash {
-		if err := s.Withholds(); err != nil {
+	if byHash {
+		if err := s.gate.closed(); err != nil {
 			return unavailable{err}
 		}
+		s.gate.setSerial(w.Header(), wire.HeaderWithheld) // the board shows no order before the store obeys it
 	}
-	if byHash {
-		s.setSerial(w.Header(), wire.HeaderWithheld) // the board shows no order before the store obeys it
-	}
-	return rt.handle(s, w, r, rest)
-}
-
-func (s *Server) silenced() error {
-	if s.Silenced == nil {
-		return nil
-	}
-	return s.Silenced()
+	return rt.handle(w, r, rest)
 }
 
 // untilStopping returns a context for a long poll.
-func (s *Server) untilStopping(r *http.Request) (context.Context, context.CancelFunc) {
+func untilStopping(stopping context.Context, r *http.Request) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(r.Context())
-	forget := context.AfterFunc(s.stopping, cancel)
+	forget := context.AfterFunc(stopping, cancel)
 	return ctx, func() { forget(); cancel() }
 }

@@ -53,7 +53,7 @@ func (a *Alias) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is not URLPATH=TREEPATH: write it like /debian=apt, or /debian=/ for the whole tree", text)
 	}
 	urlPath = strings.TrimSuffix(path.Clean(urlPath), "/") + "/"
-	if rt, _ := findRoute(urlPath + "file"); rt != &noRoute {
+	if rt, _ := findRoute(handlers{}.routes(), urlPath+"file"); rt != &noRoute {
 		return fmt.Errorf("%s is part of the HTTP API: choose another URL path", rt.path)
 	}
 	treePath = strings.Trim(treePath, "/")

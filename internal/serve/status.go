@@ -2,15 +2,16 @@ package serve
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/release"
+	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -22,14 +23,28 @@ const staleHeartbeat = 15 * time.Minute
 // latestPatience bounds a status's wait for the node, which may have no quorum.
 const latestPatience = time.Second
 
+// The statusHandler describes the server to people and monitors. Its pages, JSON and metrics have one source, so they agree.
+type statusHandler struct {
+	store    Store
+	board    *bulletin.Board
+	node     Node
+	versions *versionGate
+	limits   *limits
+	port     *conns.Port
+	urls     *urlLayout
+	fleet    *fleetCache // or nil
+	settings Settings
+	stopping context.Context
+}
+
 // status gathers what the node, the board and the store know. It also returns
 // the root on offer, which is zero if there is none.
-func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
+func (s *statusHandler) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	ctx, cancel := context.WithTimeout(ctx, latestPatience)
 	defer cancel()
-	st := s.Node.Status()
+	st := s.node.Status()
 	st.Problems = slices.Clone(st.Problems)
-	root, done, err := s.acquireLatest(ctx, false)
+	root, done, err := s.versions.acquireLatest(ctx, false)
 	if err == nil {
 		done()
 		st.Version = root.Version
@@ -38,7 +53,7 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 		st.Problems = append(st.Problems, err.Error())
 	}
 
-	board := s.Board.State()
+	board := s.board.State()
 	st.Release = release.Version
 	st.Repository = board.Chain.Repository()
 	st.NewestKnown = max(st.NewestKnown, st.Version, board.Newest.Version, board.Heartbeat.Version)
@@ -49,11 +64,11 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	if !st.HeartbeatAt.IsZero() && time.Since(st.HeartbeatAt) > staleHeartbeat {
 		st.Problems = append(st.Problems, fmt.Sprintf("The origin was last heard from %s ago, so there may be newer versions.", pages.Span(time.Since(st.HeartbeatAt))))
 	}
-	kept := s.Store.Kept()
+	kept := s.store.Kept()
 	st.Oldest = kept.Oldest
 	st.Retained = kept.Count
 	st.Freeing = kept.Freeing
-	stats := s.Store.Stats()
+	stats := s.store.Stats()
 	st.Damaged = stats.Damaged
 	st.ScrubbedAt = stats.ScrubbedAt
 	st.DiskBytes = uint64(stats.DiskBytes)
@@ -61,10 +76,10 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 		st.DiskFull = true
 		st.Problems = append(st.Problems, "The disk is full, or the disk limit is reached. The versions that are held are still served.")
 	}
-	st.SentBytes = s.Sent()
-	if problem := s.LinkProblem(); problem != "" {
+	st.SentBytes = s.port.Link.Sent()
+	if s.port.Link.Full() {
 		st.LinkFull = true
-		st.Problems = append(st.Problems, problem)
+		st.Problems = append(st.Problems, linkIsFull)
 	}
 	if problem := s.port.Problem(); problem != "" {
 		st.Problems = append(st.Problems, problem)
@@ -73,24 +88,13 @@ func (s *Server) status(ctx context.Context) (wire.Status, trust.SignedRoot) {
 	return st, root
 }
 
-// Sent counts the bytes sent since the server was made, headers included.
-func (s *Server) Sent() uint64 { return s.port.Link.Sent() }
-
-// LinkProblem says that the server's link is full, or is empty if it isn't.
-func (s *Server) LinkProblem() string {
-	if !s.port.Link.Full() {
-		return ""
-	}
-	return "the link is full, so readers are being slowed to let new versions through"
-}
-
-func (s *Server) statusJSON(w *reply, r *http.Request, _ string) error {
+func (s *statusHandler) statusJSON(w *reply, r *http.Request, _ string) error {
 	st, _ := s.status(r.Context())
-	return s.sendJSON(w, r, st)
+	return w.sendJSON(r, st)
 }
 
-func (s *Server) fleetJSON(w *reply, r *http.Request, _ string) error {
-	if s.Fleet == nil {
+func (s *statusHandler) fleetJSON(w *reply, r *http.Request, _ string) error {
+	if s.fleet == nil {
 		return refusal{http.StatusNotFound, "only an origin node knows the fleet"}
 	}
 	release, err := s.limits.acquirePage(r.Context())
@@ -98,40 +102,42 @@ func (s *Server) fleetJSON(w *reply, r *http.Request, _ string) error {
 		return err
 	}
 	defer release()
-	view, err := s.fleetView()
+	view, err := s.fleet.get()
 	if err != nil {
 		return unavailable{err}
 	}
-	return s.sendJSON(w, r, view)
+	return w.sendJSON(r, view)
 }
 
-func (s *Server) sendJSON(w *reply, r *http.Request, v any) error {
-	body, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	w.speakProtocol()
-	return s.sendText(w, r, jsonType, append(body, '\n'))
-}
-
-// fleetCache keeps strangers' page loads from becoming work for the leader.
+// fleetCache keeps strangers' page loads from becoming work for the leader. Only an origin node has one.
 type fleetCache struct {
+	ask      func(context.Context) (fleet.View, error)
+	stopping context.Context
+
 	mu   sync.Mutex
 	at   time.Time
 	view fleet.View
 	err  error
 }
 
-// fleetView returns a recent view of the fleet, which callers must not change.
-func (s *Server) fleetView() (fleet.View, error) {
-	c := &s.fleet
+// get returns a recent view of the fleet, which callers must not change.
+func (c *fleetCache) get() (fleet.View, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.at) > time.Second {
-		ctx, cancel := context.WithTimeout(s.stopping, latestPatience)
+		ctx, cancel := context.WithTimeout(c.stopping, latestPatience)
 		defer cancel()
-		c.view, c.err = s.Fleet(ctx)
+		c.view, c.err = c.ask(ctx)
 		c.at = time.Now()
 	}
 	return c.view, c.err
+}
+
+func (s *statusHandler) healthz(w *reply, r *http.Request, _ string) error {
+	_, release, err := s.versions.acquireLatest(r.Context(), false)
+	if err != nil {
+		return err
+	}
+	release()
+	return w.send(plainText, []byte("ok\n"))
 }

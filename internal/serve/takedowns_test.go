@@ -107,7 +107,7 @@ func TestNoChunkIsGivenWhileAnOrderIsBeingSaved(t *testing.T) {
 	})
 	s.board = s.server.Board
 	s.publish(files{"bad": noise(2 << 20)})
-	file := must(s.server.find(t.Context(), s.head, "bad"))
+	file := must(s.server.reader.find(t.Context(), s.head, "bad"))
 	chunk := "/objects/" + s.chunks("bad")[1].ID.String()
 	s.want(s.do(chunk), 200)
 	saves := 0
@@ -134,7 +134,7 @@ func TestNoChunkIsGivenAfterAStopBetweenSavingAnOrderAndObeyingIt(t *testing.T) 
 	})
 	s.board = s.server.Board
 	s.publish(files{"bad": noise(2 << 20)})
-	file := must(s.server.find(t.Context(), s.head, "bad"))
+	file := must(s.server.reader.find(t.Context(), s.head, "bad"))
 	chunk := "/objects/" + s.chunks("bad")[1].ID.String()
 	s.order(trust.Order{File: file.Sum, Objects: []object.ID{file.Tree}, Versions: []uint64{1}})
 	must(bulletin.Open(s.store, s.board.Chain())) // as at the next start

@@ -5,13 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"net/http"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -19,62 +19,19 @@ import (
 	"github.com/harborline/slipway/internal/wire"
 )
 
-// aliasRoute serves [Settings.Unpinned]. Its handler gets a path in the tree.
-var aliasRoute = route{name: "unpinned", method: http.MethodGet, handle: (*Server).readUnpinned}
-
-// twoMeaningsRoute refuses the paths for which [Server.routeAlias] can't choose.
-var twoMeaningsRoute = route{name: "unpinned", method: http.MethodGet, handle: (*Server).refuseTwoMeanings}
-
-// routeAlias routes a URL's path, which is also given without the public prefix. If both spellings
-// have an alias, the right one depends on whether a proxy has taken the prefix off already.
-// Nothing in a request tells that, so only an alias that spells the prefix out settles it.
-func (s *Server) routeAlias(urlPath, unprefixed string) (*route, string) {
-	alias, found := s.findAlias(urlPath)
-	if other, ok := s.findAlias(unprefixed); ok && unprefixed != urlPath {
-		if !found {
-			return other.route(unprefixed)
-		}
-		if !strings.HasPrefix(alias.urlPath, s.prefix+"/") {
-			return &twoMeaningsRoute, ""
-		}
-	}
-	if !found {
-		return &noRoute, ""
-	}
-	return alias.route(urlPath)
+// The unpinnedHandler chooses a version for a URL that names none.
+type unpinnedHandler struct {
+	store    Store
+	versions *versionGate
+	reader   *storeReader
+	limits   *limits
+	files    *fileHandler
+	visits   *lru.Cache[object.ID, visit]
 }
 
-func (s *Server) refuseTwoMeanings(*reply, *http.Request, string) error {
-	return refusal{http.StatusConflict, fmt.Sprintf("%[1]s may be this server's public prefix or a folder. Use /v/VERSION/, or have the operator "+
-		"add --unpinned %[1]s=TREEPATH: %[1]s=/ for the whole tree if requests arrive with the prefix, or %[1]s=%[2]s if a proxy takes it off",
-		s.prefix, s.prefix[1:])}
-}
-
-// findAlias returns the longest alias that a URL's path begins with.
-func (s *Server) findAlias(urlPath string) (best Alias, ok bool) {
-	for _, a := range s.Unpinned {
-		if strings.HasPrefix(urlPath+"/", a.urlPath) && len(a.urlPath) > len(best.urlPath) {
-			best = a
-		}
-	}
-	return best, best.urlPath != ""
-}
-
-// route returns aliasRoute and the path in the tree, for a URL's path that begins with the alias.
-func (a Alias) route(urlPath string) (*route, string) {
-	// Dots are taken as in a URL, so that they can't lead out of the alias's folder.
-	rest := urlPath[len(a.urlPath)-1:]
-	if strings.Contains(rest+"/", "/../") {
-		inside := path.Clean("." + rest)
-		if strings.HasPrefix(inside+"/", "../") {
-			return &noRoute, ""
-		}
-		if strings.HasSuffix(rest, "/") {
-			inside += "/"
-		}
-		rest = "/" + inside
-	}
-	return &aliasRoute, strings.TrimPrefix(a.treePath+rest, "/")
+func newUnpinnedHandler(f *fileHandler) *unpinnedHandler {
+	visits, _ := lru.New[object.ID, visit](maxVisits) // fails only for a size below 1
+	return &unpinnedHandler{store: f.store, versions: f.versions, reader: f.reader, limits: f.limits, files: f, visits: visits}
 }
 
 // A visit is a run of requests on one client's connection. It reads one version,
@@ -107,11 +64,11 @@ func visitKey(w *reply, r *http.Request) object.ID {
 
 // readUnpinned answers from the visit's version, or else from the newest
 // retained one that has a file at the path.
-func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
+func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) error {
 	if err := checkPathLength(path); err != nil {
 		return err
 	}
-	newest, release, err := s.acquireForStockClient(r.Context())
+	newest, release, err := u.versions.acquireForStockClient(r.Context())
 	if err != nil {
 		return err
 	}
@@ -119,52 +76,52 @@ func (s *Server) readUnpinned(w *reply, r *http.Request, path string) error {
 
 	key := visitKey(w, r)
 	pathSum := object.Sum([]byte(path))
-	v, ok := s.visits.Get(key)
+	v, ok := u.visits.Get(key)
 	if !ok || v.first == pathSum || w.asked.Sub(v.last) > visitPause || w.asked.Sub(v.began) > visitLength {
 		v = visit{version: newest.Version, first: pathSum, began: w.asked}
 	}
 	defer func() {
 		v.last = time.Now()
-		s.visits.Add(key, v)
+		u.visits.Add(key, v)
 	}()
 
 	version := v.version
-	if held, err := s.hasPath(r.Context(), version, path); err != nil {
+	if held, err := u.hasPath(r.Context(), version, path); err != nil {
 		return err
 	} else if !held {
-		if version, err = s.lookBack(r.Context(), newest.Version, path); err != nil {
+		if version, err = u.lookBack(r.Context(), newest.Version, path); err != nil {
 			return err
 		}
 	}
-	root, release, err := s.acquire(version)
+	root, release, err := u.versions.acquire(version)
 	if err != nil {
 		return unavailable{err} // it has expired this very moment
 	}
 	defer release()
-	if err := s.checkResume(r, root, newest.Version, path); err != nil {
+	if err := u.checkResume(r, root, newest.Version, path); err != nil {
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
 	w.Header().Set("Cache-Control", "no-cache")
-	return s.sendPath(w, r, root, path)
+	return u.files.sendPath(w, r, root, path)
 }
 
 // entryIn returns what a path leads to in a version, which is absent if the
 // server no longer has the version.
-func (s *Server) entryIn(ctx context.Context, version uint64, path string) (manifest.Entry, error) {
-	root, release, err := s.acquireHeld(version)
+func (u *unpinnedHandler) entryIn(ctx context.Context, version uint64, path string) (manifest.Entry, error) {
+	root, release, err := u.versions.acquireHeld(version)
 	if _, gone := errors.AsType[refusal](err); gone {
 		return manifest.Entry{}, nil
 	} else if err != nil {
 		return manifest.Entry{}, err
 	}
 	defer release()
-	return s.find(ctx, root, path)
+	return u.reader.find(ctx, root, path)
 }
 
-func (s *Server) hasPath(ctx context.Context, version uint64, path string) (bool, error) {
-	entry, err := s.entryIn(ctx, version, path)
-	return entry.Kind != manifest.Absent && s.offersFiles(version), err
+func (u *unpinnedHandler) hasPath(ctx context.Context, version uint64, path string) (bool, error) {
+	entry, err := u.entryIn(ctx, version, path)
+	return entry.Kind != manifest.Absent && u.versions.offersFiles(version), err
 }
 
 // isEntryPoint reports whether a package manager asks for a file without having read
@@ -179,40 +136,40 @@ func isEntryPoint(path string) bool {
 
 // lookBack returns the newest retained version that has a file at the path, or
 // else the newest of all.
-func (s *Server) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
+func (u *unpinnedHandler) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
 	if isEntryPoint(path) {
 		return newest, nil
 	}
-	version, err := s.findOther(ctx, newest, path, object.ID{})
+	version, err := u.findOther(ctx, newest, path, object.ID{})
 	return cmp.Or(version, newest), err
 }
 
 // findOther returns the newest retained version in which a path is a file that hasn't
 // a given hash, or 0. Stock tools keep asking the same, so it remembers up to which
 // version it has searched in vain.
-func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum object.ID) (uint64, error) {
+func (u *unpinnedHandler) findOther(ctx context.Context, newest uint64, path string, sum object.ID) (uint64, error) {
 	key := keyOf(object.Sum(append(sum[:], path...)), keptSearched)
 	var searched uint64
-	if kept, ok := s.cache.get(key); ok {
+	if kept, ok := u.reader.cache.get(key); ok {
 		searched = binary.LittleEndian.Uint64(kept)
 	}
 	if searched >= newest {
 		return 0, nil
 	}
-	release, err := s.limits.acquireScan(ctx)
+	release, err := u.limits.acquireScan(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer release()
-	for _, version := range slices.Backward(s.Store.VersionNumbers()) {
+	for _, version := range slices.Backward(u.store.VersionNumbers()) {
 		// A version that a key list has voided supplies no file, but a download may have begun in it.
-		if version > newest || s.onlyTagged(version) || (sum.IsZero() && !s.offersFiles(version)) {
+		if version > newest || u.versions.onlyTagged(version) || (sum.IsZero() && !u.versions.offersFiles(version)) {
 			continue
 		}
 		if version <= searched {
 			break
 		}
-		entry, err := s.entryIn(ctx, version, path)
+		entry, err := u.entryIn(ctx, version, path)
 		if err != nil {
 			return version, err
 		}
@@ -220,7 +177,7 @@ func (s *Server) findOther(ctx context.Context, newest uint64, path string, sum 
 			return version, nil
 		}
 	}
-	s.cache.put(key, binary.LittleEndian.AppendUint64(nil, newest))
+	u.reader.cache.put(key, binary.LittleEndian.AppendUint64(nil, newest))
 	return 0, nil
 }
 
@@ -232,18 +189,18 @@ func ResumesBlindly(r *http.Request) bool {
 }
 
 // checkResume refuses a blind resume when any retained version has other content at that path.
-func (s *Server) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
+func (u *unpinnedHandler) checkResume(r *http.Request, root trust.SignedRoot, newest uint64, path string) error {
 	if !ResumesBlindly(r) {
 		return nil
 	}
-	file, err := s.entryIn(r.Context(), root.Version, path)
+	file, err := u.entryIn(r.Context(), root.Version, path)
 	if err != nil {
 		return err
 	}
 	if file.Kind != manifest.File {
 		return nil
 	}
-	other, err := s.findOther(r.Context(), newest, path, file.Sum)
+	other, err := u.findOther(r.Context(), newest, path, file.Sum)
 	if err != nil {
 		return err
 	}

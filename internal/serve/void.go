@@ -21,8 +21,8 @@ type verdictKey struct {
 
 // givenUp reports whether a recovery that this server has followed went on without a version.
 // It may be a thief's, and no takedown can name it.
-func (s *Server) givenUp(version uint64) bool {
-	state := s.Board.State()
+func (v *versionGate) givenUp(version uint64) bool {
+	state := v.board.State()
 	if trust.Epoch(version) >= trust.Epoch(state.Whole) {
 		return false
 	}
@@ -30,37 +30,37 @@ func (s *Server) givenUp(version uint64) bool {
 }
 
 // cutOff reports whether a root's key was retired below it, and its number passed to another key.
-func (s *Server) cutOff(root trust.SignedRoot) bool {
-	chain := s.Board.Chain()
+func (v *versionGate) cutOff(root trust.SignedRoot) bool {
+	chain := v.board.Chain()
 	if chain.Seq() == 1 {
 		return false
 	}
 	key := verdictKey{object.Sum(root.Note), chain.Seq()}
-	cut, known := s.verdicts.Get(key)
+	cut, known := v.verdicts.Get(key)
 	if !known {
 		_, err := chain.OpenRoot(root.Note)
 		cut = errors.Is(err, trust.ErrRetiredKey)
-		s.verdicts.Add(key, cut)
+		v.verdicts.Add(key, cut)
 	}
 	return cut
 }
 
 // numberReused reports whether a root is cut off, and the origin has reached its number again.
 // Until then it is served by that number, as it may be the last copy of a lost version.
-func (s *Server) numberReused(root trust.SignedRoot) bool {
-	if !s.cutOff(root) {
+func (v *versionGate) numberReused(root trust.SignedRoot) bool {
+	if !v.cutOff(root) {
 		return false
 	}
-	state := s.Board.State()
-	return root.Version <= state.Heartbeat.Version || (root.Version <= state.Newest.Version && !s.cutOff(state.Newest))
+	state := v.board.State()
+	return root.Version <= state.Heartbeat.Version || (root.Version <= state.Newest.Version && !v.cutOff(state.Newest))
 }
 
 // offersFiles reports whether unpinned URLs may take files from a version.
-func (s *Server) offersFiles(version uint64) bool {
-	root, release, err := s.Store.AcquireWhole(version)
+func (v *versionGate) offersFiles(version uint64) bool {
+	root, release, err := v.store.AcquireWhole(version)
 	if err != nil {
-		return !s.givenUp(version) // reading it will tell what is wrong
+		return !v.givenUp(version) // reading it will tell what is wrong
 	}
 	defer release()
-	return !s.givenUp(version) && !s.cutOff(root)
+	return !v.givenUp(version) && !v.cutOff(root)
 }

@@ -28,7 +28,7 @@ var bugs = map[string][]edit{
 	// Every node believes its disk, as in stock Raft.
 	"vote-while-unproven": {{"consensus/replica/proof.go", "p := proof{", "evidence.Marked = true\np := proof{"}},
 	// A server offers a version as soon as it hears of it.
-	"switch-early": {{"serve/versions.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, s.Board.State().Newest.Version)"}},
+	"switch-early": {{"serve/notes.go", "fmt.Appendln(nil, root.Version)", "fmt.Appendln(nil, n.board.State().Newest.Version)"}},
 	// A client doesn't find the highest version that it has seen.
 	"forget-the-floor": {{"session/floor.go", "os.ReadDir(f.dir)", `os.ReadDir(f.dir + "-lost")`}},
 	// A version gets half of its retention.
