@@ -231,7 +231,9 @@ func TestAnEmptyNodeCatchesUpWithAStageThatKeepsGrowing(t *testing.T) {
 		}
 		report := testrepo.Must(recoveryOf(c, patient).Run(t.Context()))
 		patient.Start()
-		outcome, err := landStage(t, c.Client(c.AdminKey), testrepo.Must(control.ParseStageRevision(report.Stages[0])))
+		client = c.Client(c.AdminKey)
+		check(t, errorOf(control.ResumeStage.Do(t.Context(), client, testrepo.Must(client.FindStage(t.Context(), "s")).StageRevision)))
+		outcome, err := landStage(t, client, testrepo.Must(control.ParseStageRevision(report.Stages[0])))
 		check(t, err)
 		wantFiles(t, patient, outcome.Version, want)
 	})
