@@ -98,7 +98,6 @@ func union[T any](first, second []T, key func(T) uint64) []T {
 type unsigned struct {
 	requestsFrom uint64    // see [requests.count]
 	landed       []*record // earlier requests, whose stage has landed
-	grants       bool
 	takedowns    bool
 	tag          *checkpoint.Tag
 	stages       bool
@@ -126,7 +125,7 @@ func (s *State) signChanges(now time.Time) error {
 	for _, id := range byVersion(append(idsOf(changed.landed), s.Requests.idsSince(changed.requestsFrom)...)) {
 		draft.AddID(id)
 	}
-	if changed.grants {
+	if s.grantsChanged {
 		for _, g := range s.allGrants() {
 			draft.SetGrant(g)
 		}

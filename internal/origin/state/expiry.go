@@ -29,17 +29,17 @@ type countdown struct {
 func (c countdown) isDue(now time.Time) bool { return c.Left <= 0 || !now.Before(c.Expires) }
 
 // startCountdown leaves alone one that the key has already.
-func (s *State) startCountdown(g control.Grant, now time.Time) {
+func (t *grantTable) startCountdown(g control.Grant, now time.Time) {
 	key := checkpoint.HashKey(g.Key).String()
-	if g.TTL == 0 || slices.ContainsFunc(s.Countdowns, func(c countdown) bool { return c.Key == key }) {
+	if g.TTL == 0 || slices.ContainsFunc(t.Countdowns, func(c countdown) bool { return c.Key == key }) {
 		return
 	}
-	s.Countdowns = append(s.Countdowns, countdown{Key: key, Expires: g.Expires, Left: min(g.Lifetime(), g.Expires.Sub(now))})
+	t.Countdowns = append(t.Countdowns, countdown{Key: key, Expires: g.Expires, Left: min(g.Lifetime(), g.Expires.Sub(now))})
 }
 
-func (s *State) countDown(elapsed time.Duration) {
-	for i := range s.Countdowns {
-		c := &s.Countdowns[i]
+func (t *grantTable) countDown(elapsed time.Duration) {
+	for i := range t.Countdowns {
+		c := &t.Countdowns[i]
 		if c.Running {
 			c.Left -= elapsed
 		}
@@ -48,37 +48,37 @@ func (s *State) countDown(elapsed time.Duration) {
 }
 
 // HasCountdowns reports whether any key has yet to expire.
-func (s *State) HasCountdowns() bool { return len(s.Countdowns) > 0 }
+func (t *grantTable) HasCountdowns() bool { return len(t.Countdowns) > 0 }
 
 // HasDueKeys reports whether a command with this date would have a key expire.
-func (s *State) HasDueKeys(now time.Time) bool {
-	return slices.ContainsFunc(s.Countdowns, func(c countdown) bool { return c.isDue(now) })
+func (t *grantTable) HasDueKeys(now time.Time) bool {
+	return slices.ContainsFunc(t.Countdowns, func(c countdown) bool { return c.isDue(now) })
 }
 
-// expireKeys ends the keys that are due, and records that under a log index.
-func (s *State) expireKeys(index uint64, now time.Time) {
-	if !s.HasDueKeys(now) {
-		return
+// expireKeys ends the keys that are due, and returns the acts to record.
+func (t *grantTable) expireKeys(now time.Time) (acts []control.Act) {
+	if !t.HasDueKeys(now) {
+		return nil
 	}
 	due := map[string]bool{}
-	s.Countdowns = slices.DeleteFunc(s.Countdowns, func(c countdown) bool {
+	t.Countdowns = slices.DeleteFunc(t.Countdowns, func(c countdown) bool {
 		due[c.Key] = c.isDue(now)
 		return due[c.Key]
 	})
-	for _, g := range s.allGrants() {
+	for _, g := range t.allGrants() {
 		if !due[g.Key.String()] || g.State.HasEnded() {
 			continue
 		}
 		g.State = checkpoint.Expired
-		s.restoreGrant(g, now)
-		act := control.Act{Time: now, By: expirer, Action: control.Expired, Subject: g.Name}
-		s.Record.Pending = append(s.Record.Pending, Entry{Index: index, Act: act})
+		t.restoreGrant(g, now)
+		acts = append(acts, control.Act{Time: now, By: expirer, Action: control.Expired, Subject: g.Name})
 	}
+	return acts
 }
 
 // ExpiredKeys returns those of a name that have not been revoked as well.
-func (s *State) ExpiredKeys(name string) (keys []string) {
-	for _, g := range s.Grants {
+func (t *grantTable) ExpiredKeys(name string) (keys []string) {
+	for _, g := range t.Grants {
 		if g.Name == name && g.state() == checkpoint.Expired {
 			keys = append(keys, g.Key)
 		}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,20 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/units"
 )
+
+// The grantTable says who may do what. A name has at most one key in force, and a key that has ended never comes back.
+// It is embedded, since a snapshot has its fields at the top level.
+type grantTable struct {
+	Grants map[string]grant `json:"grants"` // by key
+	// Suspended are the grants that a recovery took out of force. See suspended.go.
+	Suspended []control.Grant `json:"suspended,omitempty"`
+	// Resumable names those of them that are [control.Suspension.Resumable].
+	Resumable []string `json:"resumable,omitempty"`
+	// Countdowns are those of the keys that have yet to expire. See expiry.go.
+	Countdowns []countdown `json:"countdowns,omitempty"`
+
+	grantsChanged bool // by the command that is being applied
+}
 
 // A grant outlives its end, so that a delayed copy of it can't revive the key.
 type grant struct {
@@ -33,14 +48,14 @@ func (g grant) state() checkpoint.GrantState {
 func (g grant) inForce() bool { return g.state() == checkpoint.InForce }
 
 // Authorize returns the grant under which a credential may do something.
-func (s *State) Authorize(by credential.Identity, p control.Permission) (control.Grant, error) {
+func (t *grantTable) Authorize(by credential.Identity, p control.Permission) (control.Grant, error) {
 	if by.Role == credential.Admin {
 		return control.Grant{Name: by.Name, Role: by.Role, Key: by.Key}, nil
 	}
-	if err := cmp.Or(control.CheckRole(by, p), s.checkSuspended(by)); err != nil {
+	if err := cmp.Or(control.CheckRole(by, p), t.checkSuspended(by)); err != nil {
 		return control.Grant{}, err
 	}
-	g, known := s.grantOf(by)
+	g, known := t.grantOf(by)
 	switch {
 	case !known:
 		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q", by.Role, by.Name)
@@ -53,34 +68,34 @@ func (s *State) Authorize(by credential.Identity, p control.Permission) (control
 }
 
 // Revoked reports whether a key is known to have been revoked.
-func (s *State) Revoked(who credential.Identity) bool {
-	g, known := s.grantOf(who)
+func (t *grantTable) Revoked(who credential.Identity) bool {
+	g, known := t.grantOf(who)
 	return known && g.Revoked
 }
 
-func (s *State) grantOf(who credential.Identity) (_ grant, known bool) {
-	g, known := s.findGrant(who.Key)
+func (t *grantTable) grantOf(who credential.Identity) (_ grant, known bool) {
+	g, known := t.findGrant(who.Key)
 	return g, known && g.Name == who.Name && g.Role == who.Role
 }
 
 // findGrant looks a key up as it is and, for a grant that came from a checkpoint, by its hash.
-func (s *State) findGrant(key string) (grant, bool) {
-	if g, known := s.Grants[key]; known {
+func (t *grantTable) findGrant(key string) (grant, bool) {
+	if g, known := t.Grants[key]; known {
 		return g, true
 	}
-	g, known := s.Grants[checkpoint.HashKey(key).String()]
+	g, known := t.Grants[checkpoint.HashKey(key).String()]
 	return g, known
 }
 
 // Granted returns the names that hold a key in a role, be it suspended.
-func (s *State) Granted(role credential.Role) map[string]bool {
+func (t *grantTable) Granted(role credential.Role) map[string]bool {
 	names := map[string]bool{}
-	for _, g := range s.Grants {
+	for _, g := range t.Grants {
 		if g.Role == role && g.inForce() {
 			names[g.Name] = true
 		}
 	}
-	for _, g := range s.Suspended {
+	for _, g := range t.Suspended {
 		if g.Role == role {
 			names[g.Name] = true
 		}
@@ -88,39 +103,52 @@ func (s *State) Granted(role credential.Role) map[string]bool {
 	return names
 }
 
-func (s *State) grant(by credential.Identity, g control.Grant, now time.Time) error {
-	if err := cmp.Or(s.checkMayGrant(by, g), CheckGrant(g)); err != nil {
+// GrantsInForce returns those that have not ended, by name.
+func (t *grantTable) GrantsInForce() []control.Grant {
+	grants := []control.Grant{}
+	for g := range maps.Values(t.Grants) {
+		if g.inForce() {
+			grants = append(grants, g.Grant)
+		}
+	}
+	slices.SortFunc(grants, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
+	return grants
+}
+
+// grant needs the size of the checkpoint, which lists every key.
+func (t *grantTable) grant(by credential.Identity, g control.Grant, checkpointSize uint64, now time.Time) error {
+	if err := cmp.Or(t.checkMayGrant(by, g, checkpointSize), CheckGrant(g)); err != nil {
 		return err
 	}
-	if _, repeated := s.findGrant(g.Key); repeated {
+	if _, repeated := t.findGrant(g.Key); repeated {
 		return nil
 	}
-	if s.checkpoint.Signed().Size > checkpoint.MaxSize/2 {
+	if checkpointSize > checkpoint.MaxSize/2 {
 		return fail.As(fail.ErrUsage, "the checkpoint has no room for more grants")
 	}
 	if g.Name == string(credential.Admin) {
 		return fail.As(fail.ErrUsage, "the name %q is the admin's", g.Name)
 	}
-	for _, other := range s.Grants {
+	for _, other := range t.Grants {
 		if other.Name == g.Name && other.inForce() {
 			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
 		}
 	}
-	g, err := s.withLimits(g, now)
+	g, err := t.withLimits(g, now)
 	if err != nil {
 		return err
 	}
-	s.endSuspension(g.Name)
-	delete(s.Grants, checkpoint.HashKey(g.Key).String()) // if the same key was suspended under its hash
-	s.Grants[g.Key] = grant{Grant: g}
-	s.startCountdown(g, now)
-	s.unsigned.grants = true
+	t.endSuspension(g.Name)
+	delete(t.Grants, checkpoint.HashKey(g.Key).String()) // if the same key was suspended under its hash
+	t.Grants[g.Key] = grant{Grant: g}
+	t.startCountdown(g, now)
+	t.grantsChanged = true
 	return nil
 }
 
 // withLimits gives a new key its end. A suspended one keeps the limits that it had, whatever was asked.
-func (s *State) withLimits(g control.Grant, now time.Time) (control.Grant, error) {
-	earlier, suspended := s.findSuspended(g.Key)
+func (t *grantTable) withLimits(g control.Grant, now time.Time) (control.Grant, error) {
+	earlier, suspended := t.findSuspended(g.Key)
 	if !suspended {
 		g.Expires = time.Time{}
 		if g.TTL != 0 {
@@ -155,35 +183,32 @@ func CheckGrant(g control.Grant) error {
 	return credential.CheckName(g.Name)
 }
 
-func (s *State) revoke(by credential.Identity, name string) error {
-	if err := s.checkMayManage(by, name); err != nil {
+func (t *grantTable) revoke(by credential.Identity, name string) error {
+	if err := t.checkMayManage(by, name); err != nil {
 		return err
 	}
-	s.endSuspension(name)
+	t.endSuspension(name)
 	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key", name)
-	for key, g := range s.Grants {
+	for key, g := range t.Grants {
 		if g.Name == name {
 			g.Revoked = true
 			err = nil
-			s.Grants[key] = g
+			t.Grants[key] = g
 		}
 	}
 	if err != nil {
 		return err
 	}
-	s.unsigned.grants = true
-	if s.Late.KeySeq != 0 && !slices.Contains(s.Late.Names, name) {
-		s.Late.Names = append(s.Late.Names, name)
-	}
+	t.grantsChanged = true
 	return nil
 }
 
 // allGrants returns every grant as a checkpoint has it.
-func (s *State) allGrants() (all []checkpoint.Grant) {
-	for _, g := range s.Grants {
+func (t *grantTable) allGrants() (all []checkpoint.Grant) {
+	for _, g := range t.Grants {
 		all = append(all, toCheckpoint(g.Grant, g.state()))
 	}
-	for _, g := range s.Suspended {
+	for _, g := range t.Suspended {
 		all = append(all, toCheckpoint(g, checkpoint.Suspended))
 	}
 	checkpoint.SortGrants(all)
@@ -191,10 +216,10 @@ func (s *State) allGrants() (all []checkpoint.Grant) {
 }
 
 // restoreGrant gives a key the state that it has in a checkpoint, unless its own is more final.
-func (s *State) restoreGrant(from checkpoint.Grant, now time.Time) {
+func (t *grantTable) restoreGrant(from checkpoint.Grant, now time.Time) {
 	restored := fromCheckpoint(from)
 	sameKey := func(g control.Grant) bool { return checkpoint.HashKey(g.Key) == from.Key }
-	for key, g := range s.Grants {
+	for key, g := range t.Grants {
 		if g.Name != from.Name || !sameKey(g.Grant) {
 			continue
 		}
@@ -202,23 +227,23 @@ func (s *State) restoreGrant(from checkpoint.Grant, now time.Time) {
 			return
 		}
 		restored = g.Grant
-		delete(s.Grants, key)
+		delete(t.Grants, key)
 	}
-	if i := slices.IndexFunc(s.Suspended, sameKey); i >= 0 {
-		restored = s.Suspended[i]
-		s.Suspended = slices.Delete(s.Suspended, i, i+1)
+	if i := slices.IndexFunc(t.Suspended, sameKey); i >= 0 {
+		restored = t.Suspended[i]
+		t.Suspended = slices.Delete(t.Suspended, i, i+1)
 	}
-	s.unsigned.grants = true
+	t.grantsChanged = true
 	if !from.State.HasEnded() {
-		s.startCountdown(restored, now)
+		t.startCountdown(restored, now)
 	}
 	if from.State != checkpoint.Suspended {
 		expired := from.State == checkpoint.Expired
-		s.Grants[restored.Key] = grant{Grant: restored, Expired: expired, Revoked: from.State.HasEnded() && !expired}
+		t.Grants[restored.Key] = grant{Grant: restored, Expired: expired, Revoked: from.State.HasEnded() && !expired}
 		return
 	}
-	s.Suspended = append(s.Suspended, restored)
-	slices.SortStableFunc(s.Suspended, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
+	t.Suspended = append(t.Suspended, restored)
+	slices.SortStableFunc(t.Suspended, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 func toCheckpoint(g control.Grant, state checkpoint.GrantState) checkpoint.Grant {

@@ -36,6 +36,12 @@ type late struct {
 	Names []string `json:"names,omitempty"`
 }
 
+func (l *late) noteRevoked(name string) {
+	if l.KeySeq != 0 && !slices.Contains(l.Names, name) {
+		l.Names = append(l.Names, name)
+	}
+}
+
 // A LateOrder tells an order from others, in whichever list it stands.
 type LateOrder struct {
 	File  object.ID `json:"sha256"`
@@ -90,9 +96,9 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 }
 
 // lateGrants puts revocations first, since they free names.
-func (s *State) lateGrants(found []checkpoint.Grant) []LateGrant {
+func (t *grantTable) lateGrants(found []checkpoint.Grant) []LateGrant {
 	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
-	for _, g := range s.allGrants() {
+	for _, g := range t.allGrants() {
 		states[g.Key] = g.State
 	}
 	var revoked, unknown []LateGrant
@@ -112,18 +118,18 @@ func (s *State) lateGrants(found []checkpoint.Grant) []LateGrant {
 }
 
 // takeLateGrant leaves alone a key that the admin has granted meanwhile, unless it is to end.
-func (s *State) takeLateGrant(g LateGrant, now time.Time) {
+func (t *grantTable) takeLateGrant(g LateGrant, revokedNames []string, now time.Time) {
 	restored := toCheckpoint(g.Grant, g.State)
-	all := s.allGrants()
+	all := t.allGrants()
 	if !g.State.HasEnded() && slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Key == restored.Key }) {
 		return
 	}
 	// A name has one key. The admin has given this one another, or has revoked it, since the recovery.
 	replaced := slices.ContainsFunc(all, func(own checkpoint.Grant) bool { return own.Name == g.Name && !own.State.HasEnded() })
-	if slices.Contains(s.Late.Names, g.Name) || (replaced && !g.State.HasEnded()) {
+	if slices.Contains(revokedNames, g.Name) || (replaced && !g.State.HasEnded()) {
 		restored.State = checkpoint.Revoked
 	}
-	s.restoreGrant(restored, now)
+	t.restoreGrant(restored, now)
 }
 
 func identify(orders []trust.Order) []LateOrder {
@@ -137,8 +143,8 @@ func identify(orders []trust.Order) []LateOrder {
 	return ids
 }
 
-func (s *State) describeLateGrant(act *control.Act, g control.Grant) {
-	for _, own := range s.allGrants() {
+func (t *grantTable) describeLateGrant(act *control.Act, g control.Grant) {
+	for _, own := range t.allGrants() {
 		if own.Key == checkpoint.HashKey(g.Key) && own.State.HasEnded() {
 			act.Action, act.Subject = endAction(own.State), g.Name
 			return

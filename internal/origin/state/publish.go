@@ -132,7 +132,6 @@ func (s *State) addVersion(publisher string, d Draft) error {
 	if err != nil {
 		return err
 	}
-	s.roots = append(s.roots, signed)
-	s.Ledger.Add(signed.Version, signed.Retention)
+	s.retain(signed)
 	return nil
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -40,6 +39,12 @@ type Archive struct {
 	Through uint64    `json:"through"`
 }
 
+func (r *Record) add(index uint64, acts ...control.Act) {
+	for _, act := range acts {
+		r.Pending = append(r.Pending, Entry{Index: index, Act: act})
+	}
+}
+
 func (s *State) executeAndRecord(index uint64, c Command) Result {
 	head := s.Head()
 	keys := s.chain.Seq()
@@ -52,9 +57,7 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	stages := s.Staged
 	result := s.execute(c)
 	if result.Err == nil {
-		for _, act := range s.stageActs(c, stages) {
-			s.Record.Pending = append(s.Record.Pending, Entry{Index: index, Act: act})
-		}
+		s.Record.add(index, s.stageActs(c, stages)...)
 	}
 
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}
@@ -131,22 +134,22 @@ func orderSubject(order trust.Order) string {
 	return fmt.Sprintf("order %d of SHA-256 %s", order.ID, order.File)
 }
 
-// recordFoundOrders records the takedowns and lifts that a recovery has added to
+// addFoundOrders records the takedowns and lifts that a recovery has added to
 // those recorded, which may be in another order. An order doesn't say when it was given, or for which path.
-func (s *State) recordFoundOrders(recorded []trust.Order, now time.Time) {
+func (r *Record) addFoundOrders(recorded, found []trust.Order, now time.Time) {
 	recordedIDs := identify(recorded)
-	for i, id := range identify(s.takedowns.Orders) {
-		order, at := s.takedowns.Orders[i], slices.Index(recordedIDs, id)
+	for i, id := range identify(found) {
+		order, at := found[i], slices.Index(recordedIDs, id)
 		act := control.Act{Time: now, By: recoverer, Subject: orderSubject(order), Message: control.Path(order.Reason)}
 		if at < 0 || (recorded[at].Lifted && !order.Lifted) {
 			given := act
 			given.Action = control.TookDown
 			given.PathsUnknown = true
-			s.Record.Pending = append(s.Record.Pending, Entry{Act: given})
+			r.add(0, given)
 		}
 		if order.Lifted && (at < 0 || !recorded[at].Lifted) {
 			act.Action = control.Lifted
-			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+			r.add(0, act)
 		}
 	}
 }
@@ -172,18 +175,6 @@ func (s *State) countGrants(c Command) int {
 	return 2*len(s.GrantsInForce()) + len(s.Suspended) + len(s.ExpiredKeys(c.Revoke))
 }
 
-// GrantsInForce returns those that have not ended, by name.
-func (s *State) GrantsInForce() []control.Grant {
-	grants := []control.Grant{}
-	for g := range maps.Values(s.Grants) {
-		if g.inForce() {
-			grants = append(grants, g.Grant)
-		}
-	}
-	slices.SortFunc(grants, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
-	return grants
-}
-
 // RecordSoFar returns the record. Later commands leave it alone.
 func (s *State) RecordSoFar() Record {
 	record := s.Record
@@ -191,24 +182,24 @@ func (s *State) RecordSoFar() Record {
 	return record
 }
 
-// addActs takes the pending acts that this node missed while it ran release 0.3.0.
-func (s *State) addActs(acts []Entry) {
+// addMissed takes the pending acts that this node missed while it ran release 0.3.0.
+func (r *Record) addMissed(acts []Entry) {
 	for _, act := range acts {
-		at, known := slices.BinarySearchFunc(s.Record.Pending, act.Index, func(e Entry, index uint64) int { return cmp.Compare(e.Index, index) })
-		if !known && s.Record.Segments == 0 {
-			s.Record.Pending = slices.Insert(s.Record.Pending, at, act)
+		at, known := slices.BinarySearchFunc(r.Pending, act.Index, func(e Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+		if !known && r.Segments == 0 {
+			r.Pending = slices.Insert(r.Pending, at, act)
 		}
 	}
 }
 
 // archive goes by log index, not by count: a node that ran release 0.3.0 for
 // longer than the leader has fewer acts pending.
-func (s *State) archive(a Archive) error {
-	if a.Segment != s.Record.Segments+1 {
+func (r *Record) archive(a Archive) error {
+	if a.Segment != r.Segments+1 {
 		return ErrStale
 	}
-	s.Record.Tree = a.Tree
-	s.Record.Segments = a.Segment
-	s.Record.Pending = slices.DeleteFunc(s.Record.Pending, func(e Entry) bool { return e.Index <= a.Through })
+	r.Tree = a.Tree
+	r.Segments = a.Segment
+	r.Pending = slices.DeleteFunc(r.Pending, func(e Entry) bool { return e.Index <= a.Through })
 	return nil
 }

@@ -97,8 +97,8 @@ func (s *State) recover(r Recover, now time.Time) error {
 	s.restoreUnmirrored(r.Unmirrored)
 	s.restoreVersions(r)
 	s.restoreGrants(r.Grants, r.Resumable, now)
-	s.recordFoundGrants(r.Recorded.Grants, r.Grants, now)
-	s.recordFoundOrders(r.Recorded.Orders, now)
+	s.Record.addFoundGrants(r.Recorded.Grants, r.Grants, now)
+	s.Record.addFoundOrders(r.Recorded.Orders, s.takedowns.Orders, now)
 
 	draft := Draft{
 		Tree: r.Content.Tree, Size: r.Content.Size, Count: r.Content.Count,
@@ -109,7 +109,8 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.restoreRequests(r)
-	s.expireKeys(0, time.Unix(max(now.Unix(), draft.Stamp), 0).UTC()) // the versions may show that the clock is behind
+	now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC() // the versions may show that the clock is behind
+	s.Record.add(0, s.expireKeys(now)...)
 	return nil
 }
 
@@ -117,10 +118,9 @@ func (s *State) restoreVersions(r Recover) {
 	s.dropUnless(func(version uint64) bool { return version <= r.Certain })
 	for _, root := range r.Adopted {
 		if root.Version > r.Recorded.Head {
-			s.recordAdopted(root)
+			s.Record.addAdopted(s.Head(), root)
 		}
-		s.roots = append(s.roots, root)
-		s.Ledger.Add(root.Version, root.Retention)
+		s.retain(root)
 	}
 	s.dropUnless(func(version uint64) bool {
 		_, retained := slices.BinarySearch(r.Retained, version)
@@ -128,26 +128,16 @@ func (s *State) restoreVersions(r Recover) {
 	})
 }
 
-func (s *State) dropUnless(keep func(version uint64) bool) {
-	var dropped []uint64
-	for _, root := range s.roots {
-		if !keep(root.Version) {
-			dropped = append(dropped, root.Version)
-		}
-	}
-	s.drop(dropped)
-}
-
-// recordAdopted records a version that is about to follow the head.
-func (s *State) recordAdopted(root trust.SignedRoot) {
-	entry := VersionEntry(s.Head().Root, root.Root)
-	if !root.Parent.IsZero() && root.Parent != s.Head().ID() { // the difference would include other versions' changes
+// addAdopted records a version that is about to follow the head.
+func (r *Record) addAdopted(head, root trust.SignedRoot) {
+	entry := VersionEntry(head.Root, root.Root)
+	if !root.Parent.IsZero() && root.Parent != head.ID() { // the difference would include other versions' changes
 		entry.To = entry.From
 		entry.PathsUnknown = true
 	}
 	// An entry of the log's with this number is not of this history.
-	s.Record.Pending = slices.DeleteFunc(s.Record.Pending, func(e Entry) bool { return e.Version == root.Version })
-	s.Record.Pending = append(s.Record.Pending, entry)
+	r.Pending = slices.DeleteFunc(r.Pending, func(e Entry) bool { return e.Version == root.Version })
+	r.Pending = append(r.Pending, entry)
 }
 
 // restoreRequests makes a request count as landed only if the head descends from its version. One that

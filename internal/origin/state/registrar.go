@@ -12,33 +12,33 @@ import (
 
 // checkMayManage says why a key may not grant or revoke a name. Revocations, ids and the record go by
 // name, so a registrar has no say over one that has ever been anything but a mirror's.
-func (s *State) checkMayManage(by credential.Identity, name string) error {
-	if _, err := s.Authorize(by, control.MayGrantMirrors); err != nil {
+func (t *grantTable) checkMayManage(by credential.Identity, name string) error {
+	if _, err := t.Authorize(by, control.MayGrantMirrors); err != nil {
 		return err
 	}
 	if by.Role == credential.Admin {
 		return nil
 	}
 	isAnothers := func(g checkpoint.Grant) bool { return g.Name == name && g.Role != string(credential.Mirror) }
-	if slices.Contains([]string{string(credential.Admin), recoverer, expirer}, name) || slices.ContainsFunc(s.allGrants(), isAnothers) {
+	if slices.Contains([]string{string(credential.Admin), recoverer, expirer}, name) || slices.ContainsFunc(t.allGrants(), isAnothers) {
 		return fail.As(control.ErrDenied, "registrar %q may grant and revoke only mirrors, and %q is or was another's name", by.Name, name)
 	}
 	return nil
 }
 
 // checkMayGrant holds a registrar to new keys for mirrors.
-func (s *State) checkMayGrant(by credential.Identity, g control.Grant) error {
-	if err := s.checkMayManage(by, g.Name); err != nil {
+func (t *grantTable) checkMayGrant(by credential.Identity, g control.Grant, checkpointSize uint64) error {
+	if err := t.checkMayManage(by, g.Name); err != nil {
 		return err
 	}
-	_, suspended := s.findSuspended(g.Key)
+	_, suspended := t.findSuspended(g.Key)
 	_, malformed := object.ParseID(g.Key) // as a key's hash is, which would stand for that key in the checkpoint
 	switch {
 	case by.Role == credential.Admin:
 		return nil
 	case g.Role != credential.Mirror || suspended || malformed != nil:
 		return fail.As(control.ErrDenied, "registrar %q may grant only new keys for mirrors", by.Name)
-	case s.checkpoint.Signed().Size > checkpoint.MaxSize/4: // which leaves the admin some
+	case checkpointSize > checkpoint.MaxSize/4: // which leaves the admin some
 		return fail.As(control.ErrDenied, "the checkpoint has no room for more grants by a registrar")
 	}
 	return nil

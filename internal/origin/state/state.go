@@ -10,16 +10,11 @@
 package state
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -28,7 +23,6 @@ type State struct {
 	stored
 	chain  *trust.Chain
 	signer trust.Signer
-	roots  []trust.SignedRoot // the retained versions, oldest first
 
 	takedowns  trust.SignedTakedowns
 	checkpoint *checkpoint.Checkpoint
@@ -37,10 +31,10 @@ type State struct {
 
 // stored is the part of a State that a snapshot holds as it is.
 type stored struct {
+	retainedVersions
+	grantTable
 	Secret   string             `json:"secret"`
-	Ledger   retention.Ledger   `json:"ledger"`
 	Ticks    uint64             `json:"ticks"`
-	Grants   map[string]grant   `json:"grants"` // by key
 	Requests requests           `json:"requests"`
 	Halt     string             `json:"halt,omitempty"` // why publishing has stopped
 	Record   Record             `json:"record,omitzero"`
@@ -54,111 +48,12 @@ type stored struct {
 	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
 	// ListDate is the last that was given to a mirror list under the current key.
 	ListDate time.Time `json:"list_date,omitzero"`
-	// Suspended are the grants that a recovery took out of force. See suspended.go.
-	Suspended []control.Grant `json:"suspended,omitempty"`
-	// Resumable names those of them that are [control.Suspension.Resumable].
-	Resumable []string `json:"resumable,omitempty"`
-	// Countdowns are those of the keys that have yet to expire. See expiry.go.
-	Countdowns []countdown `json:"countdowns,omitempty"`
-}
-
-type snapshot struct {
-	Format     ClusterVersion `json:"format"`
-	Lists      [][]byte       `json:"lists"`
-	Roots      []string       `json:"roots,omitempty"` // written by withRoots
-	Takedowns  string         `json:"takedowns,omitempty"`
-	Checkpoint []byte         `json:"checkpoint,omitempty"`
-	stored
 }
 
 // New returns the state of a repository whose log is empty. The chain holds its
 // first key list.
 func New(chain *trust.Chain) *State {
-	return &State{chain: chain, stored: stored{Grants: map[string]grant{}}}
-}
-
-// Snapshot encodes the state. It holds the online key.
-func (s *State) Snapshot() ([]byte, error) {
-	snap := snapshot{
-		Format: s.ClusterVersion(), Lists: Lists(s.chain), Takedowns: string(s.takedowns.Note),
-		Checkpoint: s.checkpoint.Encode(0), stored: s.stored,
-	}
-	rest, err := json.Marshal(&snap)
-	if err != nil {
-		return nil, err
-	}
-	return withRoots(rest, s.roots), nil
-}
-
-// withRoots adds the field "roots" to an encoded snapshot. They are most of it, and
-// json.Marshal would need five times their size in memory.
-func withRoots(rest []byte, roots []trust.SignedRoot) []byte {
-	size := len(rest)
-	for _, root := range roots {
-		size += len(root.Note) + len(root.Note)/8 // for escapes
-	}
-	data := append(make([]byte, 0, size), `{"roots":[`...)
-	for i, root := range roots {
-		if i > 0 {
-			data = append(data, ',')
-		}
-		quoted, _ := json.Marshal(string(root.Note)) // a string can't fail
-		data = append(data, quoted...)
-	}
-	data = append(data, "],"...)
-	return append(data, rest[1:]...)
-}
-
-// Restore undoes Snapshot. The chain holds the first key list. Any roots that the
-// caller has at hand, oldest first, are shared and not parsed again.
-func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*State, error) {
-	var snap snapshot
-	err := json.Unmarshal(data, &snap)
-	if err = errors.Join(err, checkFormat(snap.Format)); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
-	}
-	s := &State{stored: snap.stored}
-	if s.chain, err = Extend(chain, snap.Lists); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
-	}
-	if s.Secret != "" {
-		if s.signer, err = signerFor(s.chain, s.Secret); err != nil {
-			return nil, fmt.Errorf("snapshot: %w", err)
-		}
-	}
-	if s.roots, err = parseRoots(snap.Roots, parsed); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
-	}
-	if s.takedowns, err = trust.ParseTakedowns([]byte(snap.Takedowns)); err != nil {
-		return nil, fmt.Errorf("snapshot: %w", err)
-	}
-	if len(snap.Checkpoint) > 0 {
-		if s.checkpoint, err = checkpoint.Open(s.chain, nil, snap.Checkpoint); err != nil {
-			return nil, fmt.Errorf("snapshot: %w", err)
-		}
-	}
-	s.Requests.reindex()
-	return s, nil
-}
-
-func parseRoots(notes []string, parsed []trust.SignedRoot) ([]trust.SignedRoot, error) {
-	roots := make([]trust.SignedRoot, 0, len(notes))
-	for _, note := range notes {
-		if len(parsed) > 0 && string(parsed[0].Note) == note {
-			roots = append(roots, parsed[0])
-			parsed = parsed[1:]
-			continue
-		}
-		root, err := trust.ParseRoot([]byte(note))
-		if err != nil {
-			return nil, err
-		}
-		roots = append(roots, root)
-		for len(parsed) > 0 && parsed[0].Version <= root.Version {
-			parsed = parsed[1:]
-		}
-	}
-	return roots, nil
+	return &State{chain: chain, stored: stored{grantTable: grantTable{Grants: map[string]grant{}}}}
 }
 
 // A Result is what a command came to.
@@ -183,7 +78,8 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 
 func (s *State) apply(index uint64, c Command, execute func(Command) Result) (result Result) {
 	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
-	s.expireKeys(index, c.Time)
+	s.grantsChanged = false
+	s.Record.add(index, s.expireKeys(c.Time)...)
 	if c.Group == nil {
 		result = execute(c)
 	}
@@ -205,7 +101,7 @@ func (s *State) execute(c Command) Result {
 	case c.isLate() && s.Late.KeySeq == 0:
 		err = errNotHeeded
 	case c.LateGrant != nil:
-		s.takeLateGrant(*c.LateGrant, c.Time)
+		s.takeLateGrant(*c.LateGrant, s.Late.Names, c.Time)
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish)
 	case c.Staging != nil:
@@ -229,9 +125,11 @@ func (s *State) execute(c Command) Result {
 	case c.Found != "":
 		err = s.found(c.Found)
 	case c.Grant != nil:
-		err = s.grant(c.By, *c.Grant, c.Time)
+		err = s.grant(c.By, *c.Grant, s.checkpoint.Signed().Size, c.Time)
 	case c.Revoke != "":
-		err = s.revoke(c.By, c.Revoke)
+		if err = s.revoke(c.By, c.Revoke); err == nil {
+			s.Late.noteRevoked(c.Revoke)
+		}
 	case c.Rotate != nil:
 		err = s.rotate(c.By, *c.Rotate)
 	case c.Recover != nil:
@@ -241,7 +139,7 @@ func (s *State) execute(c Command) Result {
 	case c.Lift != 0:
 		err = s.lift(c.By, c.Lift)
 	case c.Archive != nil:
-		err = s.archive(*c.Archive)
+		err = s.Record.archive(*c.Archive)
 	case c.Raise != 0:
 		s.Version = max(s.Version, c.Raise)
 	case !c.DateList.IsZero():
@@ -252,35 +150,11 @@ func (s *State) execute(c Command) Result {
 	case c.Upgrade:
 		s.Upgraded = true
 	case c.Acts != nil:
-		s.addActs(c.Acts)
+		s.Record.addMissed(c.Acts)
 	case c.Witness != nil:
 		s.witness(c.Witness)
 	}
 	return Result{Err: err}
-}
-
-// Head returns the newest version, which is zero before the first publish.
-func (s *State) Head() trust.SignedRoot {
-	if len(s.roots) == 0 {
-		return trust.SignedRoot{}
-	}
-	return s.roots[len(s.roots)-1]
-}
-
-// Roots returns the retained versions, oldest first. Later commands leave the slice alone.
-func (s *State) Roots() []trust.SignedRoot { return slices.Clip(s.roots) }
-
-// Root returns a retained version.
-func (s *State) Root(version uint64) (trust.SignedRoot, bool) {
-	i, found := s.findRoot(version)
-	if !found {
-		return trust.SignedRoot{}, false
-	}
-	return s.roots[i], true
-}
-
-func (s *State) findRoot(version uint64) (int, bool) {
-	return slices.BinarySearchFunc(s.roots, version, func(r trust.SignedRoot, v uint64) int { return cmp.Compare(r.Version, v) })
 }
 
 // NextListDate returns the date of the mirror list that follows one dated last. Readers keep the
@@ -303,18 +177,4 @@ func (s *State) tick(t Tick) {
 	}
 	s.Ledger.Spare(s.checkpoint.Keeps)
 	s.drop(s.Ledger.Due())
-}
-
-// drop takes versions in rising order.
-func (s *State) drop(versions []uint64) {
-	if len(versions) == 0 {
-		return
-	}
-	for _, version := range versions {
-		s.Ledger.Remove(version)
-	}
-	s.roots = slices.DeleteFunc(slices.Clone(s.roots), func(r trust.SignedRoot) bool {
-		_, dropped := slices.BinarySearch(versions, r.Version)
-		return dropped
-	})
 }

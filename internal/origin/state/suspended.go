@@ -21,15 +21,15 @@ func SurvivesRecovery(g checkpoint.Grant) bool {
 	return g.Role == string(credential.Mirror) && g.TTL == 0
 }
 
-func (s *State) restoreGrants(grants []checkpoint.Grant, resumable []string, now time.Time) {
+func (t *grantTable) restoreGrants(grants []checkpoint.Grant, resumable []string, now time.Time) {
 	for _, g := range grants {
-		s.restoreGrant(g, now)
+		t.restoreGrant(g, now)
 	}
-	s.Resumable = resumable
+	t.Resumable = resumable
 }
 
-// recordFoundGrants records the grants and revocations that the permanent record lacks.
-func (s *State) recordFoundGrants(recorded, found []checkpoint.Grant, now time.Time) {
+// addFoundGrants records the grants and revocations that the permanent record lacks.
+func (r *Record) addFoundGrants(recorded, found []checkpoint.Grant, now time.Time) {
 	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
 	for _, g := range recorded {
 		states[g.Key] = g.State
@@ -39,29 +39,31 @@ func (s *State) recordFoundGrants(recorded, found []checkpoint.Grant, now time.T
 		if !known {
 			act := control.Act{Time: now, By: recoverer}
 			describeGrant(&act, fromCheckpoint(g))
-			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+			r.add(0, act)
 		}
 		if g.State.Outlasts(before) {
 			act := control.Act{Time: now, By: recoverer, Action: endAction(g.State), Subject: g.Name}
-			s.Record.Pending = append(s.Record.Pending, Entry{Act: act})
+			r.add(0, act)
 		}
 	}
 }
 
 // Suspensions is [State.SuspendedGrants] for the admin.
-func (s *State) Suspensions() []control.Suspension {
+func (t *grantTable) Suspensions() []control.Suspension {
 	all := []control.Suspension{}
-	for _, g := range s.Suspended {
-		all = append(all, control.Suspension{Grant: g, Resumable: slices.Contains(s.Resumable, g.Name)})
+	for _, g := range t.Suspended {
+		all = append(all, control.Suspension{Grant: g, Resumable: slices.Contains(t.Resumable, g.Name)})
 	}
 	return all
 }
 
 // SuspendedGrants returns the grants that await the admin's word after a recovery, by name.
-func (s *State) SuspendedGrants() []control.Grant { return append([]control.Grant{}, s.Suspended...) }
+func (t *grantTable) SuspendedGrants() []control.Grant {
+	return append([]control.Grant{}, t.Suspended...)
+}
 
-func (s *State) findSuspended(key string) (control.Grant, bool) {
-	for _, g := range s.Suspended {
+func (t *grantTable) findSuspended(key string) (control.Grant, bool) {
+	for _, g := range t.Suspended {
 		if checkpoint.HashKey(g.Key) == checkpoint.HashKey(key) {
 			return g, true
 		}
@@ -70,8 +72,8 @@ func (s *State) findSuspended(key string) (control.Grant, bool) {
 }
 
 // checkSuspended refuses a suspended key. A publisher is told to wait.
-func (s *State) checkSuspended(by credential.Identity) error {
-	if g, suspended := s.findSuspended(by.Key); !suspended || g.Name != by.Name {
+func (t *grantTable) checkSuspended(by credential.Identity) error {
+	if g, suspended := t.findSuspended(by.Key); !suspended || g.Name != by.Name {
 		return nil
 	}
 	reason := fmt.Sprintf(`the key of %s %q is suspended since the origin was recovered, until the admin runs "slipway grant resume"`, by.Role, by.Name)
@@ -82,11 +84,11 @@ func (s *State) checkSuspended(by credential.Identity) error {
 }
 
 // endSuspension revokes the name's suspended key, if it has one.
-func (s *State) endSuspension(name string) {
-	i := slices.IndexFunc(s.Suspended, func(g control.Grant) bool { return g.Name == name })
+func (t *grantTable) endSuspension(name string) {
+	i := slices.IndexFunc(t.Suspended, func(g control.Grant) bool { return g.Name == name })
 	if i >= 0 {
-		s.Grants[s.Suspended[i].Key] = grant{Grant: s.Suspended[i], Revoked: true}
-		s.Suspended = slices.Delete(s.Suspended, i, i+1)
-		s.Resumable = slices.DeleteFunc(s.Resumable, func(other string) bool { return other == name })
+		t.Grants[t.Suspended[i].Key] = grant{Grant: t.Suspended[i], Revoked: true}
+		t.Suspended = slices.Delete(t.Suspended, i, i+1)
+		t.Resumable = slices.DeleteFunc(t.Resumable, func(other string) bool { return other == name })
 	}
 }
