@@ -101,7 +101,7 @@ func (o *objectHandler) parts(w *reply, r *http.Request, hex string) error {
 		return badRequest(err)
 	}
 	if o.rationer.rationed(query, []object.ID{id}, float64(span.To-span.From)/float64(span.Of)) {
-		return refuseParts(w, query)
+		return refuseCopy(w)
 	}
 	if span.From == 0 {
 		o.reader.want(id)

@@ -66,12 +66,3 @@ func refuseCopy(w *reply) error {
 	w.WriteHeader(http.StatusTooManyRequests)
 	return w.send(plainText, []byte(wire.ErrRationed.Error()+"\n"))
 }
-
-// refuseParts answers a request for parts that is rationed. The next copy must go to one mirror
-// whole, since nobody can pass parts on. Release 0.4.0 asks for whole objects only after a 404.
-func refuseParts(w *reply, query url.Values) error {
-	if wire.ParseClaim(query).Mirror == 0 {
-		return refusal{http.StatusNotFound, "ask for the whole object"}
-	}
-	return refuseCopy(w)
-}

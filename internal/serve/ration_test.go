@@ -101,7 +101,7 @@ func TestAColdFleetStaysRationedWhileThereIsNoLeader(t *testing.T) {
 	}
 }
 
-func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
+func TestPartsAreRationedForAMirrorThatGivesNoNumber(t *testing.T) {
 	s, id := originOf(t, enoughRelays, &workingRelay)
 	copiesToStarved(t, s, object.ID{1})
 	statuses := map[int]int{}
@@ -111,7 +111,7 @@ func TestAnOldMirrorIsToldToAskForARationedObjectWhole(t *testing.T) {
 		check(response.Body.Close())
 		statuses[response.StatusCode]++
 	}
-	if given := statuses[http.StatusOK]; given < 6 || given > 16 || given+statuses[http.StatusNotFound] != 40 {
+	if given := statuses[http.StatusOK]; given < 6 || given > 16 || given+statuses[http.StatusTooManyRequests] != 40 {
 		t.Errorf("the statuses were %v", statuses)
 	}
 }
