@@ -144,7 +144,7 @@ func (r *replica) saveLostKeys(list trust.KeyList, note, root []byte) error {
 		}
 	}
 	latest := *r.lostKeys.Load()
-	saved, _ := r.first.OpenRootUnder(latest, readShown(r.store).Root) // or none
+	saved, _ := r.first.OpenRootUnder(latest, readLossProofs(r.store).Root) // or none
 	theirs, _ := r.first.OpenRootUnder(latest, root)
 	if theirs.Version <= saved.Version {
 		return nil

@@ -19,11 +19,11 @@ import (
 
 // A Folder is a stopped node's data folder, opened for a recovery. No node can start on it until its store is closed.
 type Folder struct {
-	Store *store.Store
-	Board *bulletin.Board
-	Log   consensus.Log
-	Fence []byte // the key list of a recovery that left the node behind, or nil
-	Shown Shown
+	Store      *store.Store
+	Board      *bulletin.Board
+	Log        consensus.Log
+	Fence      []byte // the key list of a recovery that left the node behind, or nil
+	LossProofs LossProofs
 
 	dir    string
 	logger *slog.Logger
@@ -44,7 +44,7 @@ func OpenFolder(dir string, first *trust.Chain, logger *slog.Logger) (*Folder, e
 	if err := errors.Join(boardErr, logErr, fenceErr); err != nil {
 		return nil, errors.Join(err, objects.Close())
 	}
-	return &Folder{Store: objects, Board: board, Log: log, Fence: fence, Shown: readShown(objects), dir: dir, logger: logger}, nil
+	return &Folder{Store: objects, Board: board, Log: log, Fence: fence, LossProofs: readLossProofs(objects), dir: dir, logger: logger}, nil
 }
 
 func checkIsDataFolder(dir string) error {

@@ -75,7 +75,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	calls.Handle(control.ProxiedPrefix+"/", control.HandleProxied(callers))
 	calls.HandleFunc("GET "+logPath, n.serveLog)
 	StoredRootCall.Handle(calls, n.serveStoredRoot)
-	ShownCall.Handle(calls, n.serveShown)
+	LossProofsCall.Handle(calls, n.serveLossProofs)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
 	replication.BulkCall.Handle(calls, func(context.Context, control.Caller) error { return nil }, n.replica.inbox.ReceiveBulk)

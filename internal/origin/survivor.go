@@ -46,30 +46,30 @@ func (n *node) serveStoredRoot(_ context.Context, _ control.Caller, version uint
 	return root.Note, nil
 }
 
-// Shown holds the signed notes that told a node that the origin has lost data. No log has them. Any may be empty.
-type Shown struct {
+// LossProofs holds the signed notes that told a node that the origin has lost data. No log has them. Any may be empty.
+type LossProofs struct {
 	KeyList   []byte `json:"key_list,omitempty"`
 	Root      []byte `json:"root,omitempty"` // came with a key list
 	Takedowns []byte `json:"takedowns,omitempty"`
 	CutOff    []byte `json:"cut_off,omitempty"` // a root above the version at which a rotation closed its key
 }
 
-// ShownCall gives a member what this node has been shown.
-const ShownCall control.Call[control.None, Shown] = "/v1/peer/shown"
+// LossProofsCall gives a member what this node has been shown.
+const LossProofsCall control.Call[control.None, LossProofs] = "/v1/peer/shown"
 
-func (n *node) serveShown(context.Context, control.Caller, control.None) (Shown, error) {
-	return readShown(n.replica.store), nil
+func (n *node) serveLossProofs(context.Context, control.Caller, control.None) (LossProofs, error) {
+	return readLossProofs(n.replica.store), nil
 }
 
-func readShown(objects *store.Store) (shown Shown) {
-	shown.KeyList, _ = objects.Meta(lostKeysKey) // the store is open
-	shown.Root, _ = objects.Meta(lostRootKey)
-	shown.Takedowns, _ = objects.Meta(peerOrdersKey)
-	shown.CutOff, _ = objects.Meta(cutOffRootKey)
-	return shown
+func readLossProofs(objects *store.Store) (saved LossProofs) {
+	saved.KeyList, _ = objects.Meta(lostKeysKey) // the store is open
+	saved.Root, _ = objects.Meta(lostRootKey)
+	saved.Takedowns, _ = objects.Meta(peerOrdersKey)
+	saved.CutOff, _ = objects.Meta(cutOffRootKey)
+	return saved
 }
 
-// cutOffRootKey holds [Shown.CutOff] in the store's metadata.
+// cutOffRootKey holds [LossProofs.CutOff] in the store's metadata.
 const cutOffRootKey = "cut-off-root"
 
 // noteIfCutOff keeps the highest such root that a mirror has reported. That mirror
@@ -84,7 +84,7 @@ func (r *replica) noteIfCutOff(note []byte) {
 	}
 	r.savingPeerOrders.Lock()
 	defer r.savingPeerOrders.Unlock()
-	if saved, _ := trust.ParseRoot(readShown(r.store).CutOff); saved.Version >= root.Version {
+	if saved, _ := trust.ParseRoot(readLossProofs(r.store).CutOff); saved.Version >= root.Version {
 		return
 	}
 	if err := r.store.SetMeta(cutOffRootKey, note); err != nil {

@@ -35,7 +35,7 @@ func (s *survey) takeCheckpoints(ctx context.Context, server *server, chain *tru
 	if err != nil {
 		return fmt.Errorf("its checkpoint: %w", err)
 	}
-	account.OnMirror, account.Shown = server.address == "", false
+	account.OnMirror, account.OnlyProvesLoss = server.address == "", false
 	s.addAccount(account)
 
 	note, err := patiently(ctx, server.DisplacedNote)
@@ -53,7 +53,7 @@ func (s *survey) takeCheckpoints(ctx context.Context, server *server, chain *tru
 	if err != nil {
 		return fmt.Errorf("its earlier checkpoint: %w", err)
 	}
-	account.Shown = true
+	account.OnlyProvesLoss = true
 	s.addAccount(account)
 	return nil
 }
@@ -90,7 +90,7 @@ func (s *survey) addAccount(account plan.Account) {
 	defer s.mu.Unlock()
 	if other, held := s.accounts[id]; held {
 		account.OnMirror = account.OnMirror || other.OnMirror
-		account.Shown = account.Shown && other.Shown
+		account.OnlyProvesLoss = account.OnlyProvesLoss && other.OnlyProvesLoss
 		account.Unmirrored = cmp.Or(account.Unmirrored, other.Unmirrored)
 	}
 	s.accounts[id] = account

@@ -61,7 +61,7 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	e.Sightings = append(e.Sightings, plan.Sighting{By: "this machine's state folder has seen", Note: saved.Root})
 	e.Orders = append(e.Orders, plan.OrdersNote{Note: saved.Takedowns})
 	for _, node := range s.originNodes() {
-		addNode(&e, node.address, node.fence, node.shown)
+		addNode(&e, node.address, node.fence, node.lossProofs)
 	}
 	return e, r.addFolder(&e)
 }
@@ -103,7 +103,7 @@ func (r *run) chooseLog() (plan.Log, error) {
 func (r *run) checkStillAMember() error {
 	var removed []uint64
 	for _, account := range r.servers.accounts {
-		if account.KeySeq == r.servers.chain.Seq() && !account.Shown {
+		if account.KeySeq == r.servers.chain.Seq() && !account.OnlyProvesLoss {
 			removed = append(removed, account.Cluster.Removed...)
 		}
 	}
@@ -176,7 +176,7 @@ func (r *run) addFolder(e *plan.Evidence) error {
 	e.Roots = append(e.Roots, posted.Newest)
 	e.Roots = append(e.Roots, r.folder.Store.Versions()...)
 	e.Orders = append(e.Orders, plan.OrdersNote{Note: posted.Takedowns.Note})
-	addNode(e, r.DataDir, r.folder.Fence, r.folder.Shown)
+	addNode(e, r.DataDir, r.folder.Fence, r.folder.LossProofs)
 	held, displaced, err := bulletin.ReadCheckpoints(r.folder.Store, e.Keys.Announced)
 	if err != nil {
 		return err
@@ -189,18 +189,18 @@ func (r *run) addFolder(e *plan.Evidence) error {
 		if err != nil {
 			return err
 		}
-		account.Shown = saved == displaced
+		account.OnlyProvesLoss = saved == displaced
 		e.Accounts = append(e.Accounts, account)
 	}
 	return nil
 }
 
 // addNode adds the notes that an origin node keeps outside its log.
-func addNode(e *plan.Evidence, name string, fence []byte, shown origin.Shown) {
+func addNode(e *plan.Evidence, name string, fence []byte, lossProofs origin.LossProofs) {
 	e.Keys.Fences = append(e.Keys.Fences, fence)
-	e.Keys.Held = append(e.Keys.Held, plan.HeldList{By: name, Note: shown.KeyList})
-	e.Orders = append(e.Orders, plan.OrdersNote{Note: shown.Takedowns, Shown: true})
-	for _, note := range [][]byte{shown.Root, shown.CutOff} {
+	e.Keys.Held = append(e.Keys.Held, plan.HeldList{By: name, Note: lossProofs.KeyList})
+	e.Orders = append(e.Orders, plan.OrdersNote{Note: lossProofs.Takedowns, OnlyProvesLoss: true})
+	for _, note := range [][]byte{lossProofs.Root, lossProofs.CutOff} {
 		e.Sightings = append(e.Sightings, plan.Sighting{By: "the origin was shown", Note: note})
 	}
 }

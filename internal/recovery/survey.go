@@ -66,20 +66,20 @@ type server struct {
 	// listedAs are the names that mirror lists give it.
 	listedAs map[string]bool
 
-	asked    bool
-	news     wire.Announcement
-	list     trust.MirrorList
-	fence    []byte // the key list of a recovery that left it behind, not yet verified
-	err      error  // why it wasn't heard in full
-	log      *consensus.Log
-	shown    origin.Shown
-	logErr   error
-	unlisted []uint64 // versions that it may hold, and whose roots it failed to give
-	listErr  error
-	working  bool           // it can still acknowledge publishes
-	stranger bool           // see markStrangers
-	untold   bool           // it didn't confirm the fence
-	clock    *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
+	asked      bool
+	news       wire.Announcement
+	list       trust.MirrorList
+	fence      []byte // the key list of a recovery that left it behind, not yet verified
+	err        error  // why it wasn't heard in full
+	log        *consensus.Log
+	lossProofs origin.LossProofs
+	logErr     error
+	unlisted   []uint64 // versions that it may hold, and whose roots it failed to give
+	listErr    error
+	working    bool           // it can still acknowledge publishes
+	stranger   bool           // see markStrangers
+	untold     bool           // it didn't confirm the fence
+	clock      *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }
 
 func (server *server) answered() bool { return server.news.KeySeq > 0 }
@@ -234,7 +234,7 @@ func (s *survey) discover(ctx context.Context) error {
 // takeLog reads an origin node's log, and the notes that it keeps outside that.
 func (s *survey) takeLog(ctx context.Context, server *server) {
 	if server.log, server.logErr = s.nodes.copyLog(ctx, server.address); server.logErr == nil {
-		server.shown, server.logErr = s.nodes.shown(ctx, server.address)
+		server.lossProofs, server.logErr = s.nodes.lossProofs(ctx, server.address)
 	}
 }
 

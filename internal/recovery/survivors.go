@@ -68,11 +68,11 @@ func (c *nodeClient) storedRoot(ctx context.Context, address string, version uin
 	return note, err
 }
 
-// shown returns what has told a node that the origin has lost data.
-func (c *nodeClient) shown(ctx context.Context, address string) (origin.Shown, error) {
+// lossProofs returns what has told a node that the origin has lost data.
+func (c *nodeClient) lossProofs(ctx context.Context, address string) (origin.LossProofs, error) {
 	client := control.NewPeer(address, c.transport, surveyTimeout)
 	defer client.Close()
-	return origin.ShownCall.Do(ctx, client, control.None{})
+	return origin.LossProofsCall.Do(ctx, client, control.None{})
 }
 
 // originNodes includes the recovered node's own address, since a node restored

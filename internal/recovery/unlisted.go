@@ -18,19 +18,19 @@ var errUnlisted = errors.New("it has a key, but no list that was found has its a
 // unlistedMirrors returns the mirrors that have keys, and that the survey could not even ask.
 func (s *survey) unlistedMirrors(ctx context.Context, log plan.Log) (mirrors []plan.Server) {
 	unlisted := log.GrantedMirrors(slices.Collect(maps.Values(s.accounts)))
-	var nameless []*server
+	var unnamed []*server
 	for _, server := range s.all() {
 		for name := range server.listedAs {
 			delete(unlisted, name)
 		}
 		if len(server.listedAs) == 0 && server.address == "" && server.answered() {
-			nameless = append(nameless, server)
+			unnamed = append(unnamed, server)
 		}
 	}
 	if len(unlisted) == 0 {
 		return nil
 	}
-	eachOf(nameless, func(server *server) {
+	eachOf(unnamed, func(server *server) {
 		if status, err := patiently(ctx, server.Status); err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()

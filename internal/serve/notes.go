@@ -68,7 +68,7 @@ func (n *noteHandler) mirrors(w *reply, r *http.Request, _ string) error {
 	if note == nil {
 		return unavailable{errors.New("no mirror list has been heard yet")}
 	}
-	if n.limits.lists.hold(note) {
+	if n.limits.lists.reserve(note) {
 		defer n.limits.lists.release(note)
 	} else if w.conn != nil {
 		// Readers who never finish are keeping earlier lists, and this one must not join them.
@@ -105,7 +105,7 @@ func (n *noteHandler) watch(w *reply, r *http.Request, _ string) error {
 	if n.stopping.Err() != nil {
 		return errStopping
 	}
-	if n.limits.nodeSets.hold(nodes) {
+	if n.limits.nodeSets.reserve(nodes) {
 		defer n.limits.nodeSets.release(nodes)
 	} else { // the watcher fetches them by hash
 		nodes = nil

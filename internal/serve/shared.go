@@ -14,8 +14,8 @@ func newSharedBodies(room int) *sharedBodies {
 	return &sharedBodies{room: room, senders: map[*byte]int{}}
 }
 
-// hold reports whether there is room for a body. If so, the caller must release it.
-func (s *sharedBodies) hold(body []byte) bool {
+// reserve reports whether there is room for a body. If so, the caller must release it.
+func (s *sharedBodies) reserve(body []byte) bool {
 	if len(body) == 0 {
 		return false
 	}

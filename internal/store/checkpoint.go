@@ -134,7 +134,7 @@ func (cp *checkpointer) freeze() snapshot {
 		Overcounted:  slices.Collect(maps.Keys(cp.entries.overcounted)),
 		Unrecounted:  slices.Collect(maps.Keys(cp.entries.unrecounted)),
 		MarksOrphans: true,
-		Carriers:     slices.Collect(maps.Keys(cp.entries.carriers)),
+		Carriers:     slices.Collect(maps.Keys(cp.entries.aboveWithheld)),
 		Erasing:      slices.Collect(maps.Keys(cp.entries.erasure.files)),
 		ListMissed:   cp.entries.erasure.listMissed,
 		CutShort:     cp.entries.erasure.cutShort,

@@ -149,7 +149,7 @@ func (gc *collector) uncountReleased() error {
 	keep := gc.entries.oldestLeaseEpoch() <= gc.entries.restarted && !gc.space.full.Load()
 	maps.Copy(gc.entries.released, gc.refs.TakeReleased())
 	for tree := range gc.entries.released {
-		if keep && !gc.entries.carriers[tree] {
+		if keep && !gc.entries.aboveWithheld[tree] {
 			continue
 		}
 		if err := gc.counter.uncountTree(tree); err != nil {
@@ -269,7 +269,7 @@ func (gc *collector) erasesOrphans() bool {
 // isProtected reports whether a lease keeps an object. A damaged one is of no use to the lease's
 // writer, unless its seal keeps others. The caller holds mu.
 func (gc *collector) isProtected(item index.Item) bool {
-	useless := (item.Damaged && !item.Sealed) || gc.entries.carriers[item.ID]
+	useless := (item.Damaged && !item.Sealed) || gc.entries.aboveWithheld[item.ID]
 	return item.Seen >= gc.entries.oldestLeaseEpoch() && !useless
 }
 
@@ -295,7 +295,7 @@ func (gc *collector) sweep(ctx context.Context, quietSince uint32) error {
 	// A scan would miss damaged frames, so take those from the list of damage.
 	gc.entries.mu.Lock()
 	gc.entries.garbage = slices.AppendSeq(gc.entries.garbage, maps.Keys(gc.entries.damage.listed))
-	gc.entries.garbage = slices.AppendSeq(gc.entries.garbage, maps.Keys(gc.entries.carriers)) // which wait for no lease
+	gc.entries.garbage = slices.AppendSeq(gc.entries.garbage, maps.Keys(gc.entries.aboveWithheld)) // which wait for no lease
 	gc.entries.mu.Unlock()
 	if err := gc.freeGarbage(ctx, false); err != nil {
 		return err

@@ -84,7 +84,7 @@ func (rc *refCounter) delete(item index.Item, counted []child) error {
 	}
 	rc.entries.set(item, index.Entry{})
 	rc.reader.nodes.Forget(item.ID)
-	delete(rc.entries.carriers, item.ID)
+	delete(rc.entries.aboveWithheld, item.ID)
 	delete(rc.entries.unrecounted, item.ID)
 	return nil
 }

@@ -40,16 +40,16 @@ type entryTable struct {
 	overcounted    map[object.ID]int  // the changes to each withdrawal that no partial recount has covered
 	partialRecount *partialRecount    // nil unless one is under way
 	unrecounted    map[object.ID]bool // the sealed nodes that a partial recount couldn't read
-	// carriers are the sealed nodes above an entry that counts a file against an order in force,
+	// aboveWithheld are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.
-	carriers   map[object.ID]bool
-	remnants   remnants
-	erasure    erasure
-	recovering bool
-	damage     damage
-	spares     spares
-	arrivals   map[object.ID]*arrival
-	withdrawn  atomic.Pointer[takedown.Set] // may be read without mu
+	aboveWithheld map[object.ID]bool
+	remnants      remnants
+	erasure       erasure
+	recovering    bool
+	damage        damage
+	spares        spares
+	arrivals      map[object.ID]*arrival
+	withdrawn     atomic.Pointer[takedown.Set] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
 }

@@ -172,7 +172,7 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	lost := rc.entries.lostFrames(rc.entries.packs.all())
 	rc.entries.mu.Lock()
 	rc.entries.counted.clear()
-	rc.entries.carriers = map[object.ID]bool{}
+	rc.entries.aboveWithheld = map[object.ID]bool{}
 	rc.entries.unrecounted = map[object.ID]bool{}
 	rc.entries.unreadableNode = nil
 	rc.entries.recheckHeld()

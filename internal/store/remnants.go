@@ -79,7 +79,7 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	wh.entries.mu.Lock()
 	orders, began := wh.entries.remnants.orders, wh.entries.remnants.changes
 	wh.entries.remnants.watched = map[object.ID]bool{}
-	carriers := maps.Clone(wh.entries.carriers)
+	aboveWithheld := maps.Clone(wh.entries.aboveWithheld)
 	unrecounted := map[object.ID]bool{}
 	for file, w := range orders {
 		unrecounted[file] = wh.entries.overcounted[file] > 0 || !w.Equal(wh.entries.withdrawals()[file])
@@ -104,8 +104,8 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 			unlisted[file] = true
 		}
 	}
-	wh.dropOwnCarriers(carriers)
-	for id := range carriers {
+	wh.dropOwnNodes(aboveWithheld)
+	for id := range aboveWithheld {
 		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool { return orders.Forbids(ref.File) })
 	}
 	wh.pieces.add(maps.Keys(search.taken))
@@ -120,10 +120,10 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	return search.found, true
 }
 
-// dropOwnCarriers takes out of a set the nodes of trees that hold no published files. If a piece
+// dropOwnNodes takes out of a set the nodes of trees that hold no published files. If a piece
 // of the record has the bytes of a file that is taken down, it is as another file that contains it.
-func (wh *withholder) dropOwnCarriers(carriers map[object.ID]bool) {
-	if len(carriers) == 0 {
+func (wh *withholder) dropOwnNodes(aboveWithheld map[object.ID]bool) {
+	if len(aboveWithheld) == 0 {
 		return
 	}
 	var trees []object.ID
@@ -133,8 +133,8 @@ func (wh *withholder) dropOwnCarriers(carriers map[object.ID]bool) {
 		}
 	}
 	_, _ = wh.reader.walk(context.Background(), asNodes(trees), func(c child) bool { // a failure only withholds more
-		defer delete(carriers, c.ID)
-		return carriers[c.ID]
+		defer delete(aboveWithheld, c.ID)
+		return aboveWithheld[c.ID]
 	})
 }
 

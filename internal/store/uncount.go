@@ -24,7 +24,7 @@ type partialRecount struct {
 	files   map[object.ID]int                // the withdrawals that it is for, from [entryTable.overcounted]
 	parents map[object.ID]map[object.ID]bool // by object, the nodes that count it
 	asNode  map[object.ID]bool               // the objects that any of those needs sealed
-	// grew says that more objects or carriers have come to light, so the nodes must be read again.
+	// grew says that more objects, or nodes above them, have come to light, so the nodes must be read again.
 	grew bool
 }
 
@@ -49,8 +49,8 @@ func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 			}
 			continue
 		}
-		if carries := withdrawn.Forbids(ref.File) || (ref.Node && t.carriers[ref.ID]); carries && !t.carriers[id] {
-			t.carriers[id] = true
+		if carries := withdrawn.Forbids(ref.File) || (ref.Node && t.aboveWithheld[ref.ID]); carries && !t.aboveWithheld[id] {
+			t.aboveWithheld[id] = true
 			t.remnants.invalidate()
 			if c != nil {
 				c.grew = true
@@ -69,7 +69,7 @@ func (er *eraser) concernsPartialRecount(node *manifest.Node) bool {
 	defer er.entries.mu.Unlock()
 	withdrawn := er.entries.withdrawals()
 	for ref := range node.Refs() {
-		if _, ordered := withdrawn[ref.File]; ordered || er.entries.carriers[ref.ID] || er.entries.partialRecount.parents[ref.ID] != nil {
+		if _, ordered := withdrawn[ref.File]; ordered || er.entries.aboveWithheld[ref.ID] || er.entries.partialRecount.parents[ref.ID] != nil {
 			return true
 		}
 	}

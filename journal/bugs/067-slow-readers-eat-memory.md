@@ -12,7 +12,7 @@ State: fixed
 eight are built at once. `/fleet` takes a status page's place. From reading the other routes: the status page gathered its data before it had a place,
 a lookup's list of what it had sent had no bound but the reply's, and slow readers could keep any number of old mirror lists.
 
-**Test** `TestSlowWatchersHoldBoundedMemory`, `TestSlowReadersOfTheFleetAreFew`, and the three of `serve/held_test.go`. Seen to fail without the fix. The cases pass, at 104 MiB on the
+**Test** `TestSlowWatchersHoldBoundedMemory`, `TestSlowReadersOfTheFleetAreFew`, and the three of `serve/memory_test.go`. Seen to fail without the fix. The cases pass, at 104 MiB on the
 mirror and 255 and 200 MiB on the origin node.
 
 **Cost** Two hosts that read slowly can now make `/fleet` answer 503, as they could the status page.

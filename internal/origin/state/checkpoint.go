@@ -96,8 +96,8 @@ func union[T any](first, second []T, key func(T) uint64) []T {
 
 // unsigned says what has changed since the last checkpoint, so that the next costs only that.
 type unsigned struct {
-	requestsFrom uint64    // see [requests.count]
-	landed       []*record // earlier requests, whose stage has landed
+	requestsFrom uint64      // see [requests.count]
+	landed       []*decision // earlier requests, whose stage has landed
 	takedowns    bool
 	tag          *checkpoint.Tag
 	stages       bool

@@ -72,7 +72,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 		s.Requests.refuse(by.Name, p.ID, err)
 		return Result{Err: control.Decided{Err: err}}
 	}
-	landed := record{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts}
+	landed := decision{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts}
 	if p.Landing != nil {
 		s.land(*p.Landing)
 		landed.FromStage = &p.Landing.StageRevision

@@ -151,7 +151,7 @@ func (s *State) restoreRequests(r Recover) {
 		}
 		return version
 	}
-	for _, request := range q.Records {
+	for _, request := range q.Decisions {
 		if request.Refusal != nil {
 			continue
 		}
@@ -167,20 +167,20 @@ func (s *State) restoreRequests(r Recover) {
 			request.Refusal = doubtOf(request.Version)
 		case Dropped:
 			delete(q.byDigest, request.Name)
-			*request = record{ID: request.ID, Refusal: &control.Failure{Message: "the request was lost when the origin was recovered"}}
+			*request = decision{ID: request.ID, Refusal: &control.Failure{Message: "the request was lost when the origin was recovered"}}
 		}
 	}
 	for _, id := range r.IDs {
 		if id.Doubtful {
-			q.restore(id, record{Version: id.Version, Refusal: doubtOf(id.Version)})
+			q.restore(id, decision{Version: id.Version, Refusal: doubtOf(id.Version)})
 		} else {
-			q.restore(id, record{Version: numberOf(id.Version), Made: id.Made})
+			q.restore(id, decision{Version: numberOf(id.Version), Made: id.Made})
 		}
 	}
 }
 
 // setVersion says which version has the changes of a request that has landed.
-func (r *record) setVersion(version uint64) {
+func (r *decision) setVersion(version uint64) {
 	r.Version = version
 	if r.Staged != nil {
 		r.LandedIn = version
@@ -193,7 +193,7 @@ func doubtOf(version uint64) *control.Failure {
 }
 
 // restore gives an id an outcome, unless it is known to have landed.
-func (q *requests) restore(id checkpoint.ID, outcome record) {
+func (q *requests) restore(id checkpoint.ID, outcome decision) {
 	outcome.Name = base64.RawStdEncoding.EncodeToString(id.Name[:])
 	if id.Staged { // a stage's name isn't public
 		outcome.Staged = &control.StageRevision{Revision: id.Revision}
@@ -216,6 +216,6 @@ func (q *requests) restore(id checkpoint.ID, outcome record) {
 // The leader asks this before it proposes a witness. Applying one must go on
 // asking only [State.Lacks], or a stored log would give another state.
 func (s *State) Contradicts(note []byte) bool {
-	shown, lacks := s.Lacks(note)
-	return lacks && trust.Epoch(shown.Version) == s.chain.Latest().Epoch()
+	theirs, lacks := s.Lacks(note)
+	return lacks && trust.Epoch(theirs.Version) == s.chain.Latest().Epoch()
 }

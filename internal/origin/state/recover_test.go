@@ -10,10 +10,10 @@ import (
 
 func TestADoubtfulIDIsNotLookedUpInTheRecordOnceItIsForgotten(t *testing.T) {
 	var q requests
-	q.land("builder", "0.a", "landed", record{Version: 1})
-	q.land("builder", "0.b", "doubtful", record{Refusal: doubtOf(2)})
+	q.land("builder", "0.a", "landed", decision{Version: 1})
+	q.land("builder", "0.b", "doubtful", decision{Refusal: doubtOf(2)})
 	for i := range MaxRequests {
-		q.land("builder", fmt.Sprint(i, ".c"), "", record{Version: 3})
+		q.land("builder", fmt.Sprint(i, ".c"), "", decision{Version: 3})
 	}
 	for name, lookedUp := range map[string]bool{"landed": true, "doubtful": false} {
 		if _, _, err := q.find("builder", "30000.d", name); err == nil || errors.Is(err, control.ErrForgotten) != lookedUp {

@@ -34,16 +34,16 @@ const (
 // forgets can land again: an id says how many requests had been decided when
 // it was issued, a renewal how many by then, and a name leaves a trace in Spent.
 type requests struct {
-	Records   []*record `json:"records"` // oldest first
-	Forgotten uint64    `json:"forgotten"`
-	Spent     []byte    `json:"spent,omitempty"`
+	Decisions []*decision `json:"records"` // oldest first
+	Forgotten uint64      `json:"forgotten"`
+	Spent     []byte      `json:"spent,omitempty"`
 	// Renewed has the count at each slow request's last renewal, by the digest of its id.
 	Renewed map[string]uint64 `json:"renewed,omitempty"`
 
-	byDigest map[string]*record
+	byDigest map[string]*decision
 }
 
-type record struct {
+type decision struct {
 	ID      string           `json:"id"`             // a digest
 	Name    string           `json:"name,omitempty"` // a digest; only of requests that landed, or may have
 	Version uint64           `json:"v,omitempty"`
@@ -59,7 +59,7 @@ type record struct {
 }
 
 // awaitsLanding reports whether only a stage has the request's changes.
-func (r *record) awaitsLanding() bool { return r.Staged != nil && r.LandedIn == 0 }
+func (r *decision) awaitsLanding() bool { return r.Staged != nil && r.LandedIn == 0 }
 
 // NewRequestID issues an id. It changes nothing.
 func (s *State) NewRequestID() string {
@@ -77,10 +77,10 @@ func IsForStage(id string) bool { return strings.Contains(id, forStage) }
 
 // lastID returns the digest of the last decided request's id, which is random, or "".
 func (q *requests) lastID() string {
-	if len(q.Records) == 0 {
+	if len(q.Decisions) == 0 {
 		return ""
 	}
-	return q.Records[len(q.Records)-1].ID
+	return q.Decisions[len(q.Decisions)-1].ID
 }
 
 // epochSuffix ends each id that has been issued since the last recovery.
@@ -115,7 +115,7 @@ func digest(publisher, kind, text string) string {
 }
 
 // find returns the record of the request or, failing that, of its name.
-func (q *requests) find(publisher, id, name string) (r *record, byName bool, err error) {
+func (q *requests) find(publisher, id, name string) (r *decision, byName bool, err error) {
 	if r := q.byDigest[digest(publisher, "id", id)]; r != nil {
 		return r, false, nil
 	}
@@ -141,7 +141,7 @@ func (q *requests) find(publisher, id, name string) (r *record, byName bool, err
 	return nil, false, nil
 }
 
-func (q *requests) land(publisher, id, name string, r record) {
+func (q *requests) land(publisher, id, name string, r decision) {
 	r.ID = digest(publisher, "id", id)
 	if name != "" {
 		r.Name = digest(publisher, "name", name)
@@ -152,18 +152,18 @@ func (q *requests) land(publisher, id, name string, r record) {
 func (q *requests) refuse(publisher, id string, why error) {
 	failure, _ := control.Describe(why)
 	text := strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxRefusal)], "")
-	q.add(&record{ID: digest(publisher, "id", id), Refusal: &control.Failure{Kind: failure.Kind, Message: text}})
+	q.add(&decision{ID: digest(publisher, "id", id), Refusal: &control.Failure{Kind: failure.Kind, Message: text}})
 }
 
 // count returns how many requests have ever been decided.
-func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Records)) }
+func (q *requests) count() uint64 { return q.Forgotten + uint64(len(q.Decisions)) }
 
 // idsSince returns the named requests that have landed since count returned that number.
 func (q *requests) idsSince(count uint64) []checkpoint.ID {
-	return idsOf(q.Records[max(count, q.Forgotten)-q.Forgotten:])
+	return idsOf(q.Decisions[max(count, q.Forgotten)-q.Forgotten:])
 }
 
-func idsOf(records []*record) (ids []checkpoint.ID) {
+func idsOf(records []*decision) (ids []checkpoint.ID) {
 	for _, r := range records {
 		name, _ := base64.RawStdEncoding.DecodeString(r.Name) // digest made it
 		if len(name) != checkpoint.NameSize || r.awaitsLanding() {
@@ -183,7 +183,7 @@ func (q *requests) completeFrom(head uint64) uint64 {
 	if q.Forgotten == 0 {
 		return 0
 	}
-	for _, r := range q.Records {
+	for _, r := range q.Decisions {
 		if r.Refusal == nil {
 			return r.Version + 1
 		}
@@ -191,14 +191,14 @@ func (q *requests) completeFrom(head uint64) uint64 {
 	return head + 1
 }
 
-func (q *requests) add(r *record) {
-	q.Records = append(q.Records, r)
+func (q *requests) add(r *decision) {
+	q.Decisions = append(q.Decisions, r)
 	q.index(r)
-	if len(q.Records) <= MaxRequests {
+	if len(q.Decisions) <= MaxRequests {
 		return
 	}
-	oldest := q.Records[0]
-	q.Records = q.Records[1:]
+	oldest := q.Decisions[0]
+	q.Decisions = q.Decisions[1:]
 	q.Forgotten++
 	delete(q.byDigest, oldest.ID)
 	if oldest.Name != "" {
@@ -210,9 +210,9 @@ func (q *requests) add(r *record) {
 	}
 }
 
-func (q *requests) index(r *record) {
+func (q *requests) index(r *decision) {
 	if q.byDigest == nil {
-		q.byDigest = map[string]*record{}
+		q.byDigest = map[string]*decision{}
 	}
 	q.byDigest[r.ID] = r
 	if r.Name != "" {
@@ -221,7 +221,7 @@ func (q *requests) index(r *record) {
 }
 
 func (q *requests) reindex() {
-	for _, r := range q.Records {
+	for _, r := range q.Decisions {
 		q.index(r)
 	}
 }

@@ -239,7 +239,7 @@ func (s *State) land(l Landing) {
 	}
 	stage.Revisions = stage.Revisions[l.Count:]
 	s.setStage(stage)
-	for _, r := range s.Requests.Records {
+	for _, r := range s.Requests.Decisions {
 		if r.awaitsLanding() && r.Staged.Name == l.Name && r.Staged.Revision <= l.Revision {
 			r.LandedIn = s.Head().Version
 			s.unsigned.landed = append(s.unsigned.landed, r)
@@ -317,10 +317,10 @@ func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 
 // undoStaged lets the requests that made some revisions be made again, under the same names.
 func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool) {
-	for _, r := range q.Records {
+	for _, r := range q.Decisions {
 		if r.awaitsLanding() && gone(*r.Staged) {
 			delete(q.byDigest, r.Name)
-			*r = record{ID: r.ID, Refusal: &control.Failure{Message: why}}
+			*r = decision{ID: r.ID, Refusal: &control.Failure{Message: why}}
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size})
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
-		added := record{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
+		added := decision{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
 		if len(stage.Revisions) == 0 { // so the head has its changes
 			added.LandedIn = added.Version
 		}

@@ -176,7 +176,7 @@ func TestAForgottenRequestIsRefused(t *testing.T) {
 	f.fails(Command{By: builder, Settle: old.Publish.ID}, control.ErrForgotten)
 	f.must(slow) // all that was decided since it began is still known
 	f.must(f.change(builder, "new"))
-	if n := len(f.Requests.Records); n != MaxRequests || len(f.Requests.byDigest) > n+1 {
+	if n := len(f.Requests.Decisions); n != MaxRequests || len(f.Requests.byDigest) > n+1 {
 		t.Errorf("%d records and %d digests are kept", n, len(f.Requests.byDigest))
 	}
 }

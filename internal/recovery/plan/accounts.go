@@ -14,7 +14,7 @@ func (d *decision) openAccounts() error {
 	all := slices.Clone(d.Accounts)
 	for _, note := range d.Orders {
 		if account, err := OpenOrders(d.chain, note.Note); err == nil {
-			account.Shown = note.Shown
+			account.OnlyProvesLoss = note.OnlyProvesLoss
 			all = append(all, account)
 		}
 	}
@@ -29,7 +29,7 @@ func (d *decision) openAccounts() error {
 			newestKey = max(newestKey, account.KeySeq)
 		}
 	}
-	superseded := func(a Account) bool { return a.Shown && a.KeySeq < newestKey }
+	superseded := func(a Account) bool { return a.OnlyProvesLoss && a.KeySeq < newestKey }
 	d.Accounts = slices.DeleteFunc(slices.Clone(all), superseded)
 	d.Accounts = append(d.Accounts, d.lateNews(slices.DeleteFunc(all, func(a Account) bool { return !superseded(a) }))...)
 	slices.SortStableFunc(d.Accounts, newestAccountFirst)

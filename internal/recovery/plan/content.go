@@ -41,8 +41,8 @@ func (d *decision) chooseContent() error {
 		}
 		d.ancestors = d.graph.lineageOf(d.logHistory(p.Content.Version)...)
 	}
-	if shown := d.log.HaltedBy; shown > 0 && shown <= p.Certain && len(d.graph.contents[shown]) == 1 {
-		d.graph.addHistory(version{Number: shown, Root: unknownRoot})
+	if haltedBy := d.log.HaltedBy; haltedBy > 0 && haltedBy <= p.Certain && len(d.graph.contents[haltedBy]) == 1 {
+		d.graph.addHistory(version{Number: haltedBy, Root: unknownRoot})
 	}
 	p.Forked, p.Withdrawn = d.graph.fork(d.Limit())
 

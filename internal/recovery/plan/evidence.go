@@ -116,8 +116,8 @@ type Account struct {
 	checkpoint.Contents
 	// OnMirror says that a running mirror has it.
 	OnMirror bool
-	// Shown says that a server kept it only as a sign of lost data. A later key's log or checkpoint dismisses it.
-	Shown bool
+	// OnlyProvesLoss says that a server kept it only as a sign of lost data. A later key's log or checkpoint dismisses it.
+	OnlyProvesLoss bool
 	// Unmirrored is what only a log or a backup has. It is nil for all others.
 	Unmirrored *state.Unmirrored
 }
@@ -138,8 +138,8 @@ func newestAccountFirst(a, b Account) int {
 
 // An OrdersNote is a signed note of takedowns, not yet verified. It may be empty.
 type OrdersNote struct {
-	Note  []byte
-	Shown bool // as in [Account]
+	Note           []byte
+	OnlyProvesLoss bool // as in [Account]
 }
 
 // A version is a number with one content. After a fork a number has several.

@@ -299,7 +299,7 @@ func TestNoOtherHistoryUndoesATakedown(t *testing.T) {
 	displacedAfter := func(first *scene) *scene {
 		s := onBackup(first.execute(must(plan.Decide(first.Evidence, first.Choices))))
 		account := must(plan.AccountOf(lost.Checkpoint()))
-		account.Shown = true
+		account.OnlyProvesLoss = true
 		s.Accounts = append(s.Accounts, account)
 		return s
 	}
