@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/spool"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -73,13 +74,13 @@ func (p *publication) chargeSpool(bytes int) error {
 
 // spoolChanges makes a stream the request's changes.
 func (p *publication) spoolChanges(stream io.Reader) error {
-	spool, err := openSpool(p.spoolDir, stream, p.chargeSpool)
+	kept, err := spool.Open(p.spoolDir, stream, p.chargeSpool)
 	if err != nil {
 		return fmt.Errorf("receive changes: %w", err)
 	}
-	p.onClose(spool.close)
+	p.onClose(kept.Close)
 	p.changes = func(ctx context.Context) changeSeq {
-		return control.Stream(bufio.NewReaderSize(&spoolReader{spool: spool, ctx: ctx}, 64<<10), manifest.ReadChange)
+		return control.Stream(bufio.NewReaderSize(kept.NewReader(ctx), 64<<10), manifest.ReadChange)
 	}
 	return nil
 }

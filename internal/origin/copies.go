@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/spool"
 	"github.com/harborline/slipway/internal/spill"
 )
 
@@ -56,10 +57,10 @@ type chargedSorter struct {
 
 func (s *chargedSorter) Add(key, value []byte) error {
 	s.size += int64(len(key) + len(value))
-	if s.size > maxChangeBytes {
+	if s.size > spool.MaxBytes {
 		return fail.As(fail.ErrUsage, "nothing was published: the copies come to more changes than one publish may have")
 	}
-	if due := s.size - s.charged; due > spoolAbove {
+	if due := s.size - s.charged; due > spool.MaxInMemory {
 		s.charged = s.size
 		if err := s.charge(int(due)); err != nil {
 			return err

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/filefinder"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -50,9 +51,9 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 // giveOrder commits a takedown. Its order has the file, the reason and any objects that are known,
 // and a search of the store's refs adds the rest.
 func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedown state.Takedown) error {
-	finder := newFileFinder(g.replica.store, takedown.Order.File, takedown.Order.Objects)
+	finder := filefinder.New(g.replica.store, takedown.Order.File, takedown.Order.Objects)
 	// Publishes wait only for the second search, of the trees made during the first.
-	if _, err := finder.search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
+	if _, err := finder.Search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
 		return err
 	}
 	unlock, err := g.sequencer.Pause(ctx)
@@ -61,12 +62,12 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 	}
 	defer unlock()
 	for {
-		takedown.Head, err = finder.search(ctx, view(g.replica, (*state.State).Roots))
+		takedown.Head, err = finder.Search(ctx, view(g.replica, (*state.State).Roots))
 		if err != nil {
 			return err
 		}
-		takedown.Order = finder.order(takedown.Order.Reason, takedown.Head)
-		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.path))
+		takedown.Order = finder.Order(takedown.Order.Reason, takedown.Head)
+		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.Path()))
 		err = g.propose(state.Command{By: by, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
 			return err

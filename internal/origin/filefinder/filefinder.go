@@ -1,4 +1,5 @@
-package origin
+// Package filefinder draws up a takedown order, by finding where a store has the file.
+package filefinder
 
 import (
 	"context"
@@ -9,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -16,9 +18,9 @@ import (
 // repairWait is how long a search waits in all for damaged nodes to be fetched again.
 const repairWait = 5 * time.Second
 
-// A fileFinder finds where a store's refs have a file. It reads each of their folders'
+// A Finder finds where a store's refs have a file. It reads each of their folders'
 // nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
-type fileFinder struct {
+type Finder struct {
 	store *store.Store
 	file  object.ID // its SHA-256
 
@@ -37,13 +39,14 @@ type placedEntry struct {
 	stamp int64
 }
 
-func newFileFinder(s *store.Store, file object.ID, objects []object.ID) *fileFinder {
-	return &fileFinder{store: s, file: file, visited: map[object.ID]struct{}{}, entries: map[placedEntry]bool{}, objects: slices.Clone(objects)}
+// New returns a Finder for a file, of whose objects some may be known.
+func New(s *store.Store, file object.ID, objects []object.ID) *Finder {
+	return &Finder{store: s, file: file, visited: map[object.ID]struct{}{}, entries: map[placedEntry]bool{}, objects: slices.Clone(objects)}
 }
 
-// search looks through what it has not yet seen of the refs, which must include the retained
+// Search looks through what it has not yet seen of the refs, which must include the retained
 // versions. It returns the last version's number.
-func (f *fileFinder) search(ctx context.Context, retained []trust.SignedRoot) (last uint64, err error) {
+func (f *Finder) Search(ctx context.Context, retained []trust.SignedRoot) (last uint64, err error) {
 	if last, err = f.searchVersions(ctx, retained); err != nil {
 		return 0, err
 	}
@@ -65,7 +68,7 @@ func (f *fileFinder) search(ctx context.Context, retained []trust.SignedRoot) (l
 }
 
 // searchVersions goes from the oldest, to learn which of them added the file.
-func (f *fileFinder) searchVersions(ctx context.Context, roots []trust.SignedRoot) (last uint64, err error) {
+func (f *Finder) searchVersions(ctx context.Context, roots []trust.SignedRoot) (last uint64, err error) {
 	for _, root := range roots {
 		last = root.Version
 		_, release, err := f.store.Acquire(root.Version)
@@ -73,7 +76,7 @@ func (f *fileFinder) searchVersions(ctx context.Context, roots []trust.SignedRoo
 			continue
 		}
 		if err != nil {
-			return 0, awaitRepair(err)
+			return 0, commit.Damaged(err)
 		}
 		err = f.follow(ctx, root.Tree, "", root.Version)
 		release()
@@ -85,7 +88,7 @@ func (f *fileFinder) searchVersions(ctx context.Context, roots []trust.SignedRoo
 }
 
 // follow looks beneath a node of a folder. version is 0 in a ref of another kind.
-func (f *fileFinder) follow(ctx context.Context, id object.ID, dir string, version uint64) error {
+func (f *Finder) follow(ctx context.Context, id object.ID, dir string, version uint64) error {
 	if _, seen := f.visited[id]; seen || id.IsZero() {
 		return ctx.Err()
 	}
@@ -93,7 +96,7 @@ func (f *fileFinder) follow(ctx context.Context, id object.ID, dir string, versi
 	node, err := f.load(ctx, id)
 	switch {
 	case errors.Is(err, store.ErrIndexDamaged):
-		return awaitRepair(err)
+		return commit.Damaged(err)
 	case errors.Is(err, fail.ErrNotFound), errors.Is(err, fail.ErrCorrupt):
 		// It may be beyond repair, so the order can wait no longer. The version may have added the file there.
 		f.versions = slices.Compact(append(f.versions, version))
@@ -123,7 +126,7 @@ func (f *fileFinder) follow(ctx context.Context, id object.ID, dir string, versi
 }
 
 // load reads a node, and gives the other origin nodes a moment to replace one that is damaged.
-func (f *fileFinder) load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+func (f *Finder) load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	nodes := f.store.NodesLessWithdrawn()
 	node, err := nodes.Load(ctx, id)
 	if !errors.Is(err, fail.ErrCorrupt) || f.waited >= repairWait {
@@ -137,7 +140,7 @@ func (f *fileFinder) load(ctx context.Context, id object.ID) (*manifest.Node, er
 	return nodes.Load(ctx, id)
 }
 
-func (f *fileFinder) note(entry manifest.Ref, version uint64) {
+func (f *Finder) note(entry manifest.Ref, version uint64) {
 	if !slices.Contains(f.objects, entry.ID) {
 		f.objects = append(f.objects, entry.ID)
 	}
@@ -147,8 +150,11 @@ func (f *fileFinder) note(entry manifest.Ref, version uint64) {
 	}
 }
 
-// order draws up the order. It lists the head too, so that it covers all the patches so far.
-func (f *fileFinder) order(reason string, head uint64) trust.Order {
+// Path returns that of one of the file's entries.
+func (f *Finder) Path() string { return f.path }
+
+// Order draws up the order. It lists the head too, so that it covers all the patches so far.
+func (f *Finder) Order(reason string, head uint64) trust.Order {
 	versions := slices.DeleteFunc(slices.Concat(f.versions, []uint64{head}), func(version uint64) bool { return version == 0 })
 	order := trust.Order{File: f.file, Reason: reason, Objects: f.objects, Versions: slices.Compact(versions)}
 	if len(order.Objects) == 0 { // no ref has the file

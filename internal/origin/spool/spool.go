@@ -1,4 +1,5 @@
-package origin
+// Package spool keeps a publish's changes, to be read while they arrive and again later.
+package spool
 
 import (
 	"bytes"
@@ -11,16 +12,16 @@ import (
 )
 
 const (
-	// maxChangeBytes bounds one publish's change stream. It is room for 20 million
+	// MaxBytes bounds one publish's change stream. It is room for 20 million
 	// changes with paths of 600 bytes.
-	maxChangeBytes = 16 << 30
-	// Up to spoolAbove stay in memory, so that a publish which only deletes gets
+	MaxBytes = 16 << 30
+	// MaxInMemory bytes need no file, so that a publish which only deletes gets
 	// a hearing on a full disk.
-	spoolAbove = 256 << 10
+	MaxInMemory = 256 << 10
 )
 
-// A spool keeps a publish's changes, to be read while they arrive and again later.
-type spool struct {
+// A Spool is safe for concurrent use.
+type Spool struct {
 	kept   io.ReaderAt
 	file   *os.File              // nil if they are in memory
 	charge func(bytes int) error // asks for room in the file
@@ -32,10 +33,11 @@ type spool struct {
 	filling sync.WaitGroup
 }
 
-func openSpool(dir string, body io.Reader, charge func(bytes int) error) (*spool, error) {
-	start, err := io.ReadAll(io.LimitReader(body, spoolAbove))
-	if err != nil || len(start) < spoolAbove {
-		return &spool{kept: bytes.NewReader(start), size: int64(len(start)), end: io.EOF}, err
+// Open starts to read body. charge is asked for room before each write to a file in dir.
+func Open(dir string, body io.Reader, charge func(bytes int) error) (*Spool, error) {
+	start, err := io.ReadAll(io.LimitReader(body, MaxInMemory))
+	if err != nil || len(start) < MaxInMemory {
+		return &Spool{kept: bytes.NewReader(start), size: int64(len(start)), end: io.EOF}, err
 	}
 	file, err := os.CreateTemp(dir, "spool-*")
 	if err != nil {
@@ -45,10 +47,10 @@ func openSpool(dir string, body io.Reader, charge func(bytes int) error) (*spool
 		file.Close()
 		return nil, err
 	}
-	s := &spool{kept: file, file: file, charge: charge, changed: make(chan struct{})}
+	s := &Spool{kept: file, file: file, charge: charge, changed: make(chan struct{})}
 	s.filling.Go(func() {
-		all := http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), body)), maxChangeBytes)
-		if _, err := io.Copy(s, all); err != nil {
+		all := http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), body)), MaxBytes)
+		if _, err := io.Copy(filler{s}, all); err != nil {
 			s.advance(0, fmt.Errorf("receive changes: %w", err))
 		} else {
 			s.advance(0, io.EOF)
@@ -57,7 +59,9 @@ func openSpool(dir string, body io.Reader, charge func(bytes int) error) (*spool
 	return s, nil
 }
 
-func (s *spool) Write(p []byte) (int, error) {
+type filler struct{ *Spool }
+
+func (s filler) Write(p []byte) (int, error) {
 	if err := s.charge(len(p)); err != nil {
 		return 0, err
 	}
@@ -66,7 +70,7 @@ func (s *spool) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *spool) advance(bytes int, end error) {
+func (s *Spool) advance(bytes int, end error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.changed)
@@ -75,22 +79,25 @@ func (s *spool) advance(bytes int, end error) {
 	s.changed = make(chan struct{})
 }
 
-// close waits for the body to end.
-func (s *spool) close() {
+// Close waits for the body to end.
+func (s *Spool) Close() {
 	s.filling.Wait()
 	if s.file != nil {
 		s.file.Close()
 	}
 }
 
-// A spoolReader waits at the end of what has come so far.
-type spoolReader struct {
-	*spool
+// NewReader reads from the start.
+func (s *Spool) NewReader(ctx context.Context) io.Reader { return &reader{Spool: s, ctx: ctx} }
+
+// A reader waits at the end of what has come so far.
+type reader struct {
+	*Spool
 	ctx    context.Context
 	offset int64
 }
 
-func (r *spoolReader) Read(p []byte) (int, error) {
+func (r *reader) Read(p []byte) (int, error) {
 	for {
 		r.mu.Lock()
 		left := r.size - r.offset
