@@ -25,6 +25,19 @@ curl, wget and aria2 resume with a bare `Range`, and follow the redirect to the 
 | Remember what each path has given | Splices after a new install, or behind two redirectors. |
 | **Both of the last two (kept)** | A small file for each path, and one search for each change. A path that has changed is never resumed blindly again. |
 
+### aria2
+
+It asks the redirector with no `Range`, and sends that to the mirror. So it spliced, and only then failed on `Digest`. Three options were tried on nginx, with 120 fresh downloads each
+(3 and 100 MiB, with 1 to 16 connections allowed). None of those failed.
+
+| Option | A resume after a change |
+|---|---|
+| The redirector alone refuses ranges | A mixed file |
+| The mirror sends no `Content-Length` | Exit 0, with the new file as `NAME.1` and the old part still under `NAME` |
+| **The mirror refuses ranges too, when the URL says so (kept)** | Exit 22, and the part is untouched |
+
+Only aria2 gets that URL. Others would lose their retries at the mirror, which are safe.
+
 ## Speed
 
 A request is one lookup in the version's files, and a binary search in a region's weights. `trust.Shuffle` sorts the whole list, so only Metalinks use it.
@@ -32,4 +45,5 @@ It answered 42,400, 45,800 and 48,700 requests a second, and with a GeoIP databa
 
 ## In a browser
 
-Headless Chromium downloaded a 30 MB file through a link once, with the right SHA-256. A browser's resume was not tried.
+Headless Chromium downloaded a 30 MB file through a link once, with the right SHA-256.
+Chromium 156 was then cut off after 10 MB, and resumed at the pinned URL with `If-Range`. It finished an unchanged file. After a publish of other bytes it finished the old file, with the old hash. After a takedown it failed.

@@ -81,18 +81,35 @@ func (r *Redirector) sendStatus(w http.ResponseWriter) {
 }
 
 func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client place) error {
-	metalink := request.URL.RawQuery != "" && request.URL.Query().Has("metalink")
-	t, f, err := r.lookUp(request.Context(), strings.TrimPrefix(request.URL.Path, "/"), !metalink && serve.ResumesBlindly(request))
+	path := strings.TrimPrefix(request.URL.Path, "/")
+	if request.URL.RawQuery == "" || !request.URL.Query().Has("metalink") {
+		return r.redirect(w, request, path, client)
+	}
+	t, f, err := r.lookUp(request.Context(), path, false)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
+	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
+	return nil
+}
+
+func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path string, client place) error {
+	resuming := serve.ResumesBlindly(request)
+	// aria2 asks here for the whole file, and then resumes at the mirror, which must be told to refuse.
+	mayResumeThere := !resuming && strings.HasPrefix(request.UserAgent(), "aria2/")
+	var query string
+	t, f, err := r.lookUp(request.Context(), path, resuming || mayResumeThere)
+	if mayResumeThere && err != nil && !errors.Is(err, errNoServer) {
+		query = "?" + serve.QueryNoResume
+		t, f, err = r.lookUp(request.Context(), path, false)
+	}
 	if err != nil {
 		return err
 	}
 	h := w.Header()
 	h.Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	if metalink {
-		sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
-		return nil
-	}
-	h["Location"] = []string{f.urlOn(t.choose(client))}
+	h["Location"] = []string{f.urlOn(t.choose(client)) + query}
 	h["Digest"] = []string{f.digest}
 	w.WriteHeader(http.StatusFound)
 	return nil

@@ -41,6 +41,9 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	}
 	defer release()
 	pinned(w.Header(), root)
+	if r.URL.RawQuery == QueryNoResume && ResumesBlindly(r) {
+		return errChanged
+	}
 	if f.redirectByHash(w, r, root, path) {
 		return nil
 	}

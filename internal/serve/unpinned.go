@@ -181,6 +181,12 @@ func (u *unpinnedHandler) findOther(ctx context.Context, newest uint64, path str
 	return 0, nil
 }
 
+// QueryNoResume makes a pinned URL refuse a blind resume. It is for a client that was redirected
+// there from a path which has had other content.
+const QueryNoResume = "no-resume"
+
+var errChanged = refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+
 // ResumesBlindly reports whether a request resumes a file without saying which content it began with.
 func ResumesBlindly(r *http.Request) bool {
 	span := r.Header.Get("Range")
@@ -205,7 +211,7 @@ func (u *unpinnedHandler) checkResume(r *http.Request, root trust.SignedRoot, ne
 		return err
 	}
 	if other != 0 {
-		return refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
+		return errChanged
 	}
 	return nil
 }
