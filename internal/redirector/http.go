@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -58,9 +59,9 @@ func (r *Redirector) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	switch {
 	case err == nil:
 	case errors.Is(err, errNoSuchFile):
-		http.Error(w, "there is no such download", http.StatusNotFound)
+		r.refuse(w, request, http.StatusNotFound, "there is no such download")
 	case errors.Is(err, fail.ErrTakenDown):
-		http.Error(w, err.Error(), http.StatusUnavailableForLegalReasons)
+		r.refuse(w, request, http.StatusUnavailableForLegalReasons, err.Error())
 	case errors.Is(err, errChanged):
 		http.Error(w, "this file has changed, so a resumed download could mix versions: fetch it whole", http.StatusPreconditionFailed)
 	default:
@@ -69,6 +70,27 @@ func (r *Redirector) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		h.Set("Retry-After", "1")
 		http.Error(w, "no mirror can give this now; please try again", http.StatusServiceUnavailable)
 	}
+}
+
+// refuse gives a browser a page that leads on to a mirror's listings, and anything else a line of text.
+func (r *Redirector) refuse(w http.ResponseWriter, request *http.Request, status int, reason string) {
+	var page []byte
+	if t := r.table.Load(); serve.WantsErrorPage(request) && !t.empty() && !r.lacksOrders(t) {
+		home := strings.TrimRight(t.choose(r.geo.find(r.Proxies.ClientAddress(request))), "/") + "/"
+		folder, _ := path.Split(request.URL.EscapedPath())
+		page = serve.ErrorPage(w.Header(), pages.ErrorData{
+			Frame:  pages.Frame{Site: r.Session.Repo.Name, Home: home},
+			Status: status,
+			Reason: reason,
+			WaysOn: []pages.Link{{Text: "Look in this folder of the newest version", URL: home + "latest" + folder}},
+		})
+	}
+	if page == nil {
+		http.Error(w, reason, status)
+		return
+	}
+	w.WriteHeader(status)
+	_, _ = w.Write(page) // the client has left
 }
 
 func (r *Redirector) sendStatus(w http.ResponseWriter) {

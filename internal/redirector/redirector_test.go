@@ -203,6 +203,23 @@ func TestNobodyIsSentToAMirrorThatLacksATakedown(t *testing.T) {
 	})
 }
 
+func TestABrowsersErrorPageLeadsToACurrentMirror(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.TakeDown("odd", false, s.a)
+		s.start()
+		settle()
+		for path, want := range map[string]int{"/iso/gone.iso": http.StatusNotFound, "/iso/a%20b%2B%3F.iso": http.StatusUnavailableForLegalReasons} {
+			status, _, page := s.get(path, "Accept", "text/html,application/xhtml+xml")
+			if status != want || !strings.Contains(page, `href="`+s.a.URL+`/latest/iso/"`) {
+				s.t.Errorf("%s gave a browser %d:\n%s", path, status, page)
+			}
+			if _, _, text := s.get(path); strings.Contains(text, "href") {
+				s.t.Errorf("%s gave a tool a page", path)
+			}
+		}
+	})
+}
+
 func TestATakedownCountsAsSoonAsTheOriginHasIt(t *testing.T) {
 	for _, sinceSurvey := range []time.Duration{time.Millisecond, leastPause, surveyEvery / 2} {
 		simulate(t, func(s *site) {

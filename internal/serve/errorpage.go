@@ -17,23 +17,37 @@ var errorTitles = map[int]string{
 	http.StatusServiceUnavailable:         "Not available just now",
 }
 
-// sendErrorPage explains a refusal to a browser, and reports whether it did. Tools
-// such as pip accept HTML too, but only a browser names it first.
+// WantsErrorPage reports whether a browser asks. Tools such as pip accept HTML too, but only a browser names it first.
+func WantsErrorPage(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Accept"), "text/html,application/xhtml+xml")
+}
+
+// ErrorPage returns the page for a refusal, titled by its status, and sets its headers. It returns nil if it can't.
+func ErrorPage(h http.Header, data pages.ErrorData) []byte {
+	data.Title = cmp.Or(errorTitles[data.Status], http.StatusText(data.Status))
+	page, err := pages.Render("error.html", data)
+	if err != nil {
+		return nil
+	}
+	asPage(h)
+	return page
+}
+
+// sendErrorPage explains a refusal to a browser, and reports whether it did.
 func (s *Server) sendErrorPage(w *reply, r *http.Request, reason error) bool {
-	if !strings.HasPrefix(r.Header.Get("Accept"), "text/html,application/xhtml+xml") {
+	if !WantsErrorPage(r) {
 		return false
 	}
 	home, path := s.urls.locate(r)
-	page, err := pages.Render("error.html", pages.ErrorData{
-		Frame:  pageFrame(s.Board, cmp.Or(errorTitles[w.status], http.StatusText(w.status)), home),
+	page := ErrorPage(w.Header(), pages.ErrorData{
+		Frame:  pageFrame(s.Board, "", home),
 		Status: w.status,
 		Reason: reason.Error(),
 		WaysOn: waysOn(w.status, reason, home, path),
 	})
-	if err != nil {
+	if page == nil {
 		return false
 	}
-	asPage(w.Header())
 	_ = w.send(w.Header()["Content-Type"], page) // the client has left
 	return true
 }
