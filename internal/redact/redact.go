@@ -10,6 +10,7 @@
 package redact
 
 import (
+	"crypto/sha256"
 	"io"
 	"regexp"
 	"strconv"
@@ -27,10 +28,13 @@ const pieceSize = 12
 type filter struct {
 	mu     sync.RWMutex
 	pieces map[string]bool
-	sizes  map[int]bool // of the pieces; a short password is one piece
+	sizes  map[int]bool               // of the pieces; a short password is one piece
+	learnt map[[sha256.Size]byte]bool // the inputs, since a recovery reads each config many times
 }
 
-func newFilter() *filter { return &filter{pieces: map[string]bool{}, sizes: map[int]bool{}} }
+func newFilter() *filter {
+	return &filter{pieces: map[string]bool{}, sizes: map[int]bool{}, learnt: map[[sha256.Size]byte]bool{}}
+}
 
 // process is the filter of this process, which has one command line and one standard error.
 var process = newFilter()
@@ -62,6 +66,11 @@ var (
 func (f *filter) learn(input string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	sum := sha256.Sum256([]byte(input))
+	if f.learnt[sum] {
+		return
+	}
+	f.learnt[sum] = true
 	for _, secret := range randomWords(input) {
 		f.add(secret)
 	}
