@@ -143,9 +143,10 @@ func (c *cluster) addMachine() *machine {
 	m.wire = &wire{Listener: c.listen()}
 	server := &httptest.Server{Listener: m.wire, Config: &http.Server{Handler: handler}}
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-	server.StartTLS()
+	startTLS(server)
 	c.tls = server.Client().Transport.(*http.Transport).TLSClientConfig
-	c.tls.ServerName = "example.com" // which the certificate of every test server has
+	c.tls.ServerName = "127.0.0.1"                                        // as in the certificate
+	c.tls.Time = func() time.Time { return certificate().Leaf.NotBefore } // however long a test simulates
 	m.Member = Member{ID: uint64(len(c.machines) + 1), Addr: server.Listener.Addr().String()}
 	c.machines, c.listed = append(c.machines, m), append(c.listed, m.Member)
 	c.Cleanup(func() {
@@ -153,6 +154,17 @@ func (c *cluster) addMachine() *machine {
 		server.Close()
 	})
 	return m
+}
+
+// certificate replaces httptest's, whose RSA key is slow to sign.
+var certificate = sync.OnceValue(func() tls.Certificate {
+	pair, _ := tls.X509KeyPair(testnet.Certificate("node"))
+	return pair
+})
+
+func startTLS(server *httptest.Server) {
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate()}}
+	server.StartTLS()
 }
 
 type signingTransport struct {

@@ -87,7 +87,7 @@ func TestNothingIsSentToAnotherNodeAtAMembersAddress(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		sent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the request was sent") })
 		server := &httptest.Server{Listener: c.listen(), Config: &http.Server{Handler: sent}}
-		server.StartTLS()
+		startTLS(server)
 		defer server.Close()
 		n := &Node{ctx: t.Context(), client: c.config(c.machines[0]).Client, identify: func(tls.ConnectionState) (uint64, bool) { return 3, true }}
 		if err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{}, nil); !errors.Is(err, errRefused) {
@@ -123,7 +123,7 @@ func TestASnapshotOutlastsAReceiverThatStalls(t *testing.T) {
 				t.Error(err)
 			}
 		})}}
-		server.StartTLS()
+		startTLS(server)
 		snapshot := &pb.Snapshot{Data: make([]byte, 8<<20)}
 		n := &Node{ctx: t.Context(), client: c.config(c.machines[0]).Client}
 		err := n.stream(Member{ID: 2, Addr: server.Listener.Addr().String()}, replica.Envelope{Message: &pb.Message{Snapshot: snapshot}}, nil)

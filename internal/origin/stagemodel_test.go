@@ -41,6 +41,7 @@ type stageModel struct {
 	granted  int
 	mendAt   time.Time // when the last full disk gets room again
 	outcomes map[string]int
+	objects  map[string][]object.ID // by content, since cutting it at every check is slow
 }
 
 type modelBuilder struct {
@@ -352,7 +353,10 @@ func (m *stageModel) check() {
 			if m.public[content] && !mustGive[content] {
 				continue
 			}
-			ids := objectsOf(t, content)
+			if m.objects[content] == nil {
+				m.objects[content] = objectsOf(t, content)
+			}
+			ids := m.objects[content]
 			if mustGive[content] {
 				awaitStatus(t, n.URL+"/objects/"+ids[0].String(), http.StatusOK)
 			} else {
@@ -438,6 +442,7 @@ func runStageModel(t *testing.T, c *cluster, seed uint64) {
 	m := &stageModel{
 		t: t, c: c, random: rand.New(rand.NewPCG(seed, 0)), admin: c.Client(c.AdminKey), head: files{}, written: []string{noise(0, 30)},
 		stages: map[string]*modelStage{"x": {}, "y": {}}, public: map[string]bool{}, erased: map[string]bool{}, outcomes: map[string]int{},
+		objects: map[string][]object.ID{},
 	}
 	for _, path := range modelPaths {
 		m.head[path] = ""

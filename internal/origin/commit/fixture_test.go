@@ -3,8 +3,10 @@ package commit
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
@@ -18,11 +20,14 @@ import (
 type memory struct {
 	t       testing.TB
 	objects map[object.ID]object.Object
+	decoded map[object.ID]*manifest.Node
 	stamp   int64
 	loads   int
 }
 
-func newMemory(t testing.TB) *memory { return &memory{t: t, objects: map[object.ID]object.Object{}} }
+func newMemory(t testing.TB) *memory {
+	return &memory{t: t, objects: map[object.ID]object.Object{}, decoded: map[object.ID]*manifest.Node{}}
+}
 
 func (m *memory) Nodes() manifest.Loader                            { return m }
 func (m *memory) Files() Files                                      { return m }
@@ -55,7 +60,10 @@ func (m *memory) Load(ctx context.Context, id object.ID) (*manifest.Node, error)
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Decode(o.Plain)
+	if m.decoded[id] == nil {
+		m.decoded[id], err = manifest.Decode(o.Plain)
+	}
+	return m.decoded[id], err
 }
 
 func (m *memory) check(err error) {
@@ -68,14 +76,10 @@ func (m *memory) check(err error) {
 // parse reads changes such as "file=content dir/ link>target -deleted", and stores their content.
 // There "," is a line's end, and OLD and NEW are a Release file's fields.
 func (m *memory) parse(text string) (changes []manifest.Change) {
-	expand := strings.NewReplacer(",", "\n",
-		"OLD", "Suite: s\nDate: Mon, 04 Jan 2027 10:00:00 UTC\n", "NEW", "Suite: s\nDate: Tue, 05 Jan 2027 10:00:00 UTC\n")
 	for word := range strings.FieldsSeq(text) {
 		c := manifest.Change{Path: strings.TrimPrefix(word, "-")}
 		if path, content, isFile := strings.Cut(word, "="); isFile {
-			file, err := manifest.BuildFile(strings.NewReader(expand.Replace(content)), m.Put)
-			m.check(err)
-			c = manifest.Change{Path: path, New: file}
+			c = manifest.Change{Path: path, New: m.putFile(content)}
 		} else if path, target, isLink := strings.Cut(word, ">"); isLink {
 			c = manifest.Change{Path: path, New: manifest.Entry{Kind: manifest.Symlink, Target: target}}
 		} else if path, isDir := strings.CutSuffix(word, "/"); isDir {
@@ -85,6 +89,30 @@ func (m *memory) parse(text string) (changes []manifest.Change) {
 	}
 	slices.SortFunc(changes, func(a, b manifest.Change) int { return manifest.ComparePaths(a.Path, b.Path) })
 	return changes
+}
+
+var expand = strings.NewReplacer(",", "\n",
+	"OLD", "Suite: s\nDate: Mon, 04 Jan 2027 10:00:00 UTC\n", "NEW", "Suite: s\nDate: Tue, 05 Jan 2027 10:00:00 UTC\n")
+
+type builtFile struct {
+	entry   manifest.Entry
+	objects map[object.ID]object.Object
+}
+
+// builtFiles has a builtFile for each content. The race detector drops pooled buffers, which makes building one slow.
+var builtFiles sync.Map
+
+func (m *memory) putFile(content string) manifest.Entry {
+	file, built := builtFiles.Load(content)
+	if !built {
+		alone := newMemory(m.t)
+		entry, err := manifest.BuildFile(strings.NewReader(expand.Replace(content)), alone.Put)
+		m.check(err)
+		file = builtFile{entry, alone.objects}
+		builtFiles.Store(content, file)
+	}
+	maps.Copy(m.objects, file.(builtFile).objects)
+	return file.(builtFile).entry
 }
 
 func sequence(changes []manifest.Change) func(context.Context) Changes {

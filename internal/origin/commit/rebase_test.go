@@ -52,6 +52,7 @@ func (d dice) flags() string {
 }
 
 func TestARebaseAgreesWithAFreshJudgement(t *testing.T) {
+	t.Parallel()
 	rebased := 0
 	for seed := range uint64(20_000) {
 		d, m := dice{rand.New(rand.NewPCG(seed, 0))}, newMemory(t)

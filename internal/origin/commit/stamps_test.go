@@ -51,6 +51,7 @@ func TestVersionsShareAStampUnlessAReaderCouldMissAChange(t *testing.T) {
 }
 
 func TestNoPathGivesTwoContentsUnderOneTime(t *testing.T) {
+	t.Parallel()
 	shared := 0
 	for seed := range uint64(1500) {
 		d, m := dice{rand.New(rand.NewPCG(seed, 1))}, newMemory(t)
