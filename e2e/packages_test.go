@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -107,7 +108,13 @@ const pacmanOptions = "[options]\nRootDir = $W/root\nDBPath = $W/root/var/lib/pa
 	"GPGDir = $W/root/etc/pacman.d/gnupg\n"
 
 // setup runs "slipway setup" for $W/root, and makes its files refer to each other there.
+// The hooks get a timeout that a busy machine doesn't reach.
 func (s *site) setup(format string, args ...any) {
+	s.t.Helper()
+	s.setupWithDefaultTimeout("--timeout %v %s", testcluster.Timeout, fmt.Sprintf(format, args...))
+}
+
+func (s *site) setupWithDefaultTimeout(format string, args ...any) {
 	s.t.Helper()
 	s.sh("slipway setup %s --root root", fmt.Sprintf(format, args...))
 	s.sh(`grep -rl 'slipway setup' root/etc | xargs sed -Ei "s#([ =\"]|file://|json:)/(etc|var)/#\1$W/root/\2/#"`)

@@ -43,6 +43,8 @@ func TestThePinIsRenewedWithTheOriginDown(t *testing.T) {
 	m := managers["apt"]
 	s := expiredSite(t, m)
 	s.awaitFullList("2", "slipway pin --state $W --for urls")
+	// The hook waits out its timeout for the origin, which might still have the version.
+	s.setup("apt harborline --path repo --unsigned --timeout 20s")
 	s.origin.Leader().Stop()
 	m.wantInstall(s, 1)
 }
@@ -124,7 +126,7 @@ func TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin(t *testing.T) {
 	m.wantInstall(s, 1)
 
 	// With no server to be found, a local package still installs.
-	s.setup("pacman harborline --path repo --unsigned --offline --mirror http://%s", testport.Addr(t, "127.0.0.1"))
+	s.setupWithDefaultTimeout("pacman harborline --path repo --unsigned --offline --mirror http://%s", testport.Addr(t, "127.0.0.1"))
 	s.sh(`mkdir -p rescue/db
 		sh pacman --config pacman.conf --root $W/rescue --dbpath $W/rescue/db --noconfirm -U tree/repo/demo-2*; test -e rescue/payload`)
 }

@@ -28,9 +28,10 @@ var byHand = map[string]func(*site){
 	},
 }
 
-// installScript copies one of the scripts of 0.5.0, with the site's paths in place of the system's.
+// installScript copies one of the scripts of 0.5.0, with the site's paths in place of the system's,
+// and a timeout that a busy machine doesn't reach.
 func (s *site) installScript(name string) {
-	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/pacman.conf|$W/pacman.conf|" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" %s >%s; chmod +x %[2]s`,
+	s.sh(`sed -e "s|/var/lib/slipway-pin|$W|g" -e "s|/etc/pacman.conf|$W/pacman.conf|" -e "s|/etc/slipway/repo.toml|$SLIPWAY_REPO|" -e "s|--timeout 3s|--timeout 3m|" %s >%s; chmod +x %[2]s`,
 		must(filepath.Abs("testdata/recipes-0.5.0/"+name)), name)
 }
 

@@ -2,9 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -125,6 +130,7 @@ func TestAnOutageIsToAptAsAnyDeadSource(t *testing.T) {
 	m.publish(far, 1)
 	s.setup("apt far --path repo --unsigned --repo %s", far.origin.RepoFile)
 	s.sh("%s", m.update)
+	s.setupWithDefaultTimeout("apt far --path repo --unsigned --repo %s", far.origin.RepoFile)
 	far.origin.Leader().Stop()
 	m.publish(s, 2)
 	if out := s.sh("apt-get update"); !strings.Contains(out, "W: Failed to fetch slipway://far/") {
@@ -147,6 +153,30 @@ func TestAptPassesOverAbsentIndexesWithTheOriginDown(t *testing.T) {
 	s.origin.Leader().Stop()
 	s.sh("%s", m.update)
 	m.wantInstall(s, 2)
+}
+
+func TestASourceKeepsTheTimeoutThatItWasSetUpWith(t *testing.T) {
+	t.Parallel()
+	for name, m := range managers {
+		t.Run(name, func(t *testing.T) {
+			need(t, m.programs...)
+			s := newLoneSite(t, time.Hour)
+			s.sh("mkdir root")
+			m.setUp(s)
+			m.publish(s, 1)
+			origin := httputil.NewSingleHostReverseProxy(must(url.Parse(s.origin.Repo.OriginURLs()[0])))
+			freeze := sync.OnceFunc(func() { time.Sleep(5 * time.Second) }) // longer than the default
+			frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				freeze()
+				origin.ServeHTTP(w, r)
+			}))
+			defer frozen.Close()
+			suite := map[string]string{"apt": "--suite stable --component main"}[name]
+			s.setup("%s harborline --path repo --unsigned --offline --mirror %s %s", strings.TrimSuffix(name, "5"), frozen.URL, suite)
+			s.sh("%s", m.update)
+			m.wantInstall(s, 1)
+		})
+	}
 }
 
 func TestAnyUserDownloadsFromAnExpiredPin(t *testing.T) {

@@ -25,7 +25,8 @@ func newSetupCommand() *cobra.Command {
 		Short: "Set a package manager up for this repository",
 		Long: `Add a folder of this repository to a package manager, as the source NAME. The tool's
 ordinary commands then read whole versions. Run it again to change a source, or
-with another NAME to add one.`,
+with another NAME to add one. The tool gives up on the source after 3 s with no
+progress, or after --timeout if that is given.`,
 		Example: `  slipway setup apt harborline --repo repo.toml --path debian --signing-key archive.asc
   slipway setup dnf harborline --repo repo.toml --path 'fedora/$releasever' --signing-key-in-tree keys/rpm.asc
   slipway setup apt harborline --remove`,
@@ -92,6 +93,9 @@ func (o *setupOptions) run(cmd *cobra.Command, tool string) (setup.Result, error
 		return setup.Result{}, err
 	}
 	o.Timeout, o.DnfPlugin = timeout(), dnf.Plugin
+	if cmd.Flags().Changed("timeout") {
+		o.PinTimeout = shared.timeout
+	}
 	return system.Install(cmd.Context(), o.Request)
 }
 

@@ -117,7 +117,7 @@ func dnfSection(r *Request, files dnfFiles) string {
 		fmt.Fprintf(&text, "gpgkey=file://%s\n", files.key)
 	}
 	fmt.Fprintf(&text, "# For dnf 4:\nslipway_repo=%s\nslipway_path=%s\n", path.Join(sourceDir(pinlist.Dnf, r.Name), repoFile), r.Path)
-	text.WriteString("slipway_flags=--timeout 3s")
+	fmt.Fprintf(&text, "slipway_flags=--timeout %v", r.pinTimeout())
 	if r.HTTPSOnly {
 		text.WriteString(" --https-only")
 	}

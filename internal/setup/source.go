@@ -6,10 +6,12 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -18,12 +20,16 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/units"
 )
 
 const (
 	settingsFile = "source.toml"
 	repoFile     = "repo.toml"
 	keyFile      = "key.asc"
+
+	// defaultPinTimeout is short, since the tool's other sources are waiting.
+	defaultPinTimeout = 3 * time.Second
 )
 
 // A name becomes part of file names, a URI's host, a section's heading and a Python module's name.
@@ -45,6 +51,8 @@ type Source struct {
 	Path      string   `toml:"path"`
 	Mirrors   []string `toml:"mirrors,omitempty"`
 	HTTPSOnly bool     `toml:"https_only,omitempty"`
+	// PinTimeout is how long the tool's hook keeps trying with no progress. Zero means defaultPinTimeout.
+	PinTimeout units.Duration `toml:"timeout,omitempty"`
 }
 
 // Load reads the source whose settings are in a folder.
@@ -71,7 +79,11 @@ func pinName(source, repoID string) string { return fmt.Sprintf("slipway-%s.%s.l
 
 // ReaderOptions returns the options that the source's settings decide.
 func (s Source) ReaderOptions() session.Options {
-	return session.Options{Repo: s.Repo, Mirrors: s.Mirrors, HTTPSOnly: s.HTTPSOnly}
+	return session.Options{Repo: s.Repo, Mirrors: s.Mirrors, HTTPSOnly: s.HTTPSOnly, Timeout: s.pinTimeout()}
+}
+
+func (s Source) pinTimeout() time.Duration {
+	return cmp.Or(time.Duration(s.PinTimeout), defaultPinTimeout)
 }
 
 // sourceDir is the folder of a source's settings.

@@ -11,19 +11,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
 )
 
-const (
-	// systemState is root's state folder, which a service with no home has too.
-	systemState = "/var/lib/slipway-pin"
-	// patience is how long to keep trying servers that refuse. The tool's other sources are waiting.
-	patience = 3 * time.Second
-)
+// systemState is root's state folder, which a service with no home has too.
+const systemState = "/var/lib/slipway-pin"
 
 // A Run is one command of a package manager. All its sources of one repository get one version.
 type Run struct {
@@ -39,7 +34,7 @@ func NewRun(notices io.Writer, log *slog.Logger) *Run {
 
 func (r *Run) open(source setup.Source, tool pinlist.Tool, proxy pin.Proxy) (*pin.Folder, error) {
 	options := source.ReaderOptions()
-	options.HTTPClient, options.Timeout, options.Logger = proxy.Client(), patience, r.log
+	options.HTTPClient, options.Logger = proxy.Client(), r.log
 	if os.Geteuid() == 0 && os.Getenv("SLIPWAY_STATE") == "" {
 		options.StateDir = systemState
 	}
