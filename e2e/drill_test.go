@@ -93,7 +93,7 @@ func (d *drill) wantAllBack() {
 	if got := strings.Join(strings.Fields(d.sh("slipway grants")), " "); got != "mirror m0 mirror m1 publisher builder (suspended) (the whole tree)" {
 		d.t.Errorf("the grants are %q", got)
 	}
-	if out, err := d.try(drillJob + " --timeout 1s"); err == nil || !strings.Contains(out, "suspended") {
+	if out, err := d.tryUntilAnswered(drillJob + " --timeout 1s"); err == nil || !strings.Contains(out, "suspended") {
 		d.t.Errorf("a publisher that wasn't resumed got %v: %s", err, out)
 	}
 }

@@ -19,7 +19,7 @@ func TestAOneNodeOriginOnACopyTakesNoPublishUntilItIsRecoveredOrVouchedFor(t *te
 		node.Reboot()
 		s.sh("cp -a %s copy; rm -r %s; mv copy %[2]s", dir, node.Dir)
 		node.Start()
-		out := s.sh("date +%%N >tree/index; slipway publish tree --timeout 2s || echo $?")
+		out, _ := s.tryUntilAnswered("date +%%N >tree/index; slipway publish tree --timeout 2s || echo $?")
 		if !strings.Contains(out, "folder is a copy") || !strings.Contains(out, "slipway member vouch "+node.Address) || !strings.HasSuffix(out, "\n6") {
 			t.Fatalf("publishing said %q", out)
 		}

@@ -23,7 +23,7 @@ func newUnfounded(t *testing.T, nodes int) (s *site, addrs []string) {
 
 func (s *site) wantPublishRefused(says, flags string) {
 	s.t.Helper()
-	out, err := s.try("mkdir -p other; date +%%N >other/new; slipway publish other --state $(mktemp -dp .) --timeout 2s %s", flags)
+	out, err := s.tryUntilAnswered("mkdir -p other; date +%%N >other/new; slipway publish other --state $(mktemp -dp .) --timeout 2s %s", flags)
 	if err == nil || !strings.Contains(out, says) {
 		s.t.Fatalf("a publish gave %v: %s", err, out)
 	}

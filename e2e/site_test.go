@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,6 +147,20 @@ func (s *site) serve(format string, args ...any) (stop func()) {
 func (s *site) try(format string, args ...any) (string, error) {
 	out, err := s.command(s.t.Context(), fmt.Sprintf(format, args...)).CombinedOutput()
 	return strings.TrimSpace(string(out)), err
+}
+
+// unanswered matches what a command says if its timeout came before any reply.
+var unanswered = regexp.MustCompile(`no answer|stopped answering`)
+
+// tryUntilAnswered is try for a command that is refused until its short timeout ends.
+// On a busy machine that can be before the first refusal.
+func (s *site) tryUntilAnswered(format string, args ...any) (out string, err error) {
+	s.t.Helper()
+	s.eventually("the origin answered "+fmt.Sprintf(format, args...), func() bool {
+		out, err = s.try(format, args...)
+		return !unanswered.MatchString(out)
+	})
+	return out, err
 }
 
 func (s *site) sh(format string, args ...any) string {

@@ -10,7 +10,7 @@ func TestAMoveWithWhenSpreadCanBeRunAgain(t *testing.T) {
 	s := newLoneSite(t, time.Hour)
 	s.sh("mkdir tree/testing; echo one >tree/testing/p; slipway publish tree")
 	const promote = "slipway publish --copy testing=stable --delete testing --allow-mass-delete --when-spread 0.9"
-	s.wantExit(6, "remains", promote+" --base 1 --timeout 3s")
+	s.wantStageToRemain(promote + " --base 1")
 	s.want("2", "echo two >tree/testing/p; slipway publish tree")
 	s.wantExit(3, "testing/p", promote+" --base 1") // with no mirror, so before it waits
 

@@ -111,12 +111,20 @@ func TestTheReleaseDayPageWorksAsWritten(t *testing.T) {
 	m.wantInstall(s, 2)
 }
 
+// wantStageToRemain runs a publish that waits in vain for mirrors.
+func (s *site) wantStageToRemain(publish string) {
+	s.t.Helper()
+	if out, _ := s.tryUntilAnswered("%s --timeout 3s || echo $?", publish); !strings.Contains(out, "remains") || !strings.HasSuffix(out, "\n6") {
+		s.t.Fatalf("%s said:\n%s", publish, out)
+	}
+}
+
 func TestWhenSpreadWaitsForTheMirrorsAndCanBeRunAgain(t *testing.T) {
 	need(t)
 	s := newLoneSite(t, time.Hour)
 	s.want("1", "echo one >tree/one; slipway publish tree")
 	s.sh("head -c 3000000 /dev/urandom >tree/big; echo two >tree/one")
-	s.wantExit(6, "remains", "slipway publish tree --when-spread 0.9 --timeout 3s")
+	s.wantStageToRemain("slipway publish tree --when-spread 0.9")
 	s.want("2", "mkdir fix; echo fix >fix/fix; slipway publish fix")
 
 	s.addMirror("mirror", "127.0.0.2")
