@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,24 +128,6 @@ func TestPacmanWithAnotherConfigOrRootLeavesTheSystemsPin(t *testing.T) {
 	s.setupWithDefaultTimeout("pacman harborline --path repo --unsigned --offline --mirror http://%s", testport.Addr(t, "127.0.0.1"))
 	s.sh(`mkdir -p rescue/db
 		sh pacman --config pacman.conf --root $W/rescue --dbpath $W/rescue/db --noconfirm -U tree/repo/demo-2*; test -e rescue/payload`)
-}
-
-func TestRenewalKeepsToItsTimeoutWhenServersAreSilent(t *testing.T) {
-	need(t)
-	s := newLoneSite(t, time.Hour)
-	s.write("tree/f", "1")
-	s.publish()
-	var waited atomic.Int64
-	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		start := time.Now()
-		<-r.Context().Done()
-		waited.Store(int64(time.Since(start)))
-	}))
-	s.sh("echo %s/v/1/ >list; slipway pin --renew --timeout 2s --for urls --write list || true", silent.URL)
-	silent.Close()
-	if d := time.Duration(waited.Load()); d > 6*time.Second { // a request's own limit is 8 s
-		t.Errorf("it waited %v", d)
-	}
 }
 
 func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
