@@ -156,7 +156,8 @@ func limits(s *stage) {
 	status = m.status()
 	used := m.diskUse(".")
 	s.expect(used <= room*101/100, "at its disk limit of %v it used %v, and went on serving version %d of %d", units.Bytes(room), units.Bytes(used), status.Version, status.NewestKnown)
-	s.expect(strings.Contains(strings.Join(status.Problems, ""), "disk limit"), "/status said %q", status.Problems)
+	said := strings.Join(status.Problems, "") // by the mirror itself: any server's note of a full store says "disk limit" too
+	s.expect(strings.Contains(said, "syncing has stopped") && strings.Contains(said, "its disk limit of"), "/status said %q", status.Problems)
 	m.await(s.head())
 	s.until("the all-clear", func() bool { status = m.status(); return !status.DiskFull && len(status.Problems) == 0 })
 	s.expect(status.Oldest > 1, "once older versions had expired it caught up by itself")
