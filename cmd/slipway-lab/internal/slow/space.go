@@ -156,8 +156,13 @@ func limits(s *stage) {
 	status = m.status()
 	used := m.diskUse(".")
 	s.expect(used <= room*101/100, "at its disk limit of %v it used %v, and went on serving version %d of %d", units.Bytes(room), units.Bytes(used), status.Version, status.NewestKnown)
-	said := strings.Join(status.Problems, "") // by the mirror itself: any server's note of a full store says "disk limit" too
-	s.expect(strings.Contains(said, "syncing has stopped") && strings.Contains(said, "its disk limit of"), "/status said %q", status.Problems)
+	says := func(words string) bool { return strings.Contains(strings.Join(status.Problems, ""), words) }
+	s.expect(says("disk limit"), "/status said %q", status.Problems)
+	// That may be the store's sentence, from its first refused write. The mirror's comes once its sync has ended.
+	const stopped = "syncing has stopped for want of disk space; serving goes on: the store has reached its disk limit"
+	deadline := time.Now().Add(time.Second)
+	s.until("the sync to end", func() bool { status = m.status(); return says(stopped) || time.Now().After(deadline) })
+	s.expect(says(stopped), "within a second it said %q", status.Problems)
 	m.await(s.head())
 	s.until("the all-clear", func() bool { status = m.status(); return !status.DiskFull && len(status.Problems) == 0 })
 	s.expect(status.Oldest > 1, "once older versions had expired it caught up by itself")
