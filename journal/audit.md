@@ -309,7 +309,7 @@ By another model that wrote none of them, up to `a7f22539`. It read the changes 
 |---|---|---|
 | `TestRandomHistories` dates files by symlinks, and lets one keep the later time that it had in the tree before | It allows two exact times where it allowed one, as the product does. It failed when targets weren't dated again, and when they were a second late. It takes its times from the product's `symlinks.Times`, so only the fixed cases check that. | Unchanged. |
 | The adopted folder's test also waits for a publish | Stricter. | Unchanged. |
-| `slow limits` | The scenario is the same. With the store's new wording, it no longer shows that the mirror's own sentence appears. | Unchanged. |
+| `slow limits` | The scenario is the same. With the store's new wording, it no longer shows that the mirror's own sentence appears. | It wants that sentence again. Wanted at once, as at first, it failed 1 of 3 runs (seed 695265030): the store's sentence comes with the refused write, and the mirror's when the sync has ended. So one of them must be there at once, and the mirror's within a second. |
 | The judge gets roots from acknowledgements too | As strict. A lost last version is no longer a gap in the roots, but the final head still shows it, and a reused number is still two roots. | A new forgery shows that. |
 | A mirror that a drill restores may drop tags | Only that mirror, and only across the restore. It still must not go back, and it has lost a kill's excuse for failed reads. | Unchanged. |
 | A drill may give up versions that only a checkpoint names, and names its mirrors when asked | Only above the version that must be kept, which the judge still demands. | Unchanged. |

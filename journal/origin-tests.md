@@ -24,3 +24,4 @@ The consensus tests take 3 s under the race detector. The origin's are no quicke
 
 By 0.5.0 they took ten of CI's thirteen minutes, since the race detector gives a process one thread while it simulates time. Go 1.26.8 still shares the timers' context,
 so that stays. `.ci/shard` deals the tests of the slowest packages out to a process for every four cores.
+[Later](steady-tests.md#the-critical-path) the longest got a process each.

@@ -65,6 +65,39 @@ A race is now missed if one of its two accesses is only inside the skipped code.
 
 [The audit](audit.md) checks that the changed tests are as strict as they were.
 
+## The critical path
+Before 0.6.0, `.ci/run` took 815 and 849 s on 32 cores. About 150 s passed before the first race test, and the origin's tests then took 650 s, where the next package took 450.
+Each of the origin's 319 tests was timed alone. Four took about 100 s of processor time or more, on one thread, and each shared that thread with 19 other tests.
+
+The figures are processor time, from one run each on four busy cores.
+
+| Change | Before | After |
+|---|---|---|
+| The longest tests are split by subtest, and start first. The others are dealt in three hands for each process. | The stage model: over 113 s on one thread, when it was stopped | Its first seed of four: 68 s |
+| Lint, builds, and the tests without the detector run beside the race tests | 150 s of waiting | Not timed alone |
+| `redact` searches an input once. A recovery reads each config many times, and the power-cut test recovers at every write. | That test: 109 s | 37 s |
+| `commit`'s fixture builds each file and decodes each node once. The detector drops a quarter of what is put in a pool, so small files kept allocating 1 MB. | The first of its two long tests: over 68 s, when it was stopped | The package: 74 s |
+| The consensus tests sign with P-256, not with `httptest`'s RSA key | 96 s | 82 s |
+| The stage model cuts each content once | A sixth of its profile | Not timed alone |
+
+No workload, seed or limit changed. A stand-in package with the same names showed that `.ci/shard` runs every subtest exactly once, listed or not.
+
+| Tried and left out | Why |
+|---|---|
+| Pebble's file system in memory unwatched. It handles writes byte by byte, which is at the top of the store's profile. | **87 false races in one test.** The linker keeps one copy of each generic function, and took `sync.Map`'s from the unwatched package. Beware of that when adding to the list. |
+| `regexp` unwatched | It would hide some reads of pooled buffers, and `redact` was the only cause |
+| The origin's folders on a tmpfs | A sample of 8 tests took 20 s, not 29. But on one thread a real sync is where other goroutines get in, so fewer orders would be tried. |
+| `GOGC=400`, or one test at a time | 5% and 7% of that sample's processor time, which is within the noise |
+
+## Timeouts in `e2e`
+| Tests | Raced | Now |
+|---|---|---|
+| apt, dnf and pacman | The hook's 3 s | `slipway setup` keeps a `--timeout` that it is given, as a user on a slow link needs too, and the tests give 3 minutes. Sources that must fail keep the default. A renewal with the origin down waits its timeout out, and gets 20 s. |
+| Publishes that are refused until a timeout of 1 to 3 s | The first refusal had to come in that time | The command is run again only if it says that nothing answered. A wrong answer fails at once. |
+| `TestRenewalKeepsToItsTimeoutWhenServersAreSilent` | 6 s on the real clock, for a timeout of 2 s | It is in `setup/pin` on the simulated clock, allows 2 s, and checks the list too |
+
+Two probes with fixed limits remain: 2 s for recognising apt-cacher-ng, and 3 s for `mirror --dry-run` to learn that nothing is published. A freeze of that length at that moment would fail one test each.
+
 ## Out of memory on 32 bits
 `TestPowerCutBeforeEveryWrite` kept all 6,102 of its crashed disks until the history had ended. With a third variant the store's tests reached 7 GB, and died as a 32-bit program.
 The first guess was `TestFailureOfEveryWrite`, which only stood in the stack dump. Each crash is now checked as it is taken: the same 6,102, in about 1 GB.
