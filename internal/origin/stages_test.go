@@ -199,6 +199,11 @@ func TestWaitingPublishesToAStageShareTheirRoundTrips(t *testing.T) {
 	})
 }
 
+func resumeStage(t *testing.T, client *control.Client, name string) {
+	t.Helper()
+	check(t, errorOf(control.ResumeStage.Do(t.Context(), client, testrepo.Must(client.FindStage(t.Context(), name)).StageRevision)))
+}
+
 func TestAnEmptyNodeCatchesUpWithAStageThatKeepsGrowing(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		client, patient := c.Client(c.AdminKey), follower(c)
@@ -232,7 +237,7 @@ func TestAnEmptyNodeCatchesUpWithAStageThatKeepsGrowing(t *testing.T) {
 		report := testrepo.Must(recoveryOf(c, patient).Run(t.Context()))
 		patient.Start()
 		client = c.Client(c.AdminKey)
-		check(t, errorOf(control.ResumeStage.Do(t.Context(), client, testrepo.Must(client.FindStage(t.Context(), "s")).StageRevision)))
+		resumeStage(t, client, "s")
 		outcome, err := landStage(t, client, testrepo.Must(control.ParseStageRevision(report.Stages[0])))
 		check(t, err)
 		wantFiles(t, patient, outcome.Version, want)
@@ -418,6 +423,7 @@ func TestASuspendedKeysChangesDoNotLand(t *testing.T) {
 		c.Nodes[0].Start()
 
 		client, all := c.Client(c.AdminKey), control.StageRevision{Name: "s"}
+		resumeStage(t, client, "s")
 		_, err := landStage(t, client, all)
 		wantError(t, err, control.ErrDenied)
 		testrepo.Must(c.Admin.Resume(t.Context(), []string{"doubtful"}))
