@@ -29,17 +29,19 @@ func newFarmCommand() *cobra.Command {
 	flags.IntVar(&o.Burst, "burst", 400, "how many publishers start at one moment")
 	flags.IntVar(&o.Count, "count", 10, "how many lone publishes to time")
 	flags.IntVar(&o.Paths, "paths", 1_000_000, "how many paths the large publish has")
+	flags.IntVar(&o.Promoted, "promoted", 100_000, "how many files the promotion copies")
 	flags.IntVar(&o.Behind, "behind", 100, "how many publishes a follower misses before the failover")
 	flags.BoolVar(&o.Afar, "afar", false, "put the publishers 150 ms from the leader, not beside it")
 	flags.Float64Var(&o.LossPercent, "loss-percent", 0, "lose this `share` of the packets between regions, each way")
 	flags.Var(&o.Uplink, "uplink", "limit what the publishers send, such as to 1Mbit")
+	flags.Var(&o.Link, "link", "limit what each node sends, and receives, such as to 1Gbit")
 	flags.StringVar(&o.Congestion, "congestion", "", "every host's congestion control (default: the machine's)")
 	flags.StringVar(&o.Packages, "packages", "", "a `folder` of real packages, without which the import row is left out")
 	flags.StringVar(&o.Disk, "disk", "", "keep the data in this `folder`, not in memory")
 	flags.StringVar(&o.Out, "out", "", "keep the nodes' logs in this `folder`")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of all content (default: a random one)")
 	cmd.RunE = func(cmd *cobra.Command, rows []string) (err error) {
-		if min(o.Steady, o.Burst, o.Count, o.Paths, o.Behind) < 1 || o.For <= 0 {
+		if min(o.Steady, o.Burst, o.Count, o.Paths, o.Promoted, o.Behind) < 1 || o.For <= 0 {
 			return errors.New("every count, and --for, must be above 0")
 		}
 		if o.LossPercent < 0 || o.LossPercent >= 100 {

@@ -29,6 +29,7 @@ type Options struct {
 	Burst    int           // publishers at one moment
 	Count    int           // lone publishes
 	Paths    int           // in the large publish
+	Promoted int           // files in the promotion
 	Behind   int           // publishes that a follower misses
 	Packages string        // a folder of real packages, or ""
 	Disk     string        // a folder for all data
@@ -37,6 +38,7 @@ type Options struct {
 	Afar        bool       // the publishers are at the site farthest from the leader
 	LossPercent float64    // of the packets between sites, each way
 	Uplink      units.Rate // of the publishers, or 0 for no limit
+	Link        units.Rate // of each node, each way, or 0 for no limit
 	Congestion  string     // every host's congestion control, or "" for the machine's
 }
 
@@ -89,6 +91,13 @@ func Run(ctx context.Context, hub *network.Hub, o Options, names []string, out i
 	if o.Uplink > 0 {
 		if err := hosts[network.SiteCount].LimitUplink(ctx, o.Uplink); err != nil {
 			return err
+		}
+	}
+	if o.Link > 0 {
+		for _, host := range hosts[:network.SiteCount] {
+			if err := host.Shape(ctx, o.Link, o.Link); err != nil {
+				return err
+			}
 		}
 	}
 	sites.SetLoss(o.LossPercent / 100)

@@ -70,13 +70,18 @@ func (f *farm) publish(ctx context.Context, builder string, size int) (sample.Se
 	return f.run(ctx, builder, files, archive, "--tar", "-")
 }
 
+// cliOf gives each builder its own state folder.
+func (f *farm) cliOf(builder string) cluster.CLI {
+	cli := f.cluster.CLI
+	cli.State = filepath.Join(f.dir, "states", builder)
+	return cli
+}
+
 // run times a publish up to its acknowledgement. It runs the command again where the manual says to.
 func (f *farm) run(ctx context.Context, builder string, files []file, stdin []byte, args ...string) (sample.Seconds, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	cli := f.cluster.CLI
-	cli.State = filepath.Join(f.dir, "states", builder)
-	cmd := cli.Command(append([]string{"publish"}, args...)...)
+	cmd := f.cliOf(builder).Command(append([]string{"publish"}, args...)...)
 	for a := (ack{start: time.Now(), files: files}); ; a.reruns++ {
 		cmd.Stdin = bytes.NewReader(stdin)
 		output, err := cmd.Output(ctx)

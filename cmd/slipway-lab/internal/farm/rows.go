@@ -34,6 +34,8 @@ var rows = []row{
 	{"everywhere", "10 MB, until every node offers it", false, (*farm).everywhere},
 	{"leader-lost", "10 MB, from when the leader is killed", false, (*farm).leaderLost},
 	{"among-builders", "10 MB, while builders keep adding 3 MB to a stage", false, (*farm).amongBuilders},
+	{"release", "10 MB, while a burst of builders add 25 files each to a stage, which then lands", false, (*farm).release},
+	{"promotion", "a copy of very many files, by folder and by list, with no delay between the nodes", true, (*farm).promotion},
 	{"side-by-side", "10 MB, with no delay between the nodes", true, (*farm).routine},
 	{"silent", "a lone publish of 20 kB, with the farther follower frozen", false, (*farm).silent},
 	{"beside-large", "small publishes while one of very many paths is under way", false, (*farm).besideLarge},

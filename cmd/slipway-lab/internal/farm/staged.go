@@ -41,9 +41,7 @@ func (f *farm) staged(ctx context.Context) (string, error) {
 	}
 	f.acked = f.acked[:before]
 
-	cli := f.cluster.CLI
-	cli.State = filepath.Join(f.dir, "states", "indexer")
-	revision, err := cli.Command("get", "--stage", "farm", "-o", filepath.Join(f.dir, "fetched")).Output(ctx)
+	revision, err := f.cliOf("indexer").Command("get", "--stage", "farm", "-o", filepath.Join(f.dir, "fetched")).Output(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -64,8 +62,7 @@ func (f *farm) amongBuilders(ctx context.Context) (string, error) {
 	var added atomic.Int64
 	for i := range f.Steady {
 		builders.Go(func() error {
-			cli := f.cluster.CLI
-			cli.State = filepath.Join(f.dir, "states", fmt.Sprint("stager-", i))
+			cli := f.cliOf(fmt.Sprint("stager-", i))
 			for !ended.Load() {
 				archive, _ := f.archive(stagedFile, fmt.Sprintf("staged/%d.pkg", f.serial.Add(1)))
 				cmd := cli.Command("publish", "--tar", "-", "--stage", "farm")
