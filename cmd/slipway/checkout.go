@@ -83,7 +83,7 @@ func checkout(cmd *cobra.Command, flags *readFlags, o workcopy.Options, discard 
 // settleInterrupted asks the origin whether an interrupted publish landed. It is the one case
 // in which a checkout needs a credential.
 func settleInterrupted(ctx context.Context, request, publisher string) (control.Outcome, bool, error) {
-	p, closePublisher, err := openPublisher()
+	p, closePublisher, err := openPublisher(control.Request{})
 	if err != nil {
 		return control.Outcome{}, false, fmt.Errorf("an interrupted publish of this working copy must be settled first: %w", err)
 	}

@@ -70,14 +70,13 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), publisherMemory))
 	defer runtime.KeepAlive(make([]byte, ballast))
-	p, closePublisher, err := openPublisher()
+	p, closePublisher, err := openPublisher(o.request)
 	if err != nil {
 		return err
 	}
 	defer closePublisher()
 	stop := progress.Show(cmd.ErrOrStderr(), p.Progress.String)
 	defer stop()
-	p.Request = o.request
 	for _, name := range o.allowKeys {
 		p.AllowKeys = append(p.AllowKeys, path.Clean(name))
 	}
@@ -98,8 +97,8 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 	return work(cmd.Context(), p)
 }
 
-func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
-	p := &publish.Publisher{Patience: timeout(), Logger: newCommandLogger()}
+func openPublisher(request control.Request) (_ *publish.Publisher, closeAll func(), err error) {
+	p := &publish.Publisher{Request: request, Patience: timeout(), Logger: newCommandLogger()}
 	if p.Repo, p.StateDir, err = repoAndState(); err != nil {
 		return nil, nil, err
 	}
@@ -114,6 +113,9 @@ func openPublisher() (_ *publish.Publisher, closeAll func(), err error) {
 	reader, err := session.Open(session.Options{Repo: p.Repo, StateDir: p.StateDir, Timeout: timeout()})
 	if err != nil {
 		return nil, nil, err
+	}
+	if p.Request.Stage != "" {
+		origin.InBackground()
 	}
 	p.Origin = publish.Fenced(origin, reader.Chain(), credential.Recovery(p.Repo.Authority))
 	p.Reader = reader

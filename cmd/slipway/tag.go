@@ -91,7 +91,7 @@ func changeTag(cmd *cobra.Command, t control.Tagging, version []string) (err err
 }
 
 func sendTag(ctx context.Context, t control.Tagging, ofHead bool) (version uint64, _ error) {
-	p, closePublisher, err := openPublisher()
+	p, closePublisher, err := openPublisher(control.Request{})
 	if err != nil {
 		return 0, err
 	}

@@ -47,7 +47,7 @@ func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) 
 	try := s.attempt(ctx, route{node: node})
 	transport := s.client.http.Clone()
 	try.http = transport
-	transport.TLSClientConfig.NextProtos = []string{followsProtocol + leaderID, "http/1.1"}
+	transport.TLSClientConfig.NextProtos = append([]string{followsProtocol + leaderID, "http/1.1"}, transport.TLSClientConfig.NextProtos...)
 	defer transport.CloseIdleConnections()
 	vote := s.askWhoLeads(try)
 	if endorsed.Load() {

@@ -40,6 +40,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -93,7 +94,7 @@ type node struct {
 	orders      *orderWatcher
 
 	public    *serve.Server
-	toPeers   *serve.Server // the other nodes' own reader, which the public can't crowd
+	toPeers   http.Handler  // the other nodes' own reader, which the public can't crowd
 	toBackups *serve.Server // which gives private objects too
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
@@ -187,7 +188,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	checker := filecheck.New(r.store)
 	probe := &memberProbe{replica: r, members: members, peers: r.peers}
 	pusher := &replication.Pusher{Members: members, Clients: r.peers, Store: r.store}
-	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Go: n.background.Go}
+	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Priority: r.inbox.Priority, Go: n.background.Go}
 
 	n.fence = newFence(r, members)
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running}
@@ -204,8 +205,8 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
-		gateway: n.gateway, succession: n.succession, store: r.store, leases: r.leases, possession: newPossession(r),
-		compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
+		gateway: n.gateway, succession: n.succession, activity: n.activity, store: r.store, leases: r.leases, possession: newPossession(r),
+		priority: replicator.Priority, compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
 	}
 	n.publishes = &publishService{
 		config: c, spoolDir: host.Dir, gateway: n.gateway, fence: n.fence, succession: n.succession, activity: n.activity,
@@ -234,7 +235,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: registry,
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
-	n.toPeers = n.public.ForPeers()
+	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers())
 	replicator.MakeRoom = n.public.MakeRoom
 	n.toBackups = serve.New(serve.Config{Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Withholds: n.gate(standing.ServeObjects), Logger: r.log})
 	return n

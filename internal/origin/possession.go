@@ -203,5 +203,8 @@ func (u usableObjects) checkFile(ctx context.Context, c manifest.Change) error {
 
 // checkFiles checks that the publisher has the content of some of its changes, and that their hashes are right.
 func (p *publication) checkFiles(ctx context.Context, changes changeSeq) error {
+	if p.Stage != "" {
+		p.replicator.Priority.Yield(ctx)
+	}
 	return p.checker.CheckFiles(ctx, usableObjects{p.possession, p.grant, p.upload}.only(ctx, changes))
 }

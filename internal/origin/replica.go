@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/priority"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/patch"
@@ -95,7 +96,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 	r := &replica{
 		store: objects, board: board, peers: peers, disk: health, log: log, repo: c.Repo, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
-		inbox:   &replication.Inbox{Store: objects, Leases: leases},
+		inbox:   &replication.Inbox{Store: objects, Leases: leases, Priority: priority.NewGate()},
 		leases:  leases, entryRefs: newRefKeeper(objects, refs.Entry), recordRefs: newRefKeeper(objects, refs.Record), patches: patches,
 		stageRefs: newRefKeeper(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),

@@ -2,10 +2,13 @@ package origin_test
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -49,4 +52,42 @@ func TestALostFollowerDoesNotHoldUpAStagesBuilders(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStagesBytesPauseForAVersions(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		followers := otherNodes(c, c.Leader())
+		for _, n := range followers {
+			n.Distance(4 * time.Millisecond)
+		}
+		client := c.Client(c.AdminKey)
+		builder := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		fix := testrepo.Must(client.Begin(t.Context())).ID
+		upload := func(request string, seed byte, copies int) object.ID {
+			chunk := object.New([]byte(noise(seed, 100_000))).Record
+			if err := client.Upload(t.Context(), request, slices.Repeat([]object.Record{chunk}, copies)); err != nil {
+				t.Fatal(err)
+			}
+			return chunk.ID
+		}
+
+		onItsWay := upload(builder, 1, 1)
+		time.Sleep(time.Millisecond) // so a follower has been told, and has yet to ask
+		upload(fix, 2, 20)           // which is worth a second
+		began := time.Now()
+		time.Sleep(500 * time.Millisecond)
+		for _, n := range followers {
+			if askStore(t, c, n, onItsWay) == http.StatusOK {
+				t.Error("a batch went on")
+			}
+		}
+		upload(builder, 3, 1)
+		if took := time.Since(began); took < 900*time.Millisecond || took > 2*time.Second {
+			t.Errorf("the next upload ended after %v", took)
+		}
+		for _, n := range followers {
+			awaitStored(t, c, n, onItsWay, http.StatusOK)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/priority"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
@@ -34,10 +35,12 @@ const flushBytes = replication.BatchBytes / 4
 type uploadService struct {
 	gateway     *gateway
 	succession  *succession
+	activity    *activity
 	store       *store.Store
 	leases      *lease.Table
 	possession  *possession
 	stages      *stageReader
+	priority    *priority.Gate
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
 	hints       perPublisher // which are of use only if they overtake the uploads
@@ -53,7 +56,10 @@ func (s *uploadService) admit(ctx context.Context, from control.Caller, request 
 		return nil, grant, nil, err
 	}
 	slot := s.calls.slotFor(from.Identity, state.IsForStage(request))
-	if err := slot.take(ctx); err != nil {
+	stopReporting := s.activity.reportTo(from) // a farm's last builders wait for all the others
+	err = slot.take(ctx)
+	stopReporting()
+	if err != nil {
 		return nil, grant, nil, err
 	}
 	pause := s.leases.Use(lease.UploadName(from.Identity, request))
@@ -101,7 +107,13 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	}
 	defer end()
 	name := lease.UploadName(from.Identity, request)
-	err = s.storeObjects(grant, name, records(usableObjects{s.possession, grant, name}), leader.uploads.forwarders.get(name))
+	arriving := records(usableObjects{s.possession, grant, name})
+	if state.IsForStage(request) {
+		arriving = s.priority.Last(ctx, arriving)
+	} else {
+		arriving = s.priority.First(arriving)
+	}
+	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name))
 	return s.succession.onUploadError(ctx, name, err)
 }
 

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"bytes"
 	"container/list"
 	"errors"
 	"net"
@@ -8,13 +9,18 @@ import (
 	"sync/atomic"
 )
 
+// BackgroundProtocol is the application protocol that a caller in no hurry offers in its
+// handshake. It then queues apart, so that a farm's builders don't hold up a fix from the same hosts.
+const BackgroundProtocol = "slipway-background"
+
 // A gatedConn is a connection with its place in a pool.
 type gatedConn struct {
 	net.Conn
 	gate      *Gate
 	address   string
-	allowance atomic.Int64  // the bytes that may still be read
-	turns     chan struct{} // of the pool that it arrived in
+	allowance atomic.Int64 // the bytes that may still be read
+	arrivedIn *pool
+	turns     chan struct{} // of that pool
 	hasTurn   atomic.Bool
 	answered  atomic.Bool
 
@@ -30,7 +36,8 @@ type gatedConn struct {
 var errStrangerSentTooMuch = errors.New("too much data from a caller with no granted key")
 
 func (c *gatedConn) Read(p []byte) (int, error) {
-	if c.allowance.Load() <= 0 {
+	allowance := c.allowance.Load()
+	if allowance <= 0 {
 		return 0, errStrangerSentTooMuch
 	}
 	c.endTurn()
@@ -41,6 +48,10 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 	}
 	if c.answered.Load() {
 		return n, nil
+	}
+	// Parsing the message would need a turn, and a wrong guess costs only time.
+	if first := allowance == strangerBytes; first && bytes.Contains(p[:n], []byte(BackgroundProtocol)) {
+		c.turns = c.arrivedIn.backgroundTurns
 	}
 	if !c.awaitTurn() {
 		return 0, net.ErrClosed

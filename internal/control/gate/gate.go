@@ -98,11 +98,13 @@ func New(inner net.Listener, limit int) *Gate {
 	for class, s := range shares {
 		s.reserved = max(leastShare, s.reserved*min(limit, wanted)/wanted)
 		g.limit += s.reserved
-		g.pools[class] = pool{share: s, holders: map[string]*holder{}, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+		g.pools[class] = pool{share: s, holders: map[string]*holder{}, turns: newTurns(), backgroundTurns: newTurns()}
 	}
 	g.limit = max(g.limit, limit)
 	return g
 }
+
+func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 // Accept admits the next connection as a stranger.
 func (g *Gate) Accept() (net.Conn, error) {
@@ -116,7 +118,8 @@ func (g *Gate) Accept() (net.Conn, error) {
 	if g.known.Contains(conn.address) {
 		class = returning
 	}
-	conn.turns = g.pools[class].turns
+	conn.arrivedIn = &g.pools[class]
+	conn.turns = conn.arrivedIn.turns
 	g.place(conn, class, conn.address, idle)
 	return conn, nil
 }
@@ -140,6 +143,9 @@ type connKey struct{}
 func (g *Gate) ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn.(*tls.Conn).NetConn())
 }
+
+// ConnOf returns the connection of a call, as the inner listener gave it.
+func ConnOf(r *http.Request) net.Conn { return r.Context().Value(connKey{}).(*gatedConn).Conn }
 
 // Sort puts each call's connection in its caller's class, before next sees the call.
 func (g *Gate) Sort(classify func(*http.Request) Class, next http.Handler) http.Handler {

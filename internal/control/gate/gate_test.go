@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -214,6 +215,39 @@ func TestACrowdsHandshakesTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
 		for range cap(working) / 2 { // an answer passes the turn on, and so does a failure
 			_, _ = (<-working).Write(nil)
 			(<-working).Close()
+		}
+	})
+}
+
+type pipeListener struct {
+	net.Listener
+	protocols []string
+}
+
+// Accept returns a connection on which a real client has begun its handshake.
+func (l *pipeListener) Accept() (net.Conn, error) {
+	server, client := net.Pipe()
+	secure := tls.Client(client, &tls.Config{ServerName: "origin.example.org", NextProtos: l.protocols})
+	go func() { _ = secure.Handshake() }() // which ends when the server closes
+	return server, nil
+}
+
+func TestBuildersHandshakesHoldUpNoFixFromTheirHost(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		const firstRead = 512 // crypto/tls asks for no less
+		listener := &pipeListener{protocols: []string{BackgroundProtocol}}
+		g := New(listener, MaxConnections)
+		for range 400 {
+			builder, _ := g.Accept()
+			defer builder.Close()
+			go func() { _, _ = builder.Read(make([]byte, firstRead)) }()
+		}
+		synctest.Wait()
+		listener.protocols = nil
+		fix, _ := g.Accept()
+		defer fix.Close()
+		if _, err := fix.Read(make([]byte, firstRead)); err != nil { // a wait would be a deadlock
+			t.Error(err)
 		}
 	})
 }

@@ -21,6 +21,8 @@ type pool struct {
 	uses    uint64 // counts changes of activity, to order them
 	holders map[string]*holder
 	turns   chan struct{} // one for each handshake whose answer is being worked out
+	// backgroundTurns are those of the callers that offer [BackgroundProtocol].
+	backgroundTurns chan struct{}
 }
 
 // A holder is the connections of one key or address: lists of *gatedConn, least recently used first.

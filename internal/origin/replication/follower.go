@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // pushWait is the longest that a request waits for what was pushed, before it fetches that.
@@ -41,7 +42,7 @@ func (f *Follower) Prefetch(ctx context.Context, request Request) error {
 	var sources []fetch.Source
 	for _, id := range request.From {
 		if m, known := f.Members.Lookup(id); known {
-			sources = append(sources, f.Fetcher.Clients.Reader(m))
+			sources = append(sources, member{f.Fetcher.Clients.Reader(m), request.Staged})
 		}
 	}
 	pool := newChainPool(sources)
@@ -106,6 +107,16 @@ func newChainPool(sources []fetch.Source) *fetch.Pool {
 	}
 	pool.SetSources(sources)
 	return pool
+}
+
+// A member is another node, which is told whether the objects are a stage's.
+type member struct {
+	fetch.Source
+	staged bool
+}
+
+func (m member) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
+	return m.Source.Objects(wire.Spreading(ctx, wire.Spread{Stage: m.staged}), ids, wait, each)
 }
 
 // A predecessor is the follower before this one in the chain. The pool backs off from

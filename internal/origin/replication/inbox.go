@@ -11,13 +11,15 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/priority"
 	"github.com/harborline/slipway/internal/store"
 )
 
 // An Inbox stores what a leader pushes.
 type Inbox struct {
-	Store  *store.Store
-	Leases *lease.Table
+	Store    *store.Store
+	Leases   *lease.Table
+	Priority *priority.Gate
 
 	calls    atomic.Int64  // open now
 	received atomic.Uint64 // bytes of objects
@@ -38,7 +40,7 @@ func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[
 
 // ReceiveBulk takes a blob of a [BulkCall].
 func (in *Inbox) ReceiveBulk(_ context.Context, _ control.Caller, _ string, records iter.Seq2[object.Record, error]) error {
-	next, stop := iter.Pull2(records)
+	next, stop := iter.Pull2(in.Priority.First(records))
 	defer stop()
 	if err := in.receiveBatch(next); !errors.Is(err, io.EOF) {
 		return err

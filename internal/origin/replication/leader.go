@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/priority"
 )
 
 const (
@@ -71,9 +72,10 @@ func (b *Batch) Full(bytes int) bool { return b.Bytes >= bytes || len(b.IDs) >= 
 
 // Leader is the sending side of replication.
 type Leader struct {
-	Members *peer.Membership
-	Clients *peer.Clients
-	Pusher  *Pusher
+	Members  *peer.Membership
+	Clients  *peer.Clients
+	Pusher   *Pusher
+	Priority *priority.Gate
 	// Go runs work that may outlast the call that began it.
 	Go func(func())
 	// MakeRoom is told of the bytes for the lanes, so that mirrors and readers make way on a full link.
@@ -346,11 +348,13 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) (err error) {
 		return err
 	}
 	defer shared.Release(1)
+	f.leader.Priority.Wait(f.queueing)
+	request.Staged = true
 	return f.leader.progressOf(hop.to.ID).track(func() error { return f.leader.send(f.sending, hop.to, request) })
 }
 
 func (l *Leader) progressOf(follower uint64) *progress {
-	found, _ := l.progress.LoadOrStore(follower, new(progress))
+	found, _ := l.progress.LoadOrStore(follower, &progress{priority: l.Priority})
 	return found.(*progress)
 }
 

@@ -3,13 +3,17 @@ package replication
 import (
 	"sync"
 	"time"
+
+	"github.com/harborline/slipway/internal/origin/priority"
 )
 
 // stallTime is how long a follower may get none of the stages' batches that it is sent, before nobody waits for it.
 const stallTime = 2 * time.Second
 
-// progress tells whether the stages' batches are reaching one follower. The zero value is ready.
+// progress tells whether the stages' batches are reaching one follower.
 type progress struct {
+	priority *priority.Gate // whose pauses are no fault of the follower
+
 	mu      sync.Mutex
 	sending int
 	since   time.Time // the last arrival, or the end of a time with nothing to send
@@ -49,7 +53,7 @@ func (p *progress) timeLeft() time.Duration {
 	case p.sending == 0:
 		return stallTime
 	}
-	return stallTime - time.Since(p.since)
+	return stallTime - min(time.Since(p.since), time.Since(p.priority.OpensAt()))
 }
 
 // await returns once done is closed or the follower has stalled.

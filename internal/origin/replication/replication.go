@@ -46,6 +46,8 @@ type Request struct {
 	// Pushed are on their way already. Those of a batch have PushedBytes.
 	Pushed      []object.ID `json:"pushed,omitempty"`
 	PushedBytes int         `json:"pushed_bytes,omitempty"`
+	// Staged says that a batch is for a stage, and so makes way for versions.
+	Staged bool `json:"staged,omitempty"`
 	// Tree is zero for a batch.
 	Tree object.ID `json:"tree,omitzero"`
 	// From are the members to ask, in order. The first may still be fetching too,

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// limitUnsent makes writes wait while the kernel has that many bytes yet to send.
-// Bytes in flight don't count, so a long path is no slower for it.
-func limitUnsent(c net.Conn, bytes int) {
+// LimitUnsent makes writes wait while the kernel has that many bytes yet to send.
+// Bytes in flight don't count, so a long path is no slower for it. Zero lifts the limit.
+func LimitUnsent(c net.Conn, bytes int) {
 	withSocket(c, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // any TCP socket takes it
 	})

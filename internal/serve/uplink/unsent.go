@@ -38,6 +38,6 @@ func (f *Flow) fitUnsent(write int, now time.Time) {
 	reachable := f.written.Load()+uint64(write) > uint64(u.wanted)
 	if reachable && (u.wanted < u.set*2/3 || u.wanted > u.set*3/2) {
 		u.set = u.wanted
-		limitUnsent(f.Conn, u.set)
+		LimitUnsent(f.Conn, u.set)
 	}
 }
