@@ -44,6 +44,7 @@ type sources struct {
 	found, advised, drawn []string
 	given                 *fleet.Plan    // by the origin, or nil
 	plan                  fleet.Plan     // in use
+	routedBy              uint64         // the sum of the plan that the pool has
 	peers                 []*wire.Client // the relays, those first that hear of a version before this mirror
 	listed                []string       // the origin's nodes in the signed list
 	originNodes           []*wire.Client
@@ -191,7 +192,10 @@ func (s *sources) arrange() {
 		use.LastResorts = nil
 	}
 	s.pool.Use(use)
-	s.pool.SetRoutes(s.plan.Routes(), s.plan.Self.String())
+	if sum := s.plan.Sum(); sum != s.routedBy { // or every object that is wanted would be routed again
+		s.routedBy = sum
+		s.pool.SetRoutes(s.plan.Routes(), s.plan.Self.String())
+	}
 	s.moveWatch()
 	select {
 	case s.rearranged <- struct{}{}:

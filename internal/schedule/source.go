@@ -138,7 +138,7 @@ type Source struct {
 // and requests under way run on.
 func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 	var sources []*Source
-	standbys := 0
+	standbys, recast := 0, false
 	for _, spec := range specs {
 		source := s.known[spec.Name]
 		if slices.Contains(sources, source) || (spec.Role != LastResort && len(sources) >= maxOrdinary) {
@@ -148,6 +148,7 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 			source = &Source{slowness: 1, limit: s.firstLimit}
 			s.known[spec.Name] = source
 		}
+		recast = recast || source.Spec != spec
 		source.Spec = spec
 		source.handicap = 0
 		if spec.Role == Standby {
@@ -172,8 +173,10 @@ func (s *Scheduler) SetSources(specs []Spec, now time.Time) {
 			taken |= source.bit
 		}
 	}
+	if recast || !slices.Equal(sources, s.sources) {
+		s.revision++
+	}
 	s.sources = sources
-	s.revision++
 	maps.DeleteFunc(s.known, func(_ string, source *Source) bool {
 		return source.bit == 0 && now.Sub(source.failedAt) > 2*maxBackoff
 	})
