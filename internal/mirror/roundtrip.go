@@ -1,9 +1,9 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"net/http/httptrace"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,29 +19,31 @@ func withRoundTrips(ctx context.Context, report func(time.Duration)) context.Con
 	})
 }
 
-// roundTripSamples is how many check-ins the distance to the origin is the least of.
-const roundTripSamples = 3
+// distanceLife is how long a short round trip to the origin is believed without being seen again. It outlasts
+// a spell of load, which would otherwise move the mirror to another region just when it is fetching.
+const distanceLife = time.Hour
 
-// roundTrips keeps the latest samples. It has a lock of its own, since they come
+// roundTrips keeps the shortest sample. It has a lock of its own, since they come
 // from the HTTP transport's goroutines, which can outlive a request.
 type roundTrips struct {
-	mu      sync.Mutex
-	samples []time.Duration
+	mu                sync.Mutex
+	current, previous time.Duration // the shortest of this period of distanceLife, and of the last
+	since             time.Time
 }
 
 func (r *roundTrips) add(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	kept := r.samples[max(0, len(r.samples)+1-roundTripSamples):]
-	r.samples = append(kept, max(took, 1)) // zero would say that there is none
+	took = max(took, 1) // zero would say that there is none
+	if time.Since(r.since) > distanceLife {
+		r.current, r.previous, r.since = took, cmp.Or(r.current, took), time.Now()
+	}
+	r.current = min(r.current, took)
 }
 
 // least returns the shortest sample, or zero if there is none.
 func (r *roundTrips) least() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.samples) == 0 {
-		return 0
-	}
-	return slices.Min(r.samples)
+	return min(r.current, r.previous)
 }
