@@ -56,7 +56,7 @@ type membership struct {
 	unreported map[uint64]time.Time // switches, by version
 	promptAt   time.Time            // the latest check-in that a switch brought forward
 	place      placement
-	roundTrips roundTrips                   // of the last few check-ins
+	roundTrips roundTrips                   // of the check-ins
 	reported   map[string]fetch.SourceStats // by URL, as of the last report
 }
 

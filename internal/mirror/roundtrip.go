@@ -20,8 +20,8 @@ func withRoundTrips(ctx context.Context, report func(time.Duration)) context.Con
 }
 
 // distanceLife is how long a short round trip to the origin is believed without being seen again. It outlasts
-// a spell of load, which would otherwise move the mirror to another region just when it is fetching.
-const distanceLife = time.Hour
+// the load of a large stage, which would otherwise move the mirror to another region just when it is fetching.
+const distanceLife = 12 * time.Hour
 
 // roundTrips keeps the shortest sample. It has a lock of its own, since they come
 // from the HTTP transport's goroutines, which can outlive a request.

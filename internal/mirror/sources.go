@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -44,7 +45,7 @@ type sources struct {
 	found, advised, drawn []string
 	given                 *fleet.Plan    // by the origin, or nil
 	plan                  fleet.Plan     // in use
-	routedBy              uint64         // the sum of the plan that the pool has
+	routed                *fleet.Plan    // which the pool has, or nil
 	peers                 []*wire.Client // the relays, those first that hear of a version before this mirror
 	listed                []string       // the origin's nodes in the signed list
 	originNodes           []*wire.Client
@@ -192,8 +193,8 @@ func (s *sources) arrange() {
 		use.LastResorts = nil
 	}
 	s.pool.Use(use)
-	if sum := s.plan.Sum(); sum != s.routedBy { // or every object that is wanted would be routed again
-		s.routedBy = sum
+	if !reflect.DeepEqual(s.routed, &s.plan) { // or every object that is wanted would be routed again
+		s.routed = new(s.plan)
 		s.pool.SetRoutes(s.plan.Routes(), s.plan.Self.String())
 	}
 	s.moveWatch()
