@@ -77,3 +77,14 @@ So the target "as with none" stays missed. `member remove` ends the wait.
 - On real machines the first fix among 400 builders is acknowledged after 4 to 7 s, though served in 1. They all start on its host at that moment, which is the guess. It was not traced.
 - The landing that once hung for 30 s left no record that we found.
 - [The lanes' costs](far-uploads.md#what-it-costs) with no loss, and on slow uplinks, are as they were.
+
+## The wait passes during the election
+
+The argument came before the code.
+
+1. A proven node that knows of no other leader puts its doubt in its replies to `begin` and `leads`. The publisher asks those servers at once. This *early* inquiry needs no ticket, and replaces the ticket's `standby`.
+2. When a ticket comes, its servers are all asked afresh, as before, and any answer that precedes the reply is acted on.
+3. The one difference is that the publisher doesn't wait again for a server that it gave the full 2 s in an early inquiry of the last 10 s. A server that answered, or refused the connection, gets its full time again: it may have been recovered since.
+
+So every outcome still follows a full 2 s for each absent member, from this command, over its own link. Nothing is remembered between commands, and nobody's silence stands for another's.
+`standby` was weaker, since a refusal counted for 10 s and nobody was asked again.

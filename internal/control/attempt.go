@@ -36,6 +36,7 @@ type attempt struct {
 	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
+	quiet        func() // called in its own goroutine when most of replyTimeout has passed
 
 	answered, timedOut bool
 }
@@ -45,11 +46,20 @@ type streamedReply func(io.Reader) error
 
 var errSilent = errors.New("the node stopped answering")
 
+// quietAfter leaves enough of a timeout to reach another node, which by then has missed a silent leader too.
+func quietAfter(timeout time.Duration) time.Duration { return timeout * 3 / 4 }
+
 func (a *attempt) post(path string, body io.Reader, out any) error {
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
 	silent := time.AfterFunc(a.replyTimeout, func() { cancel(errSilent) })
 	defer silent.Stop()
+	quiet := time.AfterFunc(quietAfter(a.replyTimeout), a.quiet)
+	defer quiet.Stop()
+	heard := func() {
+		silent.Reset(a.replyTimeout)
+		quiet.Reset(quietAfter(a.replyTimeout))
+	}
 	var progress string
 	var connected atomic.Bool
 	began := time.Now()
@@ -57,10 +67,10 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 		TLSHandshakeStart: func() { a.distances.note(cmp.Or(a.via, a.node), time.Since(began)) },
 		GotConn: func(httptrace.GotConnInfo) {
 			connected.Store(true)
-			silent.Reset(a.replyTimeout)
+			heard()
 		},
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
-			silent.Reset(a.replyTimeout)
+			heard()
 			now := header.Get(progressHeader)
 			if progress != "" && now != progress {
 				a.advanced()
@@ -85,6 +95,7 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 		return unanswered(err)
 	}
 	defer response.Body.Close()
+	quiet.Stop()
 	a.ids.Store(cmp.Or(a.via, a.node), credential.Peer(*response.TLS).Name)
 	silent.Reset(5 * a.replyTimeout)
 	if read, streamed := out.(streamedReply); streamed && response.StatusCode == http.StatusOK {

@@ -31,7 +31,8 @@ type Client struct {
 	wide          sync.Map              // of *wideUpload, likewise
 	distances     distances
 
-	onSilence atomic.Pointer[func()]
+	onDoubt      atomic.Pointer[func(Doubt)]
+	askingOthers atomic.Bool // see askOthers
 
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
 }
@@ -93,8 +94,8 @@ func NewClientWith(origins []string, transport *http.Transport, timeout time.Dur
 // SetOrigins sets the nodes to ask when the leader next has to be found.
 func (c *Client) SetOrigins(origins []string) { c.origins.Store(&origins) }
 
-// OnSilence sets a function that is called whenever the leader stops answering a call. It must not block.
-func (c *Client) OnSilence(f func()) { c.onSilence.Store(&f) }
+// OnDoubt sets a function that gets each [RetryError.Doubt] that the client meets. It must not block.
+func (c *Client) OnDoubt(f func(Doubt)) { c.onDoubt.Store(&f) }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

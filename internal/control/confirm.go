@@ -116,7 +116,7 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, likely stri
 				note(node, search.askIfFollows(ctx, node, id))
 				hearOther()
 			}
-			for ; ctx.Err() == nil; search.pause(ctx) {
+			for ; ctx.Err() == nil; search.pause(ctx, shortestPause) {
 				vote := search.askWhoLeads(search.attempt(ctx, route{node: node}))
 				note(node, vote)
 				if node != likely {

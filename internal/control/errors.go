@@ -34,6 +34,8 @@ type RetryError struct {
 	LeaderID string
 	// Proposed is set if the request reached the log, so that it may yet land.
 	Proposed bool
+	// Doubt is the one that the next leader is likely to have. Only a reply to [Leads] or [Begin] has it.
+	Doubt *Doubt
 }
 
 func (e *RetryError) Error() string { return e.Reason }
@@ -74,6 +76,7 @@ type Failure struct {
 	Leader    string `json:"leader,omitempty"`
 	LeaderID  string `json:"leader_id,omitempty"`
 	Proposed  bool   `json:"proposed,omitempty"`
+	Doubt     *Doubt `json:"doubt,omitempty"`
 	Decided   bool   `json:"decided,omitempty"`
 	Conflicts []Path `json:"conflicts,omitempty"`
 	Total     int    `json:"total,omitempty"` // of the conflicts, which may be more than are listed
@@ -88,6 +91,7 @@ func Describe(err error) (Failure, int) {
 		f.Leader = retry.Leader
 		f.LeaderID = retry.LeaderID
 		f.Proposed = retry.Proposed
+		f.Doubt = retry.Doubt
 		return f, http.StatusServiceUnavailable
 	}
 	if conflict, ok := errors.AsType[*manifest.ConflictError](err); ok {
@@ -112,7 +116,7 @@ func (f Failure) Err() error {
 		return Decided{f.Err()}
 	}
 	if f.Kind == kindRetry {
-		return &RetryError{Reason: f.Message, Leader: f.Leader, LeaderID: f.LeaderID, Proposed: f.Proposed}
+		return &RetryError{Reason: f.Message, Leader: f.Leader, LeaderID: f.LeaderID, Proposed: f.Proposed, Doubt: f.Doubt}
 	}
 	if len(f.Conflicts) > 0 {
 		conflict := &manifest.ConflictError{Total: f.Total}

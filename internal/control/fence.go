@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -48,30 +49,43 @@ func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
 		defer cancel()
 	}
 	seq := d.KeySeq
-	for note := range d.Answers(ctx, chain) {
-		if list, err := chain.OpenKeyList(note); err == nil && list.Seq > seq {
+	for answer := range d.Answers(ctx, chain) {
+		if list, err := chain.OpenKeyList(answer.KeyList); err == nil && list.Seq > seq {
 			seq = list.Seq
-			newest = note
+			newest = answer.KeyList
 		}
 	}
 	return newest
 }
 
-// Answers gives the servers their full time, and sends each one's newest key list, or nil, as it comes.
-func (d Doubt) Answers(ctx context.Context, chain *trust.Chain) <-chan []byte {
-	urls := slices.Concat(d.Absent, d.Mirrors)
-	notes := make(chan []byte, len(urls))
+// Servers returns the URLs of all that are to be asked.
+func (d Doubt) Servers() []string { return slices.Concat(d.Absent, d.Mirrors) }
+
+// An Answer is how the question to one server ended.
+type Answer struct {
+	Server   string
+	KeyList  []byte // its newest, or nil if that is no news to the leader
+	TimedOut bool   // it has had its full time
+}
+
+// Answers gives the servers their full time, and sends each one's answer as it comes.
+func (d Doubt) Answers(ctx context.Context, chain *trust.Chain) <-chan Answer {
+	urls := d.Servers()
+	answers := make(chan Answer, len(urls))
 	go func() {
-		defer close(notes)
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer close(answers)
+		ctx, cancel := context.WithTimeoutCause(ctx, askTimeout, errSilent)
 		defer cancel()
 		client := wire.Guard{Origins: slices.Concat(d.Members, d.Absent), Trusted: d.Absent}.Client()
 		defer client.CloseIdleConnections()
 		var asking sync.WaitGroup
 		for _, url := range urls {
-			asking.Go(func() { notes <- wire.NewClient(url, client).LastKeyList(ctx, chain, d.KeySeq) })
+			asking.Go(func() {
+				note := wire.NewClient(url, client).LastKeyList(ctx, chain, d.KeySeq)
+				answers <- Answer{Server: url, KeyList: note, TimedOut: errors.Is(context.Cause(ctx), errSilent)}
+			})
 		}
 		asking.Wait()
 	}()
-	return notes
+	return answers
 }

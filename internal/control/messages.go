@@ -58,8 +58,6 @@ type Ticket struct {
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	AddOnly   bool   `json:"add_only,omitempty"`
 	Doubt     *Doubt `json:"doubt,omitempty"`
-	// Standby is the doubt that there will be if the issuer falls silent.
-	Standby *Doubt `json:"standby,omitempty"`
 	// Unconfirmed says that no quorum was asked, as it is far away. Version may then be behind.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Followers are the addresses of the members that are in touch. It is only the leader's word.

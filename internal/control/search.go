@@ -26,7 +26,9 @@ const (
 	// It grows each time, for links that are slower than that.
 	firstReplyTimeout = 2 * time.Second
 	shortestPause     = 10 * time.Millisecond
-	longestPause      = 2 * time.Second
+	// searchPause is the shortest between two probes of a node. One that expects a leader holds its reply, so little time is lost.
+	searchPause  = 80 * time.Millisecond
+	longestPause = 2 * time.Second
 )
 
 var errStalled = errors.New("no progress")
@@ -80,6 +82,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		}
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
+		try.quiet = func() { c.askOthers(ctx, try.node) }
 		err := call(try)
 		retry, again := errors.AsType[*RetryError](err)
 		if !again || c.peer {
@@ -89,9 +92,6 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			break
 		}
 		c.leader.CompareAndSwap(node, nil)
-		if notify := c.onSilence.Load(); notify != nil && try.timedOut {
-			(*notify)()
-		}
 		s.noteFailure(try, err)
 		// Work that a node ends again and again with a refusal, and no other node to try, is no progress.
 		if try.answered && retry.Leader == "" && !retry.Proposed {
@@ -102,7 +102,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			// So the wait ends at a refusal. One that cut a try short would leave its outcome unknown.
 			stalled.Reset(timeout)
 		}
-		s.pause(ctx)
+		s.pause(ctx, shortestPause)
 	}
 	if parent.Err() != nil {
 		return parent.Err()
@@ -125,7 +125,7 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 			return
 		}
 		asking.Go(func() {
-			for ; ctx.Err() == nil; s.pause(ctx) {
+			for ; ctx.Err() == nil; s.pause(ctx, searchPause) {
 				try := s.attempt(ctx, to)
 				var reply json.RawMessage
 				err := try.post(s.probe, bytes.NewReader(s.fields), &reply)
@@ -162,14 +162,39 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 	return leader.Load()
 }
 
+// askOthers asks the other nodes who leads, shortly before a quiet leader is given up on. The search
+// then starts with open connections, and with their doubt. Clients that heed no doubt are in no such hurry.
+func (c *Client) askOthers(ctx context.Context, leader string) {
+	if c.onDoubt.Load() == nil || c.askingOthers.Swap(true) {
+		return
+	}
+	defer c.askingOthers.Store(false)
+	s := c.newLeaderSearch(string(Leads))
+	var asking sync.WaitGroup
+	for _, node := range *c.origins.Load() {
+		if node != leader {
+			asking.Go(func() { s.askWhoLeads(s.attempt(ctx, route{node: node})) })
+		}
+	}
+	asking.Wait()
+}
+
 func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
-	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, route: to, replyTimeout: silence, advanced: func() {}}
+	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, route: to, replyTimeout: silence, advanced: func() {}, quiet: func() {}}
+}
+
+func (c *Client) reportDoubt(err error) {
+	retry, ok := errors.AsType[*RetryError](err)
+	if notify := c.onDoubt.Load(); ok && retry.Doubt != nil && notify != nil {
+		(*notify)(*retry.Doubt)
+	}
 }
 
 func (s *leaderSearch) noteFailure(try *attempt, err error) {
+	s.client.reportDoubt(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if try.timedOut {
@@ -184,7 +209,7 @@ func (s *leaderSearch) noteFailure(try *attempt, err error) {
 
 // pause waits in proportion to the time spent, so that an election is noticed
 // at once and a long outage draws few calls.
-func (s *leaderSearch) pause(ctx context.Context) {
-	wait := min(max(time.Since(s.began)/20, shortestPause), longestPause)
+func (s *leaderSearch) pause(ctx context.Context, least time.Duration) {
+	wait := min(max(time.Since(s.began)/20, least), longestPause)
 	delay.For(ctx, wait/2+rand.N(wait))
 }

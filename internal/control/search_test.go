@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,23 @@ func TestAPublishThatIsRefusedAgainAndAgainIsKnownNotToHaveLanded(t *testing.T) 
 		_, err := f.client(5*time.Second, node).Publish(t.Context(), Request{}, nil)
 		if !errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAPublisherHasTheFollowersDoubtBeforeItGivesUpOnASilentLeader(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		mux := http.NewServeMux()
+		Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) {
+			return Leadership{}, &RetryError{Reason: "electing", Doubt: &Doubt{KeySeq: 7}}
+		})
+		leader := f.frozen()
+		client := f.client(firstReplyTimeout-time.Millisecond, leader, f.serve(mux))
+		client.leader.Store(&route{node: leader})
+		var keySeq atomic.Uint64
+		client.OnDoubt(func(d Doubt) { keySeq.Store(d.KeySeq) })
+		if _, err := client.Begin(t.Context()); !errors.Is(err, fail.ErrUnavailable) || keySeq.Load() != 7 {
+			t.Errorf("got %v, and a doubt about key list %d", err, keySeq.Load())
 		}
 	})
 }

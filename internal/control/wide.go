@@ -2,8 +2,11 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
+	"github.com/harborline/slipway/internal/control/stripe"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -40,7 +43,8 @@ func (c *Client) UploadWide(ctx context.Context, request string, records []objec
 		return records
 	}
 	w := found.(*wideUpload)
-	if leader := c.leader.Load(); leader == nil || *leader != (route{node: w.node}) {
+	leader := c.leader.Load()
+	if leader == nil || *leader != (route{node: w.node}) {
 		return records
 	}
 	size := 0
@@ -50,5 +54,11 @@ func (c *Client) UploadWide(ctx context.Context, request string, records []objec
 	if total := w.bytes.Add(int64(size)); total < leastWide || total > mostWide {
 		return records
 	}
-	return w.SendRecords(ctx, records)
+	quiet := time.AfterFunc(quietAfter(firstReplyTimeout), func() { c.askOthers(ctx, w.node) })
+	defer quiet.Stop()
+	unsent := w.SendRecords(ctx, records)
+	if errors.Is(context.Cause(w.Context()), stripe.ErrGaveUp) && c.wide.CompareAndDelete(request, w) {
+		c.leader.CompareAndSwap(leader, nil) // it may be silent, and the next call would wait as long again
+	}
+	return unsent
 }

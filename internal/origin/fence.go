@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -242,27 +243,24 @@ func (f *fence) missesMember() bool {
 // doubt tells a publisher whom to ask, since it may reach servers that this
 // node can't. It is nil while every member is in touch.
 func (f *fence) doubt() *control.Doubt {
-	doubt := f.askAbout()
-	if len(doubt.Absent) == 0 {
+	absent, mirrors := f.serversToAsk()
+	if len(absent) == 0 {
 		return nil
 	}
+	doubt := &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: absent, Mirrors: mirrors, Members: f.memberURLs()}
 	last := f.allInTouch.Load()
 	doubt.Recent = last != nil && time.Since(*last) < recentAbsence
 	return doubt
 }
 
-// standby tells a publisher whom to ask if this node falls silent, so that the wait passes during the election.
-func (f *fence) standby() *control.Doubt {
-	self, known := f.members.Lookup(f.members.Self)
-	if !known || f.members.SoleVoter() {
-		return nil
+// withDoubt adds this node's doubt to an error that has a publisher wait for a leader, so that both waits pass together.
+// The node must be proven, or its list of mirrors may be old.
+func (f *fence) withDoubt(err error) error {
+	retry, waits := errors.AsType[*control.RetryError](err)
+	if !waits {
+		return err
 	}
-	doubt := f.askAbout()
-	doubt.Absent = append(doubt.Absent, "http://"+peer.ToPublic(self).Address)
-	return doubt
-}
-
-func (f *fence) askAbout() *control.Doubt {
-	origins, mirrors := f.serversToAsk()
-	return &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: origins, Mirrors: mirrors, Members: f.memberURLs()}
+	doubting := *retry
+	doubting.Doubt = f.doubt()
+	return &doubting
 }

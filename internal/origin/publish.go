@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -43,9 +44,27 @@ type publishService struct {
 	turns        perPublisher // awaited or in use, so that one key can't fill the sequencer's queue
 }
 
+// probeHold is how long a caller that looks for the leader is kept waiting for an election to end.
+const probeHold = 300 * time.Millisecond
+
+// answerProbe fails unless this node leads. A farm that was refused at once would keep the voters busy with asking again.
+func (s *publishService) answerProbe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeHold)
+	defer cancel()
+	for {
+		_, led := s.members.RemoteLeader()
+		if led || s.gateway.leader.Load() != nil || !s.members.Status().Proven {
+			return s.gateway.checkLeads()
+		}
+		if !delay.For(ctx, probeHold/30) {
+			return s.fence.withDoubt(s.gateway.checkLeads())
+		}
+	}
+}
+
 // leads serves [control.Leads], with what a publisher needs to confirm its leader.
-func (s *publishService) leads(context.Context, control.Caller, control.None) (control.Leadership, error) {
-	err := s.gateway.checkLeads()
+func (s *publishService) leads(ctx context.Context, _ control.Caller, _ control.None) (control.Leadership, error) {
+	err := s.answerProbe(ctx)
 	status := s.gateway.raft.Status()
 	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(status.Leader).Address {
 		retry.LeaderID = strconv.FormatUint(status.Leader.ID, 10)
@@ -61,6 +80,9 @@ func (s *publishService) leads(context.Context, control.Caller, control.None) (c
 
 // begin serves [control.BeginNamed]. It gives the publisher a request ID and the head.
 func (s *publishService) begin(ctx context.Context, from control.Caller, opening control.Opening) (control.Ticket, error) {
+	if err := s.answerProbe(ctx); err != nil {
+		return control.Ticket{}, err
+	}
 	if from.Role == credential.Registrar { // which, like the admin, first makes sure that no recovery has left this node behind
 		grant, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors)
 		ticket, _ := s.newTicket(from, grant, control.Opening{}) // it won't publish
@@ -87,7 +109,6 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Lanes = s.lanesFor(opening)
-	ticket.Standby = s.fence.standby()
 	for _, m := range s.members.Status().Members {
 		if m.ID != s.members.Self && m.Reachable {
 			ticket.Followers = append(ticket.Followers, peer.ToPublic(m.Member).Address)

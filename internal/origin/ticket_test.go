@@ -303,3 +303,35 @@ func TestAPublishThatOutlivesItsLeaderHeedsTheNextOnesDoubt(t *testing.T) {
 		}
 	})
 }
+
+// silence stops a node, whose ports then take connections and say nothing.
+func silence(t *testing.T, n *testcluster.Node) {
+	n.Stop()
+	for _, address := range []string{n.Address, config.ControlAddr(n.Address)} {
+		listener := testcluster.Network.ListenAt(address)
+		t.Cleanup(func() { listener.Close() })
+	}
+}
+
+func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		leader, voter := c.Leader(), follower(c)
+		voter.Stop()
+		silence(t, leader)
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(4 * time.Second)
+			voter.Start()
+		})
+		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		begun := time.Now()
+		testrepo.Must(origin.Publish(t.Context(), request{ID: id}, nil))
+		if waited := time.Since(begun); waited >= control.RecentAskTimeout {
+			t.Errorf("it waited %v more", waited)
+		}
+	})
+}

@@ -8,17 +8,12 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/trust"
 )
-
-// askAgainAfter covers a change of leader. A publish that begins again sooner has just had its
-// answers, and a silent member would hold it up a second time.
-const askAgainAfter = 10 * time.Second
 
 // Fenced guards against publishing to an old cluster that a recovery has replaced. If chain, one of
 // keyLists or a server that this machine reaches, knows of the recovery, each publish carries the signed
@@ -39,50 +34,11 @@ type fenced struct {
 
 	mu     sync.Mutex
 	newest trust.KeyList
-	proof  []byte // its note; nil while it is the first
-	last   *inquiry
-	heeded []heeded // by the next request
-	sent   string   // the id of the last request
-}
-
-// An inquiry gives some servers their full time to show a later key list.
-type inquiry struct {
-	control.Doubt
-	began time.Time
-	ended chan struct{} // closed once they have answered, or that time is up
-}
-
-// A heeded inquiry is about a ticket's doubt.
-type heeded struct {
-	*inquiry
-	recent bool
-}
-
-// awaitBriefly gives the servers the time that near ones need.
-func (q *inquiry) awaitBriefly() {
-	select {
-	case <-q.ended:
-	case <-time.After(control.RecentAskTimeout - time.Since(q.began)):
-	}
-}
-
-// awaitInFull returns once the servers have had all the time that each doubt calls for.
-func awaitInFull(inquiries []heeded) {
-	for _, q := range inquiries {
-		if q.recent {
-			q.awaitBriefly()
-		} else {
-			<-q.ended
-		}
-	}
-}
-
-// covers reports whether another inquiry would only repeat this one.
-func (q *inquiry) covers(doubt control.Doubt) bool {
-	if q == nil || q.KeySeq != doubt.KeySeq || time.Since(q.began) >= askAgainAfter {
-		return false
-	}
-	return !slices.ContainsFunc(doubt.Absent, func(url string) bool { return !slices.Contains(q.Absent, url) })
+	proof  []byte     // its note; nil while it is the first
+	early  []*inquiry // made while the origin had no leader
+	last   *inquiry   // for a ticket
+	heeded []heeded   // by the next request
+	sent   string     // the id of the last request
 }
 
 func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
@@ -90,39 +46,19 @@ func (f *fenced) BeginNamed(ctx context.Context, name string) (control.Ticket, e
 }
 
 func (f *fenced) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
+	background := context.WithoutCancel(ctx) // inquiries run beside the upload, and may outlast it
+	f.OnDoubt(func(doubt control.Doubt) { f.inquireEarly(background, doubt) })
 	ticket, err := f.Origin.BeginWith(ctx, opening)
 	if err != nil {
 		return ticket, err
 	}
-	ctx = context.WithoutCancel(ctx) // inquiries run beside the upload, and may outlast it
-	if ticket.Standby != nil {
-		f.OnSilence(func() { f.inquire(ctx, *ticket.Standby) })
-	}
 	if ticket.Doubt != nil {
-		q := f.inquire(ctx, *ticket.Doubt)
+		q := f.inquire(background, *ticket.Doubt)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.heeded = append(f.heeded, heeded{q, ticket.Doubt.Recent})
 	}
 	return ticket, nil
-}
-
-// inquire gives the servers their full time once, however often a publish begins, so that its waits don't add up.
-func (f *fenced) inquire(ctx context.Context, doubt control.Doubt) *inquiry {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.last.covers(doubt) {
-		return f.last
-	}
-	q := &inquiry{Doubt: doubt, began: time.Now(), ended: make(chan struct{})}
-	f.last = q
-	go func() {
-		defer close(q.ended)
-		for note := range q.Answers(ctx, f.chain) {
-			f.learn(note)
-		}
-	}()
-	return q
 }
 
 func (f *fenced) learn(note []byte) {

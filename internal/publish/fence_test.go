@@ -12,21 +12,28 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 // doubtingOrigin begins every publish with the same doubt.
 type doubtingOrigin struct {
 	Origin
-	doubt control.Doubt
-	shown []byte // the last request's key list
+	doubt      control.Doubt
+	doubtEarly func(control.Doubt)
+	shown      []byte // the last request's key list
 }
 
 func (o *doubtingOrigin) BeginWith(context.Context, control.Opening) (control.Ticket, error) {
 	return control.Ticket{Doubt: new(o.doubt)}, nil
 }
+
+func (o *doubtingOrigin) OnDoubt(f func(control.Doubt)) { o.doubtEarly = f }
 
 func (o *doubtingOrigin) Publish(_ context.Context, request control.Request, _ iter.Seq2[manifest.Change, error]) (control.Outcome, error) {
 	o.shown = request.KeyList
@@ -64,11 +71,7 @@ func TestAPublishThatBeginsAgainDoesNotWaitTwiceForAnAbsentMember(t *testing.T) 
 
 // The absent member takes longer to answer than a recent doubt waits.
 func TestADoubtThatStopsBeingRecentWaitsOnlyForTheRestOfTheFullTime(t *testing.T) {
-	repo := testrepo.New(t)
-	first := testrepo.Must(repo.Config.Chain())
-	repo.Rotate()
-	repo.Publish(testrepo.Files{"a": ""})
-	rotation := testrepo.Must(wire.NewClient(repo.Origin.URL, repo.HTTPClient).KeyListOrFence(t.Context(), 2))
+	first, rotation := rotatedKeys(t)
 	var asked atomic.Int32
 	absent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/2") {
@@ -116,4 +119,62 @@ func TestAMemberThatGoesAbsentLaterIsAskedToo(t *testing.T) {
 	if asked.Load() != 2 {
 		t.Errorf("%d of two were asked", asked.Load())
 	}
+}
+
+func TestOnlyTheSameServersFullSilenceDuringAnElectionShortensTheWait(t *testing.T) {
+	const never = time.Hour
+	first, rotation := rotatedKeys(t)
+	for name, try := range map[string]struct {
+		firstReply, election, laterReply time.Duration
+		otherServer, heard               bool
+	}{
+		"silent":                             {firstReply: never, election: 3 * time.Second, laterReply: never},
+		"recovered since it answered":        {election: 3 * time.Second, laterReply: 1900 * time.Millisecond, heard: true},
+		"slow, and answers after the ticket": {firstReply: 1900 * time.Millisecond, election: time.Second, laterReply: 1900 * time.Millisecond, heard: true},
+		"silent long ago":                    {firstReply: never, election: askAgainAfter, laterReply: 1900 * time.Millisecond, heard: true},
+		"another was silent":                 {firstReply: never, election: 3 * time.Second, laterReply: 1900 * time.Millisecond, otherServer: true, heard: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testnet.Bubble(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // for the questions that nobody waits for
+				var replyAfter atomic.Int64
+				absent := testcluster.Network.Listen()
+				server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if !strings.HasSuffix(r.URL.Path, "/2") || replyAfter.Load() == 0 {
+						http.NotFound(w, r)
+					} else if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
+						_, _ = w.Write(rotation)
+					}
+				})}
+				defer server.Close()
+				go func() { _ = server.Serve(absent) }()
+
+				leader := new(doubtingOrigin)
+				origin := Fenced(leader, first)
+				testrepo.Must(origin.BeginNamed(t.Context(), ""))
+				leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{"http://" + absent.Addr().String()}}
+				replyAfter.Store(int64(try.firstReply))
+				leader.doubtEarly(leader.doubt)
+				time.Sleep(try.election)
+				replyAfter.Store(int64(try.laterReply))
+				if try.otherServer {
+					leader.doubt.Absent = []string{leader.doubt.Absent[0] + "/other"}
+				}
+				testrepo.Must(origin.BeginNamed(t.Context(), ""))
+				begun := time.Now()
+				_, _ = origin.Publish(t.Context(), control.Request{}, nil)
+				if waited := time.Since(begun); bytes.Equal(leader.shown, rotation) != try.heard || (!try.heard && waited > 0) {
+					t.Errorf("after %v the leader was shown %q", waited, leader.shown)
+				}
+			})
+		})
+	}
+}
+
+func rotatedKeys(t *testing.T) (first *trust.Chain, rotation []byte) {
+	repo := testrepo.New(t)
+	first = testrepo.Must(repo.Config.Chain())
+	repo.Rotate()
+	repo.Publish(testrepo.Files{"a": ""})
+	return first, testrepo.Must(wire.NewClient(repo.Origin.URL, repo.HTTPClient).KeyListOrFence(t.Context(), 2))
 }

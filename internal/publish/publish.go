@@ -54,7 +54,7 @@ type Origin interface {
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
 	KeepOpen(ctx context.Context, request string)
-	OnSilence(func())
+	OnDoubt(func(control.Doubt))
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
