@@ -80,3 +80,34 @@ func TestAFollowerTakesASnapshotsVersionsTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerTakesStagesTogetherWithVersions(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"entries": 0, "a snapshot": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				const roundTrip = 150 * time.Millisecond
+				far := follower(c)
+				far.AwaitVersion(c.Publish(files{"first": "1"}))
+				far.Stop()
+				client := c.Client(c.AdminKey)
+				var head uint64
+				for i := range 8 {
+					stageFiles(t, client, fmt.Sprint("next-", i), files{fmt.Sprintf("pool/main/pkg%d/staged", i): fmt.Sprint("staged ", i)})
+					head = c.Publish(files{fmt.Sprintf("pool/main/pkg%d/recipe", i): fmt.Sprint(i)})
+					if i >= 6 {
+						time.Sleep(pause)
+					}
+				}
+				far.Distance(roundTrip / 2)
+				began := time.Now()
+				far.Start()
+				far.AwaitVersion(head)
+				trips := int(time.Since(began) / roundTrip)
+				t.Logf("it took %d round trips", trips)
+				if trips > 25 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}

@@ -14,8 +14,9 @@ const (
 	// clockCall asks a member what its clock shows.
 	clockCall control.Call[control.None, time.Time] = "/v1/peer/clock"
 	// clockTolerance is how far the leader's clock may be from the others' and still be believed.
-	clockTolerance  = time.Minute
-	readClocksEvery = 5 * time.Second
+	clockTolerance = time.Minute
+	// readingLife is the age by which a reading is replaced.
+	readingLife = 5 * time.Second
 )
 
 // A clock gives the time for stamps. Stamps never fall, so one from the future
@@ -39,9 +40,19 @@ func (c *clock) serve(context.Context, control.Caller, control.None) (time.Time,
 	return c.own(), nil
 }
 
-// readOthers asks the other members, and returns once a majority have answered.
-func (c *clock) readOthers(ctx context.Context) {
-	c.succession.poll(ctx, reviewTimeout, c.succession.members.Majority()-1, func(ctx context.Context, member *control.Client) bool {
+// run keeps the readings fresh until ctx ends. Followers do so too, so that a new leader need not wait for any.
+func (c *clock) run(ctx context.Context) {
+	every(ctx, time.Second, func() { c.readOthers(ctx, readingLife-2*time.Second) })
+}
+
+// readOthers returns once a majority of the members have been read within maxAge, or have failed to answer.
+func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
+	needed := c.succession.members.Majority() - 1
+	fresh := slices.DeleteFunc(c.readings(), func(r reading) bool { return time.Since(r.at) >= maxAge })
+	if len(fresh) >= needed {
+		return
+	}
+	c.succession.poll(ctx, reviewTimeout, needed, func(ctx context.Context, member *control.Client) bool {
 		showed, err := clockCall.Do(ctx, member, control.None{})
 		if err != nil {
 			return false
@@ -53,13 +64,17 @@ func (c *clock) readOthers(ctx context.Context) {
 	})
 }
 
+func (c *clock) readings() []reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Values(c.others))
+}
+
 // now returns this machine's time, unless that is far from the median of the members'. Those
 // that have not been read count as early, since a stamp that is too early does no lasting harm.
 // The caller's clock, if it gave one, counts only where no member's does.
 func (c *clock) now(caller reading) time.Time {
-	c.mu.Lock()
-	readings := slices.Collect(maps.Values(c.others))
-	c.mu.Unlock()
+	readings := c.readings()
 	if len(readings) == 0 && !caller.showed.IsZero() {
 		readings = append(readings, caller)
 	}

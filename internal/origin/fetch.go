@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/replication"
@@ -86,18 +87,17 @@ func (r *replica) fetchArchives(ctx context.Context, entries []loggedCommand) er
 // fetchChanges takes the stages before the publishes, which may land them.
 func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entries []loggedCommand) error {
 	var publishes state.Command
+	var stagings []state.Staging
 	for _, e := range entries {
 		publishes.Group = append(publishes.Group, e.Verdicts()...)
-		if e.Staging == nil {
-			continue
-		}
-		if err := r.fetchStaging(ctx, from, *e.Staging, e.index); err != nil {
-			return err
+		if e.Staging != nil && !e.Staging.To.Tree.IsZero() {
+			stagings = append(stagings, *e.Staging)
 		}
 	}
+	last := entries[len(entries)-1].index
 	trees := publishes.Trees()
 	if len(trees) == 0 {
-		return nil
+		return r.fetchStagings(ctx, from, stagings, state.Command{}, last)
 	}
 	var uploads []string
 	for _, v := range publishes.Group {
@@ -105,10 +105,14 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 		uploads = append(uploads, upload)
 		defer r.leases.Use(upload)()
 	}
+	if err := r.fetchStagings(ctx, from, stagings, publishes, last); err != nil {
+		r.noteFetch(err, uploads...)
+		return err
+	}
 	if len(entries) == 1 { // any more have waited already
 		r.inbox.AwaitTree(ctx, time.Second, trees[len(trees)-1])
 	}
-	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1].index)
+	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), last)
 	r.noteFetch(err, uploads...)
 	if err != nil {
 		return err
@@ -124,10 +128,7 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
 	}
-	lacking := trees
-	for len(lacking) > 0 && r.store.Seal(ctx, lacking[0]) == nil { // the fetch meets any error again
-		lacking = lacking[1:]
-	}
+	lacking := r.fromFirstLacking(ctx, trees)
 	if len(lacking) > 1 {
 		if err := r.gather(ctx, lacking); err != nil {
 			return err
@@ -142,6 +143,14 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 		return err
 	}
 	return r.replaceDamaged(ctx, leader)
+}
+
+// fromFirstLacking seals trees until one lacks an object, and returns the rest. Their fetch meets any error again.
+func (r *replica) fromFirstLacking(ctx context.Context, trees []object.ID) []object.ID {
+	for len(trees) > 0 && r.store.Seal(ctx, trees[0]) == nil {
+		trees = trees[1:]
+	}
+	return trees
 }
 
 // gather fetches for many trees in the round trips of a few. It takes the latest together, a level of all at a time.
@@ -168,9 +177,15 @@ func (r *replica) gatherLatest(ctx context.Context, trees []object.ID) {
 		return
 	}
 	defer unlock()
-	pool := r.peers.NewCatchUpPool()
-	defer r.peers.CountFetched(pool)
-	transfer.Gather(ctx, r.store, pool, trees[max(0, len(trees)-4*gathered):])
+	var used []*fetch.Pool
+	transfer.GatherWide(ctx, r.store, func() []*fetch.Pool {
+		pools := r.peers.NewCatchUpPools()
+		used = append(used, pools...)
+		return pools
+	}, trees[max(0, len(trees)-4*gathered):])
+	for _, pool := range used {
+		r.peers.CountFetched(pool)
+	}
 }
 
 // replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at
@@ -203,7 +218,8 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	var fetching errgroup.Group
 	fetching.Go(func() error { return r.fetchRecord(ctx, restored.Record.Tree, index) })
 	fetching.Go(func() error {
-		if err := r.fetchStages(ctx, restored.Stages().Trees(), index); err != nil {
+		defer r.leases.UseOnce()()
+		if err := r.fetchStages(ctx, restored.Stages().Trees(), index, treesOf(r.lackingOf(restored.Roots()))...); err != nil {
 			return err
 		}
 		return r.fetchVersions(ctx, restored.Roots(), index)
@@ -215,8 +231,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 // keeps them until a log index. If one expires on the way, what has arrived is kept
 // for the next try.
 func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, until uint64) error {
-	lacking, _ := compareVersions(roots, r.store.VersionNumbers())
-	lacking = slices.DeleteFunc(lacking, func(root trust.SignedRoot) bool { return r.expiredHere(root.Version) })
+	lacking := r.lackingOf(roots)
 	if len(lacking) == 0 {
 		return nil
 	}
@@ -231,6 +246,11 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	}
 	r.leases.Drop(catchUp)
 	return nil
+}
+
+func (r *replica) lackingOf(roots []trust.SignedRoot) []trust.SignedRoot {
+	lacking, _ := compareVersions(roots, r.store.VersionNumbers())
+	return slices.DeleteFunc(lacking, func(root trust.SignedRoot) bool { return r.expiredHere(root.Version) })
 }
 
 func treesOf(roots []trust.SignedRoot) (trees []object.ID) {

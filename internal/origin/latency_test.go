@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -230,6 +231,109 @@ func TestASmallPublishReachesAFarFollowerThoughItsPushIsStuck(t *testing.T) {
 		far.AwaitVersion(c.Publish(files{"fix": noise(1, 50_000)}))
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestALoneBuildersUploadGoesToEveryFollowerAtOnce(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		for _, n := range otherNodes(c, c.Leader()) {
+			n.Throttle(500_000)
+		}
+		client := c.Client(c.AdminKey)
+		began := time.Now()
+		id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: files{"g": noise(1, 900_000)}}.Send(t.Context(), client))
+		if took := time.Since(began); took > 1500*time.Millisecond {
+			t.Errorf("it took %v, where one connection to one follower needs 1.8 s", took)
+		}
+	})
+}
+
+func TestANewLeaderHasReadTheOthersClocksAlready(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		const roundTrip = 150 * time.Millisecond
+		for _, n := range otherNodes(c, leader) {
+			n.Distance(roundTrip / 2)
+		}
+		time.Sleep(20 * time.Second)
+		leader.Stop()
+		began := time.Now()
+		testrepo.Must(control.Leads.Do(t.Context(), c.Client(c.AdminKey), control.None{}))
+		if took := time.Since(began); took > 6*roundTrip {
+			t.Errorf("it took callers after %v", took)
+		}
+	})
+}
+
+func TestAnUploadWhoseLanesTimeOutDoesNotWaitForTheSameLeaderAgain(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		client := clientAt(t, c, func(string) time.Duration { return roundTrip })
+		records, _, err := change{Files: files{"g": noise(1, 400_000)}}.Build()
+		check(t, err)
+		id := begin(t, client)
+		silence(t, c.Leader())
+		began := time.Now()
+		check(t, client.Upload(t.Context(), id, client.UploadWide(t.Context(), id, records)))
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestACallerThatAsksDuringAnElectionIsToldItsResult(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(5 * time.Second) // for an heir to be named
+		leader, asked := c.Leader(), follower(c)
+		secure := testrepo.Must(testrepo.Must(credential.Load(c.AdminKey)).ClientTLS(c.Repo.Authority))
+		once := control.NewPeer(asked.Address, &http.Transport{TLSClientConfig: secure, DialContext: testcluster.Network.Dial}, time.Minute)
+		defer once.Close()
+		leader.Stop()
+		time.Sleep(time.Millisecond)
+		_, err := control.Leads.Do(t.Context(), once, control.None{})
+		if retry, refused := errors.AsType[*control.RetryError](err); refused && retry.Leader != c.Leader().Address {
+			t.Errorf("it named %q: %v", retry.Leader, err)
+		}
+	})
+}
+
+func TestANewLeaderForwardsWhatItHoldsOfAnUpload(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		followers := otherNodes(c, leader)
+		heir, slow := followers[0], followers[1]
+		leader.DelayFrom(slow, roundTrip)
+		time.Sleep(20 * time.Second) // for the leader to notice
+		slow.Throttle(1000)
+		client := c.Client(c.AdminKey)
+		id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		records, changes, err := change{Files: files{"g": noise(1, 200_000)}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), id, records))
+		time.Sleep(time.Second)
+		leader.Stop()
+		slow.Throttle(1e9)
+		var ids []object.ID
+		for _, record := range records {
+			ids = append(ids, record.ID)
+		}
+		if missing := testrepo.Must(client.Missing(t.Context(), id, ids)); len(missing) > 0 || c.Leader() != heir {
+			t.Fatalf("%s leads, and lacks %d objects", c.Leader().Address, len(missing))
+		}
+		time.Sleep(time.Second)
+		slow.Throttle(1000)
+		began := time.Now()
+		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: "next"}, testcluster.Sequence(changes)))
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("the other follower needed %v more", took)
 		}
 	})
 }

@@ -22,6 +22,7 @@ import (
 // leaderState is what a node keeps only while it leads. Each Raft term gets a new one.
 type leaderState struct {
 	ctx          context.Context // ends when the node stops leading
+	began        time.Time
 	register     *fleet.Register
 	announcer    *announcer
 	uploads      *activeUploads
@@ -96,10 +97,9 @@ func (l *leadership) run(ctx context.Context) {
 func (l *leadership) lead(ctx context.Context) {
 	var duties, opening sync.WaitGroup
 	defer duties.Wait()
-	// Each of these three takes some round trips, and the first publish needs them all.
+	// Each of these three may take some round trips, and the first publish needs them all.
 	duties.Go(func() { l.push(ctx) })
-	clock := l.gateway.clock
-	opening.Go(func() { clock.readOthers(ctx) })
+	opening.Go(func() { l.gateway.clock.readOthers(ctx, readingLife) })
 	initialized := l.initialize(ctx)
 	opening.Wait()
 	if !initialized {
@@ -108,6 +108,7 @@ func (l *leadership) lead(ctx context.Context) {
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,
+		began:       time.Now(),
 		register:    register,
 		wideTickets: newWideTickets(),
 		announcer:   newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
@@ -122,7 +123,6 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
-	duties.Go(func() { every(ctx, readClocksEvery, func() { clock.readOthers(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
 	duties.Go(func() { every(ctx, reviewEvery, func() { l.followPublishers(ctx, leader) }) })
 	duties.Go(func() { every(ctx, announceEvery, leader.uploads.prune) })

@@ -160,6 +160,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.housekeeper.compactLog,
 		n.succession.watchDisk,
 		n.fence.watch,
+		n.gateway.clock.run,
 		n.orders.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,

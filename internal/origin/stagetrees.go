@@ -97,31 +97,44 @@ func (r *replica) discloseSpreading() {
 	}
 }
 
-// fetchStaging is [replica.FetchEntries] for a group of publishes to a stage.
-func (r *replica) fetchStaging(ctx context.Context, leader consensus.Member, group state.Staging, index uint64) error {
-	if group.To.Tree.IsZero() {
+// fetchStagings is [replica.FetchEntries] for groups of publishes to stages. The other publishes share their round trips.
+func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, groups []state.Staging, others state.Command, until uint64) error {
+	if len(groups) == 0 {
 		return nil
 	}
-	if err := r.fetcher.RequireTakedowns(ctx, group.Takedowns); err != nil {
+	var trees []object.ID
+	orders := others.TakedownsSeen()
+	for _, group := range groups {
+		trees = append(trees, group.To.Tree)
+		orders = max(orders, group.Takedowns)
+	}
+	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
 	}
-	if err := r.fetchStages(ctx, []object.ID{group.To.Tree}, index); err != nil {
+	if err := r.fetchStages(ctx, trees, until, others.Trees()...); err != nil {
 		return err
 	}
-	for _, a := range group.Additions {
-		r.leases.Drop(lease.UploadName(a.By, a.ID))
+	for _, group := range groups {
+		for _, a := range group.Additions {
+			r.leases.Drop(lease.UploadName(a.By, a.ID))
+		}
 	}
 	return r.replaceDamaged(ctx, leader)
 }
 
 // fetchStages makes stages' trees whole, and keeps them until a log index. What
-// has arrived is kept for the next try, by when a stage may have grown.
-func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint64) error {
+// has arrived is kept for the next try, by when a stage may have grown. It makes
+// a start on the trees that the caller will fetch next, under the caller's lease.
+func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint64, next ...object.ID) error {
 	if len(trees) == 0 {
 		return nil
 	}
 	const job = stagingJob + catchUp
 	defer r.leases.Use(job)()
+	lacking := r.fromFirstLacking(ctx, trees)
+	if len(lacking) > 0 && len(lacking)+len(next) > 1 {
+		r.gatherLatest(ctx, slices.Concat(next, lacking))
+	}
 	for _, tree := range trees {
 		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
 		if err == nil {

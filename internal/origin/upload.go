@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
@@ -71,7 +72,7 @@ func (s *uploadService) admit(ctx context.Context, from control.Caller, request 
 
 // has serves [control.Client.Missing]. The lease keeps what it finds, so the answer stays true.
 func (s *uploadService) has(ctx context.Context, from control.Caller, request string, read func() ([]object.ID, error)) ([]bool, error) {
-	_, grant, end, err := s.admit(ctx, from, request)
+	leader, grant, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,29 @@ func (s *uploadService) has(ctx context.Context, from control.Caller, request st
 		from.Progress.Add(1)
 	}
 	s.possession.hide(grant, name, ids, held, s.stages.mayRead(ctx, grant))
+	if time.Since(leader.began) < inheritsFor {
+		s.forwardHeld(leader.uploads.forwarders.get(name), ids, held)
+	}
 	return held, nil
+}
+
+// inheritsFor is how long a new leader expects the uploads that began under the last.
+const inheritsFor = 5 * time.Second
+
+// forwardHeld forwards the unpublished objects that an upload need not send. Another follower
+// of the last leader may lack them, and would otherwise find that out a level of the tree at a time.
+func (s *uploadService) forwardHeld(forwarder *replication.Forwarder, ids []object.ID, held []bool) {
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	for i, id := range ids {
+		if !held[i] || s.store.IsPublic(id) {
+			continue
+		}
+		if record, err := s.store.Record(id, buffer[:]); err == nil { // the publish meets any error again
+			forwarder.Forward(replication.Batch{IDs: []object.ID{id}, Bytes: len(record.Data)}, false)
+		}
+	}
+	forwarder.Forward(replication.Batch{}, true)
 }
 
 // upload serves [control.Client.Upload].

@@ -3,6 +3,9 @@ package transfer
 import (
 	"context"
 	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
@@ -13,10 +16,14 @@ import (
 // maxGathered bounds the references that one call of Gather looks at, and so its memory.
 const maxGathered = 1 << 14
 
-// A node's size is unknown. These guesses spread a level over some connections, where one would spend many round trips in slow start.
 const (
+	// A node's size is unknown. These guesses spread a level over some connections, where one would spend many round trips in slow start.
 	nodeBytes  = 4 << 10
 	levelBytes = 1 << 20
+	// leastShare is the least of a level that is worth another pool.
+	leastShare = 128 << 10
+	// requestBytes is what any object adds to a request and its reply.
+	requestBytes = 80
 )
 
 // Gather fetches what the store lacks of many similar trees, a level of all of them at a time.
@@ -25,20 +32,26 @@ const (
 // It is only a shortcut. It passes over what can't be had and seals nothing, so a [Sync] of each
 // tree must follow, under the same lease.
 func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
-	g := gatherer{fetcher: fetcher{store: s, pool: p}, seen: map[object.ID]bool{{}: true}}
+	GatherWide(ctx, s, func() []*fetch.Pool { return []*fetch.Pool{p} }, trees)
+}
+
+// GatherWide is Gather that calls pools for each level, and shares the level among them.
+func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool, trees []object.ID) {
+	g := gatherer{store: s, seen: map[object.ID]bool{{}: true}}
 	for _, tree := range trees {
 		g.consider(ctx, manifest.Ref{ID: tree, Node: true})
 	}
 	for len(g.next) > 0 {
-		err := g.fetchLevel(ctx)
-		if _, incomplete := errors.AsType[*fetch.IncompleteError](err); err != nil && !incomplete {
+		if g.fetchLevel(ctx, pools()) != nil {
 			return
 		}
 	}
 }
 
 type gatherer struct {
-	fetcher
+	store *store.Store
+
+	mu   sync.Mutex
 	seen map[object.ID]bool // includes the empty tree, which has no node
 	next []manifest.Ref     // what the store lacks of the next level
 }
@@ -65,19 +78,38 @@ func (g *gatherer) consider(ctx context.Context, ref manifest.Ref) {
 	}
 }
 
-func (g *gatherer) fetchLevel(ctx context.Context) error {
-	var items []fetch.Item
-	refs := map[object.ID]manifest.Ref{}
-	for _, ref := range g.next {
-		item := fetch.Item{ID: ref.ID, Size: min(levelBytes/len(g.next), nodeBytes)}
-		if !ref.Node {
-			item.Size = int(ref.Size)
+func (g *gatherer) fetchLevel(ctx context.Context, pools []*fetch.Pool) error {
+	level := g.next
+	g.next = nil
+	sizeOf := func(ref manifest.Ref) int {
+		if ref.Node {
+			return min(levelBytes/len(level), nodeBytes)
 		}
-		items = append(items, item)
+		return int(ref.Size)
+	}
+	total := 0
+	for _, ref := range level {
+		total += sizeOf(ref) + requestBytes
+	}
+	shareBytes := max(total/len(pools)+1, leastShare)
+	shares := make([][]fetch.Item, len(pools))
+	refs := map[object.ID]manifest.Ref{}
+	dealt := 0
+	for _, ref := range level {
+		i := dealt / shareBytes
+		shares[i] = append(shares[i], fetch.Item{ID: ref.ID, Size: sizeOf(ref)})
+		dealt += sizeOf(ref) + requestBytes
 		refs[ref.ID] = ref
 	}
-	g.next = nil
-	return g.fetchEach(ctx, items, func(o object.Object) error {
+	fetching, ctx := errgroup.WithContext(ctx)
+	for i, share := range shares {
+		fetching.Go(func() error { return g.fetchShare(ctx, pools[i], share, refs) })
+	}
+	return fetching.Wait()
+}
+
+func (g *gatherer) fetchShare(ctx context.Context, pool *fetch.Pool, share []fetch.Item, refs map[object.ID]manifest.Ref) error {
+	err := fetcher{store: g.store, pool: pool}.fetchEach(ctx, share, func(o object.Object) error {
 		if !refs[o.ID].Node {
 			return nil
 		}
@@ -85,9 +117,15 @@ func (g *gatherer) fetchLevel(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
 		for ref := range children(node, refs[o.ID]) {
 			g.consider(ctx, ref)
 		}
 		return nil
 	})
+	if _, incomplete := errors.AsType[*fetch.IncompleteError](err); incomplete {
+		return nil
+	}
+	return err
 }

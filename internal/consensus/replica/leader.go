@@ -194,7 +194,7 @@ func (r *Replica) hasQuorumOf(test func(*peer) bool) bool {
 // leader than this one, which has long been unable to take proposals. One that
 // knows of more commits may know that the objects a laggard waits for have expired.
 func (r *Replica) hasSuccessor() bool {
-	unable := !r.proven() || r.machine.err != nil
+	unable := (!r.proven() && !r.awaitsEveryVoter()) || r.machine.err != nil
 	for _, p := range r.peers {
 		f := r.leaderState.follower(p.id)
 		if !r.isVoter(p.id) || f.upTo != r.lastIndex() {
@@ -205,6 +205,12 @@ func (r *Replica) hasSuccessor() bool {
 		}
 	}
 	return false
+}
+
+// awaitsEveryVoter reports whether this term's first commit is still to come, and needs them all.
+// Any other leader would wait as long, and the slowest would have to begin its fetch again.
+func (r *Replica) awaitsEveryVoter() bool {
+	return value(r.log.Term(r.hard.Commit)) < r.hard.Term && !r.hasQuorumOf((*peer).proven)
 }
 
 // Yield has this node give way, if it leads.

@@ -261,3 +261,27 @@ func TestASnapshotThatTheLogHasLeftBehindIsFollowedAtOnce(t *testing.T) {
 		w.await(2*second, "a newer snapshot", func() bool { return n[1].replica.hard.Commit == n[0].replica.hard.Commit })
 	})
 }
+
+func TestAnUnprovenLeaderStaysWhileAnyOtherWouldWaitForTheSameFetch(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()
+		w.commit(second)
+		w.wait(second)
+		n[0].replica.election.restUntil = 1 << 40 // so that the only proven node doesn't stand
+		n[1].crash()
+		n[2].crash()
+		w.wait(5 * second)
+		n[1].reboot()
+		n[1].start()
+		n[2].stuckFetch = true
+		n[2].restartEmpty()
+		w.await(10*second, "an election", func() bool { return n[1].replica.leaderState != nil })
+		term := n[1].replica.hard.Term
+		w.wait(20 * second)
+		if n[1].replica.hard.Term != term {
+			violated("it gave way, as %s", n[1].replica.Status().LastLoss)
+		}
+		n[2].stuckFetch = false
+		w.commit(2 * second)
+	})
+}

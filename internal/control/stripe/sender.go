@@ -16,6 +16,8 @@ const (
 	maxCopies = 2
 	// keepOpenEvery is well within a server's patience with an idle connection.
 	keepOpenEvery = 45 * time.Second
+	// sparesAtOnce bounds the handshakes of lanes that nothing waits for. Hundreds together would hold up a new leader's first publishes.
+	sparesAtOnce = 16
 )
 
 var (
@@ -45,7 +47,9 @@ type Sender struct {
 	maxLanes int
 
 	mu      sync.Mutex
-	lanes   int     // open or opening
+	lanes   int // open or opening
+	opening int
+	spares  int     // still to be opened for KeepOpen
 	idle    []*lane // the last used last
 	queue   []*blob // those with units that have yet to be sent, oldest first
 	backlog int     // those units
@@ -114,10 +118,10 @@ func (s *Sender) Send(ctx context.Context, data []byte) error {
 	return context.Cause(ctx)
 }
 
-// KeepOpen opens every lane, and uses those that have long been idle. Call it every few seconds.
+// KeepOpen opens every lane, a few at a time, and uses those that have long been idle. Call it every few seconds.
 func (s *Sender) KeepOpen() {
 	s.update(func() {
-		s.open(s.maxLanes)
+		s.spares = s.maxLanes - s.lanes
 		s.idle = slices.DeleteFunc(s.idle, func(l *lane) bool {
 			due := time.Now().After(l.keepDue)
 			if due {
@@ -148,6 +152,9 @@ func (s *Sender) update(change func()) {
 	}
 	if s.backlog > 0 || len(s.flights) > 0 {
 		s.open(max(len(s.flights)+s.backlog/2, 1))
+	}
+	for ; s.spares > 0 && s.opening < sparesAtOnce; s.spares-- {
+		s.open(s.lanes + 1)
 	}
 	if i := slices.IndexFunc(s.flights, (*flight).mayBeCopied); i >= 0 && len(s.idle) > 0 && s.fastest > 0 {
 		s.timer.Reset(s.patience() - time.Since(s.flights[i].sent))
@@ -271,18 +278,23 @@ func (s *Sender) end(b *blob, outcome error) {
 // open brings the lanes up to a number, as far as it may.
 func (s *Sender) open(wanted int) {
 	for ; s.lanes < min(wanted, s.maxLanes) && s.ctx.Err() == nil; s.lanes++ {
-		go func() {
-			ctx, cancel := context.WithTimeout(s.ctx, timeout)
-			defer cancel()
-			conn, err := s.dial(ctx)
-			if err != nil {
-				s.update(s.loseLane)
-				return
-			}
-			l := &lane{Conn: conn, units: 1, unbind: context.AfterFunc(s.ctx, func() { _ = conn.Close() })}
-			s.update(func() { s.idle = append(s.idle, l) })
-		}()
+		s.opening++
+		go s.openLane()
 	}
+}
+
+func (s *Sender) openLane() {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	conn, err := s.dial(ctx)
+	s.update(func() {
+		s.opening--
+		if err != nil {
+			s.loseLane()
+			return
+		}
+		s.idle = append(s.idle, &lane{Conn: conn, units: 1, unbind: context.AfterFunc(s.ctx, func() { _ = conn.Close() })})
+	})
 }
 
 func (s *Sender) loseLane() {

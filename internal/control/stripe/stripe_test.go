@@ -202,3 +202,25 @@ func FuzzAnAssemblerUsesOnlyWholeBlobs(f *testing.F) {
 		}
 	})
 }
+
+func TestSpareLanesOpenAFewAtATimeUnlessABlobNeedsThem(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		p := &path{cross: func(context.Context, int64, Piece) error { return nil }}
+		s := NewSender(t.Context(), 96, func(ctx context.Context) (Conn, error) {
+			defer delay.For(ctx, roundTrip)
+			return p.dial(ctx)
+		})
+		s.KeepOpen()
+		time.Sleep(roundTrip / 2)
+		unasked := p.dialed.Load()
+		for i := range 8 {
+			go func() { _ = s.Send(t.Context(), noise(i, 8*unit)) }()
+		}
+		time.Sleep(roundTrip / 4)
+		needed := p.dialed.Load()
+		time.Sleep(6 * roundTrip)
+		if unasked != sparesAtOnce || needed != 32 || p.dialed.Load() != 96 {
+			t.Errorf("it opened %d lanes, then %d, and in the end %d", unasked, needed, p.dialed.Load())
+		}
+	})
+}

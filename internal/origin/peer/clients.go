@@ -120,20 +120,32 @@ func (c *Clients) Any(test func(consensus.MemberStatus) bool) bool {
 	return slices.ContainsFunc(c.members, test)
 }
 
-// NewCatchUpPool returns a pool for a burst of a few seconds, which is over before Pool's window has widened.
-// It asks only the members that are in touch and keeping up.
-func (c *Clients) NewCatchUpPool() *fetch.Pool {
+// catchUpPools open up to eight connections each at first.
+const catchUpPools = 8
+
+// NewCatchUpPools returns pools for a burst of a few round trips, which is over before one pool's window has widened.
+// They ask the members that are in touch: the leader first, and those that are catching up last.
+func (c *Clients) NewCatchUpPools() (pools []*fetch.Pool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var sources []fetch.Source
-	for _, m := range c.members {
-		if m.ID != c.self && m.Reachable && !m.CatchingUp && !m.Forked {
-			sources = append(sources, c.Reader(m.Member))
+	var sources, behind []fetch.Source
+	for i, source := range c.sources {
+		for _, m := range c.members {
+			switch {
+			case m.Member != source || !m.Reachable || m.Forked:
+			case m.CatchingUp && i > 0:
+				behind = append(behind, c.Reader(source))
+			default:
+				sources = append(sources, c.Reader(source))
+			}
 		}
 	}
-	pool := fetch.NewPool(fetch.PoolOptions{Eager: true, IdleTimeout: Timeout})
-	pool.SetSources(sources)
-	return pool
+	for range catchUpPools {
+		pool := fetch.NewPool(fetch.PoolOptions{IdleTimeout: Timeout})
+		pool.SetSources(slices.Concat(sources, behind))
+		pools = append(pools, pool)
+	}
+	return pools
 }
 
 // setSources needs mu.

@@ -18,6 +18,9 @@ import (
 // pushWait is the longest that a request waits for what was pushed, before it fetches that.
 const pushWait = 4 * time.Second
 
+// wholeBytes is the most that an object's size may be guessed at, since a larger one is asked for in parts.
+const wholeBytes = 14_000
+
 // Follower is the receiving side of the two prefetches.
 type Follower struct {
 	Members *peer.Membership
@@ -66,7 +69,7 @@ func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.
 		return err
 	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
-	err := f.fetchObjects(ctx, request.Objects, pool)
+	err := f.fetchObjects(ctx, request, pool)
 	f.Leases.Charge(request.Upload, max(request.PushedBytes, int(pool.Received())))
 	return err
 }
@@ -81,20 +84,22 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
 	unlock()
-	_ = f.fetchObjects(ctx, request.Objects, pool) // the tree may not need them all, and its fetch says if it does
+	_ = f.fetchObjects(ctx, request, pool) // the tree may not need them all, and its fetch says if it does
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
 		return err
 	}
 	return f.Keep(request)
 }
 
-func (f *Follower) fetchObjects(ctx context.Context, ids []object.ID, pool *fetch.Pool) error {
-	lacking := slices.DeleteFunc(ids, func(id object.ID) bool {
-		held, _ := f.Fetcher.Store.Has(id) // Put meets the same error
-		return held
-	})
+func (f *Follower) fetchObjects(ctx context.Context, request Request, pool *fetch.Pool) error {
+	var lacking []fetch.Item
+	for _, id := range request.Objects {
+		if held, _ := f.Fetcher.Store.Has(id); !held { // Put meets the same error
+			lacking = append(lacking, fetch.Item{ID: id, Size: min(request.ObjectBytes, wholeBytes)})
+		}
+	}
 	w := f.Fetcher.Store.NewWriter()
-	err := pool.Stream(ctx, fetch.Batch{Items: fetch.Unsized(lacking...), Wait: chainWait}, w.Put)
+	err := pool.Stream(ctx, fetch.Batch{Items: lacking, Wait: chainWait}, w.Put)
 	return cmp.Or(err, w.Flush())
 }
 

@@ -36,6 +36,8 @@ const (
 	stagedEvery = 800 * time.Microsecond
 	minStaged   = 32
 	maxStaged   = 192
+	// While the backlog has only fewBatches, the leader's link has room to send a stage's to every follower at once.
+	fewBatches = 4
 	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits, unless they stall.
 	stragglerFactor = 3
 	minStraggling   = 10 * time.Second
@@ -264,10 +266,13 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 			hops = append(hops, hop{m, window, false})
 		}
 	}
-	f.leader.backlog.Add(1)
+	send := f.sendBatch
+	if backlog := f.leader.backlog.Add(1); f.staged && backlog <= fewBatches {
+		send = f.sendToAll
+	}
 	f.leader.Go(func() {
 		defer f.leader.backlog.Add(-1)
-		f.sendBatch(batch, hops)
+		send(batch, hops)
 	})
 }
 
@@ -308,7 +313,7 @@ func (f *Forwarder) sendBatch(batch Batch, hops []hop) {
 		sources := from
 		sending.Go(func() {
 			defer close(ended)
-			holds.Store(f.sendHop(batch, hop, sources) == nil)
+			holds.Store(f.sendHop(batch, hop, Request{From: sources}) == nil)
 		})
 		if f.staged {
 			f.leader.progressOf(hop.to.ID).await(ended)
@@ -321,7 +326,18 @@ func (f *Forwarder) sendBatch(batch Batch, hops []hop) {
 	}
 }
 
-func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) (err error) {
+// sendToAll is sendBatch for an idle leader. Its connections are cold, so each hop of the chain would take many round trips.
+func (f *Forwarder) sendToAll(batch Batch, hops []hop) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	request := Request{From: []uint64{f.leader.Members.Self}, ObjectBytes: batch.Bytes / len(batch.IDs)}
+	for _, hop := range hops {
+		sending.Go(func() { _ = f.sendHop(batch, hop, request) }) // its window notes a failure
+	}
+}
+
+// sendHop adds a batch to a request, and has a follower carry that out.
+func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
 	if !hop.pushed {
 		defer hop.window.owed.Release(1)
 	}
@@ -330,7 +346,8 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, from []uint64) (err error) {
 			hop.window.failed.Store(true)
 		}
 	}()
-	request := Request{Upload: f.upload, Objects: batch.IDs, From: from}
+	request.Upload = f.upload
+	request.Objects = batch.IDs
 	if hop.pushed {
 		request.Pushed = batch.IDs
 		request.PushedBytes = batch.Bytes

@@ -43,6 +43,8 @@ type Request struct {
 	Upload string `json:"upload"`
 	// Objects are fetched first. With a Tree, they save a round trip for each of its levels.
 	Objects []object.ID `json:"objects,omitempty"`
+	// ObjectBytes, if set, is their mean size, by which the fetch spreads them over several connections.
+	ObjectBytes int `json:"object_bytes,omitempty"`
 	// Pushed are on their way already. Those of a batch have PushedBytes.
 	Pushed      []object.ID `json:"pushed,omitempty"`
 	PushedBytes int         `json:"pushed_bytes,omitempty"`
