@@ -107,7 +107,7 @@ linters:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
         origin-parts:
-          files: ["**/internal/origin/{lease,spool,filefinder,disk,peer,replication,filecheck}/*.go", "!$test"]
+          files: ["**/internal/origin/{lease,possession,refkeeper,fence,succession,spool,filefinder,disk,peer,replication,filecheck}/*.go", "!$test"]
           deny:
             - { pkg: github.com/harborline/slipway/internal/origin/state, desc: &stateless "only package origin joins these parts to the replicated state" }
             - { pkg: github.com/harborline/slipway/internal/origin/record, desc: *stateless }

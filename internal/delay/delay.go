@@ -14,3 +14,13 @@ func For(ctx context.Context, wait time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Every calls work now and then at intervals, until ctx ends.
+func Every(ctx context.Context, interval time.Duration, work func()) {
+	for {
+		work()
+		if !For(ctx, interval) {
+			return
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -45,7 +46,7 @@ func (a *activity) reportTo(caller control.Caller) (stop func()) {
 	var watching sync.WaitGroup
 	last := a.counter()
 	watching.Go(func() {
-		every(ctx, reportEvery, func() {
+		delay.Every(ctx, reportEvery, func() {
 			if now := a.counter(); now != last {
 				last = now
 				caller.Progress.Add(1)

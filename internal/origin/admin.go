@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 )
 
 // The adminService answers the calls that need the admin's credential, a registrar's or an auditor's.
@@ -25,7 +26,7 @@ type adminService struct {
 	replica    *replica
 	activity   *activity
 	probe      *memberProbe
-	succession *succession
+	succession *succession.Succession
 
 	// unlockHead is set while readKeys holds the head still for a rotation.
 	unlockHead atomic.Pointer[func()]
@@ -157,7 +158,7 @@ func (s *adminService) addMember(ctx context.Context, from control.Caller, m con
 
 func (s *adminService) removeMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {
 	return s.changeMembers(ctx, from, func([]control.Member) error {
-		if err := s.succession.checkRoomWithout(ctx, m.ID); err != nil {
+		if err := s.succession.CheckRoomWithout(ctx, m.ID); err != nil {
 			return err
 		}
 		return s.raft.RemoveMember(ctx, m.ID)

@@ -148,3 +148,11 @@ func (p *publication) whileGranted(changes func(context.Context) changeSeq) func
 		}
 	}
 }
+
+// checkFiles checks that the publisher has the content of some of its changes, and that their hashes are right.
+func (p *publication) checkFiles(ctx context.Context, changes changeSeq) error {
+	if p.Stage != "" {
+		p.replicator.Priority.Yield(ctx)
+	}
+	return p.checker.CheckFiles(ctx, p.possession.For(p.grant, p.upload).Only(ctx, changes))
+}

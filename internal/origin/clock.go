@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/succession"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 // would put all later ones there too. No single machine's word is enough for that.
 type clock struct {
 	own        func() time.Time
-	succession *succession
+	succession *succession.Succession
 
 	mu     sync.Mutex
 	others map[*control.Client]reading
@@ -42,17 +44,17 @@ func (c *clock) serve(context.Context, control.Caller, control.None) (time.Time,
 
 // run keeps the readings fresh until ctx ends. Followers do so too, so that a new leader need not wait for any.
 func (c *clock) run(ctx context.Context) {
-	every(ctx, time.Second, func() { c.readOthers(ctx, readingLife-2*time.Second) })
+	delay.Every(ctx, time.Second, func() { c.readOthers(ctx, readingLife-2*time.Second) })
 }
 
 // readOthers returns once a majority of the members have been read within maxAge, or have failed to answer.
 func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
-	needed := c.succession.members.Majority() - 1
+	needed := c.succession.Members.Majority() - 1
 	fresh := slices.DeleteFunc(c.readings(), func(r reading) bool { return time.Since(r.at) >= maxAge })
 	if len(fresh) >= needed {
 		return
 	}
-	c.succession.poll(ctx, reviewTimeout, needed, func(ctx context.Context, member *control.Client) bool {
+	c.succession.Poll(ctx, succession.ReviewTimeout, needed, func(ctx context.Context, member *control.Client) bool {
 		showed, err := clockCall.Do(ctx, member, control.None{})
 		if err != nil {
 			return false
@@ -85,7 +87,7 @@ func (c *clock) now(caller reading) time.Time {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	median := (len(times) - 1) / 2
-	reachedByMajority := max(0, len(times)-c.succession.members.Majority())
+	reachedByMajority := max(0, len(times)-c.succession.Members.Majority())
 	if agreed := times[min(median, reachedByMajority)]; agreed.Sub(own).Abs() > clockTolerance {
 		return agreed
 	}

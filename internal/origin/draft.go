@@ -156,7 +156,7 @@ func (d *draft) store(ctx context.Context) error {
 	began := time.Now()
 	var storing errgroup.Group
 	storing.Go(func() error {
-		release, err := d.replica.entryRefs.keep(d.tree())
+		release, err := d.replica.entryRefs.Keep(d.tree())
 		d.onClose(release)
 		return err
 	})

@@ -28,13 +28,13 @@ const catchUp = "catch-up"
 // entry finds nothing left to sync but itself.
 func (r *replica) keepPrefetched(request replication.Request) error {
 	if request.Upload == archiving {
-		return r.recordRefs.keepUntil(0, request.Tree)
+		return r.recordRefs.KeepUntil(0, request.Tree)
 	}
 	if strings.HasPrefix(request.Upload, stagingJob) {
-		return r.stageRefs.keepUntil(0, request.Tree)
+		return r.stageRefs.KeepUntil(0, request.Tree)
 	}
 	r.patches.Prepare(r.head().Tree, request.Tree)
-	return r.entryRefs.keepUntil(0, request.Tree)
+	return r.entryRefs.KeepUntil(0, request.Tree)
 }
 
 // noteFetch records how a fetch ended. On a full disk its jobs give up what they have
@@ -139,7 +139,7 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 			return err
 		}
 	}
-	if err := r.entryRefs.keepUntil(until, trees...); err != nil {
+	if err := r.entryRefs.KeepUntil(until, trees...); err != nil {
 		return err
 	}
 	return r.replaceDamaged(ctx, leader)
@@ -238,7 +238,7 @@ func (r *replica) fetchVersions(ctx context.Context, roots []trust.SignedRoot, u
 	defer r.leases.Use(catchUp)()
 	err := r.fetchHistory(ctx, lacking)
 	if err == nil {
-		err = r.entryRefs.keepUntil(until, treesOf(lacking)...)
+		err = r.entryRefs.KeepUntil(until, treesOf(lacking)...)
 	}
 	r.noteFetch(err, catchUp)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -40,11 +41,11 @@ func OpenFolder(dir string, first *trust.Chain, logger *slog.Logger) (*Folder, e
 	}
 	board, boardErr := bulletin.Open(objects, first)
 	log, logErr := consensus.ReadLog(filepath.Join(dir, logDirName))
-	fence, fenceErr := objects.Meta(fenceKey)
+	keyList, fenceErr := objects.Meta(fence.MetaKey)
 	if err := errors.Join(boardErr, logErr, fenceErr); err != nil {
 		return nil, errors.Join(err, objects.Close())
 	}
-	return &Folder{Store: objects, Board: board, Log: log, Fence: fence, LossProofs: readLossProofs(objects), dir: dir, logger: logger}, nil
+	return &Folder{Store: objects, Board: board, Log: log, Fence: keyList, LossProofs: readLossProofs(objects), dir: dir, logger: logger}, nil
 }
 
 func checkIsDataFolder(dir string) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/sequencer"
@@ -31,7 +32,7 @@ type gateway struct {
 	raft     *consensus.Node
 	replica  *replica
 	standing *standing.Standing
-	fence    *fence
+	fence    *fence.Fence
 	clock    *clock
 	running  context.Context // ends when the node stops
 

@@ -39,7 +39,7 @@ func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
 		l.replicator.Push(objects)
 		l.replica.patches.Prepare(parent, trees[len(trees)-1])
 	}
-	return l.replica.entryRefs.keepAll(trees, 0)
+	return l.replica.entryRefs.KeepAll(trees, 0)
 }
 
 func (l groupLog) Append(command state.Command) (wait func() state.Result) {

@@ -114,7 +114,7 @@ func (p *publication) readFolderHistories(ctx context.Context) (folderHistories,
 	}
 
 	current := p.replica.record()
-	release, err := p.replica.recordRefs.keep(current.Tree)
+	release, err := p.replica.recordRefs.Keep(current.Tree)
 	defer release()
 	if err != nil {
 		return nil, err

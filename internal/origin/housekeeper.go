@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -32,8 +33,8 @@ func (h *housekeeper) run(ctx context.Context) {
 			if h.replica.behind() != nil {
 				err = errors.Join(err, h.replica.FetchRetained(ctx, nil))
 			}
-			for _, owner := range []*refKeeper{h.replica.entryRefs, h.replica.recordRefs, h.replica.stageRefs} {
-				err = errors.Join(err, owner.sweep(status.Applied, h.treesInTransit))
+			for _, owner := range []*refkeeper.Keeper{h.replica.entryRefs, h.replica.recordRefs, h.replica.stageRefs} {
+				err = errors.Join(err, owner.Sweep(status.Applied, h.treesInTransit))
 			}
 		}
 		warn(ctx, err)

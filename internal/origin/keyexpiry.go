@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -32,7 +33,7 @@ func (g *gateway) expireDueKeys(ctx context.Context) error {
 func (g *gateway) keepExpiringKeys(ctx context.Context, register *fleet.Register) {
 	warn := warnOnce(g.replica.log, "can't record that a key has expired")
 	granted := g.replica.grantedMirrors()
-	every(ctx, announceEvery, func() {
+	delay.Every(ctx, announceEvery, func() {
 		warn(ctx, g.expireDueKeys(ctx))
 		before := granted
 		granted = g.replica.grantedMirrors()

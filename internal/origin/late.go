@@ -115,7 +115,7 @@ func (l *lateReader) read(ctx context.Context, offer lateOffer) error {
 func (l *lateReader) fetch(ctx context.Context, offer lateOffer) (*checkpoint.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, lateTimeout)
 	defer cancel()
-	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
+	client := l.replica.peers.Public(l.gateway.fence.MemberURLs())
 	defer client.CloseIdleConnections()
 	mirror := wire.NewClient(offer.url, client)
 	if held, _ := mirror.Checkpoint(ctx, l.replica.keys(), nil); held.Position().KeySeq == offer.at.KeySeq {

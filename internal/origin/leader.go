@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 )
 
 // leaderState is what a node keeps only while it leads. Each Raft term gets a new one.
@@ -51,7 +52,7 @@ type leadership struct {
 	replica    *replica
 	gateway    *gateway
 	probe      *memberProbe
-	succession *succession
+	succession *succession.Succession
 	registrar  *registrar
 	expirer    *expirer
 	checker    *filecheck.Checker
@@ -123,16 +124,16 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
-	duties.Go(func() { every(ctx, reviewEvery, func() { l.succession.review(ctx) }) })
-	duties.Go(func() { every(ctx, reviewEvery, func() { l.followPublishers(ctx, leader) }) })
-	duties.Go(func() { every(ctx, announceEvery, leader.uploads.prune) })
+	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
+	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })
+	duties.Go(func() { delay.Every(ctx, announceEvery, leader.uploads.prune) })
 	warn := warnOnce(l.replica.log, "can't sign the heartbeat or the mirror list")
-	every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })
+	delay.Every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })
 }
 
 // push runs the pusher, from when every member can take its call.
 func (l *leadership) push(ctx context.Context) {
-	every(ctx, reviewEvery, func() {
+	delay.Every(ctx, succession.ReviewEvery, func() {
 		if l.replica.hasGroups() {
 			var bulk sync.WaitGroup
 			defer bulk.Wait()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -32,7 +33,7 @@ const (
 func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) error {
 	var members []string
 	if !l.members.SoleVoter() {
-		if doubt := l.gateway.fence.doubt(); doubt != nil && !doubt.Recent {
+		if doubt := l.gateway.fence.Doubt(); doubt != nil && !doubt.Recent {
 			members = doubt.Members
 		} else if time.Since(l.provenAt) > newlyProven && !l.registrar.late.expected() {
 			return nil
@@ -42,10 +43,10 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 	defer cancel()
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	asking.Go(func() { l.gateway.fence.ask(asked, members) })
+	asking.Go(func() { l.gateway.fence.Ask(asked, members) })
 	return errors.Join(askMirrors(l, func(mirror *wire.Client) error {
 		e, _ := l.replica.askMirror(asked, mirror) // any part counts
-		l.gateway.fence.observe(e.keyList)
+		l.gateway.fence.Observe(e.keyList)
 		l.registrar.late.consider(mirror.String(), e)
 		return l.gateway.haltIfLost(ctx, e)
 	})...)
@@ -53,7 +54,7 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 
 // askMirrors puts a question to some mirrors at once.
 func askMirrors[T any](l *leadership, ask func(*wire.Client) T) []T {
-	client := l.replica.peers.Public(l.gateway.fence.memberURLs())
+	client := l.replica.peers.Public(l.gateway.fence.MemberURLs())
 	defer client.CloseIdleConnections()
 	urls := l.mirrorsToSurvey()
 	results := make([]T, len(urls))
@@ -70,7 +71,7 @@ func (l *leadership) firstSurveyPatience() time.Duration {
 	switch {
 	case l.members.SoleVoter():
 		return peer.Timeout
-	case time.Since(l.provenAt) < justProven && !l.gateway.fence.missesMember():
+	case time.Since(l.provenAt) < justProven && !l.gateway.fence.MissesMember():
 		return startSurvey
 	}
 	return briefSurvey
@@ -79,7 +80,7 @@ func (l *leadership) firstSurveyPatience() time.Duration {
 // keepSurveying repeats the survey until ctx ends, for the mirrors that were missed. Nobody waits for it.
 func (l *leadership) keepSurveying(ctx context.Context) {
 	warn := warnOnce(l.replica.log, "can't record what a mirror has")
-	every(ctx, surveyEvery, func() { warn(ctx, l.surveyMirrors(ctx, peer.Timeout)) })
+	delay.Every(ctx, surveyEvery, func() { warn(ctx, l.surveyMirrors(ctx, peer.Timeout)) })
 }
 
 // mirrorsToSurvey picks at random among those that the origin or its config lists.

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 )
 
 // progressCall asks a member how far it has got.
@@ -62,7 +63,7 @@ type memberAnswer struct {
 }
 
 func (p *memberProbe) askAll(ctx context.Context) []memberAnswer {
-	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
+	ctx, cancel := context.WithTimeout(ctx, succession.ReviewTimeout)
 	defer cancel()
 	members := p.members.Status().Members
 	answers := make([]memberAnswer, len(members))

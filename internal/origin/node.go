@@ -13,9 +13,7 @@
 // routes.go says which of them answers each call. From the bottom up:
 //
 //	replica         applies the log to the state, and has the store follow
-//	fence           stops a node that a recovery has left behind
 //	gateway         admits callers on the leader, and proposes their commands
-//	succession      gives up the lead when another node would do better
 //	clock           holds the leader's time against the other members'
 //	orderWatcher    takes takedown orders from any member, ahead of the log
 //	uploadService   stores a publisher's objects
@@ -30,7 +28,7 @@
 //	leadership      starts and stops the leader's duties
 //	housekeeper     releases what is no longer needed
 //
-// The subpackages lease, disk, peer, replication, sequencer and filecheck know nothing of these.
+// The subpackages know nothing of these. docs/architecture.md lists them.
 //
 // To follow a publish, read upload.go, publication.go, turns.go, and then [replica.Apply].
 package origin
@@ -51,16 +49,19 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/possession"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/standing"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
@@ -78,10 +79,10 @@ type node struct {
 
 	replica     *replica
 	standing    *standing.Standing
-	fence       *fence
+	fence       *fence.Fence
 	gateway     *gateway
 	activity    *activity
-	succession  *succession
+	succession  *succession.Succession
 	follower    *replication.Follower
 	uploads     *uploadService
 	publishes   *publishService
@@ -158,8 +159,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.registrar.late.run,
 		n.housekeeper.run,
 		n.housekeeper.compactLog,
-		n.succession.watchDisk,
-		n.fence.watch,
+		n.succession.WatchDisk,
+		func(ctx context.Context) { n.fence.Watch(ctx, warnOnce(r.log, "this node has stopped working")) },
 		n.gateway.clock.run,
 		n.orders.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },
@@ -167,7 +168,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		r.enforceTakedowns,
 		r.repair,
 		n.publishes.stageChecker.readAhead,
-		n.publishes.possession.forgetEnded,
+		n.publishes.possession.ForgetEnded,
 	}
 	for _, loop := range loops {
 		group.Go(func() error {
@@ -191,7 +192,10 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	pusher := &replication.Pusher{Members: members, Clients: r.peers, Store: r.store}
 	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Priority: r.inbox.Priority, Go: n.background.Go}
 
-	n.fence = newFence(r, members)
+	n.fence = fence.New(fence.Node{
+		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
+		Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
+	})
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running}
 	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, replicator: replicator})
 	n.activity = &activity{disk: r.disk, head: r.head}
@@ -199,14 +203,14 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		retention: time.Duration(c.Retention), replica: r, gateway: n.gateway,
 		archiver: &archiver{replica: r, gateway: n.gateway, replicator: replicator},
 	}
-	n.succession = &succession{
-		raft: raft, members: members, peers: r.peers, gateway: n.gateway, running: running, log: r.log,
-		disk: r.disk, leases: r.leases,
+	n.succession = &succession.Succession{
+		Raft: raft, Members: members, Peers: r.peers, Redirect: n.gateway.redirect, AfterFailure: 2*firstTick + peer.Timeout,
+		Running: running, Log: r.log, Disk: r.disk, Leases: r.leases,
 	}
 	n.gateway.clock = &clock{own: host.Now, succession: n.succession, others: map[*control.Client]reading{}}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
-		gateway: n.gateway, succession: n.succession, activity: n.activity, store: r.store, leases: r.leases, possession: newPossession(r),
+		gateway: n.gateway, succession: n.succession, activity: n.activity, store: r.store, leases: r.leases, possession: possession.New(r.store, r.leases),
 		priority: replicator.Priority, compressors: compressors, calls: perPublisher{limit: uploadsAtOnce}, hints: perPublisher{limit: hintsAtOnce},
 	}
 	n.publishes = &publishService{
@@ -233,7 +237,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.metrics = newPublishMetrics(n.publishes, registry)
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
-		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.keyList, Logger: r.log, Registry: registry,
+		IsPublic: r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
 		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers())
@@ -270,16 +274,6 @@ func (c Config) logConfig(dir string, log *slog.Logger) consensus.Config {
 		cfg.Members = append(cfg.Members, peer.ToLog(m))
 	}
 	return cfg
-}
-
-// every calls work now and then at intervals, until ctx ends.
-func every(ctx context.Context, interval time.Duration, work func()) {
-	for {
-		work()
-		if !delay.For(ctx, interval) {
-			return
-		}
-	}
 }
 
 // warnOnce returns a function that logs a repeated task's error, unless it is the same as last time.

@@ -83,7 +83,7 @@ func (w *orderWatcher) run(ctx context.Context) {
 	})
 	// An order binds readers before it is saved. Rounds overlap, so that a disk
 	// which hangs on one order doesn't keep the next from doing so.
-	every(ctx, askForOrdersEvery, func() {
+	delay.Every(ctx, askForOrdersEvery, func() {
 		rounds.Go(func() {
 			newest, heard, sure := w.askMembers(ctx)
 			inDoubt.Store(!sure)

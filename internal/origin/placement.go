@@ -97,10 +97,8 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 	if len(chosen) == 0 || !l.replica.hasGroups() || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {
 		return
 	}
-	for _, fit := range []memberTest{agrees(fitCall), agrees(fastCall)} {
-		if !l.succession.pollAmong(ctx, chosen, reviewTimeout, 1, fit) {
-			return
-		}
+	if !l.succession.CouldLead(ctx, chosen[0]) {
+		return
 	}
 	if l.raft.HandOver(chosen[0].ID) {
 		l.moves.Allow()

@@ -136,9 +136,9 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 		}
 	}
 	if command.Staging != nil {
-		return r.stageRefs.keepUntil(0, trees...)
+		return r.stageRefs.KeepUntil(0, trees...)
 	}
-	return r.entryRefs.keepUntil(0, trees...)
+	return r.entryRefs.KeepUntil(0, trees...)
 }
 
 // repairTree replaces the damaged objects of a sealed tree. Only a walk through all

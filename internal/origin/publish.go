@@ -16,11 +16,14 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/possession"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -30,15 +33,15 @@ type publishService struct {
 	config       Config
 	spoolDir     string
 	gateway      *gateway
-	fence        *fence
-	succession   *succession
+	fence        *fence.Fence
+	succession   *succession.Succession
 	activity     *activity
 	replica      *replica
 	members      *peer.Membership
 	replicator   *replication.Leader
 	checker      *filecheck.Checker
 	stageChecker *stageChecker
-	possession   *possession
+	possession   *possession.Tracker
 	compressors  *sync.Pool // of *object.Compressor
 	calls        perPublisher
 	turns        perPublisher // awaited or in use, so that one key can't fill the sequencer's queue
@@ -57,7 +60,7 @@ func (s *publishService) answerProbe(ctx context.Context) error {
 			return s.gateway.checkLeads()
 		}
 		if !delay.For(ctx, probeHold/30) {
-			return s.fence.withDoubt(s.gateway.checkLeads())
+			return s.fence.WithDoubt(s.gateway.checkLeads())
 		}
 	}
 }
@@ -88,7 +91,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 		ticket, _ := s.newTicket(from, grant, control.Opening{}) // it won't publish
 		return ticket, err
 	}
-	if opening.Quick && s.replicator.QuorumIsFar() && s.succession.quorumHasRoom() {
+	if opening.Quick && s.replicator.QuorumIsFar() && s.succession.QuorumHasRoom() {
 		_, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 		if err != nil {
 			return control.Ticket{}, err
@@ -107,7 +110,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 }
 
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
-	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
+	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.Doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Lanes = s.lanesFor(opening)
 	for _, m := range s.members.Status().Members {
 		if m.ID != s.members.Self && m.Reachable {
@@ -132,7 +135,7 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 // the objects that they name have been uploaded. [publication.run] does the work.
 func (s *publishService) publish(ctx context.Context, from control.Caller, request control.Request, body io.Reader) (control.Outcome, error) {
 	sent := reading{request.Sent, time.Now()}
-	s.fence.observe(request.KeyList)
+	s.fence.Observe(request.KeyList)
 	leader, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
 		return control.Outcome{}, err
@@ -178,7 +181,7 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	case result.Err != nil && !redirected && deposed:
 		result.Err = s.gateway.redirect(errors.New("this node no longer leads"))
 	default:
-		result.Err = s.succession.onUploadError(ctx, upload, result.Err)
+		result.Err = s.succession.OnUploadError(ctx, upload, result.Err)
 	}
 	if result.Landed {
 		leader.placement.note(request.Nearest, time.Now())

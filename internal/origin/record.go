@@ -55,7 +55,7 @@ func (r *replica) record() state.Record {
 // searchRecord returns a page of the record.
 func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (control.RecordPage, error) {
 	current := r.record()
-	release, err := r.recordRefs.keep(current.Tree)
+	release, err := r.recordRefs.Keep(current.Tree)
 	defer release()
 	if err != nil {
 		return control.RecordPage{}, err
@@ -121,7 +121,7 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	if err != nil {
 		return err
 	}
-	release, err := a.replica.recordRefs.keep(tree)
+	release, err := a.replica.recordRefs.Keep(tree)
 	defer release()
 	if err != nil {
 		return err
@@ -143,7 +143,7 @@ func (r *replica) trackRecord(index uint64, old object.ID) {
 		return
 	}
 	if !old.IsZero() {
-		r.recordRefs.linger(old, lingerFor)
+		r.recordRefs.Linger(old, lingerFor)
 		r.noteExpired(r.recordAt)
 	}
 	r.recordAt = index
@@ -161,5 +161,5 @@ func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64)
 			return fmt.Errorf("fetch the permanent record: %w", err)
 		}
 	}
-	return r.recordRefs.keepUntil(until, tree)
+	return r.recordRefs.KeepUntil(until, tree)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/mirrorcheck"
 	"github.com/harborline/slipway/internal/object"
@@ -99,7 +100,7 @@ func (r *registrar) checkMirrors(ctx context.Context, register *fleet.Register) 
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	var running atomic.Int64
-	every(ctx, startChecksEvery, func() {
+	delay.Every(ctx, startChecksEvery, func() {
 		for _, check := range register.DueChecks(checksAtOnce-int(running.Load()), time.Now()) {
 			running.Add(1)
 			checks.Go(func() {

@@ -82,7 +82,7 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 		return earlier, true, nil
 	}
 	current := p.replica.record()
-	release, err := p.replica.recordRefs.keep(current.Tree)
+	release, err := p.replica.recordRefs.Keep(current.Tree)
 	p.onClose(release)
 	if err != nil {
 		return earlier, false, err

@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/priority"
+	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/patch"
@@ -49,9 +50,9 @@ type replica struct {
 	repo    config.Repo
 	first   *trust.Chain // as far as key list 1
 
-	entryRefs  *refKeeper // of publishes
-	recordRefs *refKeeper
-	stageRefs  *refKeeper
+	entryRefs  *refkeeper.Keeper // of publishes
+	recordRefs *refkeeper.Keeper
+	stageRefs  *refkeeper.Keeper
 
 	gathering keylock.Set[struct{}] // a start's check of the store wants much the same objects as the log does
 
@@ -97,8 +98,8 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		store: objects, board: board, peers: peers, disk: health, log: log, repo: c.Repo, first: first,
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		inbox:   &replication.Inbox{Store: objects, Leases: leases, Priority: priority.NewGate()},
-		leases:  leases, entryRefs: newRefKeeper(objects, refs.Entry), recordRefs: newRefKeeper(objects, refs.Record), patches: patches,
-		stageRefs: newRefKeeper(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
+		leases:  leases, entryRefs: refkeeper.New(objects, refs.Entry), recordRefs: refkeeper.New(objects, refs.Record), patches: patches,
+		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()

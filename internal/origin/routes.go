@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/standing"
@@ -59,13 +60,13 @@ func (n *node) routes() http.Handler {
 	control.Found.Handle(mux, n.admin.found)
 	control.Vouch.Handle(mux, n.admin.vouch)
 
-	control.Fence.Handle(mux, n.fence.serve)
+	control.Fence.Handle(mux, n.fence.Serve)
 
 	port := http.NewServeMux()
 	port.Handle("/", n.orProxy(mux))
 	n.peerRoutes(port, mux)
 	n.backupRoutes(port, mux)
-	port.Handle("POST "+consensus.Path, guardMessages(n.gate(standing.Vote), n.raft.Handler(peerID)))
+	port.Handle("POST "+consensus.Path, fence.GuardMessages(n.gate(standing.Vote), n.raft.Handler(peerID)))
 	return port
 }
 
@@ -83,10 +84,8 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))
-	roomCall.Handle(calls, n.succession.serveRoom)
+	n.succession.Handle(calls)
 	progressCall.Handle(calls, n.admin.probe.serveProgress)
-	fitCall.Handle(calls, n.succession.serveFit)
-	fastCall.Handle(calls, n.succession.serveFast)
 	clockCall.Handle(calls, n.gateway.clock.serve)
 	fleetCall.Handle(calls, n.registrar.serveView)
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
@@ -112,7 +111,7 @@ func (n *node) prefetch(ctx context.Context, from control.Caller, request replic
 	defer n.activity.begin()()
 	defer n.activity.reportTo(from)()
 	if request.Tree.IsZero() {
-		n.uploads.possession.noteForwarded(view(n.replica, (*state.State).GrantsInForce), request.Upload, request.Objects)
+		n.uploads.possession.NoteForwarded(view(n.replica, (*state.State).GrantsInForce), request.Upload, request.Objects)
 	}
 	return control.None{}, n.follower.Prefetch(ctx, request)
 }

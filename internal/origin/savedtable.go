@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 )
 
@@ -24,7 +25,7 @@ type savedTable[T interface{ Sum() uint64 }] struct {
 func (t savedTable[T]) saver(r *registrar) func(context.Context) {
 	return func(ctx context.Context) {
 		savedSum := t.load(r).Sum()
-		every(ctx, saveTablesEvery, func() {
+		delay.Every(ctx, saveTablesEvery, func() {
 			table, err := t.server(r)(ctx, control.Caller{}, savedSum)
 			if leader, remote := r.members.RemoteLeader(); remote {
 				table, err = t.call.Do(ctx, r.peers.Control(leader), savedSum)

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -60,7 +61,7 @@ func newStageChecker(r *replica, a *activity, scratch string) *stageChecker {
 func (c *stageChecker) readAhead(ctx context.Context) {
 	warn := warnOnce(c.replica.log, "reading a stage back failed")
 	done := map[object.ID]time.Time{} // by a stage's tree
-	every(ctx, readAheadEvery, func() {
+	delay.Every(ctx, readAheadEvery, func() {
 		var failure error
 		next := map[object.ID]time.Time{}
 		for _, open := range c.replica.stages().Open {

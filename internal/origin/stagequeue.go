@@ -285,7 +285,7 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 		sending.Go(func() error {
 			return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, to.Tree, g.unsent, staging.Takedowns)
 		})
-		release, err := g.replica.stageRefs.keep(to.Tree)
+		release, err := g.replica.stageRefs.Keep(to.Tree)
 		defer release()
 		if err := cmp.Or(err, sending.Wait()); err != nil {
 			return state.Result{Err: err}

@@ -80,7 +80,7 @@ func (r *replica) neededStageTrees() []object.ID {
 	needed := slices.Collect(maps.Keys(r.stageTrees))
 	for tree, known := range r.stageTrees {
 		if !known.replaced.IsZero() && time.Since(known.replaced) >= replacedFor {
-			r.stageRefs.linger(tree, lingerFor)
+			r.stageRefs.Linger(tree, lingerFor)
 			r.noteExpired(known.index)
 			delete(r.stageTrees, tree)
 		}
@@ -138,7 +138,7 @@ func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint
 	for _, tree := range trees {
 		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
 		if err == nil {
-			err = r.stageRefs.keepUntil(until, tree)
+			err = r.stageRefs.KeepUntil(until, tree)
 		}
 		if err != nil {
 			r.noteFetch(err, job)

@@ -13,7 +13,7 @@ import (
 // sends the caller to another node.
 func (n *node) newStanding() *standing.Standing {
 	return &standing.Standing{
-		standing.Fenced:      n.fence.check,
+		standing.Fenced:      n.fence.Check,
 		standing.Removed:     n.checkMember,
 		standing.Forked:      n.checkNotForked,
 		standing.Unproven:    n.checkProven,

@@ -78,7 +78,7 @@ func (n *node) Status() wire.Status {
 	if err := n.replica.disk.Problem(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
-	if behind == nil && n.succession.isFull() {
+	if behind == nil && n.succession.IsFull() {
 		status.Problems = append(status.Problems, "this node's disk is too full to store publishes")
 	}
 	for _, m := range cluster.Members {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -81,7 +82,7 @@ var upgrader = credential.Identity{Role: credential.Admin, Name: "upgrade"}
 // keepOrdersComplete calls replaceEmptyOrders now and then, until ctx ends.
 func (g *gateway) keepOrdersComplete(ctx context.Context) {
 	warn := warnOnce(g.replica.log, "can't replace a takedown that erases nothing")
-	every(ctx, time.Minute, func() { warn(ctx, g.replaceEmptyOrders(ctx)) })
+	delay.Every(ctx, time.Minute, func() { warn(ctx, g.replaceEmptyOrders(ctx)) })
 }
 
 // replaceEmptyOrders gives again, with its objects, each order in force that names none. Releases up

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -50,7 +51,7 @@ func (g *gateway) recordMembers(name string) error {
 // keepClusterCurrent keeps the state's cluster version and members up to date, until ctx ends.
 func (l *leadership) keepClusterCurrent(ctx context.Context) {
 	warn := warnOnce(l.replica.log, "can't record the cluster's version or members")
-	every(ctx, announceEvery, func() { warn(ctx, l.updateCluster(ctx)) })
+	delay.Every(ctx, announceEvery, func() { warn(ctx, l.updateCluster(ctx)) })
 }
 
 func (l *leadership) updateCluster(ctx context.Context) error {

@@ -10,9 +10,11 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/possession"
 	"github.com/harborline/slipway/internal/origin/priority"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/store"
 )
 
@@ -35,11 +37,11 @@ const flushBytes = replication.BatchBytes / 4
 // has made them part of a version.
 type uploadService struct {
 	gateway     *gateway
-	succession  *succession
+	succession  *succession.Succession
 	activity    *activity
 	store       *store.Store
 	leases      *lease.Table
-	possession  *possession
+	possession  *possession.Tracker
 	stages      *stageReader
 	priority    *priority.Gate
 	compressors *sync.Pool // of *object.Compressor
@@ -87,11 +89,11 @@ func (s *uploadService) has(ctx context.Context, from control.Caller, request st
 	for i, id := range ids {
 		held[i], err = s.store.Has(id)
 		if err != nil {
-			return nil, s.succession.onUploadError(ctx, name, err)
+			return nil, s.succession.OnUploadError(ctx, name, err)
 		}
 		from.Progress.Add(1)
 	}
-	s.possession.hide(grant, name, ids, held, s.stages.mayRead(ctx, grant))
+	s.possession.Hide(grant, name, ids, held, s.stages.mayRead(ctx, grant))
 	if time.Since(leader.began) < inheritsFor {
 		s.forwardHeld(leader.uploads.forwarders.get(name), ids, held)
 	}
@@ -130,14 +132,14 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	}
 	defer end()
 	name := lease.UploadName(from.Identity, request)
-	arriving := records(usableObjects{s.possession, grant, name})
+	arriving := records(s.possession.For(grant, name))
 	if state.IsForStage(request) {
 		arriving = s.priority.Last(ctx, arriving)
 	} else {
 		arriving = s.priority.First(arriving)
 	}
 	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name))
-	return s.succession.onUploadError(ctx, name, err)
+	return s.succession.OnUploadError(ctx, name, err)
 }
 
 // storeObjects verifies and stores records, and has them forwarded to the followers a few at a time.
@@ -153,7 +155,7 @@ func (s *uploadService) storeObjects(grant control.Grant, upload string, records
 		if err := w.Flush(); err != nil {
 			return err
 		}
-		s.possession.note(grant, upload, batch.IDs...)
+		s.possession.Note(grant, upload, batch.IDs...)
 		forwarder.Forward(batch, last)
 		return nil
 	}

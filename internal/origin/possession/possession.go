@@ -1,10 +1,12 @@
-package origin
+// Package possession keeps a hash from being enough to publish what is under embargo, since a release's checksums are often known before it.
+package possession
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -28,10 +31,10 @@ const (
 	minStageSearch = 16
 )
 
-// possession keeps a hash from being enough to publish what is under embargo, since a release's checksums are often known before it.
+// A Tracker knows which objects each publisher has shown that it has.
 // A key that is held to some folders may use only the objects that are public, that it has sent, or that it may read in a stage. To it,
 // all others are absent. What a node forgets costs only another upload.
-type possession struct {
+type Tracker struct {
 	store  *store.Store
 	leases *lease.Table
 	seed   maphash.Seed
@@ -46,15 +49,16 @@ type proofs struct {
 	added   time.Time
 }
 
-func newPossession(r *replica) *possession {
-	return &possession{store: r.store, leases: r.leases, seed: maphash.MakeSeed(), uploads: map[string]map[string]*proofs{}}
+// New returns a Tracker that knows of no upload.
+func New(s *store.Store, leases *lease.Table) *Tracker {
+	return &Tracker{store: s, leases: leases, seed: maphash.MakeSeed(), uploads: map[string]map[string]*proofs{}}
 }
 
 // readsAll reports whether a grant can read every stage anyway.
 func readsAll(g control.Grant) bool { return len(g.Prefixes) == 0 }
 
-// note records that an upload's publisher has some objects.
-func (p *possession) note(g control.Grant, upload string, ids ...object.ID) {
+// Note records that an upload's publisher has some objects.
+func (p *Tracker) Note(g control.Grant, upload string, ids ...object.ID) {
 	if readsAll(g) {
 		return
 	}
@@ -74,22 +78,22 @@ func (p *possession) note(g control.Grant, upload string, ids ...object.ID) {
 	}
 }
 
-// noteForwarded is note on a follower, which may lead before the upload ends.
-func (p *possession) noteForwarded(grants []control.Grant, upload string, ids []object.ID) {
+// NoteForwarded is note on a follower, which may lead before the upload ends.
+func (p *Tracker) NoteForwarded(grants []control.Grant, upload string, ids []object.ID) {
 	isSender := func(g control.Grant) bool {
 		return strings.HasPrefix(upload, lease.UploadName(credential.Identity{Name: g.Name}, ""))
 	}
 	if i := slices.IndexFunc(grants, isSender); i >= 0 {
-		p.note(grants[i], upload, ids...)
+		p.Note(grants[i], upload, ids...)
 	}
 }
 
 // mayUse reports whether an upload may refer to an object.
-func (p *possession) mayUse(g control.Grant, upload string, id object.ID) bool {
+func (p *Tracker) mayUse(g control.Grant, upload string, id object.ID) bool {
 	return readsAll(g) || p.isProven(g.Name, upload, id) || p.store.IsPublic(id)
 }
 
-func (p *possession) isProven(publisher, upload string, id object.ID) bool {
+func (p *Tracker) isProven(publisher, upload string, id object.ID) bool {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	hash := maphash.Comparable(p.seed, id)
@@ -108,9 +112,9 @@ func (p *possession) isProven(publisher, upload string, id object.ID) bool {
 	return false
 }
 
-// forgetEnded drops the proofs of uploads that are over, until ctx ends.
-func (p *possession) forgetEnded(ctx context.Context) {
-	every(ctx, proofsLinger/4, func() {
+// ForgetEnded drops the proofs of uploads that are over, until ctx ends.
+func (p *Tracker) ForgetEnded(ctx context.Context) {
+	delay.Every(ctx, proofsLinger/4, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		maps.DeleteFunc(p.uploads, func(_ string, uploads map[string]*proofs) bool {
@@ -122,8 +126,8 @@ func (p *possession) forgetEnded(ctx context.Context) {
 	})
 }
 
-// hide clears held for the objects that an upload may not use, and notes the others.
-func (p *possession) hide(g control.Grant, upload string, ids []object.ID, held []bool, mayRead func(object.ID) bool) {
+// Hide clears held for the objects that an upload may not use, and notes the others.
+func (p *Tracker) Hide(g control.Grant, upload string, ids []object.ID, held []bool, mayRead func(object.ID) bool) {
 	if readsAll(g) {
 		return
 	}
@@ -138,39 +142,43 @@ func (p *possession) hide(g control.Grant, upload string, ids []object.ID, held 
 	}
 	for i, id := range ids {
 		if held[i] {
-			p.note(g, upload, id)
+			p.Note(g, upload, id)
 		}
 	}
 }
 
-// usableObjects is the store as one upload may read it.
-type usableObjects struct {
-	*possession
-	grant  control.Grant
-	upload string
+// For returns the store as one upload may read it.
+func (p *Tracker) For(g control.Grant, upload string) Usable { return Usable{p, g, upload} }
+
+// Usable is the store as one upload may read it.
+type Usable struct {
+	tracker *Tracker
+	grant   control.Grant
+	upload  string
 }
 
 // Get is for a patch, which could copy any of its bases.
-func (u usableObjects) Get(ctx context.Context, id object.ID) (object.Object, error) {
-	if !u.mayUse(u.grant, u.upload, id) {
+func (u Usable) Get(ctx context.Context, id object.ID) (object.Object, error) {
+	if !u.tracker.mayUse(u.grant, u.upload, id) {
 		return object.Object{}, notInStore(id)
 	}
-	return u.store.Get(ctx, id)
+	return u.tracker.store.Get(ctx, id)
 }
 
-func (u usableObjects) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
-	if !u.mayUse(u.grant, u.upload, id) {
+// Load makes it a [manifest.Loader].
+func (u Usable) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	if !u.tracker.mayUse(u.grant, u.upload, id) {
 		return nil, filecheck.Incomplete(notInStore(id))
 	}
-	return filecheck.Uploaded{Store: u.store}.Load(ctx, id)
+	return filecheck.Uploaded{Store: u.tracker.store}.Load(ctx, id)
 }
 
 func notInStore(id object.ID) error {
 	return fail.As(fail.ErrNotFound, "object %s is not in this store", id)
 }
 
-// only ends some changes with [control.ErrIncomplete] at a file that the upload may not use.
-func (u usableObjects) only(ctx context.Context, changes changeSeq) changeSeq {
+// Only ends some changes with [control.ErrIncomplete] at a file that the upload may not use.
+func (u Usable) Only(ctx context.Context, changes iter.Seq2[manifest.Change, error]) iter.Seq2[manifest.Change, error] {
 	if readsAll(u.grant) {
 		return changes
 	}
@@ -186,9 +194,9 @@ func (u usableObjects) only(ctx context.Context, changes changeSeq) changeSeq {
 	}
 }
 
-func (u usableObjects) checkFile(ctx context.Context, c manifest.Change) error {
+func (u Usable) checkFile(ctx context.Context, c manifest.Change) error {
 	for chunk, err := range manifest.Chunks(ctx, u, c.New, 0) {
-		if err == nil && !u.mayUse(u.grant, u.upload, chunk.ID) {
+		if err == nil && !u.tracker.mayUse(u.grant, u.upload, chunk.ID) {
 			err = notInStore(chunk.ID)
 		}
 		if errors.Is(err, fail.ErrNotFound) {
@@ -199,12 +207,4 @@ func (u usableObjects) checkFile(ctx context.Context, c manifest.Change) error {
 		}
 	}
 	return nil
-}
-
-// checkFiles checks that the publisher has the content of some of its changes, and that their hashes are right.
-func (p *publication) checkFiles(ctx context.Context, changes changeSeq) error {
-	if p.Stage != "" {
-		p.replicator.Priority.Yield(ctx)
-	}
-	return p.checker.CheckFiles(ctx, usableObjects{p.possession, p.grant, p.upload}.only(ctx, changes))
 }

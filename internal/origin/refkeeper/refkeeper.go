@@ -1,4 +1,5 @@
-package origin
+// Package refkeeper keeps the trees that an origin's log names in its store.
+package refkeeper
 
 import (
 	"errors"
@@ -10,9 +11,9 @@ import (
 	"github.com/harborline/slipway/internal/store/refs"
 )
 
-// refKeeper owns the store's refs of one kind whose trees the log names. It keeps each from before
+// A Keeper owns the store's refs of one kind whose trees the log names. It keeps each from before
 // its entry is stored, until neither the log nor the state needs it.
-type refKeeper struct {
+type Keeper struct {
 	store *store.Store
 	kind  refs.Kind
 
@@ -27,23 +28,25 @@ type reservation struct {
 	notBefore time.Time
 }
 
-func newRefKeeper(s *store.Store, kind refs.Kind) *refKeeper {
-	return &refKeeper{store: s, kind: kind, reservations: map[object.ID]*reservation{}}
+// New returns a Keeper. A store has one for each kind.
+func New(s *store.Store, kind refs.Kind) *Keeper {
+	return &Keeper{store: s, kind: kind, reservations: map[object.ID]*reservation{}}
 }
 
-// keep makes a whole tree durable. It stays at least until release is called.
-func (k *refKeeper) keep(tree object.ID) (release func(), err error) {
-	return k.keepAll([]object.ID{tree}, 0)
+// Keep makes a whole tree durable. It stays at least until release is called.
+func (k *Keeper) Keep(tree object.ID) (release func(), err error) {
+	return k.KeepAll([]object.ID{tree}, 0)
 }
 
-// keepUntil makes whole trees durable, at least until the log has been applied as far as an index.
-func (k *refKeeper) keepUntil(until uint64, trees ...object.ID) error {
-	release, err := k.keepAll(trees, until)
+// KeepUntil makes whole trees durable, at least until the log has been applied as far as an index.
+func (k *Keeper) KeepUntil(until uint64, trees ...object.ID) error {
+	release, err := k.KeepAll(trees, until)
 	release()
 	return err
 }
 
-func (k *refKeeper) keepAll(trees []object.ID, until uint64) (release func(), err error) {
+// KeepAll is Keep and KeepUntil at once.
+func (k *Keeper) KeepAll(trees []object.ID, until uint64) (release func(), err error) {
 	var added []refs.Ref
 	var reservations []*reservation
 	k.mu.Lock()
@@ -71,8 +74,8 @@ func (k *refKeeper) keepAll(trees []object.ID, until uint64) (release func(), er
 	return release, k.store.AddRefs(added...)
 }
 
-// linger extends the reservation of a tree that is kept now.
-func (k *refKeeper) linger(tree object.ID, d time.Duration) {
+// Linger extends the reservation of a tree that is kept now.
+func (k *Keeper) Linger(tree object.ID, d time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	r := k.reservationOf(tree)
@@ -80,15 +83,15 @@ func (k *refKeeper) linger(tree object.ID, d time.Duration) {
 }
 
 // reservationOf needs mu.
-func (k *refKeeper) reservationOf(tree object.ID) *reservation {
+func (k *Keeper) reservationOf(tree object.ID) *reservation {
 	if k.reservations[tree] == nil {
 		k.reservations[tree] = new(reservation)
 	}
 	return k.reservations[tree]
 }
 
-// sweep removes the refs of trees that are neither reserved nor needed.
-func (k *refKeeper) sweep(applied uint64, needed func() (map[object.ID]bool, error)) error {
+// Sweep removes the refs of trees that are neither reserved nor needed.
+func (k *Keeper) Sweep(applied uint64, needed func() (map[object.ID]bool, error)) error {
 	// Whoever gave up a reservation before this point has already put its entry where
 	// needed will find it.
 	var unreserved []refs.Ref

@@ -1,10 +1,12 @@
-package origin
+// Package fence stops the nodes that a recovery has left behind.
+package fence
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -12,10 +14,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -29,8 +32,8 @@ import (
 // decides or offers anything.
 
 const (
-	// fenceKey holds that key list in the store's metadata.
-	fenceKey = "fence"
+	// MetaKey holds that key list in the store's metadata.
+	MetaKey = "fence"
 	// A recovery takes a member out of the cluster, unless it starts from a
 	// backup. So nodes ask around often only while a member is absent.
 	askWhileAbsent = time.Second
@@ -41,10 +44,23 @@ const (
 	recentAbsence = 3 * time.Second
 )
 
-// A fence holds the key list of the latest recovery that a node has heard of.
-type fence struct {
-	replica *replica
-	members *peer.Membership
+// Node is what a Fence needs of its origin node.
+type Node struct {
+	Store   *store.Store
+	Board   *bulletin.Board
+	Members *peer.Membership
+	Peers   *peer.Clients
+	Log     *slog.Logger
+	// First is the chain as far as key list 1.
+	First *trust.Chain
+	// Keys and Founded read the agreed state.
+	Keys    func() *trust.Chain
+	Founded func() bool
+}
+
+// A Fence holds the key list of the latest recovery that a node has heard of.
+type Fence struct {
+	node Node
 
 	saving sync.Mutex
 	latest atomic.Pointer[recoveryProof]
@@ -57,24 +73,24 @@ type recoveryProof struct {
 	note []byte
 }
 
-// newFence restores what an earlier run had heard.
-func newFence(r *replica, members *peer.Membership) *fence {
-	f := &fence{replica: r, members: members}
-	note, _ := r.store.Meta(fenceKey) // the store is open
-	if list, err := r.first.OpenKeyList(note); err == nil {
+// New restores what an earlier run had heard.
+func New(node Node) *Fence {
+	f := &Fence{node: node}
+	note, _ := node.Store.Meta(MetaKey) // the store is open
+	if list, err := node.First.OpenKeyList(note); err == nil {
 		f.latest.Store(&recoveryProof{list, note})
 	}
 	return f
 }
 
-// observe takes note of a signed key list, if it is of a later epoch than
+// Observe takes note of a signed key list, if it is of a later epoch than
 // any that this node knows. It ignores anything else.
-func (f *fence) observe(note []byte) {
+func (f *Fence) Observe(note []byte) {
 	if len(note) == 0 {
 		return
 	}
-	list, err := f.replica.first.OpenKeyList(note)
-	if err != nil || list.Epoch() <= f.replica.keys().Latest().Epoch() {
+	list, err := f.node.First.OpenKeyList(note)
+	if err != nil || list.Epoch() <= f.node.Keys().Latest().Epoch() {
 		return
 	}
 	f.saving.Lock()
@@ -83,23 +99,23 @@ func (f *fence) observe(note []byte) {
 		return
 	}
 	f.latest.Store(&recoveryProof{list, note})
-	if err := f.replica.store.SetMeta(fenceKey, note); err != nil {
-		f.replica.log.Warn("can't save the news of a recovery; after a restart this node must hear it again", "error", err)
+	if err := f.node.Store.SetMeta(MetaKey, note); err != nil {
+		f.node.Log.Warn("can't save the news of a recovery; after a restart this node must hear it again", "error", err)
 	}
 }
 
-// check returns an error that sends callers elsewhere, if a recovery has
+// Check returns an error that sends callers elsewhere, if a recovery has
 // replaced this node's cluster.
-func (f *fence) check() error {
+func (f *Fence) Check() error {
 	proof := f.latest.Load()
 	if proof == nil {
 		return nil
 	}
 	// An empty state is of no epoch yet: it may be about to join the new cluster.
-	if !view(f.replica, (*state.State).Founded) {
+	if !f.node.Founded() {
 		return nil
 	}
-	if f.replica.keys().Latest().Epoch() >= proof.list.Epoch() {
+	if f.node.Keys().Latest().Epoch() >= proof.list.Epoch() {
 		f.latest.CompareAndSwap(proof, nil) // so that the log's messages never wait for the state's lock
 		return nil
 	}
@@ -107,17 +123,17 @@ func (f *fence) check() error {
 		"stop it, and add it again with slipway member add and an empty folder", proof.list.Seq)}
 }
 
-// keyList returns the proof that this node has been left behind, or nil.
-func (f *fence) keyList() []byte {
-	if proof := f.latest.Load(); proof != nil && f.check() != nil {
+// KeyList returns the proof that this node has been left behind, or nil.
+func (f *Fence) KeyList() []byte {
+	if proof := f.latest.Load(); proof != nil && f.Check() != nil {
 		return proof.note
 	}
 	return nil
 }
 
-// guardMessages keeps the log's messages from a node that may not vote. One that was left
+// GuardMessages keeps the log's messages from a node that may not vote. One that was left
 // behind would otherwise make a majority for a member that has yet to hear of the recovery.
-func guardMessages(mayVote func() error, messages http.Handler) http.Handler {
+func GuardMessages(mayVote func() error, messages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Body = guardedBody{r.Body, mayVote}
 		messages.ServeHTTP(w, r)
@@ -139,49 +155,49 @@ func (b guardedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// serve serves [control.Fence].
-func (f *fence) serve(_ context.Context, _ control.Caller, note []byte) (control.None, error) {
-	f.observe(note)
+// Serve serves [control.Fence].
+func (f *Fence) Serve(_ context.Context, _ control.Caller, note []byte) (control.None, error) {
+	f.Observe(note)
 	return control.None{}, nil
 }
 
-// watch asks other servers for news of a recovery. Once there is
+// Watch asks other servers for news of a recovery. Once there is
 // some, it keeps telling the other members.
-func (f *fence) watch(ctx context.Context) {
-	warn := warnOnce(f.replica.log, "this node has stopped working")
+func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
-		if !f.missesMember() {
+		if !f.MissesMember() {
 			f.allInTouch.Store(new(time.Now()))
 		}
-		if f.check() == nil && (f.missesMember() || time.Since(asked) >= askOtherwise) {
+		if f.Check() == nil && (f.MissesMember() || time.Since(asked) >= askOtherwise) {
 			asked = time.Now()
-			f.ask(ctx, slices.Concat(f.serversToAsk()))
+			f.Ask(ctx, slices.Concat(f.serversToAsk()))
 		}
-		if err := f.check(); err != nil {
+		if err := f.Check(); err != nil {
 			warn(ctx, err)
 			f.tellMembers(ctx)
 		}
 	}
 }
 
-func (f *fence) ask(ctx context.Context, urls []string) {
+// Ask asks some servers for news of a recovery.
+func (f *Fence) Ask(ctx context.Context, urls []string) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	chain := f.replica.keys()
-	client := f.replica.peers.Public(f.memberURLs())
+	chain := f.node.Keys()
+	client := f.node.Peers.Public(f.MemberURLs())
 	defer client.CloseIdleConnections()
 	var asking sync.WaitGroup
 	for _, url := range urls {
-		asking.Go(func() { f.observe(f.laterKeyList(ctx, wire.NewClient(url, client), chain)) })
+		asking.Go(func() { f.Observe(f.laterKeyList(ctx, wire.NewClient(url, client), chain)) })
 	}
 	asking.Wait()
 }
 
 // laterKeyList returns a server's newest key list, if that may be news to chain. A
 // recovery that missed a rotation has a list whose number is already in chain.
-func (f *fence) laterKeyList(ctx context.Context, server *wire.Client, chain *trust.Chain) []byte {
-	if note := server.LastKeyList(ctx, chain, chain.Seq()); note != nil || !f.missesMember() {
+func (f *Fence) laterKeyList(ctx context.Context, server *wire.Client, chain *trust.Chain) []byte {
+	if note := server.LastKeyList(ctx, chain, chain.Seq()); note != nil || !f.MissesMember() {
 		return note
 	}
 	head, err := server.Head(ctx, false)
@@ -196,14 +212,14 @@ func (f *fence) laterKeyList(ctx context.Context, server *wire.Client, chain *tr
 	return note
 }
 
-func (f *fence) tellMembers(ctx context.Context) {
+func (f *Fence) tellMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
 	proof := f.latest.Load()
 	var telling sync.WaitGroup
-	for _, m := range f.members.Status().Members {
-		if proof != nil && m.ID != f.members.Self {
-			telling.Go(func() { _, _ = control.Fence.Do(ctx, f.replica.peers.Control(m.Member), proof.note) }) // told again next time
+	for _, m := range f.node.Members.Status().Members {
+		if proof != nil && m.ID != f.node.Members.Self {
+			telling.Go(func() { _, _ = control.Fence.Do(ctx, f.node.Peers.Control(m.Member), proof.note) }) // told again next time
 		}
 	}
 	telling.Wait()
@@ -211,28 +227,30 @@ func (f *fence) tellMembers(ctx context.Context) {
 
 // serversToAsk returns the URLs of the servers that might know of a recovery: the
 // absent members, and a few mirrors picked at random.
-func (f *fence) serversToAsk() (origins, mirrors []string) {
-	for _, m := range f.members.Status().Members {
+func (f *Fence) serversToAsk() (origins, mirrors []string) {
+	for _, m := range f.node.Members.Status().Members {
 		if !m.Reachable {
 			origins = append(origins, "http://"+peer.ToPublic(m.Member).Address)
 		}
 	}
-	listed := f.replica.board.State().Mirrors.Mirrors
+	listed := f.node.Board.State().Mirrors.Mirrors
 	for _, i := range rand.Perm(len(listed))[:min(len(listed), mirrorsAsked)] {
 		mirrors = append(mirrors, listed[i].URL)
 	}
 	return origins, mirrors
 }
 
-func (f *fence) memberURLs() (urls []string) {
-	for _, m := range f.members.Status().Members {
+// MemberURLs returns those of the public ports.
+func (f *Fence) MemberURLs() (urls []string) {
+	for _, m := range f.node.Members.Status().Members {
 		urls = append(urls, "http://"+peer.ToPublic(m.Member).Address)
 	}
 	return urls
 }
 
-func (f *fence) missesMember() bool {
-	for _, m := range f.members.Status().Members {
+// MissesMember reports whether any is out of reach, as one that has been recovered would be.
+func (f *Fence) MissesMember() bool {
+	for _, m := range f.node.Members.Status().Members {
 		if !m.Reachable {
 			return true
 		}
@@ -240,27 +258,27 @@ func (f *fence) missesMember() bool {
 	return false
 }
 
-// doubt tells a publisher whom to ask, since it may reach servers that this
+// Doubt tells a publisher whom to ask, since it may reach servers that this
 // node can't. It is nil while every member is in touch.
-func (f *fence) doubt() *control.Doubt {
+func (f *Fence) Doubt() *control.Doubt {
 	absent, mirrors := f.serversToAsk()
 	if len(absent) == 0 {
 		return nil
 	}
-	doubt := &control.Doubt{KeySeq: f.replica.keys().Seq(), Absent: absent, Mirrors: mirrors, Members: f.memberURLs()}
+	doubt := &control.Doubt{KeySeq: f.node.Keys().Seq(), Absent: absent, Mirrors: mirrors, Members: f.MemberURLs()}
 	last := f.allInTouch.Load()
 	doubt.Recent = last != nil && time.Since(*last) < recentAbsence
 	return doubt
 }
 
-// withDoubt adds this node's doubt to an error that has a publisher wait for a leader, so that both waits pass together.
+// WithDoubt adds this node's doubt to an error that has a publisher wait for a leader, so that both waits pass together.
 // The node must be proven, or its list of mirrors may be old.
-func (f *fence) withDoubt(err error) error {
+func (f *Fence) WithDoubt(err error) error {
 	retry, waits := errors.AsType[*control.RetryError](err)
 	if !waits {
 		return err
 	}
 	doubting := *retry
-	doubting.Doubt = f.doubt()
+	doubting.Doubt = f.Doubt()
 	return &doubting
 }
