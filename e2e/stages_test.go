@@ -71,6 +71,17 @@ func TestTheBuildFarmPageWorksAsWritten(t *testing.T) {
 	s.setup("apt farm --path debian --suite stable --component main --signing-key index.gpg --offline")
 	s.sh("apt-get update --error-on=any; apt-get install -y p1 p2 p3 p4")
 	s.want("p1p2p3p4", "cat root/p?")
+
+	// A fix goes past a waiting package.
+	waiting, fix := build("p5"), build("p6")
+	s.sh("sed -i s/incoming/urgent/ p6/job; %s; %s; set -- urgent\n%s", waiting, fix, indexer)
+	const indexed = "slipway cat --version $(slipway pin --origin) debian/dists/stable/main/binary-amd64/Packages | sed -n 's/^Package: //p'"
+	s.want("p1\np2\np3\np4\np6", indexed)
+
+	// An indexer with a new database would drop them all.
+	s.sh("rm -r index\n%s", configure)
+	s.wantExit(1, "another reprepro folder", indexer)
+	s.want("p1\np2\np3\np4\np6", indexed)
 }
 
 func TestTheReleaseDayPageWorksAsWritten(t *testing.T) {
