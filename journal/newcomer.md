@@ -1,7 +1,7 @@
 # A newcomer's reading of the manual
 
 The reader was a model that had seen neither the code nor this journal. With only the README and `docs/`, on one machine, it set up a three-node origin, a mirror and apt over a
-reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run. [A second reader](#a-second-reader) tried the mended pages.
+reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run. [A second reader](#a-second-reader) and [a third](#a-third-reader) tried the mended pages.
 
 | Wrong turn | Changed in the manual |
 |---|---|
@@ -51,3 +51,37 @@ Another model did the same steps once, on the manual of 0.6.0, with an unsigned 
 | A mirror sends stages more slowly at night | `serve/uplink`, or perhaps `mirror/stager.go` | `serve/uplink/review.go`. Only the list of packages hinted at it. |
 
 The table now has both.
+
+## A third reader
+
+A third model read only the README and the guides, and did the steps once on one machine, with a signed reprepro repository. It added two builders, a fix that went past their stage,
+and a stage that it landed after losing every origin node. It finished, with thirteen wrong turns. Only the first did harm.
+
+| Wrong turn | Changed |
+|---|---|
+| It followed A build farm on the repository that it had just published. The indexer's new reprepro folder replaced the index, so **every earlier package and the fix vanished from apt**, with exit 0. | The script refuses to replace an index that its folder didn't make, and CI checks that. The page says to bring the old folder. |
+| No page said how a fix goes past a farm's stage. It guessed the old working copy, which conflicted after the landing. | The script takes a stage's name, and CI sends a fix through a second stage. |
+| The farm's `grant` failed under the publisher's key. | The page names the key. |
+| The second builder's `grant` failed on the name. | Each builder gets a name. |
+| `$BUILD_ID` was unset, and unexplained. | Explained |
+| Publishing's first example failed: `init` had left `repo.toml` elsewhere, and nothing had made `tree`. | The example makes the tree, and the page says where the files come from. |
+| The apt example failed for want of `conf/distributions`, and no page made `archive.asc`. | The example makes both. |
+| The mirror's key was `uni-oslo.key` on one page and `mirror.key` on the next. | The page says to save it so. |
+| It advertised a public address while it listened on loopback, as the page's steps do. | The step comes first. |
+| A loopback mirror was refused, though the origin's names resolved to loopback. That is meant: such a name counts as private. | The mirror's page says how to run a trial. |
+| The volunteer's `slipway status` needed `--repo`. | Added |
+| `backup --key admin.key` failed: the key was in `harborline`. | The path |
+| `status --wait-stage` on a stage that wasn't spread didn't name the command that spreads it. | The message |
+
+It read two messages twice, and both are reworded: "the backup is as it was", and "Versions that the log lacked, and that were fetched: 4", whose count looked like a version.
+*Embargo*, *proven*, *vouch*, *respin*, *log* and *state folder* came before their meanings. About forty compressed sentences in the guides were written out.
+
+A working copy of `index/dists`, in place of `--base`, also refused to replace the other index, and needs no check in the script. It lost because `--depends` needs `--base`.
+
+| Change | Its answer | The code |
+|---|---|---|
+| Refuse an addition that takes a stage past a size | `origin/commit/rules.go`, with `origin/stage` | Wrong. The limits and sizes are in `origin/state/stages.go`, and `origin/stagequeue.go` checks them. |
+| A mirror fetches no stage in office hours | `mirror/stager.go`, and a setting in `config` | Half right. The setting belongs in `mirror/config.go`. |
+| A field in the JSON listing that mirrors serve | `serve`, with a type in `wire` | There is no such listing, and the page didn't show that. `serve/listing.go` gives HTML, and `cmd/slipway/ls.go` JSON. |
+
+The table now has all three.

@@ -87,7 +87,7 @@ func (g *Goal) unmet(s Status) error {
 	if g.Stage.Name != "" {
 		view, spreading := s.Stage(g.Stage.Name)
 		if !spreading {
-			return fmt.Errorf(`no stage %q is spreading; see "slipway stage"`, g.Stage.Name)
+			return fmt.Errorf(`no stage %q is spreading; check its name with "slipway stage", and start it with "slipway stage spread"`, g.Stage.Name)
 		}
 		g.Stage.Revision = max(g.Stage.Revision, view.Revision)
 		what = fmt.Sprint("stage ", g.Stage)

@@ -68,7 +68,7 @@ func Update(ctx context.Context, dir string, o Options) (version uint64, err err
 	next, err := c.run(ctx)
 	lacks := lacking(s, next.Origin)
 	if err := errors.Join(err, s.Close()); err != nil {
-		return 0, fmt.Errorf("the backup is as it was: %w", err)
+		return 0, fmt.Errorf("the backup was not updated: %w", err)
 	}
 	if err := f.commit(next); err != nil {
 		return 0, err

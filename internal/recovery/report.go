@@ -143,7 +143,7 @@ func (r Report) Text() string {
 	text.addIf(!dryRun, "Version %d holds the content of version %d.", r.Version, r.From)
 	text.addIf(len(r.Compared) > 0, "This node's log was compared with that of %s.", strings.Join(r.Compared, " and "))
 	text.addIf(len(r.Unheard) > 0, "No log came from %s.", strings.Join(r.Unheard, " or "))
-	text.addIf(r.Adopted > 0, "Versions that the log lacked, and that were fetched: %d.", r.Adopted)
+	text.addIf(r.Adopted > 0, "Number of versions taken from backups or other servers: %d.", r.Adopted)
 	for _, order := range r.Takedowns {
 		text.addIf(!order.Lifted, "Takedown %d, of SHA-256 %s, was not in the log, and stands: %q.", order.ID, order.File, order.Reason)
 		text.addIf(order.Lifted, "Takedown %d, of SHA-256 %s, was not in the log, and was lifted: %q.", order.ID, order.File, order.Reason)
