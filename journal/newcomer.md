@@ -73,6 +73,8 @@ and a stage that it landed after losing every origin node. It finished, with thi
 | `backup --key admin.key` failed: the key was in `harborline`. | The path |
 | `status --wait-stage` on a stage that wasn't spread didn't name the command that spreads it. | The message |
 
+It then tried the mended farm on an origin with no version, and took a fourteenth: `pin --origin` waited and exited 6 with a raw 503. The page now publishes the empty index first; the program is unchanged.
+
 It read two messages twice, and both are reworded: "the backup is as it was", and "Versions that the log lacked, and that were fetched: 4", whose count looked like a version.
 *Embargo*, *proven*, *vouch*, *respin*, *log* and *state folder* came before their meanings. About forty compressed sentences in the guides were written out.
 
