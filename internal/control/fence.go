@@ -33,9 +33,9 @@ type Doubt struct {
 
 // How long servers have to tell of a recovery. Only a silent one costs that much.
 const (
-	// askTimeout is what a leader gets for its first reply. So a recovered origin
+	// AskTimeout is what a leader gets for its first reply. So a recovered origin
 	// is heard over any link on which a publish would reach it at the first try.
-	askTimeout = firstReplyTimeout
+	AskTimeout = firstReplyTimeout
 	// RecentAskTimeout keeps the wait from adding to that for an election. No request is held back for longer.
 	RecentAskTimeout = 500 * time.Millisecond
 )
@@ -74,7 +74,7 @@ func (d Doubt) Answers(ctx context.Context, chain *trust.Chain) <-chan Answer {
 	answers := make(chan Answer, len(urls))
 	go func() {
 		defer close(answers)
-		ctx, cancel := context.WithTimeoutCause(ctx, askTimeout, errSilent)
+		ctx, cancel := context.WithTimeoutCause(ctx, AskTimeout, errSilent)
 		defer cancel()
 		client := wire.Guard{Origins: slices.Concat(d.Members, d.Absent), Trusted: d.Absent}.Client()
 		defer client.CloseIdleConnections()

@@ -131,7 +131,7 @@ func TestOnlyTheSameServersFullSilenceDuringAnElectionShortensTheWait(t *testing
 		"silent":                             {firstReply: never, election: 3 * time.Second, laterReply: never},
 		"recovered since it answered":        {election: 3 * time.Second, laterReply: 1900 * time.Millisecond, heard: true},
 		"slow, and answers after the ticket": {firstReply: 1900 * time.Millisecond, election: time.Second, laterReply: 1900 * time.Millisecond, heard: true},
-		"silent long ago":                    {firstReply: never, election: askAgainAfter, laterReply: 1900 * time.Millisecond, heard: true},
+		"silent a while ago":                 {firstReply: never, election: 4 * time.Second, laterReply: 1900 * time.Millisecond, heard: true},
 		"another was silent":                 {firstReply: never, election: 3 * time.Second, laterReply: 1900 * time.Millisecond, otherServer: true, heard: true},
 	} {
 		t.Run(name, func(t *testing.T) {

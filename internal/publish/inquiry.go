@@ -45,33 +45,35 @@ func awaitInFull(inquiries []heeded) {
 	}
 }
 
-func (q *inquiry) stale() bool { return time.Since(q.began) >= askAgainAfter }
-
 // covers reports whether another inquiry would only repeat this one.
 func (q *inquiry) covers(doubt control.Doubt) bool {
-	if q == nil || q.KeySeq != doubt.KeySeq || q.stale() {
+	if q == nil || q.KeySeq != doubt.KeySeq || time.Since(q.began) >= askAgainAfter {
 		return false
 	}
 	return !slices.ContainsFunc(doubt.Absent, func(url string) bool { return !slices.Contains(q.Absent, url) })
 }
 
-// maxEarly allows for nodes that each miss different members.
-const maxEarly = 5
+const (
+	// An early inquiry counts only while it is under way or has just ended, since a link may heal.
+	earlyLife = 2 * control.AskTimeout
+	// maxEarly allows for nodes that each miss different members.
+	maxEarly = 8
+)
 
-// inquireEarly lets the time of silent servers pass during an election. See journal/failover.md.
+// inquireEarly lets the time of silent servers pass during an election, and asks them again while that lasts. See journal/failover.md.
 func (f *fenced) inquireEarly(ctx context.Context, doubt control.Doubt) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.early = slices.DeleteFunc(f.early, (*inquiry).stale)
-	if f.earlyFor(doubt) == nil && len(f.early) < maxEarly {
+	f.early = slices.DeleteFunc(f.early, func(q *inquiry) bool { return time.Since(q.began) >= earlyLife })
+	if f.earlyFor(doubt, control.AskTimeout) == nil && len(f.early) < maxEarly {
 		f.early = append(f.early, f.ask(ctx, doubt, new(inquiry)))
 	}
 }
 
-// earlyFor returns an early inquiry of the same members and as many mirrors, or nil. It needs mu.
-func (f *fenced) earlyFor(doubt control.Doubt) *inquiry {
+// earlyFor returns the oldest early inquiry under maxAge, of the same members and as many mirrors, or nil. It needs mu.
+func (f *fenced) earlyFor(doubt control.Doubt, maxAge time.Duration) *inquiry {
 	for _, q := range f.early {
-		if q.covers(doubt) && len(q.Mirrors) >= len(doubt.Mirrors) {
+		if time.Since(q.began) < maxAge && q.covers(doubt) && len(q.Mirrors) >= len(doubt.Mirrors) {
 			return q
 		}
 	}
@@ -85,7 +87,7 @@ func (f *fenced) inquire(ctx context.Context, doubt control.Doubt) *inquiry {
 	if f.last.covers(doubt) {
 		return f.last
 	}
-	early := f.earlyFor(doubt)
+	early := f.earlyFor(doubt, earlyLife)
 	if early == nil {
 		early = new(inquiry)
 	} else {
