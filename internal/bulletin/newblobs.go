@@ -26,6 +26,18 @@ func (b *Board) NewBlobs(from, to uint64) (blobs []manifest.Ref) {
 	return blobs
 }
 
+// TreesAfter returns those of the recent roots above a version.
+func (b *Board) TreesAfter(version uint64) (trees []object.ID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, root := range b.recent {
+		if root.version > version {
+			trees = append(trees, root.tree)
+		}
+	}
+	return trees
+}
+
 func (b *Board) blobsInNewNodes(from, to object.ID) (blobs []manifest.Ref) {
 	records, _ := b.newNodes(from, to) // any that can be read will do
 	for ref := range b.refsIn(records) {

@@ -30,6 +30,7 @@ const maxDeals = 128
 type pushHandler struct {
 	isOrigin bool
 	board    *bulletin.Board
+	isNewIn  func([]object.ID, object.ID) bool
 	gate     *objectGate
 	reader   *storeReader
 	limits   *limits
@@ -104,7 +105,11 @@ func (p *pushHandler) pushable(from, to uint64) (items []schedule.Item) {
 		return nil
 	}
 	var bytes uint64
+	trees := p.board.TreesAfter(from)
 	for _, blob := range p.board.NewBlobs(from, to) {
+		if p.isNewIn != nil && !p.isNewIn(trees, blob.ID) { // holders have it from a stage, or at another path
+			continue
+		}
 		if bytes += blob.Size; bytes > schedule.MaxPush || len(items) == wire.MaxPushedObjects {
 			break
 		}

@@ -96,6 +96,8 @@ type Config struct {
 	Withholds func() error
 	// IsPublic, if set, says which objects may be given to whoever asks by hash. The others are as if absent.
 	IsPublic func(object.ID) bool
+	// IsNewIn, if set, says whether a blob became public with one of some trees. No others are pushed.
+	IsNewIn func(trees []object.ID, blob object.ID) bool
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
 	Fence func() []byte
 	// Fleet is set on an origin node. It returns the leader's view of the
@@ -180,7 +182,7 @@ func (s *Server) newHandlers() (h handlers) {
 	}
 	h.pushes = &pushHandler{
 		isOrigin: fleet != nil, board: s.Board, gate: s.gate, reader: s.reader, limits: s.limits,
-		stopping: s.stopping, cursor: s.Store.NewSharedCursor(schedule.MaxPush, pushSettles),
+		isNewIn: s.IsNewIn, stopping: s.stopping, cursor: s.Store.NewSharedCursor(schedule.MaxPush, pushSettles),
 	}
 	h.notes = &noteHandler{
 		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -32,12 +33,19 @@ type discloser struct {
 	checkpoints *checkpointer
 	index       *index.Index
 	refs        *refs.List
+	broughtBy   *lru.Cache[object.ID, object.ID] // the tree, for the blobs that were marked last
 
 	listing  sync.Mutex
 	unmarked map[object.ID]bool // the trees
 	marking  map[object.ID]bool // those that a walk has taken
 	walks    []*walk            // that are under way
 	ended    chan struct{}      // closed when the next of them ends
+}
+
+// newBroughtBy has room for many versions' pushes, in 3 MB.
+func newBroughtBy() *lru.Cache[object.ID, object.ID] {
+	cache, _ := lru.New[object.ID, object.ID](1 << 14) // fails only for a size below 1
+	return cache
 }
 
 // A walk marks the trees that were waiting when it began. Walks run side by side, so a fix doesn't wait for a large stage's.
@@ -80,6 +88,15 @@ func (d *discloser) IsPublic(id object.ID) bool {
 		found, err = d.awaitDisclosure(id)
 	}
 	return err == nil && found.Exists() && !found.Private // one that is absent could arrive before it is read
+}
+
+// IsNewIn guesses whether a blob was private until one of some recent trees was disclosed. It doesn't block.
+func (d *discloser) IsNewIn(trees []object.ID, blob object.ID) bool {
+	if found, _ := d.index.Locate(blob); found.Private || !d.entries.keepsPrivate {
+		return true
+	}
+	tree, recent := d.broughtBy.Peek(blob)
+	return recent && slices.Contains(trees, tree)
 }
 
 // awaitDisclosure returns an object's entry once it is public, or no tree that has been disclosed so far can make it so.
@@ -139,7 +156,7 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 			var listing sync.WaitGroup
 			defer listing.Wait()
 			listing.Go(func() { d.listFolders(w, tree) })
-			return d.markSubtree(manifest.Ref{ID: tree, Node: true}, helpers)
+			return d.markSubtree(tree, manifest.Ref{ID: tree, Node: true}, helpers)
 		})
 		if err != nil {
 			d.Disclose(tree)
@@ -186,12 +203,13 @@ const markGroup = 128
 // A marker is one goroutine's part of a walk.
 type marker struct {
 	*discloser
+	tree    object.ID
 	helpers *semaphore.Weighted
 	due     []index.Found // as they were before their children were read; children first
 }
 
-func (d *discloser) markSubtree(top manifest.Ref, helpers *semaphore.Weighted) error {
-	m := marker{discloser: d, helpers: helpers}
+func (d *discloser) markSubtree(tree object.ID, top manifest.Ref, helpers *semaphore.Weighted) error {
+	m := marker{discloser: d, tree: tree, helpers: helpers}
 	return cmp.Or(m.visit(top), m.markDue())
 }
 
@@ -228,7 +246,7 @@ func (m *marker) visitChildren(id object.ID) error {
 		case large[ref.ID] && m.helpers.TryAcquire(1):
 			beside.Go(func() error {
 				defer m.helpers.Release(1)
-				return m.markSubtree(ref, m.helpers)
+				return m.markSubtree(m.tree, ref, m.helpers)
 			})
 		default:
 			err = cmp.Or(m.visit(ref), err)
@@ -267,6 +285,9 @@ func (m *marker) markDue() error {
 			return err
 		}
 		if found.Private && found.Sealed == before.Sealed { // or else it may have gained children meanwhile
+			if !found.Sealed {
+				m.broughtBy.Add(found.ID, m.tree)
+			}
 			public := found.Entry
 			public.Private = false
 			m.entries.set(found.Item, public)
