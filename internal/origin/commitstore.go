@@ -26,6 +26,9 @@ func (s commitStore) Nodes() manifest.Loader { return s.replica.store.Nodes() }
 func (s commitStore) Files() commit.Files { return filecheck.Uploaded{Store: s.replica.store} }
 
 func (s commitStore) NewWriter(ctx context.Context) commit.Writer {
+	if s.Stage != "" {
+		return previewWriter{s.replica.store.NewWriter(), s.draft.chargeNode}
+	}
 	return newNodeWriter(ctx, s.replica.store, s.compressors, s.draft.chargeNode)
 }
 

@@ -68,3 +68,19 @@ func (s *nodeWriter) Close() error {
 	s.dispatch()
 	return s.workers.Wait()
 }
+
+// A previewWriter stores the nodes of a stage's preview. They are never sent, and the next
+// builder replaces most of them, so they are neither compressed nor sealed.
+type previewWriter struct {
+	to     *store.Writer
+	charge func(object.Object) error
+}
+
+func (w previewWriter) Put(node object.Object) error {
+	if err := w.charge(node); err != nil {
+		return err
+	}
+	return w.to.Put(node)
+}
+
+func (w previewWriter) Close() error { return w.to.Flush() }

@@ -139,6 +139,9 @@ func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
 	for size := 0; len(waiting) > 0 && len(g.members) < maxStageGroup && size < maxStageGroupBytes; waiting = waiting[1:] {
 		size += g.admit(waiting[0])
 	}
+	var sealing sync.WaitGroup
+	defer sealing.Wait()
+	sealing.Go(func() { _ = g.replica.store.Seal(ctx, g.preview.Root.Tree) }) // or else the next group makes it again
 	if len(g.members) == 0 {
 		return waiting
 	}
@@ -180,10 +183,10 @@ func (g *stageGroup) open(ctx context.Context) error {
 	g.read()
 	current, last := g.stages.Find(g.name), g.preview
 	g.preview = stage.Preview{Head: g.head.Tree}
-	w := newNodeWriter(ctx, g.replica.store, g.compressors, func(object.Object) error { return nil })
+	w := g.replica.store.NewWriter()
 	root, err := g.stageObjects().Preview(ctx, current, g.head, last, w.Put)
 	g.preview.Root = root
-	return cmp.Or(w.Close(), err)
+	return cmp.Or(w.Flush(), err)
 }
 
 // admit gives a publish a verdict and returns the size of that, or else its outcome.
