@@ -9,12 +9,12 @@ import (
 	"time"
 )
 
-// withRoundTrips returns a context in which each request reports how long it
-// took from getting a connection to the first byte of its reply.
+// withRoundTrips returns a context in which each reply reports how long after the first request it began.
+// Several may share the context, and a sample that was too short would be believed for hours.
 func withRoundTrips(ctx context.Context, report func(time.Duration)) context.Context {
 	var sent atomic.Pointer[time.Time]
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) },
+		GotConn:              func(httptrace.GotConnInfo) { sent.CompareAndSwap(nil, new(time.Now())) },
 		GotFirstResponseByte: func() { report(time.Since(*sent.Load())) },
 	})
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"net/http/httptrace"
 	"testing"
 	"time"
 
@@ -25,6 +26,21 @@ func TestLoadLeavesTheDistanceToTheOriginAndAMoveChangesIt(t *testing.T) {
 		checkInFor(2 * distanceLife)
 		if got := trips.least(); got != far {
 			t.Errorf("long after a move the distance is %v, want %v", got, far)
+		}
+	})
+}
+
+func TestASecondRequestShortensNoRoundTrip(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var trips roundTrips
+		trace := httptrace.ContextClientTrace(withRoundTrips(t.Context(), trips.add))
+		trace.GotConn(httptrace.GotConnInfo{})
+		time.Sleep(140 * time.Millisecond)
+		trace.GotConn(httptrace.GotConnInfo{})
+		time.Sleep(10 * time.Millisecond)
+		trace.GotFirstResponseByte()
+		if got := trips.least(); got != 150*time.Millisecond {
+			t.Errorf("the distance is %v, want 150ms", got)
 		}
 	})
 }
