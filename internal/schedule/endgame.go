@@ -54,9 +54,8 @@ func (s *Scheduler) secondSource(w *Want, c *choice) (best *Source) {
 		return nil
 	}
 	planned := s.routes.Feeders
-	if len(planned) == 0 {
-		planned = s.routes.Relays(w.ID)
-		planned = planned[:min(len(planned), 1)]
+	if route := s.plannedFor(w); len(planned) == 0 && len(route) > 0 && route[0] != nil {
+		planned = []string{route[0].Name}
 	}
 	if !s.overdue(w, planned, c.now) {
 		return nil

@@ -101,6 +101,9 @@ type Want struct {
 
 	continues bool // see [Item]
 
+	planned   []*Source // see [Scheduler.plannedFor]
+	plannedAt int       // the revision that it is from
+
 	lane    *Request  // the lane that is to bring it, or nil
 	hedged  bool      // a hedge is asking for it
 	lacking sourceSet // peers that have told one that they lack it
@@ -285,7 +288,7 @@ func (s *Scheduler) finish(w *Want) {
 	if w.done {
 		return
 	}
-	w.done = true
+	w.done, w.planned = true, nil
 	s.window.backlog -= w.size
 	w.charge(nil)
 }

@@ -76,7 +76,7 @@ func (s *Scheduler) newPartnerRequest(partner *Source) *Request {
 			if r.bytes >= partnerRequest {
 				break
 			}
-			if !want.open || (want.refused|want.sending)&partner.bit != 0 || !slices.Contains(s.routes.Relays(want.ID), partner.Name) {
+			if !want.open || (want.refused|want.sending)&partner.bit != 0 || !slices.Contains(s.plannedFor(want), partner) {
 				continue
 			}
 			for from, line := range job.lines {

@@ -137,10 +137,7 @@ func inOrder(line []*Want, w *Want) []*Want {
 
 // route returns the relay to ask for an object, or says to ask the origin, or neither.
 func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
-	var planned []string
-	if s.routes.Relays != nil {
-		planned = s.routes.Relays(w.ID)
-	}
+	planned := s.plannedFor(w)
 	w.held = s.routes.Direct && (len(planned) == 0 || s.standsIn(w, planned, c) || s.hedgesFail())
 	w.rescued = w.rescued && s.needsOrigin()
 	origins := c.origins(w)
@@ -154,7 +151,7 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 
 	willing := c.ordinary &^ (w.refused | w.sending | c.banned)
 	prompt := willing &^ (c.stalled | c.backedOff)
-	if relay := s.firstOf(planned, prompt); relay != nil {
+	if relay := firstOf(planned, prompt); relay != nil {
 		return relay, false
 	}
 	if s.routes.Direct && working {
@@ -163,7 +160,7 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 	if relay := s.spareOf(w, prompt); relay != nil {
 		return relay, false
 	}
-	if relay := s.firstOf(planned, willing); relay != nil {
+	if relay := firstOf(planned, willing); relay != nil {
 		return relay, false
 	}
 	if relay := s.spareOf(w, willing); relay != nil {
@@ -174,20 +171,36 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 
 // standsIn reports whether the mirror is second in rank for an object, after a holder that has frozen
 // or fallen far behind the others. It then has the same claim on the origin.
-func (s *Scheduler) standsIn(w *Want, planned []string, c *choice) bool {
-	if len(planned) != 1 || s.firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) != nil {
+func (s *Scheduler) standsIn(w *Want, planned []*Source, c *choice) bool {
+	if len(planned) != 1 || firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) != nil {
 		return false
 	}
-	first := s.known[planned[0]]
+	first := planned[0]
 	// In a fleet that is slow all over, full uplinks are silent too. A small group has nobody else to show that it isn't.
 	telling := s.transfer.search.proved || s.routes.Share > 0.3
 	return 2*w.job.missing <= len(w.job.wants) || (first != nil && first.frozen && telling)
 }
 
-// firstOf returns the first of the named sources that is in a set, or nil.
-func (s *Scheduler) firstOf(names []string, among sourceSet) *Source {
-	for _, name := range names {
-		if source := s.known[name]; source != nil && source.bit&among != 0 {
+// plannedFor returns the relays in an object's route, with nil for any that is unknown. Ranking them is dear,
+// and every object is routed again whenever a relay is passed over, so the answer is kept.
+func (s *Scheduler) plannedFor(w *Want) []*Source {
+	if s.routes.Relays == nil {
+		return nil
+	}
+	if w.plannedAt != s.revision {
+		names := s.routes.Relays(w.ID)
+		w.planned, w.plannedAt = make([]*Source, len(names)), s.revision
+		for i, name := range names {
+			w.planned[i] = s.known[name]
+		}
+	}
+	return w.planned
+}
+
+// firstOf returns the first of some sources that is in a set, or nil.
+func firstOf(sources []*Source, among sourceSet) *Source {
+	for _, source := range sources {
+		if source != nil && source.bit&among != 0 {
 			return source
 		}
 	}

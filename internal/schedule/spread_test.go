@@ -435,3 +435,21 @@ func TestAHolderLeavesRemoteOriginNodesAloneWhileANearOneWorks(t *testing.T) {
 	c.play(job, 2*time.Second)
 	c.expect(job.Done(), "the remote node didn't take over")
 }
+
+func TestAnObjectIsRankedOnceForEachPlan(t *testing.T) {
+	c := newCell(t, 3e6, frozen, 3e6)
+	routes, ranked := c.routes, 0
+	c.SetRoutes(Routes{Relays: func(id object.ID) []string {
+		ranked++
+		return routes.Relays(id)
+	}})
+	var same []Spec
+	for _, source := range c.sources {
+		same = append(same, source.Spec)
+	}
+	job := c.await(200, chunk)
+	c.play(job, time.Second)
+	c.SetSources(same, c.now)
+	c.play(job, time.Minute)
+	c.expect(job.Done() && c.passedOver() > 0 && ranked == 200, "200 objects were ranked %d times", ranked)
+}
