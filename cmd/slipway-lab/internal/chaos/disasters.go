@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,6 +34,9 @@ var disasters = []disaster{
 	{"backup-alone", []int{1, 3}, drillRetention, (*drill).recoverWithoutMirrors},
 	{"backup-expired", []int{1, 3}, shortRetention, (*drill).recoverAfterExpiry},
 	{"backup-folder", []int{1, 3}, drillRetention, (*drill).recoverFromFolder},
+	{"twice", []int{1, 3}, drillRetention, (*drill).recoverTwice},
+	{"unlisted", []int{1, 3}, drillRetention, (*drill).recoverFromUnlisted},
+	{"full-mirrors", []int{1, 3}, drillRetention, (*drill).recoverFromFullMirrors},
 	{"old-disk", []int{1, 3}, drillRetention, (*drill).startOnBackups},
 	{"left-behind", []int{3, 5}, drillRetention, (*drill).leaveNodesBehind},
 	{"origin-down", []int{3}, drillRetention, (*drill).loseOrigin},
@@ -155,6 +157,7 @@ func (d *drill) recoverOnLaggard() error {
 	if err != nil {
 		return err
 	}
+	d.upsetReleases(nodes[1])
 	if err := errors.Join(d.cutPower(nodes...), heal(), healMirrors(), nodes[1].Start()); err != nil {
 		return err
 	}
@@ -179,6 +182,7 @@ func (d *drill) loseEveryDisk() (n *node, backedUp uint64, err error) {
 		return nil, 0, err
 	}
 	d.publishAWhile()
+	d.upsetReleases(d.mirrors...)
 	if d.oneIn(2) { // so that mirrors have heard of a version that none has whole
 		d.ledger.AddBulk(d.ctx, bulk)
 	}
@@ -208,32 +212,6 @@ func (d *drill) recoverFromBackup() error {
 	return d.grow()
 }
 
-// recoverFromFolder loses every disk, and starts again from what the backup command wrote in two runs.
-func (d *drill) recoverFromFolder() (err error) {
-	dir := filepath.Join(d.Scratch, "backup-folder")
-	for range 2 {
-		if d.backedUp, err = d.cluster.Version(d.ctx, "backup", dir); err != nil {
-			return err
-		}
-		d.publishAWhile()
-	}
-	n := pick(d.lane, d.members)
-	if err := errors.Join(d.cutPower(d.members...), n.restore("")); err != nil {
-		return err
-	}
-	d.note(n, history.Wipe, "")
-	d.takenAway = d.members
-	d.fromBackup = true
-	f, err := d.recoverOn(n, max(d.backedUp, d.newestOffered(d.mirrors...)), "--backup", dir)
-	if err != nil {
-		return err
-	}
-	if err := d.finishRecovery(f); err != nil {
-		return err
-	}
-	return d.grow()
-}
-
 // recoverWithoutMirrors can't reach them, so it loses publishes. For a while, clients
 // meet both the recovered origin and honest mirrors that are ahead of its backup.
 func (d *drill) recoverWithoutMirrors() error {
@@ -246,6 +224,7 @@ func (d *drill) recoverWithoutMirrors() error {
 		return err
 	}
 	d.takenAway = slices.Concat(d.takenAway, d.mirrors)
+	d.unwitnessed = true
 	f, err := d.recoverOn(n, backedUp)
 	if err != nil {
 		return err
@@ -270,6 +249,7 @@ func (d *drill) startOnBackups() error {
 		}
 	}
 	d.publishAWhile()
+	d.upsetReleases(d.mirrors...)
 	for _, n := range d.members {
 		n.Kill()
 	}
@@ -302,6 +282,7 @@ func (d *drill) leaveNodesBehind() error {
 	nodes := d.shuffled(d.oneIn(2))
 	survivor := nodes[0]
 	behind := nodes[1:]
+	d.upsetReleases(survivor)
 	kept := d.newestOffered(survivor)
 	heal, err := d.separate(behind, append(d.allMirrors(), survivor))
 	if err != nil {
@@ -352,9 +333,7 @@ func (d *drill) loseOrigin() error {
 	if err := d.handOut(); err != nil {
 		return err
 	}
-	d.ledger.Hold(true)
-	d.await(resumeLimit, d.ledger.Idle)
-	d.awaitCatchUp(d.mirrors...)
+	d.holdLedger(d.mirrors...)
 	d.wait(judge.CatchUpLimit) // for each to tell the origin
 
 	rollBack := func(m *node) error {

@@ -42,6 +42,12 @@ type drill struct {
 	takenAway  []*node // the servers that the script has put out of a recovery's reach
 	fromBackup bool    // the recovery starts from an old disk
 	backedUp   uint64  // a version that every backup has
+	unlisted   []*node // mirrors that no list names
+	recovered  bool
+
+	releases []*release
+	// upset says that they have had their mishaps, and unwitnessed that nobody who knows of those was in a recovery's reach.
+	upset, unwitnessed bool
 }
 
 // upToAdvice is how "recover" says to go on without a version that nobody has whole.
@@ -77,9 +83,17 @@ func (r *run) runDrill(ctx context.Context, o workload.Options, script func(*dri
 		return err
 	}
 	r.load = d.ledger.Workload
+	if o.Stages {
+		if err := d.startReleases(); err != nil {
+			return err
+		}
+	}
 	d.publishAWhile()
 	d.awaitCatchUp(slices.Concat(r.members, r.mirrors)...)
-	if err := script(d); err != nil && !errors.Is(err, errAbandoned) {
+	switch err := script(d); {
+	case err == nil:
+		d.checkReleases()
+	case !errors.Is(err, errAbandoned):
 		return err
 	}
 	servers := slices.Concat(r.members, r.mirrors)
@@ -128,6 +142,13 @@ func (d *drill) publishAWhile() bool {
 	return d.await(resumeLimit, func() bool { return d.load.Acked() >= target })
 }
 
+// holdLedger stops new changes, and waits until some servers have all the others.
+func (d *drill) holdLedger(servers ...*node) {
+	d.ledger.Hold(true)
+	d.await(resumeLimit, d.ledger.Idle)
+	d.awaitCatchUp(servers...)
+}
+
 func (d *drill) wait(length time.Duration) { d.await(length, func() bool { return false }) }
 
 // note records something that was done to a node just now.
@@ -169,7 +190,7 @@ func (d *drill) separate(some, others []*node) (heal func() error, _ error) {
 }
 
 // allMirrors includes the liar.
-func (d *drill) allMirrors() []*node { return append(slices.Clone(d.mirrors), d.liar) }
+func (d *drill) allMirrors() []*node { return slices.Concat(d.mirrors, d.unlisted, []*node{d.liar}) }
 
 // takeBackup copies a node's disk while it is stopped, and returns the newest version known to be on it.
 func (d *drill) takeBackup(n *node) (uint64, error) {
@@ -235,6 +256,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 	f.Fresh = result.Version
 	f.Detail += output
 	d.members = []*node{n}
+	d.recovered = true
 	if err := n.Start(); err != nil {
 		return f, err
 	}

@@ -7,15 +7,15 @@ import (
 	"path/filepath"
 )
 
-// findWithdrawn says where a node's disk still has the middle of a file that was taken
+// findWithdrawn says where a folder still has the middle of a file that was taken
 // down, or returns "". The files don't compress, so they are stored as they are.
-func (r *run) findWithdrawn(n *node) (found string) {
+func (r *run) findWithdrawn(dir string) (found string) {
 	const telltale = 32
 	withdrawn := r.load.Withdrawn()
 	if len(withdrawn) == 0 {
 		return ""
 	}
-	_ = filepath.WalkDir(n.Data, func(path string, _ fs.DirEntry, _ error) error {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		stored, _ := os.ReadFile(path) // a folder has nothing, and clean-up may take a file meanwhile
 		for name, content := range withdrawn {
 			if bytes.Contains(stored, content[len(content)/2:][:telltale]) {
@@ -31,7 +31,7 @@ func (r *run) findWithdrawn(n *node) (found string) {
 func (l *lane) awaitErasure(n *node) {
 	var found string
 	erased := func() bool {
-		found = l.findWithdrawn(n)
+		found = l.findWithdrawn(n.Data)
 		return found == ""
 	}
 	if !l.await(resumeLimit, erased) {

@@ -21,6 +21,7 @@ func (d *drill) recoverAfterExpiry() error {
 		return err
 	}
 	d.publishAWhile()
+	d.upsetReleases(d.mirrors...)
 	if err := d.expectExpiry(d.load.Acked(), d.mirrors...); err != nil {
 		return err
 	}

@@ -152,6 +152,9 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.lane(ctx, "origin").breakOrigin() })
 	lanes.Go(func() { r.lane(ctx, "admin").rotateKeys() })
+	if r.Stages {
+		lanes.Go(func() { r.lane(ctx, "backup").keepBackingUp() })
+	}
 	if r.clocks {
 		lanes.Go(func() { r.lane(ctx, "clocks").jumpClocks() })
 	}
@@ -163,6 +166,9 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	r.load.Finish(ctx, urls(servers))
 	finishCache()
 	finishExport()
+	if r.Stages {
+		r.lane(ctx, "backup").checkBackup()
+	}
 	r.inspect(ctx, servers)
 	return ctx.Err()
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 )
 
@@ -119,46 +117,18 @@ func (t *trial) effect(p *history.Publish, head *version) (e effect) {
 	return e
 }
 
-// An operation takes the head's number to the next, if it can happen at that head.
-type operation struct {
-	name string
-	step func(head uint64) (ok bool, next uint64)
-}
-
 // checkLinearizable looks for one order of all publishes and reads of the head
 // that agrees with real time and explains every answer.
 func (t *trial) checkLinearizable() {
-	operations := t.operations()
-	model := porcupine.Model{
-		Init: func() any { return t.versions.first },
-		Step: func(head, input, _ any) (bool, any) { return input.(operation).step(head.(uint64)) },
-	}
-	result, info := porcupine.CheckOperationsVerbose(model, operations, time.Minute)
-	switch result {
-	case porcupine.Unknown:
-		t.fail(0, Linearizable, "the search for an order took over a minute")
-	case porcupine.Illegal:
-		// The first operation to end outside the longest order is the one that doesn't fit.
-		placed := map[int]bool{}
-		for _, id := range slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) }) {
-			placed[id] = true
-		}
-		misfit := porcupine.Operation{Return: int64(history.Never)}
-		for id, op := range operations {
-			if !placed[id] && op.Return <= misfit.Return {
-				misfit = op
-			}
-		}
-		t.fail(time.Duration(misfit.Call), Linearizable, "no order explains %s", misfit.Input.(operation).name)
+	publishes, observations := t.operations()
+	if misfit, found := findMisfit(t.versions.first, publishes, observations); found {
+		t.fail(misfit.Start, Linearizable, "no order explains %s", misfit.name)
 	}
 }
 
-func (t *trial) operations() (all []porcupine.Operation) {
-	add := func(span history.Span, name string, step func(uint64) (bool, uint64)) {
-		all = append(all, porcupine.Operation{Call: int64(span.Start), Return: int64(span.End), Input: operation{name, step}})
-	}
-	observe := func(span history.Span, name string, holds func(head uint64) bool) {
-		add(span, name, func(head uint64) (bool, uint64) { return holds(head), head })
+func (t *trial) operations() (publishes, observations []operation) {
+	observe := func(span history.Span, name string, fits func(head uint64) bool) {
+		observations = append(observations, operation{span, name, fits})
 	}
 	made := map[*history.Publish]bool{&t.Publishes[0]: true}
 	for _, v := range t.versions.list[1:] {
@@ -171,9 +141,9 @@ func (t *trial) operations() (all []porcupine.Operation) {
 				span.End = p.End
 			}
 		}
-		add(span, fmt.Sprintf("%q becoming version %d", v.Message, v.Version), func(head uint64) (bool, uint64) {
-			return head == v.Version-1 && (p == nil || t.effect(p, t.versions.get(head)) == newVersion), v.Version
-		})
+		publishes = append(publishes, operation{span, fmt.Sprintf("%q becoming version %d", v.Message, v.Version), func(head uint64) bool {
+			return p == nil || t.effect(p, t.versions.get(head)) == newVersion
+		}})
 	}
 	landed := t.landings()
 	for i := range t.Publishes {
@@ -204,5 +174,5 @@ func (t *trial) operations() (all []porcupine.Operation) {
 			observe(r.Span, fmt.Sprintf("%s giving the head as %d", reader(r), r.Version), func(head uint64) bool { return head == r.Version })
 		}
 	}
-	return all
+	return publishes, observations
 }

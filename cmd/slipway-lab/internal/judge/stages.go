@@ -208,7 +208,10 @@ func (t *trial) checkEmbargo() {
 func (t *trial) disclosure(a history.StageAct) time.Duration {
 	at := history.Never
 	for _, act := range t.StageActs {
-		if act.Stage == a.Stage && act.Verb == history.Spread {
+		ended := func(f history.Fault) bool {
+			return f.Kind == history.Recover && act.End < f.Start && a.Revision > f.Fresh
+		}
+		if act.Stage == a.Stage && act.Verb == history.Spread && !slices.ContainsFunc(t.Faults, ended) {
 			at = min(at, act.Start)
 		}
 	}

@@ -67,6 +67,12 @@ var bugs = map[string][]edit{
 	"drop-later-revisions": {{"origin/state/stages.go", "stage.Revisions[l.Count:]", "nil"}},
 	// A revoked key's changes land.
 	"land-revoked": {{"origin/state/stages.go", "len(revoked) > 0 {", "len(revoked) > 9 {"}},
+	// A recovery brings back the revisions that have landed or been dropped since the backup.
+	"forget-endings": {{"recovery/plan/stages.go", "return ended || kept[hash]", "return ended && kept[hash] || kept[hash]"}},
+	// It takes no stage from a backup whose key has retired.
+	"doubt-old-backups": {{"recovery/plan/stages.go", "return a.Unmirrored == nil ||", "return a.Unmirrored == nil || !d.believes(a) ||"}},
+	// It lets the stages spread and land as before.
+	"resume-stages": {{"origin/state/restoredstages.go", "stage.Suspended, stage.Spreading = true, false", ""}},
 	// An origin node gives any object that it has.
 	"break-embargo": {{"store/private.go", "found.Exists() && !found.Private", "found.Exists()"}},
 	// A tag can be moved.

@@ -35,7 +35,7 @@ type Ledger struct {
 
 // StartLedger publishes the run's folder and sets everyone going.
 func StartLedger(ctx context.Context, o Options) (*Ledger, error) {
-	l := &Ledger{Workload: &Workload{Options: o, underWay: map[string]time.Duration{}}, offers: map[string][]uint64{}}
+	l := &Ledger{Workload: &Workload{Options: o, underWay: map[string]time.Duration{}, withdrawn: tree{}}, offers: map[string][]uint64{}}
 	if err := l.found(ctx, func(a *actor) tree { return tree{firstEntry: a.content()} }); err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ func (a *actor) indexStage(ctx context.Context) {
 // release makes one stage after another, each of which deletes the files of the last that landed.
 // Half are spread. Most meet a mishap on the way.
 func (a *actor) release(ctx context.Context) {
-	mishaps := []func(context.Context, string) (mayLand bool){a.callOff, a.takeDownStaged, a.revokeBuilder, func(context.Context, string) bool { return true }}
+	mishaps := []func(context.Context, string) (mayLand bool){a.callOff, a.outrun, a.takeDownStaged, a.revokeBuilder, func(context.Context, string) bool { return true }}
 	var last tree
 	for a.carryOn(ctx, publishEvery) {
 		stage := fmt.Sprint("release-", a.serial.Add(1))
@@ -97,6 +97,13 @@ func (a *actor) callOff(ctx context.Context, stage string) (mayLand bool) {
 	return false
 }
 
+// outrun spreads a stage that the slow mirror needs seconds for, and so often lacks when it lands. Only the stage has the large file.
+func (a *actor) outrun(ctx context.Context, stage string) (mayLand bool) {
+	name := a.stagedName()
+	return a.addToStage(ctx, stage, "", tree{name: noise(a.Rand, 6<<20)}) != 0 && a.addToStage(ctx, stage, "", tree{name: nil}) != 0 &&
+		a.addToStage(ctx, stage, "", a.newBuild(300<<10)) != 0 && a.spreadStage(ctx, stage)
+}
+
 // takeDownStaged takes down a file of a stage, perhaps lifts the order, and deletes the file from the stage.
 func (a *actor) takeDownStaged(ctx context.Context, stage string) (mayLand bool) {
 	f := a.newStaged()
@@ -112,7 +119,7 @@ func (a *actor) takeDownStaged(ctx context.Context, stage string) (mayLand bool)
 		order.Lifted = a.Recorder.Now()
 		a.lift(ctx, id)
 	} else {
-		a.noteWithdrawn(f.name, f.content)
+		a.NoteWithdrawn(f.name, f.content)
 	}
 	a.Recorder.Takedown(order)
 	a.misland(ctx, stage, revision)

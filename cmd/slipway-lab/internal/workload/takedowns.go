@@ -28,7 +28,7 @@ func (a *actor) withdraw(ctx context.Context) {
 		if a.publishLasting(ctx, tree{name: content}) == 0 {
 			return
 		}
-		a.noteWithdrawn(name, content)
+		a.NoteWithdrawn(name, content)
 		order, id := a.takeDown(ctx, name, content)
 		a.Recorder.Takedown(order)
 		if id == 0 {
@@ -40,7 +40,8 @@ func (a *actor) withdraw(ctx context.Context) {
 	}
 }
 
-func (w *Workload) noteWithdrawn(name string, content []byte) {
+// NoteWithdrawn adds a file that no disk may have at the end.
+func (w *Workload) NoteWithdrawn(name string, content []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.withdrawn[name] = content

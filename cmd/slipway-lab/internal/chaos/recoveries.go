@@ -1,0 +1,161 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
+)
+
+// This file has the drills that recover from what the backup command wrote.
+
+func (r *run) backupFolder() string { return filepath.Join(r.Scratch, "backup-folder") }
+
+// fillBackupFolder runs the command twice, so that the second adds to the first.
+func (d *drill) fillBackupFolder() (err error) {
+	for range 2 {
+		if d.backedUp, err = d.cluster.Version(d.ctx, "backup", d.backupFolder()); err != nil {
+			return err
+		}
+		d.publishAWhile()
+	}
+	return nil
+}
+
+// recoverOnEmptyDisk loses every disk, and the admin's notes. What the witnesses offer must survive.
+func (d *drill) recoverOnEmptyDisk(witnesses []*node, flags ...string) error {
+	n := pick(d.lane, d.members)
+	if err := errors.Join(d.cutPower(d.members...), n.restore(""), os.RemoveAll(d.cluster.Key+".notes")); err != nil {
+		return err
+	}
+	d.note(n, history.Wipe, "")
+	d.takenAway = slices.Concat(d.takenAway, d.members)
+	d.fromBackup = true
+	kept := max(d.backedUp, d.newestOffered(witnesses...))
+	for _, witness := range witnesses { // the ledger doesn't watch them all
+		offered, _ := cluster.Latest(d.ctx, http.DefaultClient, witness.URL) // or none
+		kept = max(kept, offered)
+	}
+	f, err := d.recoverOn(n, kept, flags...)
+	if err != nil {
+		return err
+	}
+	return d.finishRecovery(f)
+}
+
+func (d *drill) recoverFromFolder() error {
+	if err := d.fillBackupFolder(); err != nil {
+		return err
+	}
+	d.upsetReleases(d.mirrors...)
+	if err := d.recoverOnEmptyDisk(d.mirrors, "--backup", d.backupFolder()); err != nil {
+		return err
+	}
+	return d.grow()
+}
+
+// recoverTwice has only the backup from before the first recovery for the second. The first may have done without it.
+func (d *drill) recoverTwice() error {
+	if err := d.fillBackupFolder(); err != nil {
+		return err
+	}
+	d.upsetReleases(d.mirrors...)
+	withBackup := []string{"--backup", d.backupFolder()}
+	if err := d.recoverOnEmptyDisk(d.mirrors, pick(d.lane, [][]string{withBackup, {"--mirror", d.mirrors[0].URL}})...); err != nil {
+		return err
+	}
+	d.awaitCatchUp(d.mirrors...)
+	if err := d.recoverOnEmptyDisk(d.mirrors, withBackup...); err != nil {
+		return err
+	}
+	return d.grow()
+}
+
+// recoverFromUnlisted leaves all that follows the backup on one mirror, which has a key and advertises no address.
+func (d *drill) recoverFromUnlisted() (err error) {
+	hidden := &node{host: d.spare.host}
+	if hidden.Server, err = d.cluster.AddMirror(d.ctx, "unlisted", fmt.Sprint(hidden.host.Addr, ":", port+2), nil, "--keep-tags"); err != nil {
+		return err
+	}
+	advertise := slices.Index(hidden.Args, "--advertise")
+	hidden.Args = slices.Delete(hidden.Args, advertise, advertise+2)
+	if err := errors.Join(hidden.equip(), hidden.Start(), d.fillBackupFolder()); err != nil {
+		return err
+	}
+	heal, err := d.separate(d.allMirrors(), append(slices.Clone(d.members), hidden))
+	if err != nil {
+		return err
+	}
+	d.unlisted = []*node{hidden}
+	d.publishAWhile()
+	d.awaitCatchUp(hidden)
+	d.upsetReleases(hidden)
+	d.holdLedger(hidden)
+	d.wait(2 * judge.CatchUpLimit) // for the tagger to reach the head, and the mirror to fetch the tagged versions that it skipped
+	if err := errors.Join(d.cutPower(d.members...), heal()); err != nil {
+		return err
+	}
+	d.ledger.Hold(false)
+	return d.recoverOnEmptyDisk(d.unlisted, "--backup", d.backupFolder())
+}
+
+// recoverFromFullMirrors has a takedown reach only mirrors whose disks are full, and stay so until after the recovery.
+func (d *drill) recoverFromFullMirrors() error {
+	r, err := d.newRelease(mishap{name: "unsaved"})
+	if err != nil {
+		return err
+	}
+	r.stage()
+	version := r.land()
+	if err := d.fillBackupFolder(); err != nil {
+		return err
+	}
+	d.upsetReleases(d.mirrors...)
+	d.holdLedger(d.mirrors...)
+
+	var makeRoom []func() error
+	for _, m := range d.allMirrors() {
+		if err := m.fill(0); err != nil {
+			return err
+		}
+		d.note(m, history.Fill, "kept full")
+		makeRoom = append(makeRoom, m.keepFull(d.ctx))
+	}
+	r.takeDown()
+	err = d.cutPower(d.members...)
+	d.ledger.Hold(false)
+	err = errors.Join(err, d.recoverOnEmptyDisk(d.mirrors, "--backup", d.backupFolder()))
+	for _, undo := range makeRoom {
+		err = errors.Join(err, undo())
+	}
+	if err != nil {
+		return err
+	}
+	r.want([]int{exitTakenDown}, "cat", r.path(), "--version", version, "--mirror", d.members[0].URL)
+	d.load.NoteWithdrawn(r.path(), r.content)
+	return nil
+}
+
+// keepBackingUp runs the backup command during random faults, where a run may fail.
+func (l *lane) keepBackingUp() {
+	for l.next(4 * time.Second) {
+		_, _ = l.cluster.Run(l.ctx, "backup", l.backupFolder(), "--timeout", "3s")
+	}
+}
+
+// checkBackup wants one more run to leave a whole backup, without what was taken down.
+func (l *lane) checkBackup() {
+	if !l.administer("backup", l.backupFolder()) || !l.administer("verify", "--data", l.backupFolder()) {
+		return
+	}
+	if found := l.findWithdrawn(l.backupFolder()); found != "" {
+		l.recorder.Incident("the backup still has %s", found)
+	}
+}
