@@ -36,7 +36,7 @@ var disasters = []disaster{
 	{"backup-folder", []int{1, 3}, drillRetention, (*drill).recoverFromFolder},
 	{"twice", []int{1, 3}, drillRetention, (*drill).recoverTwice},
 	{"unlisted", []int{1, 3}, drillRetention, (*drill).recoverFromUnlisted},
-	{"full-mirrors", []int{1, 3}, drillRetention, (*drill).recoverFromFullMirrors},
+	{"unsaved", []int{1, 3}, drillRetention, (*drill).recoverUnsavedTakedown},
 	{"old-disk", []int{1, 3}, drillRetention, (*drill).startOnBackups},
 	{"left-behind", []int{3, 5}, drillRetention, (*drill).leaveNodesBehind},
 	{"origin-down", []int{3}, drillRetention, (*drill).loseOrigin},

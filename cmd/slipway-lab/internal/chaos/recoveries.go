@@ -1,13 +1,18 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
@@ -106,8 +111,8 @@ func (d *drill) recoverFromUnlisted() (err error) {
 	return d.recoverOnEmptyDisk(d.unlisted, "--backup", d.backupFolder())
 }
 
-// recoverFromFullMirrors has a takedown reach only mirrors whose disks are full, and stay so until after the recovery.
-func (d *drill) recoverFromFullMirrors() error {
+// recoverUnsavedTakedown loses the origin during a takedown. The mirrors can write nothing until after the recovery, so they have it only in memory.
+func (d *drill) recoverUnsavedTakedown() error {
 	r, err := d.newRelease(mishap{name: "unsaved"})
 	if err != nil {
 		return err
@@ -120,27 +125,39 @@ func (d *drill) recoverFromFullMirrors() error {
 	d.upsetReleases(d.mirrors...)
 	d.holdLedger(d.mirrors...)
 
-	var makeRoom []func() error
-	for _, m := range d.allMirrors() {
-		if err := m.fill(0); err != nil {
-			return err
+	limitWrites := func(bytes uint64) (err error) {
+		for _, m := range d.allMirrors() {
+			err = errors.Join(err, m.LimitFileSize(bytes))
 		}
-		d.note(m, history.Fill, "kept full")
-		makeRoom = append(makeRoom, m.keepFull(d.ctx))
+		return err
 	}
-	r.takeDown()
+	if err := limitWrites(0); err != nil {
+		return err
+	}
+	if err := r.beginTakedown(version, pick(d.lane, d.mirrors)); err != nil {
+		return err
+	}
 	err = d.cutPower(d.members...)
 	d.ledger.Hold(false)
-	err = errors.Join(err, d.recoverOnEmptyDisk(d.mirrors, "--backup", d.backupFolder()))
-	for _, undo := range makeRoom {
-		err = errors.Join(err, undo())
-	}
-	if err != nil {
+	if err := errors.Join(err, d.recoverOnEmptyDisk(d.mirrors, "--backup", d.backupFolder()), limitWrites(unix.RLIM_INFINITY)); err != nil {
 		return err
 	}
 	r.want([]int{exitTakenDown}, "cat", r.path(), "--version", version, "--mirror", d.members[0].URL)
 	d.load.NoteWithdrawn(r.path(), r.content)
 	return nil
+}
+
+// beginTakedown kills the command once one mirror refuses the file.
+func (r *release) beginTakedown(version string, witness *node) error {
+	ctx, kill := context.WithCancel(r.ctx)
+	var command sync.WaitGroup
+	command.Go(func() { _, _ = r.cluster.Run(ctx, "takedown", r.path(), "--reason", "a drill") })
+	defer command.Wait()
+	defer kill()
+	return r.expect(witness.Name+" to refuse the file", resumeLimit, func() bool {
+		_, err := cluster.Get(r.ctx, http.DefaultClient, witness.URL+"/v/"+version+"/"+r.path())
+		return err != nil && strings.Contains(err.Error(), http.StatusText(http.StatusUnavailableForLegalReasons))
+	})
 }
 
 // keepBackingUp runs the backup command during random faults, where a run may fail.

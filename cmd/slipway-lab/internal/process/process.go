@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/delay"
 )
@@ -204,6 +205,16 @@ func (p *Process) signal(signal syscall.Signal) {
 	if p.running != nil {
 		p.running.signal(signal)
 	}
+}
+
+// LimitFileSize makes a running process's writes fail beyond an offset.
+func (p *Process) LimitFileSize(bytes uint64) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running == nil {
+		return nil
+	}
+	return unix.Prlimit(p.running.pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil)
 }
 
 // Running reports whether the process exists, paused or not.
