@@ -31,7 +31,7 @@ func TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted(t *testing.T) {
 				other.AwaitVersion(1)
 				other.Reboot()
 				restore := backUp(t, own)
-				emptied := change{Request: request{Message: "last words", Overwrite: true, AllowMassDelete: true}, Delete: []string{"f"}}
+				emptied := change{Request: request{Name: "job", Message: "last words", Overwrite: true, AllowMassDelete: true}, Delete: []string{"f"}}
 				testrepo.Must(emptied.Send(t.Context(), c.Client(c.AdminKey)))
 				leader.Wipe()
 				own.Stop()
@@ -48,6 +48,14 @@ func TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted(t *testing.T) {
 				if done, err := recoveryOf(c, own).Run(t.Context()); err != nil || done.From != 2 || done.Renumbered != test.renumbered {
 					t.Errorf("%+v, %v", done, err)
 				}
+
+				// Under either number, the job's id stands for its own change.
+				own.Start()
+				if again, err := emptied.Send(t.Context(), c.Client(c.AdminKey)); err != nil || !again.Repeated {
+					t.Errorf("the same job got %+v, %v", again, err)
+				}
+				_, err := change{Request: request{Name: "job"}, Files: files{"g": "two"}}.Send(t.Context(), c.Client(c.AdminKey))
+				wantRefusal(t, err, "another change")
 			})
 		})
 	}

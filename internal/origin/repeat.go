@@ -17,19 +17,30 @@ import (
 // recall looks in the permanent record for a named request that the state has forgotten.
 func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
 	defer p.activity.begin()()
+	version, err := p.findNamed(ctx)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	if version == 0 {
+		return forgotten
+	}
+	root, _ := p.replica.root(version)
+	outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
+	return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
+}
+
+// findNamed returns the version that the permanent record has under the request's name, or 0.
+func (p *publication) findNamed(ctx context.Context) (uint64, error) {
 	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
 	for {
 		page, err := p.replica.searchRecord(ctx, query)
 		switch {
 		case err != nil:
-			return state.Result{Err: err}
+			return 0, err
 		case len(page.Acts) > 0:
-			version := page.Acts[0].Version
-			root, _ := p.replica.root(version)
-			outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
-			return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
+			return page.Acts[0].Version, nil
 		case page.Next == 0:
-			return forgotten
+			return 0, nil
 		}
 		query.Next = page.Next
 	}
@@ -81,13 +92,7 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 	if !outcome.Made {
 		return earlier, true, nil
 	}
-	current := p.replica.record()
-	release, err := p.replica.recordRefs.Keep(current.Tree)
-	p.onClose(release)
-	if err != nil {
-		return earlier, false, err
-	}
-	found, err := record.FindVersion(ctx, p.replica.store, current, outcome.Version)
+	found, err := p.findRecorded(ctx, outcome.Version)
 	if err != nil {
 		return earlier, false, err
 	}
@@ -100,4 +105,29 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 	}
 	// A version that a recovery took from mirrors has no name in the record, which then can't say whether it was a revert.
 	return earlier, found.ID != "" || p.Undoes == "", nil
+}
+
+// findRecorded returns the record's entry for the earlier request, or nil. A recovery's own version
+// stands for those that it renumbered, but their paths are recorded under their first numbers.
+func (p *publication) findRecorded(ctx context.Context, version uint64) (*record.Version, error) {
+	current := p.replica.record()
+	release, err := p.replica.recordRefs.Keep(current.Tree)
+	p.onClose(release)
+	if err != nil {
+		return nil, err
+	}
+	found, err := record.FindVersion(ctx, p.replica.store, current, version)
+	if err != nil {
+		return nil, err
+	}
+	if found == nil || found.Action != control.Recovered {
+		return found, nil
+	}
+	if version, err = p.findNamed(ctx); err != nil {
+		return nil, err
+	}
+	if version == 0 {
+		return nil, nil
+	}
+	return record.FindVersion(ctx, p.replica.store, current, version)
 }
