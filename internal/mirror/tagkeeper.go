@@ -48,7 +48,7 @@ func (m *Mirror) keepsTagged(version uint64) bool {
 
 func (k *tagKeeper) run(ctx context.Context) {
 	var shortageWait time.Duration
-	for retry := (backoff{longest: time.Minute}); ctx.Err() == nil; {
+	for retry := (backoff{longest: 10 * time.Second}); ctx.Err() == nil; {
 		began := time.Now()
 		err := k.fetchAll(ctx)
 		if ctx.Err() != nil || !k.config.KeepTags {

@@ -26,3 +26,31 @@ func TestATagIsFetchedSoonAfterAPassingShortage(t *testing.T) {
 		m.expect("/v/old/iso", 200, tagged)
 	})
 }
+
+func TestATagIsFetchedSoonAfterTheOriginIsBack(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: time.Minute}, func(t *testing.T, origin *testcluster.Cluster) {
+		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
+		admin := f.Client(f.AdminKey)
+		f.Publish(map[string]string{"iso": "tagged"})
+		must(admin.Tag(t.Context(), must(admin.Begin(t.Context())), control.Tagging{Name: "old", Version: 1}))
+		f.Publish(map[string]string{"iso": "newer"})
+		m := &volunteer{settings: Config{Repo: f.repo, Data: t.TempDir()}}
+		m.start(t).await(2)
+		time.Sleep(5 * time.Second) // for the checkpoint
+		m.stop()
+
+		for _, n := range origin.Nodes {
+			n.Stop()
+		}
+		m.settings.KeepTags = true
+		m.start(t)
+		time.Sleep(2 * time.Minute)
+		for _, n := range origin.Nodes {
+			n.Start()
+		}
+		origin.Nodes[0].AwaitVersion(2)
+		time.Sleep(15 * time.Second)
+		m.expect("/v/old/iso", 200, []byte("tagged"))
+	})
+}
