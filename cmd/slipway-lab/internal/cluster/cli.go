@@ -22,11 +22,12 @@ type CLI struct {
 	Key    string
 	State  string
 	Place  process.Place
+	Nice   int
 }
 
 // Command returns the slipway command with these arguments.
 func (c CLI) Command(args ...string) process.Command {
-	return process.Command{Path: c.Binary, Args: args, Place: c.Place,
+	return process.Command{Path: c.Binary, Args: args, Nice: c.Nice, Place: c.Place,
 		Env: []string{"SLIPWAY_REPO=" + c.Repo, "SLIPWAY_KEY=" + c.Key, "SLIPWAY_STATE=" + c.State}}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
@@ -142,10 +141,7 @@ func (o Slipway) addMirrors(ctx context.Context, site *Site, c *cluster.Cluster)
 		if o.runsOld(site, i) {
 			m.Path = o.OldBinary
 		}
-		if o.MirrorNice != 0 {
-			m.Args = append([]string{"-n", strconv.Itoa(o.MirrorNice), m.Path}, m.Args...)
-			m.Path = "nice"
-		}
+		m.Nice = o.MirrorNice
 		return nil
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,6 +34,7 @@ type Command struct {
 	Args  []string
 	Env   []string // added to PATH, which is all that a child inherits
 	Place Place
+	Nice  int // how much lower its priority is than the lab's
 	Stdin io.Reader
 }
 
@@ -41,6 +43,9 @@ type Command struct {
 var starting = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
 
 func (c Command) start(ctx context.Context, stdout, stderr io.Writer) (*exec.Cmd, error) {
+	if c.Nice != 0 {
+		c.Path, c.Args = "nice", append([]string{"-n", strconv.Itoa(c.Nice), c.Path}, c.Args...)
+	}
 	cmd := exec.CommandContext(ctx, c.Path, c.Args...)
 	cmd.Env = append([]string{"PATH=" + os.Getenv("PATH")}, c.Env...)
 	cmd.Stdin = c.Stdin

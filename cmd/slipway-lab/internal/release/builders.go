@@ -51,6 +51,7 @@ func (d *Day) build(ctx context.Context) (revision uint64, _ error) {
 		b := &d.builds[i]
 		cli := d.publisher.Publisher
 		cli.State = filepath.Join(b.dir, "state")
+		cli.Nice = 19 // real builders take no CPU from the host that publishes the fixes
 		group.Go(func() error {
 			output, reruns, err := cli.Insist(ctx, "publish", "--tar", b.archive(), "--stage", d.publisher.Stage)
 			b.reruns = reruns
