@@ -65,3 +65,20 @@ A region now depends on one node, and both of the second run's slow spreads came
 
 The stages' own targets are for an origin whose nodes are side by side, and that has never run on real machines. Are they met? And what makes the tail in `eu`?
 It appears only where a region has a third level, and the targets' p99 is set in `asia`. So the smallest cluster for both is the whole fleet, with the trace.
+
+One run of 256 machines, with no faults and the usual clients, missed two of them: while the stage spread, small fixes had a p99 of 2.0 s and routine ones 3.8, against about 2.0 afterwards. The stage had 0.83 of a link beside the fixes,
+and landed in 1.8 s where it was held. This time `eu` had no tail at all, and the stage cost it 0.05 s. **So a stage's bytes are not what delays a fix.** The causes were these:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **A full link moved a mirror to another region.** Its distance was the least of three check-ins, and a stage fills its queue for minutes. | Up to 32 of `us`'s 96 mirrors on 100 Mbit/s were fed from `asia`. Relays that moved left their followers with far feeders, or with one. | The least distance is kept for half a day or more. |
+| **A stage starts many trials at once,** since it is the first transfer to show a downlink's full rate. A new feeder is the idlest, so a mirror took several. | Up to 21 weak relays were feeders in `us`. One added 0.1 to 0.2 s to its followers' median, and two or more 0.5 to 0.7 s during the stage. | One trial for each mirror, if that leaves each trial six followers. |
+| **The builders' handshakes held up a fix's.** | A small fix that was due as 400 builders started took 6.1 s to be acknowledged. | [Builders queue apart](stages.md). |
+
+A strict limit of one failed a test: dozens of trials then had too few followers each to prove anything. [Running few trials at a time](experiments/trials/few-at-a-time.patch) failed others, since it was slow to find the strong relays.
+
+Mirrors on 10 Mbit/s took 30 to 60 s for a fix during the stage, and 12 to 14 s before it. Ten of them shared a core and a downlink, so that may be the layout's doing.
+
+## The third question
+
+Do those changes remove the tail, and help with the origin in three regions? Is a slow mirror on a link of its own also held up? About 115 machines will do: all of `asia`, part of the rest, and twelve such mirrors.

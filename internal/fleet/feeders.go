@@ -13,6 +13,8 @@ const (
 	feedersEach  = 4
 	standbyEach  = 2
 	partnersEach = 3
+	// trialFollowers are enough for a relay to show that it is strong, or that it isn't.
+	trialFollowers = 6
 	// holderLoad is what a holder's load counts for. In a long transfer its followers take more than their
 	// part, since it has everything first, and the whole region goes at the pace that they leave it.
 	// It is spared only while the other relays send under fullCopies.
@@ -57,12 +59,33 @@ func (g *region) dividesFor(n *node, level uint8) bool {
 // feedersFor returns the feeders for n to have at a level.
 func (g *region) feedersFor(n *node, level uint8, balance bool) []*node {
 	if level != LastLevel {
-		return n.choose(g.feedersAbove(n, level), feedersEach, balance)
+		return n.choose(g.feedersAbove(n, level), feedersEach, g.trialsEach(), balance)
 	}
 	if weak := g.weakRelaysFor(n); len(weak) > 0 {
-		return n.choose(weak, 1, false)
+		return n.choose(weak, 1, 1, false)
 	}
-	return n.choose(g.feedersAbove(n, level), 1, false)
+	return n.choose(g.feedersAbove(n, level), 1, 1, false)
+}
+
+// trialsEach is how many of a mirror's feeders may be on trial: as few as give each trial enough
+// followers. Its other feeders can make up for one that is weak.
+func (g *region) trialsEach() int {
+	trials := countOnTrial(g.feeders)
+	if proven := len(g.feeders) - trials; proven < feedersEach || proven*(easyCopies+1) < g.fast {
+		return feedersEach
+	}
+	return 1 + trials*trialFollowers/max(g.fast, 1)
+}
+
+func (n *node) onTrial() bool { return !n.rating.proven() }
+
+func countOnTrial(relays []*node) (count int) {
+	for _, n := range relays {
+		if n.onTrial() {
+			count++
+		}
+	}
+	return count
 }
 
 // feedersAbove returns the feeders above a level, without those that lack a version which n has long held.
@@ -101,18 +124,22 @@ func (g *region) partnersFor(n *node, level uint8) []*node {
 
 func (n *node) aheadOf(relay *node) bool { return relay.late && relay.version < n.version }
 
-// choose returns up to count of the candidates: those that n has, and then the least loaded.
-// To balance them, it swaps one that is far more loaded than another would be.
-func (n *node) choose(candidates []*node, count int, balance bool) []*node {
+// choose returns up to count of the candidates, of which so many may be on trial: those that n has, and
+// then the least loaded. To balance them, it swaps one that is far more loaded than another would be.
+func (n *node) choose(candidates []*node, count, trials int, balance bool) []*node {
 	var chosen, others []*node
+	oneTooMany := func(c *node) bool { return trials < count && c.onTrial() && countOnTrial(chosen) >= trials }
 	for _, c := range candidates {
-		if len(chosen) < count && slices.Contains(n.sources, c) {
+		if len(chosen) < count && slices.Contains(n.sources, c) && !oneTooMany(c) {
 			chosen = append(chosen, c)
 		} else {
 			others = append(others, c)
 		}
 	}
-	for len(others) > 0 && (len(chosen) < count || balance) {
+	for len(chosen) < count || balance {
+		if others = slices.DeleteFunc(others, oneTooMany); len(others) == 0 {
+			break
+		}
 		idlest := slices.MinFunc(others, func(a, b *node) int {
 			return cmp.Or(cmp.Compare(a.loadWith(1), b.loadWith(1)), cmp.Compare(n.affinity(a), n.affinity(b)))
 		})

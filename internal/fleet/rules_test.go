@@ -258,3 +258,23 @@ func TestRelaysThatKeepComingAndGoingDoNotMultiplyTheCopies(t *testing.T) {
 		t.Errorf("the holders fetch %.1f copies on average", mean)
 	}
 }
+
+// A long transfer shows many fast downlinks at once, behind some of which are weak uplinks.
+func TestAMirrorHasOneFeederOnTrialAtMost(t *testing.T) {
+	w := settledWorld(t, 400)
+	for i, m := range w.mirrors {
+		if !m.fast && i%13 < 3 {
+			m.claim = 30e6
+		}
+	}
+	most := 0
+	w.run(30*time.Second, func() {
+		for _, m := range w.mirrors {
+			weak := slices.DeleteFunc(slices.Clone(m.plan.Feeders), func(r Relay) bool { return w.byURL[r.URL].fast })
+			most = max(most, len(weak))
+		}
+	})
+	if most != 1 {
+		t.Errorf("a mirror had up to %d weak feeders", most)
+	}
+}

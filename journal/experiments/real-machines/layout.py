@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""layout.py HOST-PATTERN EU,US,ASIA: deal the Internet fleet out to numbered hosts.
+"""layout.py HOST-PATTERN EU,US,ASIA [LONE]: deal the Internet fleet out to numbered hosts.
 
 Writes hosts.txt (name, role, site, cores) and mirrors.txt. Each region has its hosts divided by its number. With 1,1,1 there are 600 mirrors on 256 hosts.
+With LONE, each region has so many 10 Mbit/s mirrors, on hosts of their own.
 """
 import sys
 
 pattern, divisors = sys.argv[1], [int(d) for d in sys.argv[2].split(",")]
 regions = ["eu", "us", "asia"]
+tens = ("ten", 1, 1, 10, 0, [int(sys.argv[3]) * d for d in divisors]) if sys.argv[3:] else ("ten", 1, 10, 10, 0, (7, 5, 3))
 hosts, mirrors = [], []
 
 
@@ -28,7 +30,7 @@ for role, cores, each, mbit, relays, counts in [
     ("gigabit", 2, 1, 1000, 5, (54, 42, 24)),
     ("gigabit", 2, 2, 1000, 0, (7, 5, 3)),
     ("hundred", 3, 3, 100, 4, (40, 32, 18)),
-    ("ten", 1, 10, 10, 0, (7, 5, 3)),
+    tens,
     ("one", 1, 10, 1, 0, (1, 1, 1)),
 ]:
     for region, count, divisor in zip(regions, counts, divisors):
