@@ -152,7 +152,7 @@ func (s *Scheduler) muteNodes() (mute sourceSet) {
 
 // mayBePushed reports whether an object should be left to the push for now.
 func (s *Scheduler) mayBePushed(w *Want, c *choice) bool {
-	if !w.held || !w.job.pushed || !c.now.Before(s.push.until) {
+	if ownShare := w.held && len(w.planned) == 0; !ownShare || !w.job.pushed || !c.now.Before(s.push.until) {
 		return false
 	}
 	// What has yet to come by the end of the push has lost a packet, unless it was dealt to a node that is down.

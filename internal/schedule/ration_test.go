@@ -131,3 +131,19 @@ func TestTheSecondInRankClaimsAFrozenHoldersShare(t *testing.T) {
 	asked := to(c.originNode, c.asked)
 	c.expect(len(asked) > 0 && asked[0].InShare, "it made %d requests of the origin, and the first not as a holder", len(asked))
 }
+
+func TestTheNextInRankClaimsDeadHoldersSharesAtOnce(t *testing.T) {
+	for dead, claims := range map[int]bool{1: true, 2: true, 3: false} {
+		c := newCell(t, fastLink, fastLink, fastLink, fastLink)
+		var ahead []string
+		for _, relay := range c.relays[:dead] {
+			relay.Failed(c.now)
+			ahead = append(ahead, relay.Name)
+		}
+		c.SetRoutes(Routes{Direct: true, Share: 0.125, Relays: func(object.ID) []string { return ahead }})
+		c.ExpectPushes(true)
+		c.Add(Batch{Items: []Item{{ID: object.ID{1}, Size: chunk}}, Version: 1}, c.now)
+		asked := to(c.originNode, c.next())
+		c.expect(len(asked) > 0 && asked[0].InShare == claims, "behind %d dead holders it made %d requests, or claimed wrongly", dead, len(asked))
+	}
+}

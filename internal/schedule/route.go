@@ -11,6 +11,9 @@ import (
 // grows to an eighth of the time that the job has waited.
 const retryStranded = 200 * time.Millisecond
 
+// mostDeadAhead bounds the holders that a mirror stands in for at once. If more fail it, the fault may be its own.
+const mostDeadAhead = 2
+
 // Routes say who will have each object of a tree that is spreading. With the zero value
 // the peers are asked in turn, and the origin only if they starve the receiver.
 type Routes struct {
@@ -169,9 +172,12 @@ func (s *Scheduler) route(w *Want, c *choice) (relay *Source, toOrigin bool) {
 	return nil, origins != 0 && (s.routes.Direct || w.rescued || c.ordinary&^c.banned == 0)
 }
 
-// standsIn reports whether the mirror is second in rank for an object, after a holder that has frozen
-// or fallen far behind the others. It then has the same claim on the origin.
+// standsIn reports whether the mirror is next in rank for an object, after holders that are dead, or one that
+// has frozen or fallen far behind the others. It then has the same claim on the origin.
 func (s *Scheduler) standsIn(w *Want, planned []*Source, c *choice) bool {
+	if len(planned) <= mostDeadAhead && firstOf(planned, c.ordinary&^c.backedOff) == nil {
+		return true
+	}
 	if len(planned) != 1 || firstOf(planned, c.ordinary&^(c.stalled|c.backedOff)) != nil {
 		return false
 	}
