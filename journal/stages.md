@@ -62,6 +62,24 @@ The lab carries packets between regions in its own process, which gets no larger
 So it is the starved network that deposes the leader, and an election is the right answer to that. Taking turns was a wrong guess, and nothing was changed.
 A build from a quarter of an hour before took 14.0, 17.3 and 18.8 s, and then 10.6. What lay between those builds was not timed apart from the machine's load.
 
+## Stages and tags under faults
+
+[The manual](../docs/testing.md#where-stages-and-tags-meet-other-features) has the table of pairs. The drills' stages used only to grow, so no run took a landing, a drop, a takedown or a revocation through a recovery.
+A model added those, three drills, and to the random faults a backup and a stage that outruns the slow mirror. The same model wrote the recovery's handling of stages. All runs had four cores of a busy machine.
+
+| `faults --stages` | Runs | Failures |
+|---|---|---|
+| Every drill, seed 36001 | 14 | `unlisted`: the new script's mirror kept no tags, and `recover` rightly refused. With `--keep-tags` it passed, as did `unsaved` in its final form. |
+| The ten drills with a recovery, seeds 36002 and 36003 | 20 | `survivors`, 36002: [a mirror was slow to fetch its tags](bugs/v6-tags-wait-after-an-outage.md). It passed after the fix. |
+| Three planted bugs of recovery, in one drill each | 3 | Each was caught. |
+| Random faults, seeds 36011 to 36015 | 7 | **Three, not fixed.** Publishes waited 8.8 s in one of two runs of 36012, and 9.8 and 10.5 s in both of 36014. |
+
+No run without a planted bug lost or leaked anything. The three stalls had five origin nodes, and 17 to 21 s of hiccups, so the cores were full, and even a refusal took 3 s.
+Without the backup and the larger stage, 36014 waited 6.4 s, which its hiccups excused. The waits were not traced, nor tried on more cores.
+
+The judge once [gave up its search for an order](failover.md#results). It now needs none: versions have a fixed order, and it never hurts to place an answer as soon as it fits.
+That agrees with Porcupine on 5,000 random histories. The history that timed out was not kept.
+
 ## Wrong guesses
 
 - *A publish of what the stage already has is no change.* If the first key is then revoked, the second's acknowledged file is lost. So the revision records a claim.
