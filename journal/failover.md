@@ -15,7 +15,7 @@ A model timed each step with a throwaway trace, on four cores of a busy machine.
 ‡ Excused by the judge, for the machine's hiccups. † It failed, as the search for an order gave up after a minute. A greedy search, which takes every answer that fits before the next version, found one at once.
 
 A seed doesn't fix who leads, so its runs differ. A build with half of the changes failed three of these four. The last change, for a snapshot that the log has left behind, came after all of them.
-**`--far --stages --seed 820004` still failed, at 8.6 s.** Three of five nodes had just rebooted or been wiped, so every voter was needed, and one spent 4.3 s on four entries. That step was not traced; stages' trees are still fetched one by one.
+**`--far --stages --seed 820004` still failed, at 8.6 s.** Three of five nodes had just rebooted or been wiped, so every voter was needed, and one spent 4.3 s on four entries. Stages' trees were fetched one by one, until [the second round](#the-second-round).
 
 ## Where the time went
 
@@ -68,6 +68,7 @@ Until 1.9 s after the publisher asks, it and all the other nodes have received t
 | `recover` waits out a lease | Nothing, but it doesn't help: the second run allows any time since the recovery. |
 | A publisher remembers the silence for a while | The promise, for that long after its link has healed |
 | `recover` must tell a majority of some witnesses, whom publishers ask | Recovery without those witnesses |
+| The nodes ask, in place of each publisher | The whole promise. They ask every second already; it is for when only the publisher can reach the recovered node. |
 | A shorter wait | Publishers on slow or lossy links |
 
 So the target "as with none" stays missed. `member remove` ends the wait.
@@ -78,13 +79,67 @@ So the target "as with none" stays missed. `member remove` ends the wait.
 - The landing that once hung for 30 s left no record that we found.
 - [The lanes' costs](far-uploads.md#what-it-costs) with no loss, and on slow uplinks, are as they were.
 
-## The wait passes during the election
+## The second round
+
+A model traced the seeds that still failed, step by step. Each change has a test that was seen to fail without it. The gains are those tests', on the simulated clock, and so each stands by itself.
+
+| Seed | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 910033 | A publisher with no ticket began its 2 s after the election. | [Followers say whom to ask](#the-wait-passes-during-the-election). | 2 s after the ticket | Under 0.5 |
+| 7301 | Lanes waited 2 s for a frozen leader, and the plain upload then 2 s more. | It looks for the leader first. | 4.1 s | Under 3 |
+| 820004 | Stages' trees were fetched one by one, and before the versions'. | All go together, and each level over up to 64 connections. | 43 round trips | 11 |
+| 820004 | Every voter was needed. Two unproven leaders in turn gave way after 3 s, and each restarted a wiped node's fetch. | Such a leader stays. | Gives way | Stays |
+| 820004, 5 | A builder's megabyte went down the chain, on one cold connection for each hop. | With up to four batches waiting, all followers fetch at once. | 7.2 s | Under 1.5 |
+| 820004 | A follower that lacked part of the last leader's upload found that out level by level, in 4 to 5 s. | A new leader forwards what it is asked about. | At the commit | Before it |
+| All | A new leader read the others' clocks over new connections. | Followers read them too. | Open after 1.0 s | 0.5 |
+| 910033 | Publishers asked every node every 10 ms during an election. | A node holds its reply for up to 0.3 s, and they pause 80 ms. | Not timed | |
+| 820004 | A new leader opened hundreds of lanes at once, and a connection to it then took 1.6 s. That the one caused the other is a guess. | Sixteen at a time for each follower, unless an upload needs more | Not timed | |
+
+| `slipway-lab farm`, alternately | Before, s | After |
+|---|---|---|
+| `leader-lost`: 10 MB from the kill | 2.74, 2.92, 2.77 | 2.37, 2.59, 2.57 |
+| The same, for later publishes | 1.89, 2.06, 1.97 | 2.02, 2.03, 2.09 |
+| `failover`, with a follower 100 behind | 4.10, 4.11, 4.61 | 3.92, 4.02, 3.98 |
+
+### Fault runs
+
+**Most still fail.** They had five cores, of which the host took 36 to 54% where that was measured, and other tests ran beside some. So they show neither that the limits are met on a quiet machine, nor that they are not.
+Each figure is one run's longest wait of a publish, in seconds. Those in bold failed; the others passed, most of them only once hiccups were discounted.
+
+| Seed, with `--far` | Before | With some of the changes | With all |
+|---|---|---|---|
+| 910033 `--farm 24` | **7.2**, **8.6** | 5.0, **7.9** | **14.3**, **5.5** † |
+| 7301 `--afar --farm 6 --stages` | **4.9** ‡ | **6.3** | **6.3** ‡ |
+| 820004 `--stages` | **14.5** | **6.3**, **7.0**, **6.5**, **5.1** ‡ | **11.3** |
+| 5, 910041, 910042 `--afar --stages` | 4.4 for the first | **6.4**, 6.5 for the others | |
+| Fresh: 950101 `--farm 24` | | | 4.3 |
+| 950102 `--afar --farm 6 --stages` | | | **12.0** |
+| 950103 `--stages` | | | 5.3 |
+| 950104 `--farm 24` | | | **19.4**, and 6.0 when run again for a trace |
+| 950105 `--afar --stages` | | | 5.4 |
+| 950106 `--afar --farm 6` | | | 5.0 |
+| 960201 `--stages` | **12.1** | | **6.7** |
+| 960202 `--farm 24` | **26.9** | | **26.8** |
+
+† For a wiped node's catch-up of 19.7 s, with 8 s of hiccups, which was not traced. ‡ For an addition to a stage, of 6.5 to 7.2 s.
+
+### The wait passes during the election
 
 The argument came before the code.
 
-1. A proven node that knows of no other leader puts its doubt in its replies to `begin` and `leads`. The publisher asks those servers at once. This *early* inquiry needs no ticket, and replaces the ticket's `standby`.
+1. A proven node that knows of no other leader puts its doubt in its replies to `begin` and `leads`. The publisher asks those servers at once, and again every 2 s. This *early* inquiry needs no ticket, and replaces the ticket's `standby`.
 2. When a ticket comes, its servers are all asked afresh, as before, and any answer that precedes the reply is acted on.
-3. The one difference is that the publisher doesn't wait again for a server that it gave the full 2 s in an early inquiry of the last 10 s. A server that answered, or refused the connection, gets its full time again: it may have been recovered since.
+3. The one difference is that the publisher doesn't wait again for a server that has just let an early inquiry's 2 s pass. A server that answered, or refused the connection, gets its full time again: it may have been recovered since.
 
-So every outcome still follows a full 2 s for each absent member, from this command, over its own link. Nothing is remembered between commands, and nobody's silence stands for another's.
-`standby` was weaker, since a refusal counted for 10 s and nobody was asked again.
+So every outcome that needed a full 2 s for each absent member still follows one, from this command, over its own link. Those 2 s may begin up to 4 s before the ticket, as they would have with a quicker election.
+Nothing is remembered between commands, and nobody's silence stands for another's. `standby` was weaker, since a refusal counted for 10 s and nobody was asked again.
+
+**The first version was wrong.** It let a silence count for 10 s, as `standby` had. A publisher that idled after an election then gave the absent member no time, and an existing test failed 6 runs of 40. The code was changed, and not the test.
+
+### Still open
+
+- **Commits of 10 and 18 s on a starved leader.** In the first no follower was waited for. Tiny publishes were seen to overrun their 100 ms turns, and so to count as slow. After seven misses one reserves the whole tree and waits for its stamp, which is the guess. A traced rerun didn't get that far.
+- A catch-up still takes five or six levels of at least a round trip each. A list of the new objects from the leader would make that two. More connections gave no clear gain on these cores, where a handshake took about 5 ms.
+- A new leader's 0.5 s for a silent mirror follows its followers' catch-up. It guards against old disks, and was left alone.
+- Stages get no lanes, so 3 MB from afar took 6 s with no fault.
+- A publish that sent a patch can't send the result to a new leader, by the code, and so begins again.

@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (both limits are still missed at times, even on a quiet machine, and with stages and most nodes restarted it took 8.6 s)
+State: partly fixed (both limits are still missed on a machine that is short of CPU, and the last fixes have not run on a quiet one)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -45,7 +45,7 @@ On seed 2 the judge's search for an order once gave up after a minute; the 517 a
 
 **Also seen** `slipway-lab faults --stages --seed 6`, with the nodes side by side, decided no publish for 6.2 s. That was [the runner's mistake](../fault-runner.md#a-stall-with-nobody-publishing).
 
-**Still open: publishes that begin just after the leader falls silent** With `--far --farm 24 --seed 910033` on `ff595ed7`, 31 waited up to 6.3 s, with no hiccup meanwhile. The steps are from the logs, and from when readers first saw each version.
+**Publishes that begin just after the leader falls silent** With `--far --farm 24 --seed 910033` on `ff595ed7`, 31 waited up to 6.3 s, with no hiccup meanwhile. The steps are from the logs, and from when readers first saw each version.
 
 | Step | s |
 |---|---|
@@ -56,4 +56,4 @@ On seed 2 the judge's search for an order once gave up after a minute; the 517 a
 | The rest of the 2 s for the silent node | 0.9 to 1.3 |
 
 By the code, such a publisher has no ticket from the old leader, so it can't ask about a recovery during the election. And an absence counts as recent for only 3 s, which this failover outlasted.
-Lengthening that would weaken the guard. Not tried: asking the nodes of `repo.toml` as soon as the search for a leader is slow.
+Lengthening that would weaken the guard. The followers now say whom to ask. That and eight other causes were mended in [a second round](../failover.md#the-second-round).
