@@ -90,7 +90,7 @@ func (c *Client) Pin(ctx context.Context, expected ...string) (*Session, error) 
 }
 
 // PinOrigin is Pin for the origin's head, which includes every publish
-// acknowledged before the call.
+// acknowledged before the call. Before the first publish it fails with [ErrNotFound].
 func (c *Client) PinOrigin(ctx context.Context) (*Session, error) {
 	return bind(ctx)(c.reader.PinOrigin(ctx))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -90,7 +91,7 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	if tool == "" {
-		return o.withReader(func(r *session.Reader) error { return pinVersion(cmd, r, choice) })
+		return o.withReader(func(r *session.Reader) error { return o.pinVersion(cmd, r, choice) })
 	}
 	list, err := o.list(cmd, tool, choice)
 	if err != nil {
@@ -144,8 +145,12 @@ func parseTime(text string) (at time.Time, _ error) {
 	return at, nil
 }
 
-func pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {
+func (o *pinOptions) pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {
 	s, err := choose(cmd.Context(), r, "")
+	if o.origin && errors.Is(err, session.ErrNothingPublished) { // 0 is the first publish's base
+		fmt.Fprintln(cmd.ErrOrStderr(), err)
+		return printResult(cmd, versionResult{}, "0")
+	}
 	if err != nil {
 		return err
 	}

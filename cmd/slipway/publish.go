@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/session"
@@ -171,7 +173,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		input = file
 	}
 	o.request.Base = o.base
-	return o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
+	err = o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
 		p.Delete = deletions
 		p.Copies = copies
@@ -188,6 +190,23 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		return p.Tree(ctx, args[0], paths)
 	}))
+	if _, conflicted := errors.AsType[*manifest.ConflictError](err); conflicted {
+		return fmt.Errorf("%w\n%s", err, o.conflictAdvice(len(args) == 1 && !cmd.Flags().Changed("base")))
+	}
+	return err
+}
+
+// conflictAdvice gives the way on from a conflict. The origin can't: it doesn't know how the change was made.
+func (o *publishOptions) conflictAdvice(workingCopy bool) string {
+	switch {
+	case o.request.Stage != "" && !o.request.Overwrite:
+		return fmt.Sprintf(`The stage or the head has something else there: see "slipway stage show %s". To replace it, add --overwrite.`, o.request.Stage)
+	case o.fromStage != "" && !o.request.Overwrite:
+		return "Make those changes again from the head's files, or land with --overwrite to replace what the head has."
+	case workingCopy:
+		return `Take the repository's files with "slipway checkout TREE --discard PATH", where PATH is relative to TREE, and redo your edits. Or add --overwrite to replace them.`
+	}
+	return `Make the change again from the version that "slipway pin --origin" prints, and give that version as --base.`
 }
 
 func (o *publishOptions) parseStages(given func(flag string) bool) (err error) {

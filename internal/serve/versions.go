@@ -13,9 +13,10 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
-var errNoVersion = unavailable{errors.New("no version is held whole yet")}
+var errNoVersion = unavailable{errors.New(wire.ReasonNoVersion)}
 
 const expiredText = `version %d has expired. Pin a newer one, fetch its indexes and try again:
   apt:     apt-get update

@@ -26,6 +26,9 @@ const (
 	staleOfferWait = 7 * time.Second
 )
 
+// ErrNothingPublished is the origin's word that it has no version yet. It Is fail.ErrNotFound.
+var ErrNothingPublished = fail.As(fail.ErrNotFound, "nothing has been published yet")
+
 // offer is a server's verified head.
 type offer struct {
 	root      trust.SignedRoot
@@ -101,8 +104,26 @@ func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 			origins = r.servers(set.OriginURLs)
 		}
 		learnt := slices.DeleteFunc(slices.Clone(origins), r.inRepoFile)
-		return r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), true, 0, nil)
+		s, err := r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), true, 0, nil)
+		if r.originIsEmpty(err) {
+			return nil, ErrNothingPublished
+		}
+		return s, err
 	})
+}
+
+// originIsEmpty reports whether a pin of the head failed because a node confirmed with a quorum
+// that there is none. That word isn't signed, so a client that has seen a version doesn't take it.
+func (r *Reader) originIsEmpty(pinErr error) bool {
+	said, _ := errors.AsType[hedge.Refusals](pinErr)
+	empty := func(reply hedge.Reply[struct{}]) bool {
+		return errors.Is(reply.Err, wire.ErrNoVersion) && r.inRepoFile(reply.From)
+	}
+	if !slices.ContainsFunc(said, empty) || errors.Is(pinErr, fail.ErrCorrupt) {
+		return false
+	}
+	floor, err := r.floor.highest()
+	return err == nil && floor.Version == 0
 }
 
 func (r *Reader) inRepoFile(origin *wire.Client) bool {

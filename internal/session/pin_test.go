@@ -280,6 +280,22 @@ func TestPinWaitsForAStartingOrigin(t *testing.T) {
 	})
 }
 
+func TestOnlyAClientThatHasSeenNoVersionBelievesThatTheOriginIsEmpty(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"a": "1"})
+		seasoned := openWith(t, options(t, repo))
+		pin(t, seasoned, 1)
+		repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.Header().Set(wire.HeaderReason, wire.ReasonNoVersion)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		})
+		_, err := seasoned.PinOrigin(t.Context())
+		wantKind(t, err, fail.ErrUnavailable)
+		_, err = openWith(t, options(t, repo)).PinOrigin(t.Context())
+		wantKind(t, err, fail.ErrNotFound)
+	})
+}
+
 func TestOvertakenSessionDoesNotWrite(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		repo.Publish(files{"a": "1"})

@@ -194,6 +194,8 @@ func refusal(resp *http.Response) error {
 	}
 	kind := fail.ErrUnavailable
 	switch {
+	case resp.StatusCode == http.StatusServiceUnavailable && string(text) == ReasonNoVersion:
+		kind = ErrNoVersion
 	case resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode == http.StatusServiceUnavailable:
 		kind = ErrBusy
 	case resp.StatusCode == http.StatusUnavailableForLegalReasons:

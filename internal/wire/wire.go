@@ -42,6 +42,8 @@ const (
 	// HeaderReason explains a 503, which must have no body: apt retries one that
 	// has for seven seconds before it tries the next mirror.
 	HeaderReason = "Slipway-Reason"
+	// ReasonNoVersion is the reason that a client takes for [ErrNoVersion].
+	ReasonNoVersion = "no version is held whole yet"
 )
 
 // Limits that both ends enforce.
@@ -68,6 +70,9 @@ var ErrNotHeld = fail.As(fail.ErrUnavailable, "this server doesn't hold that ver
 // ErrBusy is a server's 429 or 503: it may answer if asked less, or later. It Is
 // fail.ErrUnavailable.
 var ErrBusy = fail.As(fail.ErrUnavailable, "the server is busy")
+
+// ErrNoVersion is the 503 of a server that has yet to hold a version. It Is ErrBusy.
+var ErrNoVersion = fail.As(ErrBusy, ReasonNoVersion)
 
 // ErrInterrupted is a reply that broke off, or a server that went silent. It Is
 // fail.ErrUnavailable.
