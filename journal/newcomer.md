@@ -1,7 +1,7 @@
 # A newcomer's reading of the manual
 
 The reader was a model that had seen neither the code nor this journal. With only the README and `docs/`, on one machine, it set up a three-node origin, a mirror and apt over a
-reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run. [A second reader](#a-second-reader) and [a third](#a-third-reader) tried the mended pages.
+reprepro repository, ran a staged release, took a backup, deleted every origin disk and recovered. It finished, with ten wrong turns. That was one run. [A second reader](#a-second-reader), [a third](#a-third-reader) and [a fourth](#a-fourth-reader) tried the mended pages.
 
 | Wrong turn | Changed in the manual |
 |---|---|
@@ -73,7 +73,7 @@ and a stage that it landed after losing every origin node. It finished, with thi
 | `backup --key admin.key` failed: the key was in `harborline`. | The path |
 | `status --wait-stage` on a stage that wasn't spread didn't name the command that spreads it. | The message |
 
-It then tried the mended farm on an origin with no version, and took a fourteenth: `pin --origin` waited and exited 6 with a raw 503. The page now publishes the empty index first; the program is unchanged.
+It then tried the mended farm on an origin with no version, and took a fourteenth: `pin --origin` waited and exited 6 with a raw 503. The page then published the empty index first, until the fourth reader mended the program.
 
 It read two messages twice, and both are reworded: "the backup is as it was", and "Versions that the log lacked, and that were fetched: 4", whose count looked like a version.
 *Embargo*, *proven*, *vouch*, *respin*, *log* and *state folder* came before their meanings. About forty compressed sentences in the guides were written out.
@@ -87,3 +87,34 @@ A working copy of `index/dists`, in place of `--base`, also refused to replace t
 | A field in the JSON listing that mirrors serve | `serve`, with a type in `wire` | There is no such listing, and the page didn't show that. `serve/listing.go` gives HTML, and `cmd/slipway/ls.go` JSON. |
 
 The table now has all three.
+
+## A fourth reader
+
+A fourth model read only the README and the manual, and did the third reader's steps once on one machine. It read the guides before it typed, and had been told of the first two faults below.
+It finished with nine wrong turns. None lost anything: after the recovery, apt installed every package.
+
+| Wrong turn | Changed |
+|---|---|
+| `pin --origin` on an empty origin waited, and gave three raw 503s. | It prints 0 at once. The build farm's extra step is gone. |
+| A conflict named no way on. | `publish` gives one, which differs for a working copy, a base, a stage and a landing. |
+| It had to guess the host for a trial. Only the mirror's page said `127.0.0.1`, which comes after `init`. | The origin's page says so. |
+| `init` printed two lines that the page lacked. | Added |
+| `gpg --quick-generate-key` failed with no terminal. | The page gives the flags. |
+| The apt trial wrote `/var/lib/slipway-pin`, outside its folder. | The page says so. The program is unchanged. |
+| Release day has no builders and the farm never spreads, so it guessed that the two combine. | Release day says that they do. |
+| reprepro said that it deleted the replaced package, but that stayed published. | The farm's page says how to remove it. |
+| `recover` kept `incoming@3`, and `slipway stage` then showed revision 1000000001. | The stages page explains it. |
+
+For the empty origin, exit 4 with a clear message lost to printing 0: every script that takes a base would still have needed a first step. A plain `pin` still waits and gives the 503,
+since only a quorum can say that no version exists.
+
+It read over sixty sentences twice, and wrote them out: in takedowns (12), export (10), recovery (9), keys (8), cache (8), stages (7), tags (6), promotion (4) and release day (2).
+Most had a pronoun far from its noun, as in "An upload from before the order, since nothing tells whose bytes that has".
+
+| Change | Its answer | The code |
+|---|---|---|
+| Refuse a new name that ends in a space | `origin/commit/rules.go` | Right |
+| A client prefers HTTPS mirrors | `session/serverset` | Right, though the page named `Learn`, and the place is `Chooser.Draw`. |
+| A tag has an expiry date | No row. It guessed `origin/state`, `control`, `checkpoint`, `recovery/plan`, `retention` and the command. | Half right. `retention` only asks whether a version is tagged, and it missed that the leader must propose the expiry, as in `origin/keyexpiry.go`. |
+
+The table now has both.
