@@ -63,6 +63,15 @@ func (p *Pool) FeedConnections() (count int) {
 	return count
 }
 
+// Overloaded is [schedule.Scheduler.Overloaded].
+func (p *Pool) Overloaded() (overloaded bool) {
+	p.note(func(now time.Time) { overloaded = p.scheduler.Overloaded(now) })
+	return overloaded
+}
+
+// SetFirstCopy is [schedule.Scheduler.SetFirstCopy].
+func (p *Pool) SetFirstCopy(first bool) { p.note(func(time.Time) { p.scheduler.SetFirstCopy(first) }) }
+
 // SetRelays says whether the caller passes objects on, for which a rationing origin prefers it.
 func (p *Pool) SetRelays(relays bool) { p.relays.Store(relays) }
 

@@ -43,6 +43,10 @@ func (r *Register) advise(m *member, report Report, now time.Time) Advice {
 	}
 
 	advice := Advice{Told: m.told, Unlisted: m.whyUnlisted(), Next: intervalFor(r.size())}
+	if r.planner.overloaded && n.told != (Place{}) && report.Version > 0 {
+		n.overdueAt = now.Add(advice.Next + lateAfter)
+		return advice
+	}
 	spares := r.planner.sparesFor(n)
 	if SumOf(spares) != report.SparesSum {
 		advice.Spares = spares

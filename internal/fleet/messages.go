@@ -81,6 +81,8 @@ type Report struct {
 	Sending map[string]time.Duration `json:"sending,omitempty"`
 	// PassedOver names the relays that it has given up on since then, as silent, slow or wrong.
 	PassedOver []string `json:"passed_over,omitempty"`
+	// Overloaded says that its relays are slow even to answer, while the origin rations a starved fleet.
+	Overloaded bool `json:"overloaded,omitempty"`
 	// Sources are the other holders, or the feeders, in its plan.
 	Sources []string `json:"sources,omitempty"`
 	// PlanSum is [Plan.Sum] of the plan that it follows, or of the zero Plan. It is

@@ -21,14 +21,15 @@ const (
 
 // The planner decides who feeds whom. See docs/register.md, and journal/who-feeds-whom.md for the reasons.
 type planner struct {
-	nodes    map[string]*node // by name
-	sorted   []*node          // the same, in order of name
-	centres  centres
-	regions  []*region        // one for each centre
-	byURL    map[string]*node // the relays in use
-	round    time.Duration    // in which every mirror reports
-	arranged time.Time
-	stale    bool // a relay has come, gone or lagged since
+	nodes      map[string]*node // by name
+	sorted     []*node          // the same, in order of name
+	centres    centres
+	regions    []*region        // one for each centre
+	byURL      map[string]*node // the relays in use
+	round      time.Duration    // in which every mirror reports
+	overloaded bool             // see [planner.isOverloaded]
+	arranged   time.Time
+	stale      bool // a relay has come, gone or lagged since
 }
 
 // A node is what the planner knows of a mirror.
@@ -36,18 +37,19 @@ type node struct {
 	name string
 	seed uint64
 
-	url       string
-	plans     bool          // its release follows plans
-	roundTrip time.Duration // to the origin, as a [Report.position]
-	version   uint64
-	down      units.Rate // the last that it knew
-	peak      Link       // the highest that it has reported
-	relay     bool       // others can fetch from it
-	overdueAt time.Time  // when it is left out, unless it has checked in again
-	starvedAt time.Time  // when it last said that it gets little
-	currentAt time.Time  // when it last held what its region does
-	troubled  bool       // it has spoken ill of a source, or lacks one
-	rating    rating
+	url          string
+	plans        bool          // its release follows plans
+	roundTrip    time.Duration // to the origin, as a [Report.position]
+	version      uint64
+	down         units.Rate // the last that it knew
+	peak         Link       // the highest that it has reported
+	relay        bool       // others can fetch from it
+	overloadedAt time.Time  // when it last said [Report.Overloaded]
+	overdueAt    time.Time  // when it is left out, unless it has checked in again
+	starvedAt    time.Time  // when it last said that it gets little
+	currentAt    time.Time  // when it last held what its region does
+	troubled     bool       // it has spoken ill of a source, or lacks one
+	rating       rating
 
 	// These are settled by each arrangement.
 	level   uint8
@@ -111,6 +113,9 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 		n.follow(p.relaysAt(report.Sources)) // as an earlier leader had planned
 	}
 	n.peak = Link{Down: max(n.peak.Down, report.Link.Down), Sent: max(n.peak.Sent, report.Link.Sent)}
+	if report.Overloaded {
+		n.overloadedAt = now
+	}
 	if starves(report) {
 		n.starvedAt = now
 	}
@@ -155,6 +160,7 @@ func (p *planner) due(now time.Time) bool {
 // the version that every mirror has had time to get.
 func (p *planner) arrange(due uint64, round time.Duration, now time.Time) {
 	p.arranged, p.stale, p.round = now, false, round
+	p.overloaded = p.isOverloaded(now)
 	relays := p.findRelays(now)
 	old := p.regions
 	p.centres = findCentres(mapped(relays, func(n *node) time.Duration { return n.roundTrip }), p.centres)
@@ -178,6 +184,18 @@ func (p *planner) arrange(due uint64, round time.Duration, now time.Time) {
 	for i, groups := range dealGroups(p.regions) {
 		p.regions[i].arrange(groups, due, round, now)
 	}
+}
+
+// isOverloaded reports whether a fifth of the mirrors have lately said that the fleet is. Slow relays then look dead,
+// and new holders would find their shares rationed, so every mirror keeps its plan. See journal/overload.md.
+func (p *planner) isOverloaded(now time.Time) bool {
+	count := 0
+	for _, n := range p.sorted {
+		if now.Sub(n.overloadedAt) < p.round {
+			count++
+		}
+	}
+	return count > max(fewStarved, len(p.sorted)/5)
 }
 
 // findRelays returns the relays that can be used now, one for each URL. The others lose their levels.

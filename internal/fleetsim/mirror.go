@@ -104,6 +104,7 @@ func (m *mirror) checkIn() {
 		m.passedOver += source.PassedOver
 		source.Waited, source.Sending, source.PassedOver = 0, 0, 0
 	}
+	report.Overloaded = m.whole > 0 && m.scheduler.Overloaded(m.now())
 	if m.boasts() {
 		report.Link = fleet.Link{Down: 100_000 * mbit, Sent: 100_000 * mbit}
 	}

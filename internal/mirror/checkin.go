@@ -210,6 +210,7 @@ func (m *Mirror) report() fleet.Report {
 		report.ErasedNote = object.Sum(state.Takedowns.Note)
 	}
 	m.describeLink(&report)
+	report.Overloaded = m.sources.pool.Overloaded()
 	report.Earlier = map[uint64]time.Duration{}
 	for version, at := range m.fleet.unreported {
 		if version < state.Whole {

@@ -109,6 +109,7 @@ func (job *syncJob) progress() *wire.Progress {
 func (f *follower) run(ctx context.Context, job *syncJob) error {
 	ctx, stop := context.WithCancel(ctx)
 	options := transfer.SyncOptions{Version: job.target.Version, Cutoffs: job.cutoffs, Fetched: &job.fetched, Prefetched: func() { job.prefetched.Store(true) }}
+	f.sources.pool.SetFirstCopy(f.version() == 0)
 	if f.version() == 0 {
 		f.noteReplaced(ctx, job, job.replaced.by) // or a restart would begin with what was put off
 		options.Later = job.replaced.has
@@ -189,6 +190,7 @@ func (f *follower) monitor(ctx context.Context, job *syncJob) error {
 	receivedBefore := f.sources.pool.Received()
 	last := begun
 	lastMoved := uint64(0)
+	reportOverload := sync.OnceFunc(f.fleet.noteNews) // before the origin takes slow relays for dead ones
 	for {
 		if !delay.For(ctx, reviewEvery) {
 			return ctx.Err()
@@ -212,6 +214,9 @@ func (f *follower) monitor(ctx context.Context, job *syncJob) error {
 		last = now
 		lastMoved = moved
 
+		if f.fleet != nil && f.sources.pool.Overloaded() {
+			reportOverload()
+		}
 		f.sources.reviewWatch()
 		f.noteReplaced(ctx, job, f.board.State().Newest.Tree)
 		var err error

@@ -66,6 +66,7 @@ func (s *Scheduler) watchPlan(elapsed time.Duration, now time.Time) {
 	if !s.planStalled() || h.helpedAt.IsZero() {
 		h.helpedAt = now
 	}
+	s.transfer.slowReplies = s.transfer.slowReplies || (s.supply.undersupplied() && s.replyDelay > overloadDelay)
 	h.proved = h.proved || h.peers.bytes >= mostFedRate
 	h.planned.fade(elapsed, laneTick)
 	h.peers.fade(elapsed, time.Second/2)
@@ -96,7 +97,7 @@ func (s *Scheduler) hedge(c *choice) (started []*Request) {
 	slices.SortStableFunc(peers, func(a, b *Source) int { return a.help.restsUntil.Compare(b.help.restsUntil) })
 	for _, peer := range peers {
 		trial := peer.help.answers == 0
-		if trial && (s.crawls(peer) || c.now.Sub(h.triedAt) < max(hedgeEvery, c.now.Sub(h.helpedAt)/4)) {
+		if trial && (s.crawls(peer) || c.now.Sub(h.triedAt) < s.trialGap(c.now)) {
 			continue
 		}
 		for peer.hedges <= peer.help.answers && c.accepting&peer.bit != 0 {
@@ -113,6 +114,14 @@ func (s *Scheduler) hedge(c *choice) (started []*Request) {
 		}
 	}
 	return started
+}
+
+// trialGap is the least time between hedges to peers that have yet to help.
+func (s *Scheduler) trialGap(now time.Time) time.Duration {
+	if s.Overloaded(now) {
+		return s.transfer.age / 4
+	}
+	return max(hedgeEvery, now.Sub(s.transfer.search.helpedAt)/4)
 }
 
 func (s *Source) takesHedges(now time.Time) bool {
@@ -197,7 +206,7 @@ func (s *Scheduler) endHedge(r *Request, now time.Time) {
 	case r.Wait > 0: // it was made at the end, and shows little of the peer
 	case r.givenUp:
 		peer.help = help{restsUntil: now.Add(stallTime + s.transfer.age)}
-	case r.brought > 0:
+	case r.brought > 0 && (r.lacked == 0 || !s.Overloaded(now)):
 		peer.help.answers = min(peer.help.answers+1, mostHedges-1)
 		s.transfer.search.helpedAt = now
 	default:

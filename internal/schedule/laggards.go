@@ -60,13 +60,14 @@ type transfer struct {
 	enlisted bool
 	// moves counts the times that relays have been passed over since the link was last busy. Each
 	// doubles the grace: if moving doesn't help, it only costs connections.
-	moves    int
-	recent   effort // of all sources together, in the last moments
-	flowed   bool   // that has been a good part of the link's rate
-	wasLong  bool   // see [Scheduler.long]
-	origin   effort // of its nodes together
-	search   search
-	judgedAt time.Time // zero between transfers
+	moves       int
+	recent      effort // of all sources together, in the last moments
+	flowed      bool   // that has been a good part of the link's rate
+	slowReplies bool   // they took overloadDelay to begin, while the mirror was starved
+	wasLong     bool   // see [Scheduler.long]
+	origin      effort // of its nodes together
+	search      search
+	judgedAt    time.Time // zero between transfers
 }
 
 // endTransfer forgets the relays' efforts, and forgives those that did their part.

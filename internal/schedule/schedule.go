@@ -84,6 +84,7 @@ type Scheduler struct {
 	routing      routing
 	transfer     transfer
 	push         push
+	firstCopy    bool
 	clockedAt    time.Time
 	versionJobs  int // how many of the jobs are a version's
 	stagesResume time.Time
@@ -280,6 +281,9 @@ func (s *Scheduler) sizeToEndFile(source *Source) int {
 func (s *Scheduler) wake(now time.Time) time.Time {
 	if len(s.jobs) == 0 {
 		return time.Time{}
+	}
+	if s.Overloaded(now) {
+		return now.Add(overloadDelay)
 	}
 	wake := now.Add(tick)
 	if len(s.requests) > 0 && !s.ending() && !slices.ContainsFunc(s.requests, func(r *Request) bool { return r.state != inLane }) {

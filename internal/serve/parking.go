@@ -32,6 +32,12 @@ type parking struct {
 	relay       Relay // or nil
 	board       *bulletin.Board
 	stopping    <-chan struct{}
+	began       time.Time
+}
+
+// nextReview grows with the request's age. A fleet in which requests wait for seconds may have no CPU to spare.
+func (p parking) nextReview() time.Duration {
+	return min(max(reviewParkingEvery, time.Since(p.began)/4), 2*time.Second)
 }
 
 func (o *objectHandler) parkingFor(query url.Values) (p parking, err error) {
@@ -42,7 +48,7 @@ func (o *objectHandler) parkingFor(query url.Values) (p parking, err error) {
 	if err != nil {
 		return p, err
 	}
-	p.version = spread.Version
+	p.version, p.began = spread.Version, time.Now()
 	p.relay, p.board, p.stopping = o.relay, o.board, o.stopping.Done()
 	if p.relay != nil {
 		p.own = p.relay.Place()
@@ -110,7 +116,7 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 func (p parking) nextArrival(ended <-chan object.ID) (_ object.ID, came bool) {
 	idle := time.NewTimer(p.wait)
 	defer idle.Stop()
-	review := time.NewTicker(reviewParkingEvery)
+	review := time.NewTimer(p.nextReview())
 	defer review.Stop()
 	for state := p.board.State(); p.version == 0 || state.Whole < p.version; state = p.board.State() {
 		select {
@@ -119,6 +125,7 @@ func (p parking) nextArrival(ended <-chan object.ID) (_ object.ID, came bool) {
 		case <-state.Changed:
 			continue
 		case <-review.C:
+			review.Reset(p.nextReview())
 			if !p.movedDown() && !p.skipped() {
 				continue
 			}
