@@ -26,6 +26,7 @@ The case ran on four cores, not five, beside other work. The host took up to hal
 A fleet is overloaded if replies take half a second to begin, while the origin rations. Relays that trickle answer promptly, so they are still replaced. First copies are left out, since a new fleet's plans aren't worth keeping.
 
 On a busier host, in turns, nearly the final build took 123 and 126 s, for 90 and 80 s of CPU. 0.5.0 took 146 and 148 s, for 102 each time.
+The final one goes by the mirror being starved, not by its plan having stalled, which is sooner. It took 107 s, for 66.
 
 ## What failed
 
@@ -42,7 +43,7 @@ Our first profiles were of a build with cgo, in which Go's monitor can't be slow
 
 ## What is left
 
-- On a very busy host the origin learns of the overload only after 20 s, by when it has changed the holders.
+- On a very busy host the origin learns of the overload only after 10 to 15 s, by when it has changed some plans.
 - Anyone who runs a fifth of the mirrors can keep the plans from changing. The schedulers still pass dead relays over.
 - The cold start and 600 mirrors on 32 cores were not run again.
 - A long transfer's profile is flat. SHA-256 is 9%, writing packs 10%, reading them 7%, sockets' reads and writes 12%, Go's scheduler and monitor 15%, and our scheduler 2%. Nothing was changed for it.
