@@ -30,6 +30,9 @@ func (t *topUp) done(next int) bool {
 	return t.refused || t.room(next) < min(next, t.size/2)
 }
 
+// justBegun reports whether the socket has woken its writer, and taken nothing since.
+func (t *topUp) justBegun() bool { return t.size > 0 && t.taken == 0 }
+
 func (t *topUp) note(taken int, refused bool) {
 	t.taken = min(t.taken+taken, sharedUnsent)
 	t.refused = refused
@@ -78,9 +81,8 @@ func (f *Flow) WriteFrom(source Source, length int) (int, error) {
 		}
 		var first byte
 		err := source.Lend(done, min(n, f.topUp.room(max(f.unsent.wanted, minWrite))), func(data []byte) int {
-			data, first = data[:min(n, len(data))], data[0]
-			sent, _ = f.TryWrite(data) // the write below meets any error too
-			f.topUp.note(sent, sent < len(data))
+			first = data[0]
+			sent = f.offer(data[:min(n, len(data))]) // the write below meets any error
 			return sent
 		})
 		if err != nil {
@@ -92,6 +94,20 @@ func (f *Flow) WriteFrom(source Source, length int) (int, error) {
 		// This also waits for a socket that looks writable while the kernel is short of memory.
 		return f.Conn.Write([]byte{first})
 	})
+}
+
+// offer writes what the socket takes at once. One that has just woken its writer may
+// go over its limit to take a frame whole, which saves a wake-up and a second read.
+func (f *Flow) offer(data []byte) int {
+	paced := f.sending.credit > 0
+	over := !paced && f.topUp.justBegun() && f.unsent.stretchesFor(len(data))
+	if over {
+		LimitUnsent(f.Conn, f.unsent.set+len(data))
+		defer LimitUnsent(f.Conn, f.unsent.set)
+	}
+	sent, _ := f.TryWrite(data)
+	f.topUp.note(sent, over || sent < len(data))
+	return sent
 }
 
 // awaitTopUp waits for the socket or the write deadline.

@@ -12,6 +12,8 @@ import (
 const (
 	sharedUnsent = 8 << 20
 	minUnsent    = 4 << 10
+	// overshoot is how far the kernel lets any socket pass its limit, to fill a buffer.
+	overshoot = 64 << 10
 	// halfLife is how soon a flow forgets half of what it has sent.
 	halfLife = 500 * time.Millisecond
 )
@@ -40,4 +42,10 @@ func (f *Flow) fitUnsent(write int, now time.Time) {
 		u.set = u.wanted
 		LimitUnsent(f.Conn, u.set)
 	}
+}
+
+// stretchesFor reports whether a socket that is down to half of its limit should go over it for a write. The client must
+// take that much in under half a second. Sockets then still hold less in all than a full server's, with their overshoot.
+func (u *unsentLimit) stretchesFor(write int) bool {
+	return write > max(u.wanted/2, overshoot) && write <= 3*u.wanted && int64(write) <= u.recent/2
 }
