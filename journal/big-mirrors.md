@@ -103,3 +103,7 @@ The usual bound would have failed sessions in two of them, so they are not passe
 `tar` waits for the mount twice a file, to open and to read. Fetching middling files with their block didn't help (11.9 s). The process that lists ahead now also reads files into the
 kernel's cache. In turn, when the machine was busier, the first `tar` took 27 and 20 s without that and 6.4, 11.4 and 11.3 s with it; a second took 7.5 to 9.7 s either way.
 What is left is the open, which [takedowns need](mount-only-answers.md).
+
+On an idle EPYC, `experiments/send-cost/mount-tar.sh` later gave these for 40,000 files, in three runs: a folder 0.45 to 0.58 s, the mount 5.8 to 6.5, and again 3.1 to 3.6. With `tar` and the mount on one core, that last was 2.0 to 2.5.
+In a profile of the second `tar` on a busy VM, answering the open was 4% of the mount's CPU, and the kernel's sleeping and waking over three quarters. So a cache of inodes would gain nothing, and none was built.
+One exchange a file keeps `tar` above four times a folder's. Polling the device, or FUSE over io_uring, might save the wake-ups across cores, and neither was tried.

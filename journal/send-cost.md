@@ -86,6 +86,64 @@ The ranges overlap, so only the large crowd's gain is shown.
 | Writes that bypass Go's scheduler | 0.82; 0.61 | 1.34; 1.12 | The two machines disagree, and it needs `unsafe`. It deserves more runs. |
 | Waking at an eighth of the socket's limit, not half | | 2 to 3% less; 1.11 | Two more system calls a wake-up, no gain in the crowd, and less in hand for a fast link |
 
+## Whole frames
+
+Slow readers still cost over twice what the bare loop does. On an idle VM, in three runs with 400 at 1 MB/s, that loop gave:
+
+| Way | Cost | Times the 0.10 of nginx |
+|---|---|---|
+| `sendfile` into 4 MB sockets | 0.06 to 0.08 | |
+| The same, a frame at a time | 0.14 to 0.15 | 1.4 |
+| CRC through a mapping, then `sendfile`, which is unsafe | 0.19 to 0.21 | 2.0 |
+| `write` alone | 0.35 to 0.37 | 3.7 |
+| **`pread`, CRC and `write`: the floor** | 0.45 to 0.52 | 4.7, where the target is 2.5 |
+
+In a busy profile of the mirror, `write` was 38%, the first read and check 25%, second reads and their sums 12%, Go's scheduler 11% and `poll` 2%. A frame took two wake-ups.
+`experiments/send-cost/wake-ups.patch` has these variants, for `9ccae52a`. Each ran six times on an idle VM, in shuffled order. These are medians, with the range.
+
+| Change | Slow readers | In their sockets, MB | Packages |
+|---|---|---|---|
+| nginx | 0.10 (0.10 to 0.12) | 484 | 0.38 (0.36 to 0.42) |
+| None | 1.17 (1.00 to 1.22) | 46 | 0.64 (0.56 to 0.67) |
+| **A: a socket goes over its limit to take a frame whole (kept)** | 0.93 (0.90 to 1.00) | 59 | |
+| B: the same, waking later to hold less | 1.03 (0.95 to 1.07) | 49 | |
+| Sockets of 1 MiB | 0.68 (0.61 to 0.92) | 323 | |
+| C: `write` and `poll` bypass Go's scheduler | 1.04 (1.00 to 1.28) | 45 | 0.63 (0.50 to 0.74) |
+| D: so does `pread`, with `RWF_NOWAIT` | 1.06 (0.99 to 1.15) | 46 | 0.65 (0.57 to 0.68) |
+| E: the head shares a packet with the first frame | | | 0.65 (0.57 to 0.69) |
+| B and D; D and E | 0.98 (0.86 to 1.09) | 50 | 0.61 (0.50 to 0.63) |
+
+Deep sockets are cheapest, but take more than a small mirror's whole memory, and hold a second of bytes that can't be kept back for a relay. C, D and E are within the noise.
+We also guessed that aligning the buffer with the file's pages would speed `pread` up. Six alignments all cost 0.11 to 0.16 (busy).
+
+With A each byte is read once, where it was 1.34 times. As kept, it applies to the first write after a wake-up, on an unpaced link, for a client that takes the frame in under half a second, and up to three times the socket's limit.
+So it does nothing for large crowds, whose sockets are small, or for fast readers. The builds took turns on an idle VM:
+
+| | `4ca28321` | With whole frames |
+|---|---|---|
+| Slow readers, six runs | 1.12 (1.09 to 1.19) | 0.90 (0.86 to 0.91) |
+| Packages, times nginx | 1.67, 1.77, 1.53 | 1.48, 1.75, 1.47 |
+| 2,000 downloads | 1.50, 1.23, 1.20 | 1.11, 1.46, 1.18 |
+| Lag behind a relay whose link 80 readers fill (`full-link.sh`): median and worst of 15, s | 0.46, 0.61 | 0.46, 0.59 |
+
+Two runs of packages are under 1.5, but the change shouldn't touch them, so we take that for noise. All twelve runs, of these builds and the two below, have a median of 1.64.
+
+## The crowd again
+
+The gate has [changed](bugs/small-requests-starve-downloads.md) since the first figures, and `serve.Server` was split between `460072ff` and `9ccae52a`. Those two took turns on an idle VM, and no cost of the split shows above the noise.
+
+| | `460072ff` | `9ccae52a` | With whole frames, on another VM |
+|---|---|---|---|
+| 19,000 downloads: MB/s | 1,454, 1,318, 1,328 | 1,283, 1,327, 1,290 | 1,463, 1,305, 1,274 |
+| Cost | 1.35, 1.47, 1.45 | 1.51, 1.45, 1.48 | 1.35, 1.49, 1.51 |
+| Worst lag, s | 0.26, 0.22, 0.20 | 0.27, 0.17, 0.28 | 0.27, 0.27, 1.06 |
+| A small file, µs | 57, 78, 58 | 59, 56, 50 | |
+| A 4 KiB range, µs | 108, 126, 113 | 116, 114, 102 | |
+| Packages | 0.59, 0.60, 0.61 | 0.78, 0.61, 0.62 | |
+| Slow readers | 1.09, 1.15, 1.11 | 1.25, 1.09, 1.14 | |
+
+In the run with a lag of 1.06 s, the VM's cores waited 59 s for their host, against under 5 s in the others. That lag wasn't traced.
+
 ## What is left
 
 - A socket overshoots its limit by up to one 64 KiB buffer. With 2,000 downloads, the sockets held 24 to 119 MB before these changes and 96 to 121 MB after, where a small mirror means to allow 42.
