@@ -70,3 +70,16 @@ func TestABackupsStagesLoseWhatHasSinceLandedOrBeenDropped(t *testing.T) {
 	d.awaitLatest(d.mirror, 2000000002)
 	d.want("open", "slipway ls | grep -ow -e open -e undone")
 }
+
+func TestABackupsRevisionsKeepTheirIDs(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("for job in undone dropped; do mkdir $job; echo $job >$job/$job; " + namedJob + "$job $job --stage $job; done; slipway backup saved")
+	d.loseDisk()
+	d.recover(true, "Stages kept: dropped@1, undone@1.", "--backup saved --mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.wantJob("1", "undone undone --stage undone")
+
+	d.sh("slipway stage resume undone; slipway revert $(slipway publish --from-stage undone); slipway stage drop dropped")
+	d.wantExit(2, "was used for undone@1", namedJob+"undone undone --stage undone")
+	d.wantJob("1000000002", "dropped dropped --stage dropped")
+}

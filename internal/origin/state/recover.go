@@ -109,6 +109,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.restoreRequests(r)
+	s.restoreStagedNames()
 	now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC() // the versions may show that the clock is behind
 	s.Record.add(0, s.expireKeys(now)...)
 	return nil

@@ -46,3 +46,18 @@ func (s *State) restoreStages(kept Stages) {
 		return !found || restored.Hash() != own.Hash()
 	})
 }
+
+// restoreStagedNames makes the name of each kept revision's request count as used. The log lacks those
+// that only a backup had, and no checkpoint has any.
+func (s *State) restoreStagedNames() {
+	q := &s.Requests
+	for _, stage := range s.Staged.Open {
+		for _, r := range stage.Revisions {
+			if r.Name == "" || q.byDigest[r.Name] != nil || q.spent(r.Name) {
+				continue
+			}
+			at := &control.StageRevision{Name: stage.Name, Revision: r.Number}
+			q.add(&decision{ID: digest("", "staged", r.Name), Name: r.Name, Version: s.Head().Version, Made: true, Staged: at})
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxRevisions is how many all stages together may hold, at about 250 bytes each in a snapshot.
+	// MaxRevisions is how many all stages together may hold, at about 280 bytes each in a snapshot.
 	MaxRevisions = 50_000
 	// maxEndedStages is how many names keep their last revision after their stages have ended.
 	maxEndedStages = 1000
@@ -59,7 +59,8 @@ type StageTrees struct {
 type Revision struct {
 	Number  uint64              `json:"n"`
 	By      credential.Identity `json:"by"`
-	Request string              `json:"request"` // its ID
+	Request string              `json:"request"`        // its ID
+	Name    string              `json:"name,omitempty"` // the digest of the request's name, if it has one
 	Time    time.Time           `json:"time"`
 	Size    uint64              `json:"size,omitempty"`
 }

@@ -58,7 +58,11 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 		if a.Made {
 			stage.Last++
-			stage.Revisions = append(stage.Revisions, Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size})
+			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size}
+			if a.Name != "" {
+				made.Name = digest(a.By.Name, "name", a.Name)
+			}
+			stage.Revisions = append(stage.Revisions, made)
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
 		added := decision{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
