@@ -29,6 +29,9 @@ type expiredObjects struct {
 	parents  map[object.ID][]object.ID
 	remnants map[object.ID]bool
 	asOf     expiryCounters
+	// orphans had no reference at the first search. They stand for the garbage that was listed before a restart.
+	orphans []object.ID
+	scanned bool
 }
 
 // expiryCounters count the events after which a search may find more.
@@ -52,6 +55,7 @@ func (e *expiredObjects) contains(piece object.ID, remnants func() map[object.ID
 func (e *expiredObjects) search() {
 	e.parents = map[object.ID][]object.ID{}
 	read := map[object.ID]bool{}
+	e.updateOrphans()
 	// If the collector frees a node first, what was beneath that is among the next roots.
 	for {
 		roots, freed := e.roots()
@@ -67,11 +71,27 @@ func (e *expiredObjects) search() {
 	}
 }
 
+// updateOrphans reads the whole index once, and from then on forgets those that have been freed.
+func (e *expiredObjects) updateOrphans() {
+	if e.scanned {
+		e.orphans = slices.DeleteFunc(e.orphans, func(id object.ID) bool { return !e.entries.Holds(id) })
+		return
+	}
+	e.orphans = nil
+	err := e.index.Each(func(item index.Item) error {
+		if item.Refs == 0 && (item.Sealed || e.pieces.has(item.ID)) {
+			e.orphans = append(e.orphans, item.ID)
+		}
+		return nil
+	})
+	e.scanned = err == nil
+}
+
 // roots returns the trees whose refs have ended, the garbage, and how many nodes have been freed so far.
 func (e *expiredObjects) roots() (ids []object.ID, freed int) {
 	e.entries.mu.Lock()
 	defer e.entries.mu.Unlock()
-	ids = slices.Concat(e.refs.Ended(), e.entries.garbage, e.entries.deferred)
+	ids = slices.Concat(e.refs.Ended(), e.entries.garbage, e.entries.deferred, e.orphans)
 	return slices.AppendSeq(ids, maps.Keys(e.entries.released)), e.entries.freedNodes
 }
 

@@ -83,3 +83,26 @@ func TestAnExpiredPieceIsWithheldFromTheOrderUntilAVersionNeedsIt(t *testing.T) 
 		check(t, errors.Join(s.Expire(version), s.Collect(ctx)))
 	}
 }
+
+// A restart loses the collector's list of garbage.
+func TestAnExpiredPieceStaysWithheldAfterARestart(t *testing.T) {
+	t.Parallel()
+	file := noise(7, 300_000)
+	piece, edition := piecesOf(t, file)[0].ID, file[:len(file)-1]
+	first := build(t, files{"file": file, "old/edition": edition})
+	options := onePack()
+	s := open(t, options)
+	publish(t, s, 1, first)
+	publish(t, s, 2, build(t, files{"rest": noise(8, 100)}))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Lease("sync")))
+	_, err := s.Whole(first.id)
+	check(t, errors.Join(err, s.Expire(1), s.Collect(ctx), s.Close()))
+
+	s = open(t, options)
+	defer kill(s)
+	wantWithheld(t, s, piece, true)
+	publish(t, s, 3, build(t, files{"new/edition": edition}))
+	wantWithheld(t, s, piece, false)
+	check(t, s.Expire(3))
+	wantWithheld(t, s, piece, true)
+}
