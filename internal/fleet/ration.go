@@ -24,7 +24,7 @@ const (
 
 // Claim is what a mirror says of its need for some objects.
 type Claim struct {
-	// Mirror tells it from others. It is 0 if the mirror says nothing, as release 0.4.0 does.
+	// Mirror tells it from others. It is 0 if the mirror gives none.
 	Mirror uint64
 	// Share says that they are in its share. Otherwise its peers are slow to give them.
 	Share bool
@@ -81,13 +81,8 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	ration := (rationCopies + nodes - 1) / nodes
 	holdersRation := max(ration, originCopies) // every group of holders may ask this node
 
-	switch {
-	case claim.Alone:
-	case (claim.Share || claim.Mirror == 0) && within(holdersRation): // it is a holder, or may be
-		if !claim.Share && !within(ration) && r.fleetStarved(now) {
-			return false
-		}
-	default:
+	exempt := claim.Alone || (claim.Share && within(holdersRation))
+	if !exempt {
 		waited := r.noteStarved(claim, now)
 		starved := r.fleetStarved(now)
 		if claim.Leaf {

@@ -15,7 +15,7 @@ had noticed. With no leader they would have waited minutes.
 The tester's script passes.
 
 **Cost** A fleet that is mostly on 0.4.0 [may not be rationed](081-starved-fleet-floods-origin.md), as it wasn't before the origin's upgrade. The test that held an old fleet to three copies a node now holds a mixed one to that,
-if nine upgraded mirrors are starved at the node. The fix also dropped the check that old mirrors are served in the end, which a reviewing model noticed. `TestMirrorsOf040AreRationedButNotStarvedForGood`
+if nine upgraded mirrors are starved at the node. The fix also dropped the check that old mirrors are served in the end, which a reviewing model noticed. `TestMirrorsWithNoNumberAreRationedButNotStarvedForGood`
 restores it, and fails if they are refused outright while others are starved.
 
 **What failed, and wrong guesses** Asking the leader how many relays work was too slow, since a relay must be silent for a while before it counts as dead.
