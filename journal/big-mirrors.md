@@ -106,4 +106,4 @@ What is left is the open, which [takedowns need](mount-only-answers.md).
 
 On an idle EPYC, `experiments/send-cost/mount-tar.sh` later gave these for 40,000 files, in three runs: a folder 0.45 to 0.58 s, the mount 5.8 to 6.5, and again 3.1 to 3.6. With `tar` and the mount on one core, that last was 2.0 to 2.5.
 In a profile of the second `tar` on a busy VM, answering the open was 4% of the mount's CPU, and the kernel's sleeping and waking over three quarters. So a cache of inodes would gain nothing, and none was built.
-One exchange a file keeps `tar` above four times a folder's. Polling the device, or FUSE over io_uring, might save the wake-ups across cores, and neither was tried.
+Even on one core, an exchange for each file leaves `tar` at about four times a folder's. Polling the device, or FUSE over io_uring, might save the wake-ups across cores, and neither was tried.
