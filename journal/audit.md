@@ -332,3 +332,32 @@ That failed when a recovery kept ended revisions, and when it didn't pass its en
 | \* So does `TestASlowMirrorHidesNoPublishFromARecovery`, which hung | The same. It now fails if the recovery ends early. | |
 | \* `TestSourcesOfOneRepositoryGetOneVersion` gives one source a mirror that stays behind | The old test held a request for a whole publish, while apt's hook waits 3 s. It failed under load, and alike with a pause of 4 s. The new one failed for apt, dnf 4 and pacman without their rule. dnf 5 wasn't run. | |
 | Renames, and five tests that moved | The same bodies and constants. | Unchanged. |
+
+### After `460072ff`
+
+By a model that wrote none of them, up to `91e6f3a2`. It wrote the change marked *, and what is under "Now".
+
+| Change to a test | Verdict | Now |
+|---|---|---|
+| Package managers' sources, and the scripts of 0.5.0, get a long timeout | **Looser**: the two tests that keep the default pass with any, so nothing held it at 3 s. | `TestASourceGivesUpAfterThreeSecondsByDefault`. That an update fits in 3 s is a matter of speed, which no test asserts. |
+| The planner's test of relays on 0.3.0 is gone, and no test sets `Mesh` | Gone with the mechanism. But an origin on 0.5.0 still needs that flag, which now looks unused. | `TestAReportLetsAnOriginOn050UseTheRelay`. |
+| `slow limits` gives the mirror's sentence a second | The first check is the original's, with the same words at the same moment. The second wants the whole sentence, which the original didn't, and that isn't true until the sync has ended. It passed with the seed that had failed. | Unchanged. |
+| Five commands with a short timeout are repeated until the origin answers | The same refusal and exit code. They no longer show that the first try is answered, but only silence is repeated: a wrong answer fails at once. | Unchanged. |
+| A renewal's timeout moved to simulated time | Stricter: 2 s and not 6 s, and it checks the list. It no longer goes through the command's flag. | Unchanged. |
+| Recovered stages are resumed before they land | They assert the same, and new tests want the refusal. The suspended key's test resumes the stage first, so it is still the key that is refused. | Unchanged. |
+| The judge finds its order without a search | As strict. Versions have consecutive numbers, so the check that it dropped follows from their order. It is compared with the full search on 5,000 histories. | Unchanged. |
+| `.ci/shard` runs long subtests apart | Nothing is left out. In a stand-in with the origin's 333 names, each of 2,664 nested subtests ran once, and a failure on either side failed the package. | Unchanged. |
+| A rationed request for parts gets 429 | The same counts. | Unchanged. |
+| \* A mirror with no number gets one copy from a node of three in 5 minutes, not two | Its special case in `Ration.Admit` is gone, so its share is rounded down like the others'. Still exact, and a new row wants the second copy by 7 minutes. | |
+| Cached fixtures, a cheaper certificate, early returns, renames | The same seeds, counts and checks. | Unchanged. |
+
+It also tried the real programs.
+
+| What | Result |
+|---|---|
+| A recovery of stages with ids and taken-down files, on an old disk and an empty one | [A kept revision lost its id](bugs/v6-restored-revision-loses-its-id.md). The files were erased, and suspension outlasted a kill. |
+| Editions that share chunks, under takedowns, lifts, tags, stages, expiry, kills, a full disk, a disk limit and a mirror that began on 0.5.0; 9 runs | No live file lost a byte. One run found a marker left on a disk, but other editions' own chunks had that too. The 6 runs that looked for the file's own bytes found none. The mirror from 0.5.0 wasn't searched. A model of the store found [a leak after a restart](bugs/v6-restart-shows-expired-pieces.md). |
+| 39,000 requests to an origin and two mirrors, with this build and `460072ff` on the same data | The same statuses, headers and bodies, but for `?no-resume`, which was meant to change. Bodies that show times weren't compared. |
+| 12 builders beside steady versions, two frozen uploads, a killed leader and a frozen follower; 1 run | None failed or took over 4.2 s, and all 619 files landed. |
+| Three mirrors each of 0.4.0 and 0.5.0 among nine new relays; 1 run | All followed within 1.2 s, and obeyed a takedown. With every relay frozen or dead, they took 10 s and 5 s. |
+| apt with absent indexes, by-hash, symlinks, odd names and a frozen server | Each update gave the newest package. |
