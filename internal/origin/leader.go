@@ -106,6 +106,7 @@ func (l *leadership) lead(ctx context.Context) {
 	if !initialized {
 		return
 	}
+	l.gateway.clock.readOthers(ctx, readingLife) // if no other member was proven until now
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,
