@@ -97,3 +97,15 @@ Dead holders stayed in the plans for 18 s after the election. We left that: a sh
 ## The fourth question
 
 Do these changes meet the stages' targets, and release day's, with all 600?
+
+One run of each, at `4ca28321`. With the nodes side by side, the p99 during the stage fell from 2.0 to 0.96 s for small fixes, and from 3.8 to 2.8 for routine ones. On release day the fixes' p99 was 3.02 s, and the release's 1.8.
+
+**That release day doesn't count: 2,722 of 52,268 sessions failed.** All were on one of the six clients' hosts, whose median session took 11 s. The other host in `eu` had the same load, no failure, and a median of 0.21 s.
+We suspect that host's CPU, but gave the machines back without its records, so that is unproven. Clients' hosts now have eight cores.
+
+What was left of the tail was trials again, with three weak feeders in one plan. In `eu`, followers had found six weak relays to be proven, whose own measures were right. In `us` our guess is that dozens had turned promising at once, which lifted the limit.
+So a relay's own measure now says whether it is on trial, and the limit never passes two.
+
+## The fifth question
+
+Does release day count with larger clients' hosts, and is that tail gone?

@@ -67,17 +67,24 @@ func (g *region) feedersFor(n *node, level uint8, balance bool) []*node {
 	return n.choose(g.feedersAbove(n, level), 1, 1, false)
 }
 
-// trialsEach is how many of a mirror's feeders may be on trial: as few as give each trial enough
-// followers. Its other feeders can make up for one that is weak.
+// trialsEach is how many of a mirror's feeders may be on trial: one, which its others can make up for,
+// or two if each trial would otherwise have too few followers.
 func (g *region) trialsEach() int {
 	trials := countOnTrial(g.feeders)
-	if proven := len(g.feeders) - trials; proven < feedersEach || proven*(easyCopies+1) < g.fast {
+	if proven := len(g.feeders) - trials; proven < feedersEach || proven*mostCopies < g.fast {
 		return feedersEach
 	}
-	return 1 + trials*trialFollowers/max(g.fast, 1)
+	return min(1+trials*trialFollowers/max(g.fast, 1), feedersEach/2)
 }
 
-func (n *node) onTrial() bool { return !n.rating.proven() }
+// onTrial reports whether n's uplink has yet to be shown strong. A burst can mislead
+// its followers, so its own measure decides if it has one.
+func (n *node) onTrial() bool {
+	if n.rating.measures {
+		return n.peak.Sent < ampleRate
+	}
+	return !n.rating.proven()
+}
 
 func countOnTrial(relays []*node) (count int) {
 	for _, n := range relays {

@@ -278,3 +278,21 @@ func TestAMirrorHasOneFeederOnTrialAtMost(t *testing.T) {
 		t.Errorf("a mirror had up to %d weak feeders", most)
 	}
 }
+
+func TestARelaysOwnMeasureSaysWhetherItIsOnTrial(t *testing.T) {
+	for name, c := range map[string]struct {
+		proven, sent units.Rate
+		onTrial      bool
+	}{
+		"a burst misled its followers":   {proven: 27e6, sent: 6e6, onTrial: true},
+		"it has had few followers":       {sent: 45e6},
+		"behind a proxy, and proven":     {proven: 27e6},
+		"behind a proxy, and not proven": {onTrial: true},
+	} {
+		n := node{peak: Link{Sent: c.sent}}
+		n.rating.Proven, n.rating.measures = c.proven, c.sent > 0
+		if n.onTrial() != c.onTrial {
+			t.Errorf("%s: on trial is %v", name, n.onTrial())
+		}
+	}
+}

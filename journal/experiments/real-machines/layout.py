@@ -24,7 +24,7 @@ for region in regions:
     host("far", region, 4)
 for region in regions:
     for _ in range(2):
-        host("clients", region, 4)
+        host("clients", region, 8)
 # role, cores, mirrors on a host, Mbit/s, relays in five, hosts in each region
 for role, cores, each, mbit, relays, counts in [
     ("gigabit", 2, 1, 1000, 5, (54, 42, 24)),
