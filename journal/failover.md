@@ -135,6 +135,7 @@ So every outcome that needed a full 2 s for each absent member still follows one
 Nothing is remembered between commands, and nobody's silence stands for another's. `standby` was weaker, since a refusal counted for 10 s and nobody was asked again.
 
 **The first version was wrong.** It let a silence count for 10 s, as `standby` had. A publisher that idled after an election then gave the absent member no time, and an existing test failed 6 runs of 40. The code was changed, and not the test.
+The second [missed part of step 3](bugs/v6-early-silence-outlasts-an-answer.md).
 
 ### Still open
 

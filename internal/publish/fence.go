@@ -30,7 +30,8 @@ func Fenced(origin Origin, chain *trust.Chain, keyLists ...[]byte) Origin {
 
 type fenced struct {
 	Origin
-	chain *trust.Chain
+	chain    *trust.Chain
+	answered sync.Map // when each server last answered or refused, by URL
 
 	mu     sync.Mutex
 	newest trust.KeyList

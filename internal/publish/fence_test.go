@@ -138,21 +138,11 @@ func TestOnlyTheSameServersFullSilenceDuringAnElectionShortensTheWait(t *testing
 			testnet.Bubble(t, func(t *testing.T) {
 				defer time.Sleep(time.Minute) // for the questions that nobody waits for
 				var replyAfter atomic.Int64
-				absent := testcluster.Network.Listen()
-				server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					if !strings.HasSuffix(r.URL.Path, "/2") || replyAfter.Load() == 0 {
-						http.NotFound(w, r)
-					} else if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
-						_, _ = w.Write(rotation)
-					}
-				})}
-				defer server.Close()
-				go func() { _ = server.Serve(absent) }()
-
+				absent := serveKeyList(t, rotation, &replyAfter)
 				leader := new(doubtingOrigin)
 				origin := Fenced(leader, first)
 				testrepo.Must(origin.BeginNamed(t.Context(), ""))
-				leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{"http://" + absent.Addr().String()}}
+				leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{absent}}
 				replyAfter.Store(int64(try.firstReply))
 				leader.doubtEarly(leader.doubt)
 				time.Sleep(try.election)
@@ -169,6 +159,47 @@ func TestOnlyTheSameServersFullSilenceDuringAnElectionShortensTheWait(t *testing
 			})
 		})
 	}
+}
+
+func TestAServerThatAnswersAfterItsSilenceGetsItsFullTimeAgain(t *testing.T) {
+	first, rotation := rotatedKeys(t)
+	testnet.Bubble(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the questions that nobody waits for
+		var replyAfter atomic.Int64
+		leader := new(doubtingOrigin)
+		origin := Fenced(leader, first)
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
+		leader.doubt = control.Doubt{KeySeq: 1, Absent: []string{serveKeyList(t, rotation, &replyAfter)}}
+
+		replyAfter.Store(int64(time.Hour))
+		leader.doubtEarly(leader.doubt)
+		time.Sleep(control.AskTimeout + 100*time.Millisecond)
+		replyAfter.Store(0)
+		leader.doubtEarly(leader.doubt)
+		time.Sleep(time.Second)
+
+		replyAfter.Store(int64(1900 * time.Millisecond))
+		testrepo.Must(origin.BeginNamed(t.Context(), ""))
+		_, _ = origin.Publish(t.Context(), control.Request{}, nil)
+		if !bytes.Equal(leader.shown, rotation) {
+			t.Errorf("the leader was shown %q", leader.shown)
+		}
+	})
+}
+
+// serveKeyList returns the URL of a server that gives the second key list after a delay, or lacks it while that is zero.
+func serveKeyList(t *testing.T, note []byte, replyAfter *atomic.Int64) string {
+	listener := testcluster.Network.Listen()
+	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/2") || replyAfter.Load() == 0 {
+			http.NotFound(w, r)
+		} else if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
+			_, _ = w.Write(note)
+		}
+	})}
+	t.Cleanup(func() { server.Close() })
+	go func() { _ = server.Serve(listener) }()
+	return "http://" + listener.Addr().String()
 }
 
 func rotatedKeys(t *testing.T) (first *trust.Chain, rotation []byte) {

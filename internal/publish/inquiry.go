@@ -97,8 +97,8 @@ func (f *fenced) inquire(ctx context.Context, doubt control.Doubt) *inquiry {
 	return f.last
 }
 
-// ask asks all of a doubt's servers, but doesn't wait for those that have let an early inquiry's time run out.
-// Any other may have been recovered since it answered or refused that. The zero inquiry excuses none.
+// ask asks all of a doubt's servers, but doesn't wait for those that have been silent throughout an early inquiry, and since.
+// Any other may have been recovered after it answered or refused. The zero inquiry excuses none.
 func (f *fenced) ask(ctx context.Context, doubt control.Doubt, early *inquiry) *inquiry {
 	q := &inquiry{Doubt: doubt, began: time.Now(), ended: make(chan struct{})}
 	answers := doubt.Answers(ctx, f.chain)
@@ -113,10 +113,12 @@ func (f *fenced) ask(ctx context.Context, doubt control.Doubt, early *inquiry) *
 				done = []string{answer.Server}
 				if answer.TimedOut {
 					q.silent = append(q.silent, answer.Server)
+				} else {
+					f.answered.Store(answer.Server, time.Now())
 				}
 			case <-earlyEnded:
 				earlyEnded = nil
-				done = early.silent
+				done = f.silentSince(early)
 			}
 			awaited = slices.DeleteFunc(awaited, func(server string) bool { return slices.Contains(done, server) })
 		}
@@ -126,4 +128,12 @@ func (f *fenced) ask(ctx context.Context, doubt control.Doubt, early *inquiry) *
 		}
 	}()
 	return q
+}
+
+// silentSince returns the servers that let an ended inquiry's time run out, and have answered no other since it began.
+func (f *fenced) silentSince(q *inquiry) []string {
+	return slices.DeleteFunc(slices.Clone(q.silent), func(server string) bool {
+		at, found := f.answered.Load(server)
+		return found && !at.(time.Time).Before(q.began)
+	})
 }
