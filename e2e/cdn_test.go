@@ -22,7 +22,7 @@ func (s *site) addMirrorBehindCDN() {
 			client_body_temp_path $W/nginx; proxy_temp_path $W/nginx;
 			fastcgi_temp_path $W/nginx; scgi_temp_path $W/nginx; uwsgi_temp_path $W/nginx;
 			proxy_cache_path $W/cdn keys_zone=cdn:1m;
-			server { listen %s; location / { limit_except GET { deny all; } proxy_pass http://%s; proxy_cache cdn; } }
+			server { listen %s; location / { limit_except GET { deny all; } proxy_pass http://%s; proxy_cache cdn; proxy_cache_lock on; } }
 		}`, front, back))
 	s.serve("nginx -e /dev/null -c $W/nginx.conf")
 	url := "http://" + front + "/harborline"

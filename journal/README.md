@@ -79,6 +79,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
 | | [ration](ration.md) | How do the origin's copies stay bounded when every mirror is starved? |
 | | [scheduler-rules](scheduler-rules.md) | What is each rule of the scheduler worth, and which test would miss it? |
+| | [fix-among-builders](fix-among-builders.md) | How does a fix go past hundreds of builders at the origin? |
+| | [overload](overload.md) | Why was a fleet that is short of CPU slower than before? |
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |

@@ -529,6 +529,14 @@ Those that had no page above.
 | [A new leader that is late with its ticket is believed without its doubt](v6-late-ticket-skips-doubt.md) | fixed |
 | [Behind nginx, `Last-Modified` can be after `Date`](nginx-dates-file-after-response.md) | fixed |
 | [A follower keeps a taken-down file's pieces for as long as publishing goes on](reuploaded-piece-stays-on-follower.md) | fixed |
+| [With no `InRelease`, apt's update fails while the origin is down](apt-fails-on-absent-index.md) | fixed |
+| [A dropped stage returns in a recovery, and spreads what is added to it](v6-dropped-stage-returns.md) | fixed |
+| [An expired version keeps a taken-down file's pieces readable](v6-expired-version-keeps-taken-down-pieces.md) | fixed |
+| [A backup from before an earlier recovery gives no stages](v6-old-backup-gives-no-stages.md) | fixed |
+| [After a recovery, a renumbered version's id refuses its own job, and swallows another](v6-renumbered-id-has-no-paths.md) | fixed |
+| [After a restart, a taken-down file's expired pieces are readable again](v6-restart-shows-expired-pieces.md) | fixed |
+| [A revision that comes back from a backup loses its `--id`](v6-restored-revision-loses-its-id.md) | fixed |
+| [A mirror waits a minute to fetch its tagged versions after an outage](v6-tags-wait-after-an-outage.md) | fixed |
 
 ## Limits, and what was once taken for one
 
