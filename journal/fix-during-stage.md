@@ -109,3 +109,15 @@ So a relay's own measure now says whether it is on trial, and the limit never pa
 ## The fifth question
 
 Does release day count with larger clients' hosts, and is that tail gone?
+
+It counts: none of 52,304 sessions failed. No mirror had two weak feeders in any routine fix, where up to 39 had in the run before. [Performance](../docs/performance.md#release-day) has both runs.
+
+**Its figures were worse all the same,** with fixes at 3.6 s and the release at 21 s for all mirrors. These machines were busier. In most fixes the slowest mirrors had lost a fifth or more of their CPU to their hosts.
+The builds weren't run in turn on one set, and this one also has [the rules for overload](overload.md), so a cost of the last changes isn't ruled out.
+
+What is left, largest first:
+
+- **A mirror that is short of CPU falls behind with the stage,** to half of its link, and then holds up its fixes after the landing. That is the 11 s of CPU for each GB.
+- **While the leader is 90 ms from the publishers,** a fix is acknowledged after 1.2 to 1.8 s.
+- **A routine fix among the builders** is acknowledged after 0.9 to 1.5 s. The leader's four cores are full, which also sets the builders' 17 to 19 s.
+- **A plan that changes in the middle of a transfer** cancels the requests to the feeders that it drops, however good those are.
