@@ -33,10 +33,13 @@ against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-f
 | A key's end holds under wrong clocks; registrars and auditors do only their part | **Not in the record** |
 | An export's `current` is a whole version and never goes back, after a kill or a power cut too | Faults; outside, for power cuts |
 | A cache gives one version, never goes back, and obeys takedowns | Faults, outside |
-| `recover` asks about a mirror that has a key and is in no list | **Not in the record**, whose operators name their mirrors. The case up-to-leaves-mirror-holed met the question. |
-| A landed addition's id stays used after a recovery, and a recovered stage loses what has landed or been dropped | **Not in the record**, as drills land their stages only at the end: `e2e`, `internal/recovery/plan` |
-| A takedown is in force before it is saved | **Not in the record**, whose disks never stall. Faults and outside check that no server gives a file after refusing it. |
-| Across regions a failover takes under 5 s, and a catch-up under 10 s | Faults with `--far`. **Not kept:** see [the last batches](#the-last-batches). |
+| `recover` asks about a mirror that has a key and is in no list | Drill `unlisted` |
+| A landed addition's id stays used after a recovery, and a recovered stage loses what has landed or been dropped | Drills with stages |
+| A recovery keeps a stage's saved revisions and their ids, under embargo. It neither spreads nor lands until `stage resume`, and then lands whole. | Drills with stages, outside |
+| A chunk that a taken-down file shares serves the other file, and isn't given by hash once that file's versions have expired | Outside. It arranges no lease or restart to keep the chunk on disk, and was not run without the fix: `internal/store` and `internal/origin` test those. |
+| A fix goes past builders that fill the origin | **Not in the record,** beyond that none is lost and the limit of 5 s: `internal/origin`, and [a benchmark](fix-among-builders.md) |
+| A takedown is in force before it is saved | Drill `unsaved`, for mirrors. Faults and outside check that no server gives a file after refusing it. |
+| Across regions a failover takes under 5 s, and a catch-up under 10 s | Faults with `--far`. **Not kept:** see [the third check](#the-third-check). |
 | The promises hold for mirrors behind nginx, with TLS | Outside |
 | Readers go last, and no host fills a server | **Not in the record:** `internal/serve`, `internal/origin` |
 
@@ -76,7 +79,7 @@ other tests shared it, its host took up to half of each core, and too many of th
 Data stored by 0.3.0, 0.4.0 and 0.5.0 opened whole in ten runs: three nodes, one node after a crash, and a recovered origin, from each. Eight were on `64e98150`, and one on `c0368f17`.
 Four more failed before the script was adapted: two on the `/latest` of a mirror from 0.3.0, one on the vouch that a one-node origin needs, and one in its own set-up. The changelog gives the first two steps.
 
-### The last batches
+### The second check
 
 By another model, which wrote none of the product but the two fixes below. [A second patch](experiments/promises/behind-nginx.patch) puts the outside recorder's mirrors behind nginx, with TLS, as in four of these runs.
 
@@ -85,7 +88,7 @@ By another model, which wrote none of the product but the two fixes below. [A se
 | `c7fe507c` | 15, 1 | 1,518 | 7 | 2, 1 | 428 | 3 |
 | `643fc2b3` | 7, 3 | 1,584 | 0 | 1, 0 | 231 | 1 |
 | `ff595ed7` | 13, 4 | 2,837 | 0 | 1, 0 | 283 | 1 |
-| **`8fd70345`**, the last | 20, 1 | 3,165 | 11 | 2, 0 | 394 | 2 |
+| `8fd70345` | 20, 1 | 3,165 | 11 | 2, 0 | 394 | 2 |
 | All | 55, 9 | 9,104 | 18 | 6, 1 | 1,336 | 7 |
 
 The lab's were 26 drills and 13 random runs, all with stages, 12 runs with far nodes, and 4 upgrades from 0.5.0. No run showed a lost publish, wrong bytes, a mixed session or a step back.
@@ -116,6 +119,37 @@ Each script for a known bug of an earlier release ran once, on one of those four
 | Not set up: out of time on a busy machine | rotate-fails-for-good-after-548, image-fingerprints-collide |
 | **Not set up, and a regression** | starved-fleet-floods-origin. Two runs each, side by side on a quiet machine: 0.5.0 took 62 and 82 s, `64d38432` over 100 both times, and `8fd70345` 100.5 and over 100. With 90 mirrors on one core, one lacked an 8 MB change after 100 s, on `643fc2b3` and again on `8fd70345`. On 0.5.0 all had it in 54 s, in one run. The load beside them differed, and it was not traced. |
 | Not set up, and not looked into | member-add-breaks-old-nodes-config, which runs 0.3.0; takedown-erases-the-record |
+
+### The third check
+
+By a third model, which wrote none of the product, on `78805261`. [A third patch](experiments/promises/resume-and-pieces.patch), which nobody else has read, gives the outside recorder stages that span a recovery,
+and files that share a chunk with one that is taken down. The host took about half of the six cores' time. No seed was run twice.
+
+| Runs | Seeds | Failed | Acknowledged | Reads checked |
+|---|---|---|---|---|
+| Random faults, two with stages | 1010001, 1010011, 1010012 | 0 of 3 | 210 | 180,841 |
+| Every drill, with stages | 1010021 | 0 of 14 | 4,250 | 531,878 |
+| Upgrade from 0.5.0 | 1010031 | 0 of 1 | 176 | 130,436 |
+| Far nodes, two with a farm | 1010041 to 1010043 | **3 of 3** | 489 | 201,850 |
+| Outside: on ext4, on XFS behind nginx, and in memory | 1020001 to 1020003 | 0 of 3 | 460 | 11,674 |
+
+No run showed a lost publish, a leak, wrong bytes, a mixed session or a step back. The outside runs resumed a stage after each of two recoveries, though only one had acknowledged revisions, and were refused an expired chunk all 158 times.
+In 1010001 a wait of 5.6 s was excused by 1.1 s of hiccups. Each failure was a stall:
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 1010042, alone | Once a lost majority was back, publishes waited up to 8.2 s. Nothing was decided for 5.8 s, with 0.6 s of hiccups. | **The product.** A node on an old store won the election, wasn't proven in 3 s, and gave way. That cost 3.6 s. |
+| 1010043, alone | One publish waited 6.0 s after a node was killed, with 1.0 s of hiccups. | Not traced |
+| 1010041, beside a drill | 33 stalls, with waits of up to 14.4 s. Hiccups were about a third of them. | Probably the machine, in part. Not traced. |
+
+The 90 cases that touch recovery, takedowns, failover or apt ran once, leaving out rotate-fails-for-good-after-548 for its length: 76 were right, 2 showed a fault, and 12 could not set up. Only these differ from [the second check](#the-cases):
+
+| Case | Now |
+|---|---|
+| lone-damage-blocks-takedown | **A fault by its rule:** the node had erased the file, but was still `pending`. The case ended in 9 s, not 44, so the abandoned upload had not been idle for the manual's 30 s. In a copy that forces this order, all nodes complied after 29 s. |
+| up-to-leaves-mirror-holed | Right, without being adapted |
+| outage-fails-whole-apt-update, renew-needs-origin, apt-download-never-renews | As written they still can't set up. The patch has them use `setup apt`, and then each is right. |
+| starved-fleet-floods-origin, run apart from the 90 | Right: 6.4 copies against a limit of 8, and all 90 mirrors had the change in 76 s. Before, it ran out of time at 100. |
 
 ## What it found in 0.4.0
 
