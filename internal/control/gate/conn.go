@@ -20,7 +20,7 @@ type gatedConn struct {
 	address   string
 	allowance atomic.Int64 // the bytes that may still be read
 	arrivedIn *pool
-	turns     chan struct{} // of that pool
+	turns     *turns // of that pool
 	hasTurn   atomic.Bool
 	answered  atomic.Bool
 
@@ -62,7 +62,7 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 // awaitTurn comes between a handshake's first message and its cryptography, and reports whether the connection is
 // still open. A crowd then queues here, and not for the cores, where it would delay calls until they timed out.
 func (c *gatedConn) awaitTurn() bool {
-	c.turns <- struct{}{}
+	c.turns.take(c.address)
 	c.hasTurn.Store(true)
 	c.gate.mu.Lock()
 	closed := c.closed
@@ -78,7 +78,7 @@ func (c *gatedConn) awaitTurn() bool {
 // endTurn precedes anything that could wait for the caller.
 func (c *gatedConn) endTurn() {
 	if c.hasTurn.CompareAndSwap(true, false) {
-		<-c.turns
+		c.turns.end()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -103,8 +102,6 @@ func New(inner net.Listener, limit int) *Gate {
 	g.limit = max(g.limit, limit)
 	return g
 }
-
-func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 // Accept admits the next connection as a stranger.
 func (g *Gate) Accept() (net.Conn, error) {

@@ -203,7 +203,7 @@ func TestACrowdsHandshakesTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if want := cap(g.pools[Stranger].turns); len(working) != want {
+		if want := cap(g.pools[Stranger].turns.taken); len(working) != want {
 			t.Errorf("%d handshakes are being worked on, want %d", len(working), want)
 		}
 		next, _ := connect(t, g, "192.0.2.1")
@@ -215,6 +215,35 @@ func TestACrowdsHandshakesTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
 		for range cap(working) / 2 { // an answer passes the turn on, and so does a failure
 			_, _ = (<-working).Write(nil)
 			(<-working).Close()
+		}
+	})
+}
+
+func TestOneHostsHandshakesDelayAnothersByOneTurn(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		g := New(new(fakeListener), MaxConnections)
+		working := make(chan *gatedConn, 1000)
+		begin := func(from string) *gatedConn {
+			conn, _ := connect(t, g, from)
+			go func() {
+				_, _ = conn.Read(make([]byte, 1))
+				working <- conn
+			}()
+			synctest.Wait()
+			return conn
+		}
+		for range cap(working) - 1 {
+			begin("192.0.2.1")
+		}
+		want := len(working) + 1
+		publisher := begin("192.0.2.2")
+		for answered := range cap(working) {
+			conn := <-working
+			if conn == publisher && answered != want {
+				t.Errorf("the publisher waited for %d handshakes, want %d", answered, want)
+			}
+			_, _ = conn.Write(nil)
+			synctest.Wait()
 		}
 	})
 }

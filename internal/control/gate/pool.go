@@ -20,9 +20,9 @@ type pool struct {
 	open    int
 	uses    uint64 // counts changes of activity, to order them
 	holders map[string]*holder
-	turns   chan struct{} // one for each handshake whose answer is being worked out
+	turns   *turns
 	// backgroundTurns are those of the callers that offer [BackgroundProtocol].
-	backgroundTurns chan struct{}
+	backgroundTurns *turns
 }
 
 // A holder is the connections of one key or address: lists of *gatedConn, least recently used first.
