@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -71,19 +72,42 @@ type Clients struct {
 // NewClients returns the clients of the node whose ID is self.
 func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *Clients {
 	transport := &http.Transport{
-		DialContext:         dial,
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: Timeout,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Minute,
 		ReadBufferSize:      64 << 10,
 	}
-	return &Clients{
+	c := &Clients{
 		Transport: transport,
 		HTTP:      &http.Client{Transport: transport},
 		Pool:      fetch.NewPool(fetch.PoolOptions{Logger: log}),
 		self:      self,
 		control:   map[string]*control.Client{},
+	}
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		c.noteNetwork(address, conn)
+		return conn, nil
+	}
+	return c
+}
+
+// noteNetwork takes a new connection's round trip, if it leads to a member.
+func (c *Clients) noteNetwork(address string, conn net.Conn) {
+	roundTrip, known := uplink.RoundTrip(conn)
+	if !known {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.sources {
+		if m.Addr == address {
+			c.RoundTrips.networks.Store(m.ID, roundTrip)
+		}
 	}
 }
 
@@ -125,6 +149,7 @@ const catchUpPools = 8
 
 // NewCatchUpPools returns pools for a burst of a few round trips, which is over before one pool's window has widened.
 // They ask the members that are in touch: the leader first, and those that are catching up last.
+// There is only one if the leader is near, where handshakes cost more than the round trips that they save.
 func (c *Clients) NewCatchUpPools() (pools []*fetch.Pool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -140,7 +165,11 @@ func (c *Clients) NewCatchUpPools() (pools []*fetch.Pool) {
 			}
 		}
 	}
-	for range catchUpPools {
+	count := catchUpPools
+	if len(c.sources) > 0 && c.RoundTrips.isNear(c.sources[0].ID) {
+		count = 1
+	}
+	for range count {
 		pool := fetch.NewPool(fetch.PoolOptions{IdleTimeout: Timeout})
 		pool.SetSources(slices.Concat(sources, behind))
 		pools = append(pools, pool)

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"testing"
+	"time"
 
+	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -18,5 +21,33 @@ func TestAMemberIsAskedThoughItsAddressIsNarrowerThanTheOthers(t *testing.T) {
 		if _, err := wire.NewClient(url, client).KeyList(t.Context(), 2); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", url, err, want)
 		}
+	}
+}
+
+func TestABusyMemberIsNotTakenForAFarOne(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells a connection's round trip")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	leader := consensus.Member{ID: 2, Addr: listener.Addr().String()}
+	c := NewClients(1, nil, new(net.Dialer).DialContext, slog.New(slog.DiscardHandler))
+	c.Update(consensus.Status{Leader: leader, Members: []consensus.MemberStatus{{Member: leader, Reachable: true}}})
+	c.RoundTrips.Note(leader.ID, time.Second)
+	if got, pools := c.RoundTrips.To(leader.ID), len(c.NewCatchUpPools()); got != time.Second || pools != catchUpPools {
+		t.Errorf("before any connection it is %v away, and gets %d pools", got, pools)
+	}
+	for tries := 0; tries < 50 && c.RoundTrips.To(leader.ID) >= Far; tries++ { // a virtual machine's kernel can be held up too
+		conn, err := c.Transport.DialContext(t.Context(), "tcp", leader.Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	if got, pools := c.RoundTrips.To(leader.ID), len(c.NewCatchUpPools()); got >= Far || pools != 1 {
+		t.Errorf("on the same host it is %v away, and gets %d pools", got, pools)
 	}
 }

@@ -12,6 +12,8 @@ const Far = control.Far
 
 // RoundTrips estimates the time to each member and back. The zero value is ready, and safe for concurrent use.
 type RoundTrips struct {
+	networks sync.Map // of time.Duration, by member: the kernel's own measure, on the last connection made
+
 	mu   sync.Mutex
 	byID map[uint64]roundTrip
 }
@@ -33,11 +35,28 @@ func (r *RoundTrips) Note(member uint64, took time.Duration) {
 	r.byID[member] = next
 }
 
-// To returns zero for a member that has yet to answer.
+// To returns zero for a member that has yet to answer. The kernel's measure bounds the estimate, since a busy
+// member answers as late as a far one, and the many connections that a far one gets would only make it busier.
 func (r *RoundTrips) To(member uint64) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.byID[member].least
+	least := r.byID[member].least
+	if network, known := r.network(member); known {
+		return min(least, network)
+	}
+	return least
+}
+
+func (r *RoundTrips) network(member uint64) (time.Duration, bool) {
+	found, _ := r.networks.Load(member)
+	network, known := found.(time.Duration)
+	return network, known
+}
+
+// isNear is false if the kernel hasn't said.
+func (r *RoundTrips) isNear(member uint64) bool {
+	network, known := r.network(member)
+	return known && network < Far
 }
 
 // Lateness returns how much longer than that a member's recent answers have taken, on average. A host that is short of CPU shows here.
