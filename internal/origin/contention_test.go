@@ -81,3 +81,29 @@ func TestOnlyThoseWhoKeepChangingALargePublishsPathWaitForIt(t *testing.T) {
 		wantFiles(t, follower(c), outcome.Version, files{"index": "large", "pool/large/7/f": "7", "pool/0": "package 0"})
 	})
 }
+
+// One that looked only at what had committed would miss turn after turn at once, and then wait for a stamp like the largest.
+func TestASlowPublishWaitsForTheVersionThatOvertookIt(t *testing.T) {
+	acrossRegions(t, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		slow := change{Request: request{ID: begin(t, client), Overwrite: true}, Files: files{"index": "slow"}}
+		for i := range 1100 {
+			slow.Files[fmt.Sprint("pool/", i)] = ""
+		}
+		stopRival := keepPublishing(t, client, func(i int) change {
+			return change{Request: request{Overwrite: true}, Files: files{"index": fmt.Sprint(i)}}
+		})
+		defer stopRival()
+		time.Sleep(roundTrip / 2)
+		stopSecond := keepPublishing(t, client, func(i int) change {
+			return change{Request: request{Overwrite: true}, Files: files{"index": fmt.Sprint("second ", i)}}
+		})
+		defer stopSecond()
+		time.Sleep(roundTrip / 4)
+		began := time.Now()
+		outcome, err := slow.Send(t.Context(), client)
+		check(t, err)
+		wantRoundTrips(t, began, 7.5)
+		wantFiles(t, follower(c), outcome.Version, files{"index": "slow"})
+	})
+}

@@ -146,6 +146,10 @@ func (c *contender) payIfFruitless() error {
 
 // catchUp does the work that was too slow for a turn. It runs outside any turn, so it blocks no other publish.
 func (c *contender) catchUp(ctx context.Context) error {
+	// Until the version that overtook it has committed there is nothing to catch up with, and it would miss every turn.
+	if err := c.gateway.sequencer.AwaitTip(ctx); err != nil {
+		return err
+	}
 	defer c.activity.begin()()
 	d := c.draft
 	d.slow = true

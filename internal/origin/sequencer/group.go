@@ -23,6 +23,7 @@ type pending struct {
 	Item
 	after   Head
 	outcome chan state.Result
+	decided chan struct{}
 }
 
 func (s *Sequencer) enqueue(p *pending) {
@@ -33,6 +34,8 @@ func (s *Sequencer) enqueue(p *pending) {
 	}
 	s.open++
 	s.tip = p.after
+	p.decided = make(chan struct{})
+	s.newest = p.decided
 	if p.Next != nil {
 		s.recent = append(s.recent, p.after)
 	}
@@ -124,6 +127,7 @@ func (s *Sequencer) finish(group []*pending, results []state.Result) {
 			s.broken = true
 		}
 		p.outcome <- result
+		close(p.decided)
 	}
 	s.open -= len(group)
 	head := s.log.Head()

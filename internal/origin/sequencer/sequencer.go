@@ -56,6 +56,7 @@ type Sequencer struct {
 	// broken says that an open verdict's version was not made, so that the tip leads nowhere.
 	broken bool
 	idle   chan struct{} // closed while none is open
+	newest chan struct{} // closed once the last verdict to be submitted has its outcome
 	// recent are the heads that the open verdicts make, after the last that has committed.
 	recent []Head
 }
@@ -64,6 +65,7 @@ type Sequencer struct {
 func New(log Log) *Sequencer {
 	s := &Sequencer{log: log, turn: make(chan struct{}, 1), inFlight: make(chan struct{}, groupsInFlight), idle: make(chan struct{})}
 	close(s.idle)
+	s.newest = s.idle
 	return s
 }
 
@@ -78,6 +80,14 @@ func (s *Sequencer) Committed() Head {
 		}
 	}
 	return head
+}
+
+// AwaitTip returns once the present tip has committed or failed to. Other verdicts go on meanwhile.
+func (s *Sequencer) AwaitTip(ctx context.Context) error {
+	s.mu.Lock()
+	newest := s.newest
+	s.mu.Unlock()
+	return await(ctx, newest)
 }
 
 // Pause waits until every verdict has its outcome, and lets no other in until
