@@ -63,6 +63,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -123,7 +124,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, objects.Close()) }()
-	peers := peer.NewClients(c.ID, asClient, host.Dial, host.Logger)
+	peers := peer.NewClients(c.ID, asClient, host.Dial, uplink.RoundTrip, host.Logger)
 	peers.OwnMirrors = wire.Literal(c.Repo.Mirrors)
 	defer peers.Close()
 	r, err := newReplica(c, objects, health, peers, host.Logger)

@@ -18,7 +18,6 @@ import (
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -69,8 +68,8 @@ type Clients struct {
 	control map[string]*control.Client // by address
 }
 
-// NewClients returns the clients of the node whose ID is self.
-func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *Clients {
+// NewClients returns the clients of the node whose ID is self. measure gives a connection's round trip, if the kernel knows it.
+func NewClients(self uint64, secure *tls.Config, dial Dial, measure func(net.Conn) (time.Duration, bool), log *slog.Logger) *Clients {
 	transport := &http.Transport{
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: Timeout,
@@ -90,18 +89,16 @@ func NewClients(self uint64, secure *tls.Config, dial Dial, log *slog.Logger) *C
 		if err != nil {
 			return nil, err
 		}
-		c.noteNetwork(address, conn)
+		if roundTrip, known := measure(conn); known {
+			c.noteNetwork(address, roundTrip)
+		}
 		return conn, nil
 	}
 	return c
 }
 
 // noteNetwork takes a new connection's round trip, if it leads to a member.
-func (c *Clients) noteNetwork(address string, conn net.Conn) {
-	roundTrip, known := uplink.RoundTrip(conn)
-	if !known {
-		return
-	}
+func (c *Clients) noteNetwork(address string, roundTrip time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.sources {

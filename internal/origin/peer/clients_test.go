@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAMemberIsAskedThoughItsAddressIsNarrowerThanTheOthers(t *testing.T) {
 	errDialed := errors.New("dialed")
 	dial := func(context.Context, string, string) (net.Conn, error) { return nil, errDialed }
-	client := NewClients(1, nil, dial, slog.New(slog.DiscardHandler)).Public([]string{"http://203.0.113.1:7000", "http://10.9.0.2:7000"})
+	client := NewClients(1, nil, dial, uplink.RoundTrip, slog.New(slog.DiscardHandler)).Public([]string{"http://203.0.113.1:7000", "http://10.9.0.2:7000"})
 	for url, want := range map[string]error{"http://10.9.0.2:7000": errDialed, "http://10.9.0.2:80": wire.ErrBadAddress} {
 		if _, err := wire.NewClient(url, client).KeyList(t.Context(), 2); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", url, err, want)
@@ -34,7 +35,7 @@ func TestABusyMemberIsNotTakenForAFarOne(t *testing.T) {
 	}
 	defer listener.Close()
 	leader := consensus.Member{ID: 2, Addr: listener.Addr().String()}
-	c := NewClients(1, nil, new(net.Dialer).DialContext, slog.New(slog.DiscardHandler))
+	c := NewClients(1, nil, new(net.Dialer).DialContext, uplink.RoundTrip, slog.New(slog.DiscardHandler))
 	c.Update(consensus.Status{Leader: leader, Members: []consensus.MemberStatus{{Member: leader, Reachable: true}}})
 	c.RoundTrips.Note(leader.ID, time.Second)
 	if got, pools := c.RoundTrips.To(leader.ID), len(c.NewCatchUpPools()); got != time.Second || pools != catchUpPools {

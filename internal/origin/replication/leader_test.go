@@ -20,7 +20,7 @@ func TestABusyFollowerGoesBehindThoseThatAreAsNear(t *testing.T) {
 	for id := range uint64(4) {
 		log.Members = append(log.Members, consensus.MemberStatus{Member: consensus.Member{ID: id + 1}, Voter: true, Proven: true, Reachable: true})
 	}
-	clients := peer.NewClients(1, nil, nil, slog.New(slog.DiscardHandler))
+	clients := peer.NewClients(1, nil, nil, nil, slog.New(slog.DiscardHandler))
 	l := &Leader{Members: peer.NewMembership(log, clients), Clients: clients}
 	for _, c := range []struct {
 		stall time.Duration // of every other answer of member 2
