@@ -54,7 +54,9 @@ func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
 	if len(fresh) >= needed {
 		return
 	}
-	c.succession.Poll(ctx, succession.ReviewTimeout, needed, func(ctx context.Context, member *control.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, succession.ReviewTimeout) // a later answer still counts
+	defer cancel()
+	c.succession.Poll(ctx, readingLife, needed, func(ctx context.Context, member *control.Client) bool {
 		showed, err := clockCall.Do(ctx, member, control.None{})
 		if err != nil {
 			return false
@@ -64,6 +66,11 @@ func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
 		c.others[member] = reading{showed, time.Now()}
 		return true
 	})
+}
+
+// isUnchecked reports whether there are other voters, and none has been read.
+func (c *clock) isUnchecked() bool {
+	return c.succession.Members.Majority() > 1 && len(c.readings()) == 0
 }
 
 func (c *clock) readings() []reading {

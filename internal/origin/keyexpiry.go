@@ -2,20 +2,34 @@ package origin
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
+// secondClockWait allows for members that have yet to be proven after a reboot, and for slow handshakes.
+const secondClockWait = 10 * time.Second
+
+// awaitSecondClock holds a new leader back while its own clock alone would end a key, as any entry's date does for good.
+func (g *gateway) awaitSecondClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, secondClockWait)
+	defer cancel()
+	for g.clock.isUnchecked() && g.hasDueKeys() && delay.For(ctx, 100*time.Millisecond) {
+		g.clock.readOthers(ctx, readingLife)
+	}
+}
+
+func (g *gateway) hasDueKeys() bool {
+	now := g.clock.now(reading{})
+	return view(g.replica, func(s *state.State) bool { return s.HasDueKeys(now) })
+}
+
 // expireDueKeys has the log end the keys whose time is up. Only the log's word counts, so no
 // caller is told of an expiry that another leader, or this one's clock, could take back.
 func (g *gateway) expireDueKeys(ctx context.Context) error {
-	isDue := func() bool {
-		now := g.clock.now(reading{})
-		return view(g.replica, func(s *state.State) bool { return s.HasDueKeys(now) })
-	}
-	if !isDue() {
+	if !g.hasDueKeys() {
 		return nil
 	}
 	unlock, err := g.expiring.Lock(ctx, struct{}{})
@@ -23,7 +37,7 @@ func (g *gateway) expireDueKeys(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	if !isDue() {
+	if !g.hasDueKeys() {
 		return nil
 	}
 	return g.propose(state.Command{}).Err // its date is all that is needed

@@ -107,6 +107,7 @@ func (l *leadership) lead(ctx context.Context) {
 		return
 	}
 	l.gateway.clock.readOthers(ctx, readingLife) // if no other member was proven until now
+	l.gateway.awaitSecondClock(ctx)
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,

@@ -214,6 +214,29 @@ func TestAKeyExpiresForGoodWhateverTheClocksShow(t *testing.T) {
 	}
 }
 
+func TestOneWrongClockEndsNoKeyAfterAPowerCut(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client := c.Client(c.GrantWith(credential.Publisher, "ci", lasting(time.Hour)))
+		for range 8 { // until that node wins the election
+			wrong := c.Leader()
+			for _, n := range c.Nodes {
+				n.Reboot()
+				n.Distance(200 * time.Millisecond)
+			}
+			setClocks(c, 0)
+			wrong.ClockError.Add(int64(year))
+			for _, n := range c.Nodes {
+				n.Start()
+			}
+			time.Sleep(15 * time.Second)
+			check(t, errorOf(client.Begin(t.Context())))
+			if c.Leader() == wrong {
+				return
+			}
+		}
+	})
+}
+
 func TestWhatAnExpiryEnds(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		ctx, full := t.Context(), c.Client(c.AdminKey)
