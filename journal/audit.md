@@ -361,3 +361,23 @@ It also tried the real programs.
 | 12 builders beside steady versions, two frozen uploads, a killed leader and a frozen follower; 1 run | None failed or took over 4.2 s, and all 619 files landed. |
 | Three mirrors each of 0.4.0 and 0.5.0 among nine new relays; 1 run | All followed within 1.2 s, and obeyed a takedown. With every relay frozen or dead, they took 10 s and 5 s. |
 | apt with absent indexes, by-hash, symlinks, odd names and a frozen server | Each update gave the newest package. |
+
+Another model that wrote none of them read these, up to `b6b64994`.
+
+| Change to a test | Verdict |
+|---|---|
+| The simulated mirror reports `Overloaded` | As strict: the real one does, and the limit is the same. With the whole mechanism off the test takes 5.4 copies, and with it 5.6. The simulator doesn't call `SetFirstCopy`, so its first copies can keep quiet where real ones don't. |
+| The judge finds its order without a search | As strict, for the reason above. |
+| Recovered stages are resumed; a stage that was set aside is now renamed | As strict, and stricter: both stages' contents are checked. |
+| Release day's builders run under `nice` | **An easier workload**, though a fair one, since real builders have their own hosts. Figures from before and after can't be compared. |
+| The CDN's nginx merges simultaneous requests | **Looser**: it no longer sees a client that asks for a chunk twice at once, and that this was the cause is a guess. It still shows that an unchanged package is a hit, and the manual now asks for the setting. |
+
+| What it tried | Result |
+|---|---|
+| The wait during an election, against its argument | [One gap](bugs/v6-early-silence-outlasts-an-answer.md). |
+| A publish that begins while left-behind nodes elect, with the recovered one 300 ms away; 6 runs, in 3 of which that link healed meanwhile | None was acknowledged. The `left-behind` drill passed 6 runs of 6. |
+| Eight builders, fixes and takedowns, while all three nodes' file systems lost power; 16 cuts in 2 runs, every second with the leader's disk wiped too | All 564 acknowledged additions landed whole. Five publishes timed out in the run that shared its cores, which was not traced. |
+| `faults --stages`, seeds 77200 to 77203, two at once beside other work on four cores | **All four failed**, for stalls alone, of up to 39.5 s. They had 24 to 43 s of hiccups. |
+| The same, seeds 77300 to 77305, one at a time | **77303 failed**: an addition waited 8.5 s, across a full leader, a rotation and cut-off followers. It was not traced. |
+| A starved, simulated fleet in which half of the top relays die, freeze or withhold; 6 runs | All finished, in 4 to 9 minutes. With the overload rules off they took 4 to 8. Frozen relays cost more copies with the rules: 10.3 against 6.4. |
+| One wrong clock after a power cut | [It ended keys](bugs/v6-unchecked-clock-expires-keys.md). |
