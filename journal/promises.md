@@ -134,6 +134,7 @@ and files that share a chunk with one that is taken down. The host took about ha
 | Outside: on ext4, on XFS behind nginx, and in memory | 1020001 to 1020003 | 0 of 3 | 460 | 11,674 |
 
 No run showed a lost publish, a leak, wrong bytes, a mixed session or a step back. The outside runs resumed a stage after each of two recoveries, though only one had acknowledged revisions, and were refused an expired chunk all 158 times.
+Two more on `bee4efcf`, 1020011 and 1020012, passed with five recoveries. Three of those had acknowledged revisions: the two from old backups lost only their last ones, which were staged again.
 In 1010001 a wait of 5.6 s was excused by 1.1 s of hiccups. Each failure was a stall:
 
 | Seed | What failed | Cause |
