@@ -91,3 +91,21 @@ func TestAStagesBytesPauseForAVersions(t *testing.T) {
 		}
 	})
 }
+
+func TestNoStagePausesJustAfterAFailover(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second)
+		c.Leader().Stop()
+		client := c.Client(c.AdminKey)
+		builder := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		fix := begin(t, client)
+		chunks := slices.Repeat([]object.Record{object.New([]byte(noise(1, 100_000))).Record}, 20)
+		check(t, client.Upload(t.Context(), fix, chunks))
+		began := time.Now()
+		check(t, client.Upload(t.Context(), builder, chunks))
+		if took := time.Since(began); took > 200*time.Millisecond {
+			t.Errorf("the builder's upload took %v", took)
+		}
+	})
+}

@@ -133,9 +133,10 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	defer end()
 	name := lease.UploadName(from.Identity, request)
 	arriving := records(s.possession.For(grant, name))
+	afterFailover := time.Since(leader.began) < inheritsFor && s.succession.Members.LastFollowed() != 0
 	if state.IsForStage(request) {
 		arriving = s.priority.Last(ctx, arriving)
-	} else {
+	} else if !afterFailover { // when builders have waited for seconds already
 		arriving = s.priority.First(arriving)
 	}
 	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name))
