@@ -139,8 +139,52 @@ The second [missed part of step 3](bugs/v6-early-silence-outlasts-an-answer.md).
 
 ### Still open
 
-- **Commits of 10 and 18 s on a starved leader.** In the first no follower was waited for. Tiny publishes were seen to overrun their 100 ms turns, and so to count as slow. After seven misses one reserves the whole tree and waits for its stamp, which is the guess. A traced rerun didn't get that far.
+- Commits of 10 and 18 s on a starved leader. [The third round](#the-third-round) found the likely cause.
 - A catch-up still takes five or six levels of at least a round trip each. A list of the new objects from the leader would make that two. More connections gave no clear gain on these cores, where a handshake took about 5 ms.
 - A new leader's 0.5 s for a silent mirror follows its followers' catch-up. It guards against old disks, and was left alone.
 - Stages get no lanes, so 3 MB from afar took 6 s with no fault.
 - A publish that sent a patch can't send the result to a new leader, by the code, and so begins again.
+
+## The third round
+
+Runs with near nodes broke the 5 s too, on three saturated cores. A model traced each step of the origin and of the publishers. **The product made a shortage of CPU much worse,** and did so before the second round too.
+Each change has a test that was seen to fail without it, except the second, whose test checks both cases.
+
+| Cause | In the trace | Change |
+|---|---|---|
+| Publishers' handshakes queued behind those of followers that were catching up. | 2,618 waited 1.1 s on average, and up to 5.4. Callers gave up at 2 s and dialled again. | Hosts take turns. |
+| A busy follower answers in over 20 ms, and so counted as far. | 96 lanes to one follower after another, on the same machine. Catch-ups dialled 803 times. | The kernel's round trip bounds the estimate, and a catch-up from a near leader has one pool. It dialled 82 times. |
+| A slow publish that met an uncommitted version caught up only with the committed one. | It missed three turns in 10 ms, counted as bulky, and slept 2.6 s for stamps, half of that with the whole tree reserved. | It first waits for that version. |
+| After a failover, a stage paused for the versions that were being sent again. This one was [new](fix-among-builders.md). | 1.2 s of an addition's 5.4 | No pause in a successor's first 5 s. No fault run has had this change. |
+
+Otherwise the stages' pauses were not the cause: none took over 1.2 s, though yielding cost one upload of 6 MB about 1.5 s. That upload and the backups are new in `--stages`, so the first row below had less to do.
+
+These are all the runs, one at a time, with other tests on the machine. Figures in bold failed. The others passed once hiccups were discounted.
+
+| Run | Build | Cores | Stolen, % | Hiccups, s | Longest wait of a publish, s |
+|---|---|---|---|---|---|
+| `--stages`, seed 2 | Before the second round | 3 | 24 | 21.7 | **18.3**, and 6,473 slow handshakes |
+| | Before, twice | 3 | 36, 31 | 33.2, 16.8 | **11.5**; 6.6 and **a catch-up of 19.9** |
+| | The first change | 3 | 19 | 23.7 | **8.6** |
+| | The first two | 3 | 20 | 14.0 | 6.1 |
+| Seed 36014 | Before | 10 | 50 | 12.0 | 3.7 |
+| | Before, for 10 s | 3 | 36 | 11.0 | 7.2, and **an addition of 10.0** |
+| | The first two | 3 | 25 | 16.7 | 6.3 |
+| Seed 1 | Before; the first three | 3 | 35; 36 | 21.6; 16.0 | 5.7; 4.5 and **a wrong status** |
+| Seed 36012 | Before; the first three | 3 | 32; 30 | 22.3; 22.2 | 6.6; 5.5 |
+| Seed 3, for 8 s | Before | 10 | 55 | 4.1 | 1.4 |
+| Plain, seed 390002 | The first two | 3 | 30 | 13.8 | 4.9 |
+| `--far`, seed 910033 | The first two; three | 5; 10 | 41; 44 | 16.6; 8.4 | **7.5**; **6.8** |
+| Seed 820004 | The first three | 10 | 53 | 11.7 | **7.5** |
+| Seed 7301 | The first three, twice | 10 | 47, 45 | 6.1, 3.2 | 5.3 in both, and **additions of 9.5 and 5.4** |
+
+Seeds 1 and 36012 had failed earlier and passed here unchanged, so one pass shows little.
+
+### What is left
+
+- **Every far run still failed,** and not for hiccups alone. In 910033 the election took 1.1 s, the leader was ready 2.4 s later, while its one follower fetched, and publishers needed 3.4 s more.
+  In 7301 a silent leader cost 2 s, finding the next 0.9, and sending again 2.4. Seed 820004 was not traced.
+- In a tester's `--far --seed 1010042`, an unproven node won the election and gave way after 3 s, by its log.
+- The wrong status was 409 for an expired version. By the code, a follower that is behind frees what has expired at the leader, while its own checkpoint still has that version's tag.
+  Keeping the version would leave a full follower stuck.
+- A far member that is reached through a local TCP proxy now counts as near, and gets no lanes.

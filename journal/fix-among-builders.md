@@ -41,7 +41,7 @@ Each row below leaves one change out, in one run. With all of them the figures w
 | **The pause:** staged bytes stop for 0.5 s for each MB of a version, up to 1.2 s ahead and half of the time | 1.1 | 1.9 | 29 |
 | **A queue for builders' handshakes** | 0.65 | 1.2 | 34 |
 
-So the pause is what the last builder pays for. The third change gains nothing here, where two cores start builders no faster than the leader answers. It is meant for a real farm, and only a test shows that it works.
+So the pause is what the last builder pays for. [After a failover](failover.md#the-third-round) the leader makes none for 5 s. The third change gains nothing here, where two cores start builders no faster than the leader answers. It is meant for a real farm, and only a test shows that it works.
 
 On one shared link of 800 Mbit/s, with 150 builders, the worst fix took 5.3 and 4.7 s without the pause, and 2.7 and 2.6 with it. The last builder went from 17 and 15 s to 21 and 20.
 A lone stage of 800 MB took 9.3, 9.4 and 11.0 s before, and 10.0, 9.7 and 10.6 after.
