@@ -36,7 +36,7 @@ against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-f
 | `recover` asks about a mirror that has a key and is in no list | Drill `unlisted` |
 | A landed addition's id stays used after a recovery, and a recovered stage loses what has landed or been dropped | Drills with stages |
 | A recovery keeps a stage's saved revisions and their ids, under embargo. It neither spreads nor lands until `stage resume`, and then lands whole. | Drills with stages, outside |
-| A chunk that a taken-down file shares serves the other file, and isn't given by hash once that file's versions have expired | Outside. It arranges no lease or restart to keep the chunk on disk, and was not run without the fix: `internal/store` and `internal/origin` test those. |
+| A chunk that a taken-down file shares serves the other file, and isn't given by hash once that file's versions have expired | Outside, which caught `8fd70345`, from before the fix, in one request of 128 (seed 1020099). It arranges no lease or restart to keep the chunk on disk: `internal/store` and `internal/origin` test those. |
 | A fix goes past builders that fill the origin | **Not in the record,** beyond that none is lost and the limit of 5 s: `internal/origin`, and [a benchmark](fix-among-builders.md) |
 | A takedown is in force before it is saved | Drill `unsaved`, for mirrors. Faults and outside check that no server gives a file after refusing it. |
 | Across regions a failover takes under 5 s, and a catch-up under 10 s | Faults with `--far`. **Not kept:** see [the third check](#the-third-check). |
