@@ -88,7 +88,7 @@ Do those changes remove the tail, and help with the origin in three regions? Is 
 - **Slow mirrors are not held up.** A routine fix took them about 9 to 11 s during the stage, and 9 to 10 before it. The stage had 0.3 to 0.4 of their links, where the fixes leave 0.55.
 - **The lasting distance made a rare fault permanent.** Requests that shared a context shared a stopwatch, which gave a few samples that were too short. Three mirrors of 172 were put in `eu` for good.
 - **With far nodes, a routine fix among the builders** was acknowledged in 1.6 s, where it had taken 2.1.
-- **The fix at the builders' start still took 7.4 s,** with the leader nearly idle. Its command was reading a 32 MB index on a host that was starting 400 builders. That is the lab's limit, so builders now run under `nice`.
+- **The fix at the builders' start still took 7.4 s,** with the leader nearly idle. Its command was reading a 32 MB index on a host that was starting 400 builders. That is the lab's limit, so builders now run under `nice`. Later figures for fixes among builders are therefore of an easier load.
 - **Nobody stood in for a dead holder.** The rule knew only frozen ones. So the next in rank asked the origin as any starved relay would, was rationed, and tried peers in other regions.
   The last object reached `asia` after 1.6 s, and even a small fix took 0.85 s. A stand-in also waited for a push that was never meant for it.
 

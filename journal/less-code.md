@@ -14,7 +14,7 @@ For 0.5.0 it gives the review's own figures for files, functions, types and erro
 |---|---|---|
 | Lines; files; packages | 79,077; 596; 52 | 122,538; 946; 86 |
 | The longest file | 457 | 496 |
-| Functions; their median; those over 60 lines | 4,139; 9; 16 | 6,597; 9; 19; 60 |
+| Functions; their median; those over 60 lines | 4,139; 9; 16 | 6,597; 9; 19 |
 | Conditions that `err` shares; in 1,000 lines | 452; 5.7 | 316; 2.6 |
 | Files that match `takedown` or `withdraw` | 110 | 190 |
 | Lines in `origin`, `serve` and `session`, without their subpackages | 7,766; 5,485; 5,092 | 9,499; 5,435; 4,445 |

@@ -289,3 +289,15 @@ Making each CRC before the hash, and sending uploads in pieces, might have slowe
 | Mirror update, ms | 8.4, 10.1, 7.9 | 9.1, 9.6, 7.3 |
 
 The copy was 2 to 16% slower in each pair, which is less than its runs differ. The rest shows no change.
+
+## After the changes for builders and failover
+
+One origin and one mirror with 100,000 files, on 32 idle cores. The builds took turns, three times each.
+
+| | `460072ff` | `785c53d5` |
+|---|---|---|
+| Import, s | 2.23, 1.62, 1.64 | 1.65, 1.56, 1.70 |
+| First copy, s | 0.94, 0.82, 0.82 | 0.90, 0.96, 0.90 |
+| Small publish, ms | 138, 107, 107 | 106, 114, 103 |
+| Its update, ms | 12.2, 11.1, 9.0 | 11.7, 11.1, 11.2 |
+| By a scan, ms | 315, 311, 298 | 320, 302, 295 |

@@ -537,6 +537,8 @@ Those that had no page above.
 | [After a restart, a taken-down file's expired pieces are readable again](v6-restart-shows-expired-pieces.md) | fixed |
 | [A revision that comes back from a backup loses its `--id`](v6-restored-revision-loses-its-id.md) | fixed |
 | [A mirror waits a minute to fetch its tagged versions after an outage](v6-tags-wait-after-an-outage.md) | fixed |
+| [A server that was silent, and has answered since, is given no time](v6-early-silence-outlasts-an-answer.md) | fixed |
+| [A new leader that has read no other clock ends keys by its own](v6-unchecked-clock-expires-keys.md) | fixed |
 
 ## Limits, and what was once taken for one
 
