@@ -155,7 +155,7 @@ Each change has a test that was seen to fail without it, except the second, whos
 | Publishers' handshakes queued behind those of followers that were catching up. | 2,618 waited 1.1 s on average, and up to 5.4. Callers gave up at 2 s and dialled again. | Hosts take turns. |
 | A busy follower answers in over 20 ms, and so counted as far. | 96 lanes to one follower after another, on the same machine. Catch-ups dialled 803 times. | The kernel's round trip bounds the estimate, and a catch-up from a near leader has one pool. It dialled 82 times. |
 | A slow publish that met an uncommitted version caught up only with the committed one. | It missed three turns in 10 ms, counted as bulky, and slept 2.6 s for stamps, half of that with the whole tree reserved. | It first waits for that version. |
-| After a failover, a stage paused for the versions that were being sent again. This one was [new](fix-among-builders.md). | 1.2 s of an addition's 5.4 | No pause in a successor's first 5 s. No fault run has had this change. |
+| After a failover, a stage paused for the versions that were being sent again. This one was [new](fix-among-builders.md). | 1.2 s of an addition's 5.4 | No pause in a successor's first 5 s. |
 
 Otherwise the stages' pauses were not the cause: none took over 1.2 s, though yielding cost one upload of 6 MB about 1.5 s. That upload and the backups are new in `--stages`, so the first row below had less to do.
 
@@ -177,6 +177,8 @@ These are all the runs, one at a time, with other tests on the machine. Figures 
 | `--far`, seed 910033 | The first two; three | 5; 10 | 41; 44 | 16.6; 8.4 | **7.5**; **6.8** |
 | Seed 820004 | The first three | 10 | 53 | 11.7 | **7.5** |
 | Seed 7301 | The first three, twice | 10 | 47, 45 | 6.1, 3.2 | 5.3 in both, and **additions of 9.5 and 5.4** |
+| | All | 10 | 44 | 2.3 | **6.2** |
+| `--stages`, seed 3, for 8 s | All | 10 | 44 | 2.8 | 1.0 |
 
 Seeds 1 and 36012 had failed earlier and passed here unchanged, so one pass shows little.
 
