@@ -6,9 +6,9 @@ import (
 	"testing"
 )
 
-// These folders have roots, and no checkpoint.
+// Before 0.6.0, these folders have roots and no checkpoint.
 func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
-	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0"} {
+	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
 		for _, from := range []string{"origin", "mirror"} {
 			t.Run(release+" "+from, func(t *testing.T) {
 				need(t, "tar", "curl")
@@ -23,7 +23,7 @@ func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
 					flags = "--mirror http://" + a.mirrorAddr
 				}
 				said := a.sh("slipway recover --config origin-0.toml --data origin --repo repo.toml %s", flags)
-				keepsIDs := from == "origin" || release == "0.5.0"
+				keepsIDs := from == "origin" || release >= "0.5.0"
 				if strings.Contains(said, "Don't run their jobs again") && from == "origin" || !keepsIDs && !strings.Contains(said, "Don't run their jobs again") {
 					t.Errorf("it said:\n%s", said)
 				}

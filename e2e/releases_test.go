@@ -67,7 +67,7 @@ func (a archive) wantVersions(addr string) {
 	a.t.Helper()
 	a.sh(`for n in 1 2 3; do
 		rm -rf got fresh; slipway get --state fresh --mirror http://%s --version $n -o got
-		diff -r --no-dereference v$n got; test -x got/bin/run
+		diff -r --no-dereference -x .slipway-copy v$n got; test -x got/bin/run
 	done`, addr)
 }
 
@@ -102,6 +102,8 @@ func TestRecordThisRelease(t *testing.T) {
 	a.sh("cp -a v2 v3; echo extra >v3/extra; tar -C v3 --owner=0 --group=0 -cf extra.tar extra; %s; slipway cat index", publishNamed)
 	a.awaitLatest(a.mirrorAddr, 3)
 	a.recordTakedownAndPatch()
+	a.recordStagesAndTags()
+	a.recordOtherRoles()
 	stopMirror()
 	stopOrigin()
 	a.sh("truncate -s 0 */*/reserve") // megabytes of noise, which only hold disk space
@@ -191,6 +193,11 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 				a.wantPatchApplies("mirror")
 			}
 
+			hasStages := filepath.Base(path) >= "0.6.0"
+			if hasStages {
+				a.wantCacheWhole()
+			}
+
 			a.wantLatestWithheld("mirror", head)
 			a.wantLatestWithheld("stale", 1)
 			if filepath.Base(path) >= "0.5.0" { // these folders know that they have been unpacked
@@ -219,12 +226,18 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 				const withoutID = ` | sed 's/"id":"once",//'` // which 0.4.0 didn't print
 				a.want(a.sh("cat record.json"+withoutID), printRecord+withoutID)
 			}
+			if hasStages {
+				a.wantStagesAndTags()
+			}
 			a.want(fmt.Sprint(head), "slipway publish tree --key builder.key")
 			a.want(fmt.Sprint(head+1), "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
 			a.want("3", publishNamed)
 			a.awaitLatest(a.mirrorAddr, head+1)
 			a.sh("slipway rotate --key admin.key --root-key root.key; slipway checkout tree; cmp tree/extra v3/extra")
 			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference -x .slipway-copy tree last; test ! -e last/.slipway-copy", a.mirrorAddr)
+			if hasStages {
+				a.carryOnWithStages(head + 1)
+			}
 		})
 	}
 }
