@@ -326,3 +326,16 @@ func TestPowerCutAtEveryWriteOfPublishAndExpiry(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeStopsCleanlyThoughItsDiskFilledBeforeAnUploadWasSynced(t *testing.T) {
+	onDisks(t, 1, func(t *testing.T, c *cluster) {
+		want := files{"f": "one"}
+		version, node, client := c.Publish(want), c.Leader(), c.Client(c.AdminKey)
+		check(t, client.Upload(t.Context(), begin(t, client), []object.Record{object.New([]byte(noise(1, 80_000))).Record}))
+		diskOf(node).noNewPacks.Store(true)
+		node.Shutdown() // which fails the test at an error
+		diskOf(node).noNewPacks.Store(false)
+		node.Start()
+		wantFiles(t, node, version, want)
+	})
+}

@@ -67,3 +67,17 @@ func TestAVersionExpiresOnAFullDiskThatCopiesOnWrite(t *testing.T) {
 	wantReadable(t, s, release(t, 9))
 	testbug.Known(t, "114-full-disks", err)
 }
+
+func TestAStoreClosesOnAFullDiskAndKeepsWhatItPromised(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	s := open(t, roomy(fs))
+	publish(t, s, 1, release(t, 1))
+	fs.onWrites(func(string, string) error { return syscall.ENOSPC })
+	check(t, s.Close())
+
+	fs.onWrites(func(string, string) error { return nil })
+	s = open(t, roomy(fs))
+	defer kill(s)
+	wantReadable(t, s, release(t, 1))
+}

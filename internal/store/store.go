@@ -176,7 +176,7 @@ func (s *Store) open() (err error) {
 }
 
 // Close saves a checkpoint, so that the next Open has nothing to redo, and
-// releases the folder.
+// releases the folder. It needs no room: only [Store.Sync] and refs promise that objects are durable.
 func (s *Store) Close() error {
 	if !s.shut() {
 		return nil
@@ -184,7 +184,12 @@ func (s *Store) Close() error {
 	if s.index.Damaged() || s.rebuilding.Load() {
 		return errors.Join(s.syncAll(), s.index.Forget(), s.release())
 	}
-	return errors.Join(s.checkpoint(), s.release())
+	err := s.checkpoint()
+	if disk.IsFull(err) {
+		s.log.Warn("the disk is too full for a checkpoint, so the next start reads the newest packs again", "error", err)
+		err = nil
+	}
+	return errors.Join(err, s.release())
 }
 
 func (s *Store) release() (err error) {
