@@ -46,9 +46,8 @@ func (s *State) beforeCheckpoints() Restart {
 	return Restart{IDsFrom: s.chain.Latest().Epoch() * trust.EpochSize}
 }
 
-// restartCheckpoints begins a new series after a recovery, whose nodes all start on this release.
+// restartCheckpoints begins a new series after a recovery.
 func (s *State) restartCheckpoints(r Restart) error {
-	s.Version = NewestVersion
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
 	s.Late.KeySeq, s.Late.Since = r.HeedsFrom, s.Head().Stamp

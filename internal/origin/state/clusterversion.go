@@ -13,12 +13,17 @@ type ClusterVersion int
 const (
 	// Version5 is what release 0.5.0 can follow.
 	Version5 ClusterVersion = 3
-	// Version6 adds groups, shared stamps and the checkpoint, in release 0.6.0. Every node must sign the same checkpoints,
-	// so any change to what they hold needs a new version.
+	// Version6 adds groups, shared stamps and the checkpoint, in release 0.6.0.
 	Version6 ClusterVersion = 4
+	// Version7 is release 0.7.0's.
+	Version7 ClusterVersion = 5
 	// NewestVersion is this release's.
-	NewestVersion = Version6
+	NewestVersion = Version7
 )
+
+// AtVersion7 gates all that release 0.7.0 changes in the effect of a command. Every node signs the checkpoints,
+// and signs them again at each replay, so an earlier entry must give the state that it always gave.
+func (s *State) AtVersion7() bool { return s.ClusterVersion() >= Version7 }
 
 // ClusterVersion returns what every member can follow. It never falls.
 func (s *State) ClusterVersion() ClusterVersion { return max(s.Version, Version5) }

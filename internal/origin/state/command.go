@@ -135,6 +135,9 @@ type Tick struct {
 // Encode returns the command as the log stores it.
 func (c Command) Encode() ([]byte, error) {
 	c.Format = max(c.Raise, Version5) // a node that gets past a raise can follow all after it
+	if c.Recover != nil {
+		c.Format = max(c.Format, c.Recover.Version)
+	}
 	return json.Marshal(c)
 }
 

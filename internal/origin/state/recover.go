@@ -17,8 +17,11 @@ import (
 const recoverer = "recover"
 
 // Recover starts again from what is left after a majority was lost. Package recovery/plan decides
-// it. It is applied while no node runs, and only the snapshot that follows it is stored.
+// it. It is first applied while no node runs.
 type Recover struct {
+	// Version is the newest of the release that made it, on which all its nodes start. Release 0.6.0 named none.
+	Version ClusterVersion `json:",omitempty"`
+
 	Lists     [][]byte // the key lists that follow the state's; the last opens a fresh range
 	Secret    string
 	Retention time.Duration
@@ -93,6 +96,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 	if err := s.signOrders(r.Takedowns); err != nil {
 		return err
 	}
+	s.Version = cmp.Or(r.Version, Version6)
 	s.Halt = ""
 	s.restoreUnmirrored(r.Unmirrored)
 	s.restoreVersions(r)

@@ -186,7 +186,7 @@ func (r *recorder) addRecovery() {
 	list, err := r.root.SignKeyList(r.chain.Latest().Recover(key.Public(), head.Version))
 	check(r.t, err)
 	recovery := Recover{
-		Lists: [][]byte{list}, Secret: secret, Retention: time.Hour, Content: head, Stamp: r.now.Unix(), Certain: head.Version,
+		Version: NewestVersion, Lists: [][]byte{list}, Secret: secret, Retention: time.Hour, Content: head, Stamp: r.now.Unix(), Certain: head.Version,
 		Descent: Descent{Through: head.Version - 2, DroppedFrom: head.Version}, IDs: contents.IDs[:2],
 		Takedowns: r.takedowns.Orders, Grants: contents.Grants, Unmirrored: r.Unmirrored(),
 		Checkpoint: Restart{Cluster: r.Cluster, Tags: contents.Tags, HeedsFrom: r.chain.Seq(), Endings: contents.Endings},

@@ -90,6 +90,7 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 		return Plan{}, err
 	}
 	d := &decision{Evidence: e, Choices: c}
+	d.plan.Version = state.NewestVersion
 	for _, step := range []func() error{d.settleKeys, d.openAccounts, d.chooseContent, d.checkNothingLater, d.checkAdoption, d.mergeOrders, d.chooseTrees, d.mergeTags} {
 		if err := step(); err != nil {
 			return Plan{}, err
