@@ -115,7 +115,7 @@ func TestTheManualMovesASiteFromRsync(t *testing.T) {
 
 	stop()
 	s.sh("%s", s.user("%s", leave))
-	s.sh("diff -r -x '*_s390x.deb' tree srv/pub/harborline; test ! -L srv/pub/harborline")
+	s.sh("diff -r -x .slipway-copy -x '*_s390x.deb' tree srv/pub/harborline; test ! -L srv/pub/harborline")
 }
 
 func TestAnRsyncTransferHoldsItsTree(t *testing.T) {

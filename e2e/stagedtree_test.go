@@ -30,7 +30,8 @@ func TestATreeBuildsOnItsOwnStageOnceThatHasLanded(t *testing.T) {
 	s.sh("echo 1 | tee tree/index tree/back tree/gone tree/o; slipway publish tree")
 	s.sh("echo 2 | tee tree/index tree/new tree/gone; rm tree/back; slipway publish tree --stage s; slipway publish --from-stage s")
 	s.sh("slipway publish tree --dry-run; echo 3 | tee tree/index tree/new tree/back; rm tree/gone")
-	s.want("3\n3\n3\n3\nback\nindex\nnew\no", "slipway publish tree; for f in index new back; do slipway cat --version 3 $f; done; slipway ls --version 3")
+	s.wantExit(3, "nothing shows that its new edits began from them", "slipway publish tree")
+	s.want("3\n3\n3\n3\nback\nindex\nnew\no", "slipway publish tree --allow-staged .; for f in index new back; do slipway cat --version 3 $f; done; slipway ls --version 3")
 
 	// With no record, and into the same stage again.
 	s.sh("mkdir r; echo 1 >r/f; slipway publish r --prefix r --stage s; slipway publish --from-stage s")
@@ -69,7 +70,7 @@ func TestUndoingWhatATreeHasStagedAndLandedIsRefusedUntilACheckout(t *testing.T)
 		s.wantExit(3, "run checkout", "slipway publish tree "+flags)
 	}
 	s.sh("slipway checkout tree; echo 1 | tee tree/index tree/back; rm tree/d/new")
-	s.want("5\n1\n1\no\n5", "slipway publish tree; for f in index back; do slipway cat --version 5 $f; done; slipway ls --version 5 d; slipway publish tree")
+	s.want("5\n1\n1\no\n5", "slipway publish tree --allow-undo; for f in index back; do slipway cat --version 5 $f; done; slipway ls --version 5 d; slipway publish tree")
 
 	// --base deletes nothing. What it stages unchanged is not undone.
 	s.sh("echo 2 >tree/new; slipway publish tree --base 5 --stage s; slipway publish --from-stage s; slipway publish tree --dry-run")
@@ -94,14 +95,14 @@ func TestUndoingALandedChangeIsRefusedAfterStagingUnderTheSameNameAgain(t *testi
 	s := newLoneSite(t, time.Hour)
 	s.sh("echo 1 | tee tree/index tree/back tree/o; slipway publish tree")
 	s.sh("echo 2 | tee tree/index tree/new; rm tree/back; slipway publish tree --stage s; slipway publish --from-stage s")
-	s.sh("echo 3 | tee tree/index tree/new tree/back; slipway publish tree --stage s")
+	s.sh("echo 3 | tee tree/index tree/new tree/back; slipway publish tree --stage s --allow-staged .")
 	const undo = "echo 1 | tee tree/index tree/back; rm tree/new"
 	s.sh(undo)
 	for _, path := range []string{`"index"`, `"back"`, `"new"`} {
 		s.wantExit(3, path, "slipway publish tree")
 	}
 	s.sh("slipway checkout tree; " + undo)
-	s.want("3\n1\nback\nindex\no", "slipway publish tree; slipway cat --version 3 index; slipway ls --version 3")
+	s.want("3\n1\nback\nindex\no", "slipway publish tree --allow-undo; slipway cat --version 3 index; slipway ls --version 3")
 }
 
 func TestAWorkingCopyRemembersAStagedFileThatLeftItBeforeTheLanding(t *testing.T) {

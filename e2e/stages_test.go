@@ -164,7 +164,7 @@ func TestStagesHaveConflictsGrantsAndIDs(t *testing.T) {
 	s.want("A a\nA a/big\nA a/f", "slipway stage show s --key a.key")
 	s.want("a\na", "slipway ls --stage s@1; slipway cat a/f --stage s --key a.key; slipway cat a/big --stage s | cmp - a/big")
 	s.wantExit(4, "b", "slipway cat b/f --stage s --key a.key")
-	s.wantExit(1, "must give a --prefix", "tar -cC c . | slipway publish --tar - --stage s --key a.key --sync --base 1 --dry-run")
+	s.wantExit(1, "must give a --prefix", "tar -cf c.tar -C c . && slipway publish --tar c.tar --stage s --key a.key --sync --base 1 --dry-run")
 	for _, command := range []string{"stage spread s", "stage drop s", "publish --from-stage s"} {
 		s.wantExit(1, "may not make", "slipway --key a.key "+command)
 	}

@@ -37,6 +37,17 @@ A tree's first checkout does so too if any record of that prefix is later. That 
 "Later" came from the folders' times, which a copy of the state folder loses. It now comes from a counter for each prefix. Taking the highest of the labels' numbers would
 need no counter, but each publish would read a label for every snapshot that there has been. 0.5.0's records have no number, and a tie counts against both.
 
+## Trees that only publish
+Until 0.7.0 these had no token, as described above, and a restored or fresh one deleted acknowledged files. Now a tree's second publish writes one. The first writes nothing, so an import
+and a build folder stay untouched, and the folder's inode and birth time stand in meanwhile.
+
+| When such a tree has lost its token | Why not |
+|---|---|
+| Refuse it, as a checked-out one is | Every job that fills its tree by `rsync --delete` would stop, even when it only adds |
+| Go by the folder's identity alone | A restore in place keeps that |
+| Take many rewritten, unchanged files for a refill | `chmod -R`, hard links and index tools do the same |
+| **Refuse only deletions, and returns to earlier content** | Chosen. The record keeps a hash of whatever has left each path |
+
 ## Cost
 Medians of 40 runs with one changed file, on three busy cores that also ran a one-node origin, on ext4:
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"iter"
 	"slices"
 	"strings"
@@ -172,6 +174,9 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		defer file.Close()
 		input = file
 	}
+	if o.tar != "" && o.request.Sync && !isRegularFile(input) {
+		return fail.As(fail.ErrUsage, "--sync takes no tar from a pipe, since it would delete whatever a failing writer left out; write the tar to a file first")
+	}
 	o.request.Base = o.base
 	err = o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
@@ -194,6 +199,15 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("%w\n%s", err, o.conflictAdvice(len(args) == 1 && !cmd.Flags().Changed("base")))
 	}
 	return err
+}
+
+func isRegularFile(r io.Reader) bool {
+	file, ok := r.(fs.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // conflictAdvice gives the way on from a conflict. The origin can't: it doesn't know how the change was made.

@@ -49,6 +49,7 @@ func (o *requestOptions) addRequestFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.DryRun, "dry-run", false, "list the changes and check for conflicts, but publish nothing")
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
+	flags.BoolVar(&r.AllowUndo, "allow-undo", false, "allow undoing a publish or a revert where that looks like a mistake")
 	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
 }
 
@@ -147,5 +148,12 @@ func printOutcome(cmd *cobra.Command, o control.Outcome, dryRun bool) error {
 		cmd.PrintErrln("each mirror would fetch up to", units.Bytes(*o.FetchBytes))
 	}
 	o.Root = nil
-	return printResult(cmd, o, text)
+	result := struct {
+		control.Outcome
+		MadeRevision bool `json:"made_revision,omitempty"`
+	}{Outcome: o}
+	if o.Staged != nil { // its version is only the head, which a script must not take for its own
+		result.Made, result.MadeRevision = false, o.Made
+	}
+	return printResult(cmd, result, text)
 }

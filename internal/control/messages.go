@@ -108,6 +108,8 @@ type Request struct {
 	Folding *Folding `json:"folding,omitempty"`
 	// AllowOlderIndex lets an apt Release file's date go back.
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
+	// AllowUndo says that the user means to undo other publishes, where that may be a mistake.
+	AllowUndo bool `json:"allow_undo,omitempty"`
 	// Undoes marks a revert that the publisher worked out, for the record: "of 7" or "to 7".
 	Undoes string `json:"undoes,omitempty"`
 	// Restores, unless 0, is the version whose content such a revert names.
@@ -142,6 +144,8 @@ type Outcome struct {
 	Made    bool   `json:"made"`           // whether the publish made a version
 	// Staged is set for a publish to a stage. Made then says whether it made that revision, and Version was the head.
 	Staged *StageRevision `json:"staged,omitempty"`
+	// LandedIn is the version that has since taken that revision in, or 0.
+	LandedIn uint64 `json:"landed_in,omitempty"`
 	// FromStage is the last revision that the publish landed, if any.
 	FromStage *StageRevision `json:"from_stage,omitempty"`
 	// Repeated says that an earlier request with the same Name did this.

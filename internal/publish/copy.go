@@ -22,8 +22,20 @@ type copyOutbox struct {
 	comparedWith uint64
 }
 
-func (box *copyOutbox) save(_ context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
-	return box.saveEdits(ticket, d.edits)
+func (box *copyOutbox) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
+	earlier, err := box.saveEdits(ticket, d.edits)
+	if err != nil {
+		return nil, err
+	}
+	asked := d.request.FromStage
+	if earlier == nil || asked.Name == "" {
+		return earlier, nil
+	}
+	// A landing has work to do though the tree has no edits.
+	if landed := earlier.FromStage; landed == nil || landed.Name != asked.Name || asked.Revision != 0 && asked.Revision != landed.Revision {
+		return nil, nil
+	}
+	return earlier, box.publisher.checkRetry(ctx, ticket, d, *earlier, true)
 }
 
 func (box *copyOutbox) saveEdits(ticket control.Ticket, edits *workcopy.Edits) (*control.Outcome, error) {

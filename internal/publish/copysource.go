@@ -18,6 +18,8 @@ type copySource struct {
 	// the origin has them. A second read means that the guess may have been wrong, so that one
 	// offers every object.
 	guessed bool
+	// overwrite is as the request had it at first.
+	overwrite bool
 }
 
 func (s *copySource) read(ctx context.Context, d *draft) error {
@@ -31,6 +33,11 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 	}
 	if !s.Request.AllowMassDelete {
 		if err := wc.GuardMassDelete(d.edits, control.SmallDeletion.Files); err != nil {
+			return err
+		}
+	}
+	if wc.Recorded() && !s.Request.AllowUndo {
+		if err := wc.GuardUndo(d.edits); err != nil {
 			return err
 		}
 	}
@@ -91,10 +98,9 @@ func (s *copySource) refuseLost(ctx context.Context, d *draft, version uint64) e
 		s.outbox.comparedWith = version
 	}
 	return workcopy.Refuse(drift.Without(d.edits), anyChange,
-		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+eitherSide, version)
+		"nothing was published, because the origin has been recovered and these paths are no longer as this tree last had them; "+
+			"to publish every file of this tree give --base %d, or to take the repository's run checkout", version)
 }
-
-const eitherSide = "to publish every file of this tree give --base %d, or to take the repository's run checkout"
 
 func anyChange(manifest.Change) bool { return true }
 
@@ -107,7 +113,8 @@ func (s *copySource) compareToOverwrite(ctx context.Context, d *draft, ticket co
 		return err
 	}
 	return s.refuseDrift(ctx, d, ticket.Version, takesAway,
-		"nothing was published, because --overwrite would mix this tree's changes with other people's, who have also deleted or changed these paths; "+eitherSide, ticket.Version)
+		"nothing was published, because --overwrite would mix this tree's changes with other people's, who have also deleted or changed these paths; "+
+			"to publish every file of this tree give --base %d --overwrite, or to take the repository's run checkout", ticket.Version)
 }
 
 // refuseDrift names the paths at which a version would differ from the tree even after this publish.
@@ -127,7 +134,8 @@ func (s *copySource) refuseUnknownDeletions(ctx context.Context, d *draft, versi
 	if err != nil {
 		return err
 	}
-	if !partial || s.tree.only != nil {
+	builder := s.Request.Stage != "" && !s.outbox.Recorded() // whose folder is meant to hold only its own files
+	if !partial || s.tree.only != nil || builder {
 		return nil
 	}
 	shares, err := s.sharesFiles(ctx, version, d.edits)

@@ -87,7 +87,8 @@ func TestUndoingAnInterruptedCheckoutsStepIsAConflict(t *testing.T) {
 				t.Fatalf("the copy differs at %q", differences(got, u.head()))
 			}
 			undo(u)
-			u.mustPublish()
+			_, err = u.publish(nil, allowingUndo)
+			check(t, err)
 			if got := readTree(t, u.dir); !maps.Equal(got, u.head()) {
 				t.Errorf("the head differs at %q", differences(got, u.head()))
 			}

@@ -54,9 +54,12 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 		} else if wc.Recorded() {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
-		place, o.recorded = wc.Place, wc.Recorded()
+		place = wc.Place
+		if wc.Recorded() {
+			o.recorded = wc
+		}
 	}
-	p.Prefix = &place.Prefix
+	p.Prefix, p.treeName = &place.Prefix, place.Tree
 	o.staged = place.Staged(p.copyAt(tree))
 	o.tree = p.newTreeSource(tree, place.Tree, only, func(ctx context.Context, scan workcopy.Scan) error { return scan.Unrecorded(ctx, place.Tree) })
 	defer o.tree.close()
@@ -69,8 +72,8 @@ type overlay struct {
 	*receiptOutbox
 	tree     *treeSource
 	staged   workcopy.Staged
-	recorded bool
-	// These are nil for a tree with no record.
+	recorded *workcopy.Copy // nil for a tree with no record
+	// These are nil then too, and for a request to a stage.
 	copy        *copyOutbox
 	recordEdits *workcopy.Edits
 }
@@ -101,27 +104,39 @@ func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 	if err := o.compareList(ctx, o.tree, d, ticket.Version); err != nil {
 		return err
 	}
-	d.forRecord = o.recorded
-	if err := o.guardStaged(ctx, o.staged, d, ticket.Version); err != nil {
+	d.forRecord = o.recorded != nil
+	if err := o.refuseRollback(ctx, d, ticket.Version); err != nil {
 		return err
 	}
-	return o.refuseRollback(ctx, d, ticket.Version)
+	return o.guardStaged(ctx, o.staged, d, ticket.Version)
 }
 
-// refuseRollback is for a working copy that is given a base so as to delete a
-// path. Its other files would go over whatever others have published.
+// refuseRollback keeps a working copy's outdated files from going over what others have published. That is
+// what the user asks for with a sync or an overwrite, and after a recovery, which may have lost those files.
 func (o *overlay) refuseRollback(ctx context.Context, d *draft, version uint64) error {
-	if o.copy == nil || len(o.Delete) == 0 || o.tree.only != nil {
+	if o.recorded == nil {
 		return nil
 	}
-	drift, err := o.drift(ctx, o.copy.Copy, version)
+	recoveries, err := o.recorded.Recoveries(version)
+	if err != nil {
+		return err
+	}
+	toDelete := o.copy != nil && len(o.Delete) > 0 && o.tree.only == nil // which may be all that the base is given for
+	meant := o.Request.Sync || o.Request.Overwrite || o.Request.AllowUndo || recoveries > 0
+	if meant && !toDelete {
+		return nil
+	}
+	drift, err := o.drift(ctx, o.recorded, version)
 	if err != nil {
 		return err
 	}
 	defer drift.Close()
-	return workcopy.Refuse(drift.Shared(d.edits), func(c manifest.Change) bool { return !o.deletes(c.Path) },
-		"nothing was published, because --base publishes every file of this working copy, which would undo other people's changes to these paths; "+
-			"to delete and do no more, leave the tree out and give --prefix")
+	const refusal = "nothing was published, because --base publishes every file of this working copy, which would undo other people's changes to these paths; "
+	kept := func(c manifest.Change) bool { return !o.deletes(c.Path) }
+	if toDelete {
+		return workcopy.Refuse(drift.Shared(d.edits), kept, refusal+"to delete and do no more, leave the tree out and give --prefix")
+	}
+	return workcopy.Refuse(drift.UndoneBy(d.edits), kept, refusal+"leave out --base, or run checkout first, or if you mean it give --allow-undo")
 }
 
 func (o *overlay) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {

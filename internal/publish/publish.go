@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"sync"
@@ -58,6 +59,7 @@ type Origin interface {
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
+	ReadStage(ctx context.Context, at control.StageRevision, take control.StageReader) error
 	SettleWith(ctx context.Context, request string, keyList []byte) (outcome control.Outcome, landed bool, err error)
 }
 
@@ -113,6 +115,7 @@ type Publisher struct {
 	// known by their changes, but a revert's differ once it has landed.
 	revertKey string
 	reversal  *Reversal // nil unless this is a revert
+	treeName  string    // the real path of the source, if that is a folder
 	// obeyed has the text of Exclude, and of the ignore files that have been read.
 	obeyed *pathlist.Transcript
 	// Of the attempt under way.
@@ -417,6 +420,9 @@ func (p *Publisher) report(ctx context.Context, outcome control.Outcome, ticket 
 		if err := p.raiseFloor(ctx, note); err != nil {
 			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
 		}
+	}
+	if err := p.notePrinted(outcome, ticket.Publisher); err != nil && !outcome.Made {
+		return fmt.Errorf("there was nothing to change, but the state folder could not note that: %w", err)
 	}
 	if err := p.Report(outcome); err != nil {
 		return fail.As(fail.ErrUnknownOutcome, "version %d is saved, but that could not be reported: %v", outcome.Version, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -38,6 +39,13 @@ type receipt struct {
 	Terms object.ID `json:"terms,omitzero"`
 	// Landed is set by a later run with other changes, for the retry yet to come.
 	Landed *control.Outcome `json:"landed,omitempty"`
+	// Unknown says that the origin can no longer tell whether it landed. That retry must then be refused.
+	Unknown bool `json:"unknown,omitempty"`
+}
+
+// precedesRecovery reports whether a recovery may have lost the outcome that the receipt has.
+func (r receipt) precedesRecovery(head uint64) bool {
+	return r.Landed != nil && trust.Epoch(r.Landed.Version) < trust.Epoch(head)
 }
 
 // receiptOutbox keeps a receipt in requests/PUBLISHER/ in the state folder.
@@ -79,7 +87,7 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, d *dr
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	defer turn.Close()
-	earlier, err := box.settleOrphans(ctx, dir, digests)
+	earlier, err := box.settleOrphans(ctx, dir, digests, ticket.Version)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +165,7 @@ func digestChanges(terms string, all changes) (object.ID, error) {
 // settleOrphans settles the receipts in dir whose runs are gone. If one of this request
 // has landed, it adopts that receipt and returns it. It also reads the
 // receipts of this machine's other keys, which it can't settle.
-func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests requestDigests) (none receipt, _ error) {
+func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests requestDigests, head uint64) (none receipt, _ error) {
 	box.superseded = nil
 	requests := filepath.Dir(dir)
 	files, err := fs.Glob(os.DirFS(requests), "*/*.json")
@@ -169,9 +177,9 @@ func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests
 		var r receipt
 		orphan, err := lock.TryLock()
 		if orphan && filepath.Dir(lock.Path()) == dir {
-			r, err = box.settleReceipt(ctx, lock.Path(), digests)
+			r, err = box.settleReceipt(ctx, lock.Path(), digests, head)
 		} else if orphan {
-			r, err = box.readOtherKeysReceipt(lock.Path(), digests)
+			r, err = box.readOtherKeysReceipt(lock.Path(), digests, head)
 		}
 		if err == nil && r.Landed != nil && digests.match(r) {
 			box.own = lock
@@ -185,7 +193,7 @@ func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // its run has just finished
 			return none, err
 		}
-		if r.Changes == digests.unnamed {
+		if r.Changes == digests.unnamed || digests.match(r) {
 			box.superseded = append(box.superseded, lock.Path())
 		}
 	}
@@ -195,36 +203,48 @@ func (box *receiptOutbox) settleOrphans(ctx context.Context, dir string, digests
 const publishAnew = "to publish them anew, give a new --id"
 
 // settleReceipt returns the zero receipt for one that it has removed.
-func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digests requestDigests) (r receipt, _ error) {
-	if err := durable.ReadJSON(path, &r); err != nil || r.Landed != nil {
+func (box *receiptOutbox) settleReceipt(ctx context.Context, path string, digests requestDigests, head uint64) (r receipt, _ error) {
+	if err := durable.ReadJSON(path, &r); err != nil {
 		return r, err
-	} else if r.Format != receiptFormat {
+	}
+	if r.Format != receiptFormat {
 		return r, fmt.Errorf("%s has format %d, which this slipway cannot read", path, r.Format)
 	}
-	outcome, applied, err := box.Settle(ctx, r.Request, "")
-	switch {
-	case errors.Is(err, control.ErrForgotten) && digests.match(r):
-		return r, errors.New(`these changes may have been published long ago; check "slipway log", and ` + publishAnew)
-	case errors.Is(err, control.ErrForgotten):
-		return receipt{}, os.Remove(path)
-	case err != nil:
-		return r, err
-	case !applied:
-		return receipt{}, os.Remove(path)
+	retry := digests.match(r)
+	if retry && r.precedesRecovery(head) {
+		r.Landed = nil
 	}
-	r.Landed = &outcome
-	return r, durable.WriteJSON(path, r)
+	mayBeDropped := retry && r.Landed != nil && r.Landed.Staged != nil
+	if r.Landed == nil && !r.Unknown || mayBeDropped {
+		switch outcome, applied, err := box.Settle(ctx, r.Request, ""); {
+		case errors.Is(err, control.ErrForgotten):
+			r.Unknown = r.Landed == nil
+		case err != nil:
+			return r, err
+		case !applied:
+			return receipt{}, os.Remove(path)
+		default:
+			r.Landed = &outcome
+		}
+		if err := durable.WriteJSON(path, r); err != nil {
+			return r, err
+		}
+	}
+	if retry && r.Unknown && box.Request.Name == "" { // the origin knows a name for longer
+		return r, errors.New(`an interrupted run may have published these changes, long ago or before a recovery; check "slipway log", and ` + publishAnew)
+	}
+	return r, nil
 }
 
 // readOtherKeysReceipt returns the zero receipt for one of another repository.
-func (box *receiptOutbox) readOtherKeysReceipt(path string, digests requestDigests) (r receipt, _ error) {
+func (box *receiptOutbox) readOtherKeysReceipt(path string, digests requestDigests, head uint64) (r receipt, _ error) {
 	if err := durable.ReadJSON(path, &r); err != nil {
 		return receipt{}, err
 	}
 	if r.Repository != workcopy.ShortHash(box.Repo.RootKey) {
 		return receipt{}, nil
 	}
-	if r.Landed == nil && digests.match(r) {
+	if (r.Landed == nil || r.precedesRecovery(head)) && digests.match(r) {
 		return r, fmt.Errorf(`an interrupted run with the key of %q may have published these changes; run this with that key, or check "slipway log", and %s`,
 			r.Publisher, publishAnew)
 	}

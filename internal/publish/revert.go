@@ -33,6 +33,11 @@ type Reversal struct {
 
 // Revert undoes changes in a new version.
 func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
+	if !r.Since && !p.Request.AllowUndo {
+		if err := p.refuseRevertingOthers(r.Version); err != nil {
+			return err
+		}
+	}
 	p.Exclude = nil // a revert undoes whatever was published
 	r.overwrite = p.Request.Overwrite
 	p.reversal = &r

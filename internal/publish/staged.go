@@ -58,8 +58,8 @@ func (p *Publisher) sortStaged(ctx context.Context, list workcopy.StagedList, ve
 	})
 }
 
-// buildOnLanded is for paths that a working copy has staged and then changed again. Its record knows nothing of the stage,
-// so where a version has just what was staged, the edits are made to start from that, and a return to the record is refused.
+// buildOnLanded is for paths that a working copy has staged. Its record knows nothing of the stage, so where a version has just
+// what was staged, the edits are made to start from that. A revert that comes meanwhile is then a conflict. A return to the record is refused.
 func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
 	return staged.Each(ctx, func(list workcopy.StagedList) error {
 		if list.Prefix != string(s.Request.Scope) {
@@ -75,14 +75,28 @@ func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, 
 		}
 		landed := workcopy.NewEdits(s.StateDir)
 		defer landed.Close()
-		if err := s.collectStaged(ctx, sent.Superseded(d.edits), version, hasLanded, landed); err != nil {
+		if err := s.collectStaged(ctx, sent.Shared(d.edits), version, hasLanded, landed); err != nil {
 			return err
 		}
 		if !landed.Changed() {
 			return nil
 		}
+		if err := s.refuseUnknownStart(landed.Superseded(d.edits), list.Stage); err != nil {
+			return err
+		}
 		return d.edits.Rebase(landed, s.StateDir)
 	})
+}
+
+// refuseUnknownStart is for landed changes whose paths have been edited again. The edit may have begun
+// from the recorded file, put back to make a fix, and would then drop what has landed.
+func (s *copySource) refuseUnknownStart(superseded changes, stage string) error {
+	inDoubt := func(c manifest.Change) bool {
+		return c.Old.Kind == manifest.File && !s.overwrite && !s.allowsStaged(c.Path)
+	}
+	return workcopy.Refuse(superseded, inDoubt,
+		"nothing was published, because this tree's changes to these paths have landed from stage %s, and nothing shows that its new edits began from them; "+
+			"if they did give --allow-staged PATH, or else run checkout --discard PATH and redo them; next time run checkout after the landing", stage)
 }
 
 func hasLanded(staged manifest.Change, published manifest.Entry) bool {
@@ -147,7 +161,7 @@ func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage st
 	}
 	return workcopy.Refuse(undone.Changes(""), anyChange,
 		"nothing was published, because this tree sent changes to these paths to stage %s, which may have landed, and no longer has them; "+
-			"run checkout, which brings what the head has there, and then undo them again if you mean to; or leave them out with --exclude or --paths-from", stage)
+			"run checkout, which brings what the head has there, and then undo them again with --allow-undo; or leave them out with --exclude or --paths-from", stage)
 }
 
 // refuseWaiting names the request's changes to paths that wait in a stage, unless a version has them already.
@@ -178,7 +192,7 @@ type stageOutbox struct {
 }
 
 func (box stageOutbox) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
-	if err := box.copy.Staging(ticket.Version); err != nil {
+	if err := box.copy.Staging(d.request.Stage, ticket); err != nil {
 		return nil, err
 	}
 	return box.outbox.save(ctx, ticket, d)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
 )
@@ -26,7 +27,7 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 		return err
 	}
 	defer wc.Close()
-	p.Prefix = &wc.Prefix
+	p.Prefix, p.treeName = &wc.Prefix, wc.Tree
 	if err := wc.Follow(ctx); err != nil {
 		return err
 	}
@@ -38,11 +39,16 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 	if box.earlier, err = wc.ResumedOutcome(); err != nil {
 		return err
 	}
-	s := &copySource{Publisher: p, outbox: box, tree: p.newTreeSource(tree, wc.Tree, only, wc.Scan)}
+	s := &copySource{Publisher: p, outbox: box, overwrite: p.Request.Overwrite, tree: p.newTreeSource(tree, wc.Tree, only, wc.Scan)}
 	defer s.tree.close()
 	s.tree.retry = box.earlier != nil
 	if err := wc.ResumedDeletions(s.tree.deleted); err != nil {
 		return err
+	}
+	if wc.Recorded() {
+		if err := wc.Staged(p.copyAt(tree)).Settle(ctx, p.inquireStaged); err != nil {
+			return err
+		}
 	}
 	from := source{s.read, s.compare}
 	if p.Request.Stage != "" {
@@ -71,17 +77,11 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 // Settle decides an earlier run's request, and reports whether its changes applied. The
 // publisher is the one that sent it, or "" for this one.
 func (p *Publisher) Settle(ctx context.Context, request, publisher string) (control.Outcome, bool, error) {
-	outcome, landed, err := p.Origin.Settle(ctx, request)
-	if err == nil && !landed && publisher != "" {
-		// The origin has looked only among this publisher's requests.
-		var ticket control.Ticket
-		ticket, err = p.Origin.BeginNamed(ctx, "")
-		if err == nil && ticket.Publisher != publisher {
-			p.Logger.Warn("an interrupted publish used another key, so this one can't learn whether it was saved", "publisher", publisher)
-			return outcome, false, control.ErrForgotten
-		}
-	}
+	outcome, landed, err := p.askOutcome(ctx, request, publisher)
 	switch {
+	case errors.Is(err, errOtherKey):
+		p.Logger.Warn("an interrupted publish used another key, so this one can't learn whether it was saved", "publisher", publisher)
+		return outcome, false, err
 	case errors.Is(err, control.ErrForgotten):
 		p.Logger.Warn("the origin no longer knows whether an interrupted publish was saved")
 		return outcome, false, err
@@ -94,6 +94,25 @@ func (p *Publisher) Settle(ctx context.Context, request, publisher string) (cont
 		p.Logger.Warn("an interrupted publish had been saved", "version", outcome.Version)
 	}
 	return outcome, landed && !outcome.Repeated, err
+}
+
+var errOtherKey = fail.As(control.ErrForgotten, "the request was another key's")
+
+// askOutcome is [Origin.Settle] for a request that may be another publisher's.
+func (p *Publisher) askOutcome(ctx context.Context, request, publisher string) (control.Outcome, bool, error) {
+	outcome, landed, err := p.Origin.Settle(ctx, request)
+	if err != nil {
+		return outcome, false, err
+	}
+	if landed || publisher == "" {
+		return outcome, landed, nil
+	}
+	// The origin has looked only among this publisher's requests.
+	ticket, err := p.Origin.BeginNamed(ctx, "")
+	if err == nil && ticket.Publisher != publisher {
+		err = errOtherKey
+	}
+	return outcome, false, err
 }
 
 // A treeSource is a directory to scan.

@@ -103,7 +103,7 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if len(p.leftovers) >= maxDirty {
 		newBase = &base{}
 	}
-	if err := c.recordEdits(results, newBase); err != nil {
+	if err := c.recordFetched(results, newBase); err != nil {
 		return err
 	}
 	if err := c.relabel(func(l *label) { l.clearStale(stale) }); err != nil {
@@ -209,7 +209,9 @@ func (p *planner) plan(ctx context.Context) (_ *Edits, err error) {
 }
 
 // distrustsEdits reports whether what looks like a local edit may have come from another copy.
-func (p *planner) distrustsEdits() bool { return p.stale == refilled || p.copiedEdits }
+func (p *planner) distrustsEdits() bool {
+	return p.stale == refilled || p.stale == unproven || p.copiedEdits
+}
 
 func (p *planner) tree() manifest.Tree {
 	return manifest.Tree{Nodes: p.version.Tree().Nodes, Root: p.top}
@@ -339,7 +341,7 @@ func addIncoming(into *Edits, path string, recorded fileState, wanted manifest.E
 	if wanted.Kind == manifest.Dir { // a record says nothing of what a directory holds
 		wanted = manifest.Entry{Kind: manifest.Dir, Stamp: wanted.Stamp}
 	}
-	return into.add(Edit{manifest.Change{Path: path, Old: recorded.Entry, New: wanted}, recorded.seen})
+	return into.add(Edit{Change: manifest.Change{Path: path, Old: recorded.Entry, New: wanted}, seen: recorded.seen})
 }
 
 // localEdits scans the paths of some edits and some more, with whatever lies

@@ -5,8 +5,9 @@
 // Invariants:
 //
 //   - The record lives in the state folder. Only a checkout writes to the tree, but for its token.
-//   - A checked-out tree has a token, which is renewed before each change to the record. So no
-//     earlier or other copy of the tree passes for the one that the record describes.
+//   - A tree has a token from its first checkout or its second publish, which is renewed before each change
+//     to the record. So no earlier or other copy of the tree passes for the one that the record describes.
+//   - A change is durable in the tree before the record takes it.
 //   - Records are ordered by a counter, never by a clock.
 //   - The record holds its own entries, so it outlives every version.
 //   - One process at a time has a working copy open.
@@ -77,13 +78,13 @@ type Options struct {
 // A Copy is an open working copy. It need not have a record yet.
 type Copy struct {
 	Place
-	options         Options
-	dir             string
-	locks           []*flock.Flock
-	draft           *draft    // nil unless one is being written
-	work            pending   // the last to be saved or resumed
-	syncClearsStale staleness // see [Copy.SetSync]
-	list            string    // see [Copy.SetList]
+	options     Options
+	dir         string
+	locks       []*flock.Flock
+	draft       *draft    // nil unless one is being written
+	work        pending   // the last to be saved or resumed
+	clearsStale staleness // see [Copy.SetSync]
+	list        string    // see [Copy.SetList]
 }
 
 // Open locks a working copy. The caller must [Copy.Resume] before using it.

@@ -48,7 +48,7 @@ func (c *Copy) writeDraft(ctx context.Context) error {
 				return
 			}
 		}
-	}, nil)
+	}, nil, byPublish)
 }
 
 // adoptDraft makes the draft the record.

@@ -147,13 +147,22 @@ func (s *Edits) Within(paths *Edits) iter.Seq2[manifest.Change, error] {
 
 // Superseded yields the changes whose paths a later set changes to something else.
 func (s *Edits) Superseded(later *Edits) iter.Seq2[manifest.Change, error] {
+	return s.followedBy(later, func(first, next *Edit) bool { return !first.New.Same(next.New) })
+}
+
+// UndoneBy yields the changes whose paths a later set takes back to what they held.
+func (s *Edits) UndoneBy(later *Edits) iter.Seq2[manifest.Change, error] {
+	return s.followedBy(later, func(first, next *Edit) bool { return first.Old.Same(next.New) })
+}
+
+func (s *Edits) followedBy(later *Edits, matches func(first, next *Edit) bool) iter.Seq2[manifest.Change, error] {
 	return func(yield func(manifest.Change, error) bool) {
 		for pair, err := range align(s, later) {
 			if err != nil {
 				yield(manifest.Change{}, err)
 				return
 			}
-			if pair.left.changes() && pair.right.changes() && !pair.left.New.Same(pair.right.New) && !yield(pair.left.Change, nil) {
+			if pair.left.changes() && pair.right.changes() && matches(pair.left, pair.right) && !yield(pair.left.Change, nil) {
 				return
 			}
 		}

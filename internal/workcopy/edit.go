@@ -18,11 +18,15 @@ import (
 type Edit struct {
 	manifest.Change
 	seen fingerprint // of the file on disk, if there is one
+	// asserted makes a change of it though Old and New are the same, for the origin to check that it still has them.
+	asserted bool
 }
 
 // fingerprintOnly reports whether the edit only notes a new fingerprint for a file
 // whose content is the same.
-func (e Edit) fingerprintOnly() bool { return e.New.Kind == manifest.File && e.Old.Same(e.New) }
+func (e Edit) fingerprintOnly() bool {
+	return e.New.Kind == manifest.File && e.Old.Same(e.New) && !e.asserted
+}
 
 // Edits collects edits in any order, from any goroutine, and gives them back
 // in tree order. It holds a bounded number of them in memory.
@@ -51,6 +55,21 @@ func (s *Edits) Close() {
 // Add adds a change.
 func (s *Edits) Add(c manifest.Change) error { return s.add(Edit{Change: c}) }
 
+func (s *Edits) addAll(changes iter.Seq2[manifest.Change, error]) error {
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		if err := s.Add(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assertedMark ends the encoding of an edit that is asserted.
+const assertedMark = "!"
+
 func (s *Edits) add(e Edit) error {
 	s.edits.Add(1)
 	if !e.fingerprintOnly() {
@@ -64,7 +83,11 @@ func (s *Edits) add(e Edit) error {
 	}
 	s.renames.Note(e.Change)
 	var key, value [256]byte
-	return s.sorter.Add(AppendKey(key[:0], e.Path), manifest.AppendEntry(appendState(value[:0], e.New, e.seen), e.Old))
+	encoded := manifest.AppendEntry(appendState(value[:0], e.New, e.seen), e.Old)
+	if e.asserted {
+		encoded = append(encoded, assertedMark...)
+	}
+	return s.sorter.Add(AppendKey(key[:0], e.Path), encoded)
 }
 
 // Rebase has each change of a file or symlink start from what another set leaves at its path.
@@ -82,6 +105,7 @@ func (s *Edits) Rebase(onto *Edits, scratch string) error {
 		}
 		if pair.right != nil && e.changes() && e.Old.Kind != manifest.Dir {
 			e.Old = pair.right.New
+			e.asserted = e.Old.Same(e.New)
 		}
 		if err := rebased.add(*e); err != nil {
 			return err
@@ -138,8 +162,8 @@ func parseEdit(pair spill.Pair) (Edit, error) {
 	if err != nil {
 		return Edit{}, err
 	}
-	old, _, err := manifest.ParseEntry(rest)
-	return Edit{manifest.Change{Path: KeyPath(pair.Key), Old: old, New: now.Entry}, now.seen}, err
+	old, rest, err := manifest.ParseEntry(rest)
+	return Edit{manifest.Change{Path: KeyPath(pair.Key), Old: old, New: now.Entry}, now.seen, rest == assertedMark}, err
 }
 
 // AppendKey appends a form of path whose byte order is tree order: each name

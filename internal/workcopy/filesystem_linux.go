@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"fmt"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -43,4 +44,11 @@ func syncUnderlying(fd int) error {
 		return errno
 	}
 	return nil
+}
+
+// folderIdentity tells a folder from one that is later made under its name, which often gets the same inode.
+func folderIdentity(dir string) string {
+	var st unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &st) // what isn't known stays zero
+	return fmt.Sprint(st.Ino, st.Btime.Sec, st.Btime.Nsec)
 }

@@ -27,6 +27,12 @@ type label struct {
 	Tokens    tokens    `json:"tokens,omitempty"`
 	NextToken string    `json:"next_token,omitempty"`
 	Stale     staleness `json:"stale,omitempty"`
+	// PublishedToken says that the token comes from a publish, and the tree has never been checked out.
+	PublishedToken bool `json:"published_token,omitempty"`
+	// OldToken says that the record has changed under this token, since the tree could not be written.
+	OldToken bool `json:"old_token,omitempty"`
+	// Folder is the [folderIdentity] of the tree, which stands in for a token while it has none.
+	Folder string `json:"folder,omitempty"`
 }
 
 func readLabel(dir string) (l label, _ error) {
@@ -80,12 +86,15 @@ func (c *Copy) begin(version uint64, partial bool) error {
 }
 
 // Staging comes before a request to a stage is sent. That changes no record, but the tree keeps its prefix.
-func (c *Copy) Staging(version uint64) error {
+func (c *Copy) Staging(stage string, ticket control.Ticket) error {
+	if err := c.Staged(c.options).Sending(stage, StagedRequest{ticket.ID, ticket.Publisher}); err != nil {
+		return err
+	}
 	former, used := c.uses[c.Prefix]
 	if used && (former == c.Tree || inUse(c.options.recordDir(former, c.Prefix))) { // the name stays with its record
 		return nil
 	}
-	return c.begin(version, true)
+	return c.begin(ticket.Version, true)
 }
 
 // WasStaged notes that the stage has taken the request.

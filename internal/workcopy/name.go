@@ -133,5 +133,9 @@ func (c *Copy) takeRecord(source string) error {
 		return err
 	}
 	l.Tree = control.Path(c.Tree)
+	l.Folder = "" // to repoint the name is to say that this folder follows that one
+	if l.PublishedToken && !exists(c.tokenDir()) {
+		l.Tokens, l.OldToken = nil, false
+	}
 	return l.write(c.dir)
 }

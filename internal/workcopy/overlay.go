@@ -20,7 +20,7 @@ func (c *Copy) AfterOverlay(sent *Edits, deletes func(path string, isDir bool) (
 	defer recorded.Close()
 	entries := rec.cursor()
 	for path, e := range entries.entries {
-		err = cmp.Or(err, recorded.add(Edit{manifest.Change{Path: path, New: e.Entry}, e.seen}))
+		err = cmp.Or(err, recorded.add(Edit{Change: manifest.Change{Path: path, New: e.Entry}, seen: e.seen}))
 	}
 	if err := cmp.Or(err, entries.close()); err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (c *Copy) addOverlaid(into *Edits, pairs iter.Seq2[pairing, error], deletes
 				return err
 			}
 			if !deleted {
-				c.syncClearsStale = notStale // the tree may still be out of date here
+				c.clearsStale = notStale // the tree may still be out of date here
 				continue
 			}
 			e.Path = recorded.Path

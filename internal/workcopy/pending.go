@@ -33,6 +33,7 @@ type pending struct {
 	Whole       bool      `json:"whole,omitempty"`     // the request is of a whole tree
 	List        string    `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
 	Base        *base     `json:"base,omitempty"`      // when recording a finished checkout
+	Fetched     bool      `json:"fetched,omitempty"`   // when recording any checkout
 	Serial      uint64    `json:"serial,omitempty"`
 	ClearsStale staleness `json:"cures,omitempty"` // if the request lands
 }
@@ -87,7 +88,10 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 			return err
 		}
 	}
-	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, ClearsStale: c.syncClearsStale}
+	if err := c.flush(edits); err != nil {
+		return err
+	}
+	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, ClearsStale: c.clearsStale}
 	if err := c.start(request, edits); err != nil {
 		return err
 	}
@@ -137,7 +141,7 @@ func (c *Copy) Repeated(ctx context.Context, edits *Edits, v Version, expired bo
 			return err
 		}
 	}
-	return c.recordEdits(made, nil)
+	return c.recordEdits(made, pending{})
 }
 
 // Abandon drops the pending work, which must have had no effect.
@@ -182,7 +186,11 @@ func (c *Copy) load(s stage) (*Edits, error) {
 }
 
 func (c *Copy) finish(edits iter.Seq2[Edit, error], newBase *base) error {
-	if err := updateRecord(c.file(recordName), edits, newBase); err != nil {
+	cause := byPublish
+	if c.work.Fetched {
+		cause = byCheckout
+	}
+	if err := updateRecord(c.file(recordName), edits, newBase, cause); err != nil {
 		return err
 	}
 	return c.conclude()
@@ -197,11 +205,43 @@ func (c *Copy) conclude() error {
 }
 
 // recordEdits records edits that the disk already holds.
-func (c *Copy) recordEdits(edits *Edits, newBase *base) error {
-	if err := c.save(pending{Stage: recording, Base: newBase, Serial: c.work.Serial}, edits); err != nil {
+func (c *Copy) recordEdits(edits *Edits, work pending) error {
+	work.Stage, work.Serial = recording, c.work.Serial
+	if err := c.save(work, edits); err != nil {
 		return err
 	}
-	return c.finish(edits.all, newBase)
+	return c.finish(edits.all, work.Base)
+}
+
+// recordFetched records what a checkout has written.
+func (c *Copy) recordFetched(written *Edits, newBase *base) error {
+	edits := c.NewEdits()
+	defer edits.Close()
+	if err := c.addFromRecord(edits, written); err != nil {
+		return err
+	}
+	return c.recordEdits(edits, pending{Base: newBase, Fetched: true})
+}
+
+// addFromRecord adds edits with what the record has as their Old, and not a local edit that was discarded.
+func (c *Copy) addFromRecord(into, edits *Edits) (err error) {
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return err
+	}
+	defer rec.close()
+	recorded := rec.cursor()
+	defer func() { err = errors.Join(err, recorded.close()) }()
+	for e, err := range edits.all {
+		if err != nil {
+			return err
+		}
+		e.Old = recorded.get(e.Path).Entry
+		if err := into.add(e); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unknownFile has content that no version has.

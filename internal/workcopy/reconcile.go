@@ -92,9 +92,9 @@ func stepOf(pair pairing) Edit {
 	case local == nil:
 		return *incoming
 	case incoming == nil:
-		return Edit{manifest.Change{Path: local.Path, Old: local.New, New: local.Old}, local.seen}
+		return Edit{Change: manifest.Change{Path: local.Path, Old: local.New, New: local.Old}, seen: local.seen}
 	}
-	return Edit{manifest.Change{Path: local.Path, Old: local.New, New: incoming.New}, local.seen}
+	return Edit{Change: manifest.Change{Path: local.Path, Old: local.New, New: incoming.New}, seen: local.seen}
 }
 
 func (e Edit) removes() bool { return e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent }

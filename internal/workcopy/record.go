@@ -18,19 +18,21 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-// A record is a Pebble database with three kinds of key:
+// A record is a Pebble database with four kinds of key:
 //
 //	"\x00name\x00name"   what the path last held, as a fileState
 //	"base"               the version last checked out
 //	"m\x00name\x00name"  the path is dirty: it may no longer hold what the base does
+//	"h" and a hash       content has left a path, and its [departure]
 //
 // Every entry's parents are entries too. The zero record is empty.
 type record struct{ db *pebble.DB }
 
 const (
-	baseKey     = "base"
-	dirtyPrefix = "m"
-	dirtyEnd    = "n"
+	baseKey       = "base"
+	historyPrefix = "h"
+	dirtyPrefix   = "m"
+	dirtyEnd      = "n"
 	// maxDirty is the number of dirty paths past which looking each one up costs more than comparing
 	// the whole record. An update that reaches it drops the base.
 	maxDirty = 20_000
@@ -125,7 +127,7 @@ func (r record) settledLeftovers() (map[string]bool, error) {
 
 // updateRecord writes each edit's New into the record, durably. It is not
 // atomic, but may be repeated. With no new base, the paths become dirty.
-func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error {
+func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base, cause departure) error {
 	b := newBreaker()
 	options := recordOptions()
 	b.attach(options)
@@ -135,7 +137,7 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error
 		return err
 	})
 	if err == nil {
-		err = writeEdits(db, b, edits, newBase)
+		err = writeEdits(db, b, edits, newBase, cause)
 		err = cmp.Or(err, b.guard(db.Close))
 	}
 	if err != nil {
@@ -144,7 +146,7 @@ func updateRecord(dir string, edits iter.Seq2[Edit, error], newBase *base) error
 	return nil
 }
 
-func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase *base) error {
+func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase *base, cause departure) error {
 	var old base
 	if err := b.guard(func() (err error) { old, err = record{db}.base(); return err }); err != nil {
 		return err
@@ -166,6 +168,9 @@ func writeEdits(db *pebble.DB, b breaker, edits iter.Seq2[Edit, error], newBase 
 		} else {
 			value = appendState(value[:0], e.New, e.seen)
 			_ = batch.Set(key[len(dirtyPrefix):], value, nil)
+		}
+		if isLeaf(e.Old) && !e.Old.Same(e.New) {
+			_ = batch.Set(historyKey(e.Path, e.Old), []byte(cause), nil)
 		}
 		if tracking && !e.fingerprintOnly() {
 			_ = batch.Set(key, nil, nil)

@@ -23,7 +23,7 @@ func (c *Copy) salvage(ctx context.Context, steps *Edits) error {
 	if err := c.findDone(ctx, steps, done); err != nil {
 		return err
 	}
-	return c.recordEdits(done, nil)
+	return c.recordFetched(done, nil)
 }
 
 func (c *Copy) findDone(ctx context.Context, steps, done *Edits) error {

@@ -95,6 +95,9 @@ func (c *Copy) Scan(ctx context.Context, s Scan) error {
 	if err := s.run(ctx, c.Tree, rec); err != nil {
 		return err
 	}
+	if s.Only == nil {
+		c.clearsStale = unproven // once all of its edits have landed, the record describes this tree
+	}
 	return c.refuseStale() // it may have been refilled meanwhile
 }
 
@@ -362,5 +365,5 @@ func (w *worker) addEdit(dir *folder, old, now fileState) error {
 	if w.KeepTimes {
 		now.Stamp = manifest.StampOf(now.modified)
 	}
-	return w.Into.add(Edit{manifest.Change{Path: path, Old: old.Entry, New: now.Entry}, now.seen})
+	return w.Into.add(Edit{Change: manifest.Change{Path: path, Old: old.Entry, New: now.Entry}, seen: now.seen})
 }

@@ -73,7 +73,7 @@ func commit(t *testing.T, c *Copy, listed []string, want ...string) {
 	if want != nil && !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	check(t, errors.Join(c.begin(1, false), c.recordEdits(edits, nil)))
+	check(t, errors.Join(c.begin(1, false), c.recordEdits(edits, pending{})))
 }
 
 func TestAWideDirectory(t *testing.T) {

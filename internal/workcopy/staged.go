@@ -46,7 +46,7 @@ func (s Staged) Add(ctx context.Context, stage string, edits *Edits, forRecord b
 		if err := durable.MkdirAll(folder, 0o700); err != nil {
 			return err
 		}
-		err := s.rewrite(ctx, filepath.Join(folder, stage+"@"+ShortHash(s.place.Prefix)), func(earlier StagedList, recorded *cursor, into *Edits) error {
+		err := s.rewrite(ctx, s.listFile(folder, stage), func(earlier StagedList, recorded *cursor, into *Edits) error {
 			for c, err := range edits.Changes("") {
 				if err != nil {
 					return err
@@ -119,7 +119,7 @@ func (s Staged) rewrite(ctx context.Context, path string, fill func(_ StagedList
 			return err
 		}
 		if !next.Changed() {
-			return os.RemoveAll(path)
+			return errors.Join(os.RemoveAll(requestFile(path)), os.RemoveAll(path))
 		}
 		return writeStagedList(path, list.Prefix, next)
 	})

@@ -1,6 +1,8 @@
 package workcopy
 
 import (
+	"cmp"
+
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
 )
@@ -13,6 +15,9 @@ const (
 	notStale staleness = ""
 	// refilled says that the tree's token was not the record's.
 	refilled staleness = "refilled"
+	// unproven says that nothing shows whether the tree is the one that was recorded. It may
+	// publish what is new, but [Copy.GuardUndo] keeps it from undoing anything.
+	unproven staleness = "unproven"
 	// cutOff says that a checkout ended without sealing its step log.
 	cutOff staleness = "cut off"
 )
@@ -29,14 +34,40 @@ func (c *Copy) staleness() (staleness, error) {
 	if err != nil {
 		return notStale, err
 	}
-	if !l.owns(found) {
-		return refilled, nil
+	return l.stalenessOf(found, folderIdentity(c.Tree)), nil
+}
+
+func (l label) stalenessOf(found tokens, folder string) staleness {
+	// A tree that was never checked out may be filled by a tool that knows nothing of tokens, and removes them.
+	removed := len(found) == 0 && l.PublishedToken
+	otherFolder := len(found) == 0 && l.Folder != "" && l.Folder != folder
+	switch {
+	case !l.owns(found) && !removed:
+		return refilled
+	case !l.owns(found), otherFolder, l.OldToken:
+		return cmp.Or(l.Stale, unproven)
 	}
-	return l.Stale, nil
+	return l.Stale
+}
+
+// refuseForeignToken is for a tree with no record. With a token it is a working copy of unknown age.
+func (c *Copy) refuseForeignToken() error {
+	found, err := c.readTokens()
+	if err != nil {
+		return err
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	return fail.As(ErrRefused, "conflict: nothing was published, because %q has a working copy's token in %s, but this tree has no record here, so its files may be out of date; "+
+		"to adopt it run checkout, to publish all of its files give --base N, or "+syncAdvice, c.options.Tree, pathlist.TokenDir)
 }
 
 // refuseStale keeps a publish from going by a stale record.
 func (c *Copy) refuseStale() error {
+	if !c.Recorded() {
+		return c.refuseForeignToken()
+	}
 	stale, err := c.staleness()
 	if err != nil {
 		return err
@@ -60,7 +91,7 @@ const (
 // SetSync says that this publish makes the repository equal to the tree, whatever the record has.
 // [Copy.AfterOverlay] takes that back if the publish leaves out a recorded path.
 func (c *Copy) SetSync() (err error) {
-	c.syncClearsStale, err = c.staleness()
+	c.clearsStale, err = c.staleness()
 	return err
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // A tree that is refilled from another copy, or restored from a backup, looks just like one that has been
-// edited. So a checkout leaves a token in the tree, which the record's label has too, and which is renewed
+// edited. So a checkout, or any publish but the first, leaves a token in the tree, which the record's label has too, and which is renewed
 // before each change to the record. A refill brings along its source's token, or takes this one away.
 //
 // A token is the name of a file in [pathlist.TokenDir]: SCOPE.RANDOM. As content it could be skipped by a
@@ -72,16 +72,20 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 	if err != nil {
 		return err
 	}
-	first := len(found) == 0 && s == writing && !c.options.Temporary
-	outdated := len(found) > 0 && (edits.Changed() || !slices.Equal(found, l.Tokens))
+	publishesAgain := s == publishing && c.Recorded() && (edits.Changed() || len(l.Tokens) > 0)
+	first := len(found) == 0 && (s == writing || publishesAgain) && !c.options.Temporary
+	outdated := len(found) > 0 && (edits.Changed() || l.OldToken || !slices.Equal(found, l.Tokens))
 	next := ""
 	if first || outdated {
 		next = c.scope() + "." + strings.ToLower(rand.Text())
 	}
 	err = c.relabel(func(l *label) {
-		if inUse(c.dir) && !l.owns(found) {
-			l.Stale = refilled // or the new token would hide it
+		folder := folderIdentity(c.Tree)
+		if inUse(c.dir) {
+			l.Stale = l.stalenessOf(found, folder) // or the new token would hide it
 		}
+		l.PublishedToken = s != writing && (l.PublishedToken || first && len(l.Tokens) == 0)
+		l.Folder = folder
 		l.Tokens = found
 		l.NextToken = next
 	})
@@ -92,8 +96,9 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 		return nil
 	}
 	err = c.replaceTokens(found, next)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) { // a read-only tree can be published
-		return nil
+	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || full && s == publishing { // such a tree can be published
+		return c.relabel(func(l *label) { l.OldToken = len(found) > 0 })
 	}
 	if err != nil {
 		return fmt.Errorf("renew the working copy's token: %w", err)
@@ -101,6 +106,7 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 	return c.relabel(func(l *label) {
 		l.Tokens = tokens{next}
 		l.NextToken = ""
+		l.OldToken = false
 	})
 }
 

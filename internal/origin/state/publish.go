@@ -44,6 +44,7 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 	outcome.Made = r.Made
 	outcome.Repeated = repeated
 	outcome.Staged = r.Staged
+	outcome.LandedIn = r.LandedIn
 	outcome.FromStage = r.FromStage
 	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
 }

@@ -1,0 +1,68 @@
+package workcopy
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/pathlist"
+)
+
+// A record keeps a hash of each file or symlink that has left a path, in about 30 bytes, so that its return shows.
+
+// A departure says what took some content from a path.
+type departure string
+
+const (
+	neverLeft  departure = ""
+	byPublish  departure = "p"
+	byCheckout departure = "c" // and so by a revert, or somebody else's publish
+)
+
+func historyKey(path string, e manifest.Entry) []byte {
+	sum := object.Sum(fmt.Appendf(nil, "%s\x00%s\x00%s\x00%v", path, e.Sum, e.Target, e.Exec))
+	return append([]byte(historyPrefix), sum[:16]...)
+}
+
+// departureOf says how some content last left a path.
+func (c *cursor) departureOf(path string, e manifest.Entry) departure {
+	if c.it == nil || !isLeaf(e) {
+		return neverLeft
+	}
+	key := historyKey(path, e)
+	if !c.at(c.it.SeekGE(key), key) {
+		return neverLeft
+	}
+	value, err := c.it.ValueAndErr()
+	c.err = err
+	return departure(value)
+}
+
+// GuardUndo refuses those of a scan's edits that would undo a publish, and may not be its user's doing.
+func (c *Copy) GuardUndo(edits *Edits) error {
+	stale, err := c.staleness()
+	if err != nil {
+		return err
+	}
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return err
+	}
+	defer rec.close()
+	history := rec.cursor()
+	if stale == unproven {
+		undoes := func(e manifest.Change) bool {
+			deletes := e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent
+			return deletes || history.departureOf(e.Path, e.New) != neverLeft
+		}
+		err = Refuse(edits.Changes(""), undoes,
+			"nothing was published, because %q may be a new or restored folder (it has no current token in %s), and would delete these paths or take them back to older content; "+
+				"to delete nothing give --base N, to take the repository's run checkout --discard ., or if you mean it give --allow-undo", c.options.Tree, pathlist.TokenDir)
+	} else {
+		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) == byCheckout },
+			"nothing was published, because these paths are back to what a checkout replaced, and may have been copied from an older tree; "+
+				"to take the repository's run checkout --discard PATH, or if you mean it give --allow-undo")
+	}
+	return cmp.Or(history.close(), err)
+}
