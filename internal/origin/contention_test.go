@@ -107,3 +107,38 @@ func TestASlowPublishWaitsForTheVersionThatOvertookIt(t *testing.T) {
 		wantFiles(t, follower(c), outcome.Version, files{"index": "slow"})
 	})
 }
+
+func TestLargePublishesTogetherWaitForNoClockAndRunNoStampAhead(t *testing.T) {
+	const builders = 8
+	for _, burst := range []int{1, 10} { // edits of one path, each of which takes a second's stamp
+		t.Run(fmt.Sprint(burst), func(t *testing.T) {
+			acrossRegions(t, func(t *testing.T, c *cluster) {
+				client := c.Client(c.AdminKey)
+				for i := range burst {
+					testrepo.Must(change{Request: request{Overwrite: true}, Files: files{"index": fmt.Sprint(i)}}.Send(t.Context(), client))
+				}
+				began := time.Now()
+				var building sync.WaitGroup
+				for builder := range builders {
+					built := files{}
+					for i := range 600 {
+						built[fmt.Sprintf("arch%d/%d/%[1]d-%d", builder, i)] = ""
+					}
+					building.Go(func() {
+						if _, err := (change{Files: built}).Send(t.Context(), client); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				building.Wait()
+				if took := time.Since(began); took > 10*time.Second {
+					t.Errorf("they took %v", took)
+				}
+				later := lastModified(t, fmt.Sprint(c.Leader().URL, "/v/", c.Publish(files{"later": "1"}), "/later"))
+				if ahead := later.Sub(began); ahead > time.Duration(burst+builders+5)*time.Second {
+					t.Errorf("a later file is dated %v after their start", ahead)
+				}
+			})
+		})
+	}
+}

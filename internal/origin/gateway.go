@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -40,6 +42,7 @@ type gateway struct {
 	sequencer *sequencer.Sequencer        // through which publishes come
 	requests  keylock.Set[requestKey]
 	expiring  keylock.Set[struct{}] // so that many callers cost one entry
+	bulky     *semaphore.Weighted   // see [contender.queueAmongBulky]
 }
 
 // checkLeads fails unless this node leads.

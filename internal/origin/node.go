@@ -45,6 +45,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/consensus"
 	"github.com/harborline/slipway/internal/control"
@@ -197,7 +198,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
 		Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
 	})
-	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running}
+	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1)}
 	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, replicator: replicator})
 	n.activity = &activity{disk: r.disk, head: r.head}
 	n.expirer = &expirer{

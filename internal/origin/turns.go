@@ -3,9 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
@@ -15,25 +13,26 @@ import (
 // A contender gets one publish its place in the order.
 //
 // A small publish is judged in its turn. A slow one is judged beside the others, and only carried over
-// to the tip in its turn. If it has too many nodes to remake there, it is made ahead with a stamp that the
-// head has yet to reach. If others keep undoing that work, it reserves the paths on which they meet.
+// to the tip in its turn. If it has too many nodes to remake there, it is bulky: it queues behind the other bulky
+// ones, and is remade under a stamp that the head has yet to reach. If others keep undoing that work, it reserves
+// the paths on which they meet. Nobody waits for the clock, and nobody queues while holding a reservation.
 type contender struct {
 	*publication
 	paid bool // it has been counted as fruitless
 
-	misses      int   // turns that it could not use
-	overlaps    int   // times that it has been judged again beside the others
-	lead        int64 // the seconds by which it was last stamped ahead
+	misses      int  // turns that it could not use
+	overlaps    int  // times that it has been judged again beside the others
+	remakes     int  // times that the head has reached its stamp, since it came first among the bulky
+	firstBulky  bool // the other bulky publishes wait for it
 	reservation *sequencer.Reservation
 }
 
 const (
-	// A publish reserves a path at its second overlap, and the whole tree after maxMisses.
+	// A publish reserves a path at its second overlap, and the whole tree after maxMisses or maxRemakes.
 	freeOverlaps = 1
 	maxMisses    = 6
-	// remakeEach is a high guess at the time to remake one change.
-	remakeEach = 6 * time.Microsecond
-	// stampMargin is how many seconds before its stamp a version that was made ahead may commit.
+	maxRemakes   = 2
+	// stampMargin is how many seconds a bulky publish has to be remade in, before a small one's stamp reaches its own.
 	stampMargin = 2
 )
 
@@ -45,6 +44,7 @@ func (postponedError) Error() string { return "the turn was given up" }
 // commit takes turns until the request is decided.
 func (c *contender) commit(ctx context.Context) state.Result {
 	c.changes = c.whileGranted(c.changes)
+	defer c.unreserve()
 	for {
 		result := c.takeTurn(ctx)
 		wait, again := errors.AsType[postponedError](result.Err)
@@ -146,20 +146,28 @@ func (c *contender) payIfFruitless() error {
 
 // catchUp does the work that was too slow for a turn. It runs outside any turn, so it blocks no other publish.
 func (c *contender) catchUp(ctx context.Context) error {
+	d := c.draft
+	d.slow = true
+	c.misses++
+	d.bulky = d.bulky || c.misses > maxMisses/2
+	if d.bulky && !c.firstBulky {
+		if err := c.queueAmongBulky(ctx); err != nil {
+			return err
+		}
+	}
+	if d.bulky && d.result.Stale(c.gateway.sequencer.Committed().Head) {
+		c.remakes++
+	}
+	if c.misses > maxMisses || c.remakes > maxRemakes {
+		c.reserve("")
+	}
 	// Until the version that overtook it has committed there is nothing to catch up with, and it would miss every turn.
 	if err := c.gateway.sequencer.AwaitTip(ctx); err != nil {
 		return err
 	}
 	defer c.activity.begin()()
-	d := c.draft
-	d.slow = true
 	if err := c.slot.take(ctx); err != nil {
 		return err
-	}
-	c.misses++
-	d.bulky = d.bulky || c.misses > maxMisses/2
-	if c.misses > maxMisses {
-		c.reserve("")
 	}
 	if err := c.follow(ctx); err != nil {
 		return err
@@ -170,7 +178,6 @@ func (c *contender) catchUp(ctx context.Context) error {
 	if err := d.store(ctx); err != nil {
 		return err
 	}
-	c.awaitStamp(ctx)
 	if d.result.Stale(c.gateway.sequencer.Committed().Head) {
 		return nil
 	}
@@ -185,7 +192,10 @@ func (c *contender) follow(ctx context.Context) error {
 	if d.holdsOn(head) {
 		return nil
 	}
-	stamp := c.stampFor(head)
+	stamp := c.now()
+	if d.bulky {
+		stamp = max(stamp+stampMargin, head.Stamp+1)
+	}
 	if d.refusal != nil {
 		return d.decide(ctx, head, stamp)
 	}
@@ -201,37 +211,28 @@ func (c *contender) follow(ctx context.Context) error {
 	return d.decide(ctx, head, stamp)
 }
 
-// stampFor returns a stamp that should still be ahead of the head's once the draft has been remade.
-func (c *contender) stampFor(head sequencer.Head) int64 {
-	result := c.draft.result
-	switch {
-	case !c.draft.bulky:
-		return c.now()
-	case c.misses == 1:
-		remake := time.Duration(result.Added+result.Changed+result.Deleted) * remakeEach
-		store := min(c.draft.storeTook*5/4, 4*remake) // the first time, content had to be sent too
-		c.lead = int64((remake + store).Seconds())
-	case result.Stale(head.Head):
-		c.lead = 2 * (c.lead + 1 + head.Stamp - result.Stamp)
+// queueAmongBulky waits until the bulky publishes that came earlier have ended. Side by side, each would undo the others' work.
+func (c *contender) queueAmongBulky(ctx context.Context) error {
+	c.unreserve()
+	c.slot.release() // the first may be of the same publisher
+	if err := c.gateway.bulky.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return max(c.now()+stampMargin, head.Stamp+1) + c.lead
-}
-
-// awaitStamp waits until the clock is near the draft's stamp, unless the head's stamp has already passed it.
-func (c *contender) awaitStamp(ctx context.Context) {
-	for ctx.Err() == nil {
-		near := c.now() + stampMargin
-		if c.draft.result.Stamp <= near || c.gateway.sequencer.Committed().Stamp > near {
-			return
-		}
-		delay.For(ctx, sequencer.MaxTurn)
-	}
+	c.onClose(func() { c.gateway.bulky.Release(1) })
+	c.firstBulky = true
+	return nil
 }
 
 func (c *contender) reserve(path string) {
 	if c.reservation == nil {
 		c.reservation = c.leader.reservations.Reserve(path)
-		c.onClose(c.reservation.Release)
 	}
 	c.reservation.Widen(path)
+}
+
+func (c *contender) unreserve() {
+	if c.reservation != nil {
+		c.reservation.Release()
+		c.reservation = nil
+	}
 }
