@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -53,7 +52,7 @@ With no arguments it lists the orders, and who has complied.`,
 		case hasPath:
 			var err error
 			if cmd.Flags().Changed("stage") {
-				request.Stage, err = takedownStage(cmd.Context(), stage)
+				request.Stage, err = control.ParseStageRevision(stage)
 			} else {
 				request.Version, err = takedownVersion(cmd, version)
 			}
@@ -89,18 +88,6 @@ func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
 		return version, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
 	return version, nil
-}
-
-// takedownStage makes sure that the origin has the stage. One of an earlier release would look in the head instead.
-func takedownStage(ctx context.Context, text string) (control.StageRevision, error) {
-	at, err := control.ParseStageRevision(text)
-	if err != nil {
-		return at, err
-	}
-	return at, withStages(func(s stages) error {
-		_, err := s.origin.FindStage(ctx, at.Name)
-		return err
-	})
 }
 
 func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) error {

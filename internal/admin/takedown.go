@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,13 +20,19 @@ const (
 	uploadPatience = 2 * time.Second
 )
 
-// TakeDown withdraws a file's bytes. Asked again about the same version, it returns the same order.
+// TakeDown withdraws a file's bytes. Asked again about the same version or revision, it returns the same order.
 func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
 	if err := a.fenceOldCluster(ctx); err != nil {
 		return trust.Order{}, err
 	}
 	// A call whose reply is lost is made again, and by then the path may have a mended file.
-	if request.Version == 0 {
+	if request.Stage.Name != "" {
+		stage, err := a.origin.FindStage(ctx, request.Stage.Name) // an origin without stages would look in the head instead
+		if err != nil {
+			return trust.Order{}, err
+		}
+		request.Stage.Revision = cmp.Or(request.Stage.Revision, stage.Revision)
+	} else if request.Version == 0 {
 		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
 		if err != nil {
 			return trust.Order{}, err
@@ -36,10 +43,13 @@ func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.O
 	if err == nil {
 		a.noteOrders(ctx)
 	}
-	if request.Version != 0 && (errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrUnknownOutcome)) {
-		err = fmt.Errorf("%w; the order may be in force, so to try again add --version %d", err, request.Version)
+	if !errors.Is(err, fail.ErrUnavailable) && !errors.Is(err, fail.ErrUnknownOutcome) {
+		return order, err
 	}
-	return order, err
+	if request.Stage.Name != "" {
+		return order, fmt.Errorf("%w; the order may be in force, so to try again give --stage %s", err, request.Stage)
+	}
+	return order, fmt.Errorf("%w; the order may be in force, so to try again add --version %d", err, request.Version)
 }
 
 // Lift lets an order's bytes be published again.

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/keylock"
+	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/takedown"
 )
@@ -46,6 +47,9 @@ func newStageReader(s *publishService) *stageReader {
 func (s *stageReader) readObjects(ctx context.Context, from control.Caller, query control.StagedQuery, send func(object.Record) error) error {
 	_, grant, err := s.gateway.admit(ctx, from, control.MayAdd)
 	if err != nil {
+		return err
+	}
+	if err := s.gateway.standing.Check(standing.ServeObjects); err != nil {
 		return err
 	}
 	return s.withStage(ctx, from, query.StageRevision, func(found state.Stage) error {

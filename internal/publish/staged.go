@@ -13,16 +13,21 @@ import (
 // with a fix would end their embargo, and hold the fix up behind them. That goes for a file that has been
 // edited since, which may hold both, and for a stage that was dropped: a release that is called off stays secret.
 
-// guardStaged refuses the paths that the tree has sent to a stage which this request neither adds to nor lands, until a version has
+// guardStaged refuses the paths that the tree has sent to another stage, and that this request doesn't land, until a version has
 // what it sent. Then it notes this request's own. That precedes the request, which may be saved even if this run never hears so.
 func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
-	err := staged.Sift(ctx, []string{p.Request.Stage, p.Request.FromStage.Name}, func(list workcopy.StagedList, waiting *workcopy.Edits) error {
+	err := staged.Sift(ctx, []string{p.Request.Stage}, func(list workcopy.StagedList, waiting *workcopy.Edits) error {
 		landed := workcopy.NewEdits(p.StateDir)
 		defer landed.Close()
 		if err := p.sortStaged(ctx, list, version, waiting, landed); err != nil {
 			return err
 		}
-		if err := p.refuseWaiting(ctx, d.edits.Shared(waiting), list.Stage, version); err != nil {
+		embargoed := workcopy.NewEdits(p.StateDir)
+		defer embargoed.Close()
+		if err := p.addUnlessLanding(ctx, list, waiting, embargoed); err != nil {
+			return err
+		}
+		if err := p.refuseWaiting(ctx, disclosing(d.edits, embargoed), list.Stage, version); err != nil {
 			return err
 		}
 		if !d.forRecord || list.Prefix != string(p.Request.Scope) {
@@ -43,15 +48,12 @@ func (p *Publisher) allowsStaged(path string) bool {
 	return slices.ContainsFunc(p.AllowStaged, func(allowed string) bool { return manifest.Within(path, allowed) })
 }
 
-// sortStaged divides a list into the changes that a version lacks, but for those that the user now lets go, and those that it has.
+// sortStaged divides a list into the changes that a version lacks, and those that it has.
 func (p *Publisher) sortStaged(ctx context.Context, list workcopy.StagedList, version uint64, waiting, landed *workcopy.Edits) error {
 	return p.withFolder(ctx, version, list.Prefix, func(folder manifest.Tree) error {
 		return lookUpAll(ctx, folder, list.Changes, func(c manifest.Change, published manifest.Entry) error {
 			if published.Same(c.New) {
 				return landed.Add(c)
-			}
-			if p.allowsStaged(c.Path) && !p.Request.DryRun {
-				return nil
 			}
 			return waiting.Add(c)
 		})

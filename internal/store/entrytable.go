@@ -18,7 +18,7 @@ type entryTable struct {
 	log   *slog.Logger
 	index *index.Index
 	refs  *refs.List
-	// keepsPrivate says that new objects are private: see private.go.
+	// keepsPrivate says that the owner discloses trees, and so heeds the entries' marks: see private.go.
 	keepsPrivate bool
 
 	// mu orders changes to index entries and guards what is derived from them.
@@ -76,7 +76,7 @@ func (t *entryTable) set(old index.Item, e index.Entry) {
 func (t *entryTable) pointAt(old index.Item, stored index.Entry) {
 	stored.Refs = old.Refs
 	stored.Sealed = old.Sealed
-	stored.Private = old.Private || (t.keepsPrivate && !old.Exists())
+	stored.Private = old.Private || !old.Exists()
 	stored.Seen = t.epoch.Load()
 	t.set(old, stored)
 	if t.unrecounted[old.ID] {

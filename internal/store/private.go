@@ -21,9 +21,10 @@ import (
 // A store that takes uploads holds objects that the public must not have: those of a stage, and
 // those on their way to one. So each object that enters it is private, until a tree that reaches
 // it is disclosed. Whatever loses that knowledge, such as a crash or a new index, errs towards private.
+// Every store marks its new objects so, since a program that only checks a folder can't tell whose it is.
 //
-// The invariant that makes disclosure cost only what is new: all beneath a sealed node that
-// isn't private, isn't either. Sealing therefore makes a node private again.
+// The invariant that makes disclosure cost only what is new: all is public beneath a sealed node that is
+// neither Private nor PrivateBeneath. Only a reference to it as a node clears both, since a file may have a node's bytes.
 
 // The discloser marks the objects of disclosed trees, when one of them is first asked about.
 type discloser struct {
@@ -205,7 +206,12 @@ type marker struct {
 	*discloser
 	tree    object.ID
 	helpers *semaphore.Weighted
-	due     []index.Found // as they were before their children were read; children first
+	due     []dueMark // children first
+}
+
+type dueMark struct {
+	index.Found      // as it was before its children were read
+	asNode      bool // they were
 }
 
 func (d *discloser) markSubtree(tree object.ID, top manifest.Ref, helpers *semaphore.Weighted) error {
@@ -219,15 +225,16 @@ func (m *marker) visit(ref manifest.Ref) error {
 	if err != nil {
 		return err
 	}
-	if !before.Exists() || (!before.Private && (before.Sealed || !ref.Node)) {
+	publicBeneath := before.Sealed && !before.PrivateBeneath
+	if !before.Exists() || (!before.Private && (publicBeneath || !ref.Node)) {
 		return nil
 	}
-	if ref.Node || before.Sealed {
+	if ref.Node {
 		if err := m.visitChildren(ref.ID); err != nil {
 			return err
 		}
 	}
-	if m.due = append(m.due, before); len(m.due) < markGroup {
+	if m.due = append(m.due, dueMark{before, ref.Node}); len(m.due) < markGroup {
 		return nil
 	}
 	return m.markDue()
@@ -280,16 +287,18 @@ func (m *marker) markDue() error {
 	m.entries.mu.Lock()
 	defer m.entries.mu.Unlock()
 	for _, before := range due {
-		found, err := m.index.Refresh(before)
+		found, err := m.index.Refresh(before.Found)
 		if err != nil {
 			return err
 		}
-		if found.Private && found.Sealed == before.Sealed { // or else it may have gained children meanwhile
-			if !found.Sealed {
-				m.broughtBy.Add(found.ID, m.tree)
-			}
+		if found.Private && !found.Sealed {
+			m.broughtBy.Add(found.ID, m.tree)
+		}
+		if found.Private || found.PrivateBeneath {
+			walked := before.asNode && found.Sealed == before.Sealed // or else it may have gained children meanwhile
 			public := found.Entry
 			public.Private = false
+			public.PrivateBeneath = found.Sealed && !walked
 			m.entries.set(found.Item, public)
 		}
 	}

@@ -125,3 +125,48 @@ func BenchmarkDisclose(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+func TestACheckOfTheFolderEndsNoEmbargo(t *testing.T) {
+	t.Parallel()
+	checker, staged := roomy(plainFS()), release(t, 1)
+	node := checker
+	node.TakesUploads = true
+	s := open(t, node)
+	check(t, errors.Join(putAll(s, staged), s.AddRefs(refs.Hashed(refs.Stage, staged.id))))
+	kill(s)
+	check(t, open(t, checker).Close())
+	s = open(t, node)
+	defer kill(s)
+	for id := range staged.byID {
+		if s.IsPublic(id) {
+			t.Fatalf("the staged object %s is public", id)
+		}
+	}
+}
+
+func TestAFileWithANodesBytesDisclosesAndHidesNothing(t *testing.T) {
+	t.Parallel()
+	secret := []byte("secret")
+	staged := build(t, files{"fix": secret})
+	public := build(t, files{"lookalike": staged.byID[staged.id].Plain})
+	for _, stagedFirst := range []bool{true, false} {
+		options := roomy(plainFS())
+		options.TakesUploads = true
+		s := open(t, options)
+		steps := []func(){
+			func() { publish(t, s, 1, public) },
+			func() { check(t, errors.Join(putAll(s, staged), s.AddRefs(refs.Hashed(refs.Stage, staged.id)))) },
+		}
+		if stagedFirst {
+			slices.Reverse(steps)
+		}
+		for _, step := range steps {
+			step()
+			check(t, s.MarkDisclosed())
+		}
+		if leaked, hidden := s.IsPublic(object.Sum(secret)), !s.IsPublic(staged.id); leaked || hidden {
+			t.Errorf("staged first: %v; the staged file is public: %v; the published one is private: %v", stagedFirst, leaked, hidden)
+		}
+		kill(s)
+	}
+}

@@ -262,7 +262,7 @@ func (w *sealer) attach(node index.Found, content nodeContent) (err error) {
 	}
 	sealed := node.Entry
 	sealed.Sealed = true
-	sealed.Private = rc.entries.keepsPrivate
+	sealed.PrivateBeneath = !sealed.Private
 	sealed.Seen = rc.entries.epoch.Load()
 	rc.entries.set(node.Item, sealed)
 	return nil

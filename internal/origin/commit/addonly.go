@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"path"
+	"strings"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -28,7 +29,7 @@ func onlyAdds(t *transaction) rule {
 			if c.Old.Kind != manifest.Absent {
 				return refusePath(c.Path)
 			}
-			if path.Base(c.Path) == pathlist.IgnoreFile {
+			if strings.Contains("/"+c.Path+"/", "/"+pathlist.IgnoreFile+"/") {
 				return refuse(control.ErrDenied, "%s %q may not add %q, which would bind other publishers: use --exclude", t.Grant.Kind(), t.Grant.Name, c.Path)
 			}
 			undone, err := t.undoesStagedDeletion(ctx, c.Path)

@@ -17,6 +17,8 @@ type Entry struct {
 	Sealed  bool   // a node whose whole subtree is present and counted
 	Damaged bool   // the frame failed its last read
 	Private bool   // no disclosed tree is known to reach it
+	// PrivateBeneath is for a sealed node that isn't private. Its children may be, as when a public file has its bytes.
+	PrivateBeneath bool
 }
 
 // Exists reports whether the entry describes an object.
@@ -60,7 +62,7 @@ const (
 	itemSize = idSize + 6*4
 
 	// Sizes need 20 bits, which leaves room for the flags.
-	sealedBit, damagedBit, privateBit = 1 << 31, 1 << 30, 1 << 29
+	sealedBit, damagedBit, privateBit, privateBeneathBit = 1 << 31, 1 << 30, 1 << 29, 1 << 28
 )
 
 var le = binary.LittleEndian
@@ -76,6 +78,9 @@ func (it *Item) append(dst []byte) []byte {
 	if it.Private {
 		size |= privateBit
 	}
+	if it.PrivateBeneath {
+		size |= privateBeneathBit
+	}
 	dst = append(dst, it.ID[:]...)
 	for _, field := range [...]uint32{it.Pack, it.Offset, it.Length, size, it.Refs, it.Seen} {
 		dst = le.AppendUint32(dst, field)
@@ -90,11 +95,13 @@ func parseItem(b []byte) Item {
 	return Item{id, Entry{
 		Place:   pack.Place{Pack: le.Uint32(b), Offset: le.Uint32(b[4:])},
 		Length:  le.Uint32(b[8:]),
-		Size:    size &^ (sealedBit | damagedBit | privateBit),
+		Size:    size &^ (sealedBit | damagedBit | privateBit | privateBeneathBit),
 		Refs:    le.Uint32(b[16:]),
 		Seen:    le.Uint32(b[20:]),
 		Sealed:  size&sealedBit != 0,
 		Damaged: size&damagedBit != 0,
 		Private: size&privateBit != 0,
+
+		PrivateBeneath: size&privateBeneathBit != 0,
 	}}
 }

@@ -42,7 +42,7 @@ func compareWithMap(t *testing.T) {
 		set := func(t *rapid.T) {
 			first, n := rapid.IntRange(0, keys).Draw(t, "first"), rapid.Uint32Range(0, 9).Draw(t, "value")
 			for i := range rapid.IntRange(1, keys/2).Draw(t, "count") {
-				id, e := key((first+i)%keys), Entry{pack.Place{Pack: n, Offset: ^n}, 2 * n, object.MaxSize - n, 3 * n, 4 * n, n%2 == 0, n%3 == 0, false}
+				id, e := key((first+i)%keys), Entry{pack.Place{Pack: n, Offset: ^n}, 2 * n, object.MaxSize - n, 3 * n, 4 * n, n%2 == 0, n%3 == 0, false, n%5 == 0}
 				if want[id] = e; n < 3 {
 					e = Entry{}
 					delete(want, id)
