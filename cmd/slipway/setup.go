@@ -38,6 +38,7 @@ progress, or after --timeout if that is given.`,
 	flags.StringVar(&o.KeyFile, "signing-key", "", "a `file` with the OpenPGP public keys of the collection (default: the keys that the tool has)")
 	flags.StringVar(&o.KeyInTree, "signing-key-in-tree", "", "take those keys from this `path` in the repository")
 	flags.BoolVar(&o.Unsigned, "unsigned", false, "have the tool check no signature, and so trust every mirror")
+	flags.BoolVar(&o.UnsignedIndex, "unsigned-index", false, "have dnf or pacman need signatures only on packages (default: if the index has none)")
 	flags.StringArrayVar(&o.Suites, "suite", nil, "apt's `suite`; repeatable (default: the only one)")
 	flags.StringArrayVar(&o.Components, "component", nil, "apt's `component`; repeatable (default: all)")
 	flags.BoolVar(&o.SourcePackages, "deb-src", false, "give apt the source packages too")

@@ -77,7 +77,7 @@ func TestCheckHeldAsksALocalMirrorThatTheCallerLists(t *testing.T) {
 		repo.Publish(files{"f": "1"}, local)
 		o := options(t, repo)
 		o.Repo.Origins = []string{"192.0.2.9:7000"} // never contacted
-		if err := openWith(t, o).CheckHeld(t.Context(), 1, []string{local.URL}); err != nil {
+		if _, err := openWith(t, o).FirstHolder(t.Context(), 1, []string{local.URL}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -61,7 +61,8 @@ func TestAServersWordOnExpiryOutranksAStamp(t *testing.T) {
 		r := open(t, repo)
 		must(r.At(t.Context(), 1)).Close()
 		repo.Origin.Expire(1)
-		wantKind(t, r.CheckHeld(t.Context(), 1, []string{repo.Origin.URL}), fail.ErrExpired)
+		_, lack := r.FirstHolder(t.Context(), 1, []string{repo.Origin.URL})
+		wantKind(t, lack, fail.ErrExpired)
 	})
 }
 

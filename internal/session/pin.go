@@ -310,9 +310,9 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 	})
 }
 
-// CheckHeld returns nil if one of the caller's servers still has a version. Otherwise
+// FirstHolder returns the first of the caller's servers to show that it still has a version. If none does,
 // the error is fail.ErrExpired if any says so.
-func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) error {
+func (r *Reader) FirstHolder(ctx context.Context, version uint64, urls []string) (string, error) {
 	var servers []*wire.Client
 	for _, url := range urls {
 		servers = append(servers, wire.NewClient(url, r.trusting(url)))
@@ -320,13 +320,13 @@ func (r *Reader) CheckHeld(ctx context.Context, version uint64, urls []string) e
 	// The time is short, and the origin comes last, so there are only two waves.
 	n := min(len(servers), 1)
 	replies := hedge.Ask(ctx, [][]*wire.Client{servers[:n], servers[n:]}, r.askRoot(version), hedge.AnyAnswer, 0)
-	if slices.ContainsFunc(replies, func(r hedge.Reply[trust.SignedRoot]) bool { return r.Err == nil }) {
-		return nil
+	if holders := succeeded(servers, replies); len(holders) > 0 {
+		return urls[slices.Index(servers, holders[0])], nil
 	}
 	if slices.ContainsFunc(replies, func(r hedge.Reply[trust.SignedRoot]) bool { return errors.Is(r.Err, fail.ErrExpired) }) {
-		return errExpired(version)
+		return "", errExpired(version)
 	}
-	return hedge.Refused(ctx, replies)
+	return "", hedge.Refused(ctx, replies)
 }
 
 // SeemsYoung reports whether a version that this client has seen is, by its stamp, far from expiring.

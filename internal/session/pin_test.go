@@ -375,7 +375,8 @@ func TestCheckHeldSoonReachesTheOriginPastSilentMirrors(t *testing.T) {
 		repo.Origin.Expire(1)
 		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
-		wantKind(t, openWith(t, options(t, repo)).CheckHeld(ctx, 1, append(urls, repo.Origin.URL)), fail.ErrExpired)
+		_, lack := openWith(t, options(t, repo)).FirstHolder(ctx, 1, append(urls, repo.Origin.URL))
+		wantKind(t, lack, fail.ErrExpired)
 	})
 }
 

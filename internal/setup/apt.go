@@ -18,6 +18,8 @@ import (
 const (
 	// AptPinDir is the folder, in a lists folder, for pins. apt deletes unknown files from the lists folder itself.
 	AptPinDir = "auxfiles"
+	// EarlierPinsSuffix follows a pin's name in that of the file with the versions that it has named before.
+	EarlierPinsSuffix = ".earlier"
 	// ReleaseHeadSize is enough of a Release file for the fields before its lists of hashes.
 	ReleaseHeadSize = 64 << 10
 	// flatSuite is the suite of a repository that has its indexes beside its packages, and no components.
@@ -61,6 +63,7 @@ func (apt) inspect(ctx context.Context, t tree, r *Request) error {
 	if err := checkAptWords(r); err != nil {
 		return err
 	}
+	r.offered = map[string][]string{}
 	for _, suite := range r.Suites {
 		release, err := readRelease(ctx, t, r.Path, suite)
 		if err != nil {
@@ -73,9 +76,7 @@ func (apt) inspect(ctx context.Context, t tree, r *Request) error {
 		for i, component := range offered {
 			offered[i] = strings.TrimPrefix(component, "updates/") // as Debian's security suites name theirs
 		}
-		if len(r.Components) == 0 {
-			r.Components = offered
-		}
+		r.offered[suite] = offered
 		for _, component := range r.Components {
 			if !slices.Contains(offered, component) {
 				return fail.As(fail.ErrNotFound, "suite %s has no component %s: give --component with some of %q", suite, component, offered)
@@ -125,8 +126,20 @@ func ReleaseField(release []byte, name string) string {
 	return ""
 }
 
+// componentsOf returns the components that were asked for, or else all that a suite has.
+func (r *Request) componentsOf(suite string) []string {
+	if len(r.Components) > 0 {
+		return r.Components
+	}
+	return r.offered[suite]
+}
+
 func checkAptWords(r *Request) error {
-	for _, word := range slices.Concat(r.Suites, r.Components) {
+	words := slices.Concat(r.Suites, r.Components)
+	for _, components := range r.offered {
+		words = append(words, components...)
+	}
+	for _, word := range words {
 		if !aptWord.MatchString(word) {
 			return fail.As(fail.ErrUsage, "%q can't be the name of a suite or a component", word)
 		}
@@ -143,37 +156,49 @@ func (apt) install(p *plan, r *Request) error {
 		return fail.As(fail.ErrUsage, "--offline needs --suite")
 	}
 	for _, suite := range r.Suites {
-		if isFlat(suite) != (len(r.Components) == 0) {
+		if isFlat(suite) != (len(r.componentsOf(suite)) == 0) {
 			return fail.As(fail.ErrUsage, `suite %s: one that ends in "/" takes no --component, and any other needs one`, suite)
 		}
 	}
 
 	files := aptFilesOf(r.Name)
-	entry := "# " + notice + "\nTypes: deb"
-	if r.SourcePackages {
-		entry += " deb-src"
-	}
-	entry += fmt.Sprintf("\nURIs: slipway://%s\nSuites: %s\n", r.Name, strings.Join(r.Suites, " "))
-	if len(r.Components) > 0 {
-		entry += "Components: " + strings.Join(r.Components, " ") + "\n"
-	}
-	if r.key.armored != "" {
-		entry += "Signed-By: " + files.key + "\n"
-	}
-	if r.Unsigned {
-		entry += "Trusted: yes\n"
+	var entries []string
+	for _, suite := range r.Suites {
+		entries = append(entries, aptEntry(r, suite, files.key))
 	}
 	p.writeKey(files.key, r.key)
 	// apt has one setting for the method, and the last source's wins. So each serves them all.
 	p.writeScript(files.method, stub(`exec slipway hook apt "${0%/*/*}"`))
-	p.write(files.conf, fmt.Sprintf("// %s\nDir::Bin::Methods::slipway %q;\n", notice, files.method))
-	p.write(files.sources, entry)
+	p.write(files.conf, fmt.Sprintf("// %s\nDir::Bin::Methods::slipway %q;\n%s", notice, files.method, retryAtOnce))
+	p.write(files.sources, "# "+notice+"\n"+strings.Join(entries, "\n"))
 	return nil
+}
+
+const retryAtOnce = `// apt 2.6 hangs if a request is redirected to a server whose retry it has put off.
+Acquire::Retries::Delay "false";
+`
+
+func aptEntry(r *Request, suite, keyFile string) string {
+	entry := "Types: deb"
+	if r.SourcePackages {
+		entry += " deb-src"
+	}
+	entry += fmt.Sprintf("\nURIs: slipway://%s\nSuites: %s\n", r.Name, suite)
+	if components := r.componentsOf(suite); len(components) > 0 {
+		entry += "Components: " + strings.Join(components, " ") + "\n"
+	}
+	if r.key.armored != "" {
+		entry += "Signed-By: " + keyFile + "\n"
+	}
+	if r.Unsigned {
+		entry += "Trusted: yes\n"
+	}
+	return entry
 }
 
 func (apt) remove(p *plan, name string) error {
 	files := aptFilesOf(name)
 	p.remove(files.sources, files.conf, files.method, files.key)
-	p.removeGenerated(path.Join("/var/lib/apt/lists", AptPinDir, pinName(name, "*")))
+	p.removeGenerated(path.Join("/var/lib/apt/lists", AptPinDir, pinName(name, "*")+"*"))
 	return nil
 }

@@ -16,6 +16,9 @@ import (
 // pythonDirs matches the folders that may hold dnf 4, whose plugins are beside it.
 const pythonDirs = "/usr/lib/python3*/*-packages"
 
+// dnf4State is where the plugin for dnf 4 keeps root's state.
+const dnf4State = "/var/lib/dnf/slipway"
+
 // dnf sets up dnf 4 and dnf 5 together, since they read the same repositories.
 type dnf struct{}
 
@@ -43,6 +46,9 @@ func (dnf) proxy(_ context.Context, root string) pin.Proxy {
 }
 
 func (dnf) inspect(ctx context.Context, t tree, r *Request) error {
+	if err := t.noteIndexSignature(ctx, r, r.Path, "repodata/repomd.xml.asc"); err != nil {
+		return err
+	}
 	if strings.Contains(r.Path, "$") { // only dnf knows the values
 		return nil
 	}
@@ -67,6 +73,9 @@ func (dnf) install(p *plan, r *Request) error {
 	}
 	for _, dir := range installed {
 		p.write(dir+"-plugins/slipway_"+r.Name+".py", "# "+notice+"\n"+r.DnfPlugin)
+	}
+	if !r.Unsigned && !r.UnsignedIndex && r.key.armored == "" {
+		p.notes = append(p.notes, "dnf can't check an index with rpm's keys. Give --signing-key, or any mirror could alter the index.")
 	}
 	p.writeKey(files.key, r.key)
 	p.writeScript(files.action, stub(`exec slipway hook dnf "${0%/*/*}"`))
@@ -115,6 +124,9 @@ func dnfSection(r *Request, files dnfFiles) string {
 	}
 	if r.key.armored != "" {
 		fmt.Fprintf(&text, "gpgkey=file://%s\n", files.key)
+		if !r.UnsignedIndex {
+			text.WriteString("repo_gpgcheck=1\n")
+		}
 	}
 	fmt.Fprintf(&text, "# For dnf 4:\nslipway_repo=%s\nslipway_path=%s\n", path.Join(sourceDir(pinlist.Dnf, r.Name), repoFile), r.Path)
 	fmt.Fprintf(&text, "slipway_flags=--timeout %v", r.pinTimeout())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	pacmanWrapper = "/usr/local/bin/pacman"
 	pacmanKeyring = "/etc/pacman.d/gnupg"
 	sectionFile   = "section.conf"
+	// priorKeysFile lists those of a source's keys that the keyring had before any source brought them.
+	priorKeysFile = "prior-keys"
 )
 
 type pacman struct{}
@@ -29,6 +32,9 @@ func (pacman) proxy(context.Context, string) pin.Proxy { return pin.EnvironmentP
 
 func (pacman) inspect(ctx context.Context, t tree, r *Request) error {
 	dir := strings.ReplaceAll(r.Path, "$repo", r.Name)
+	if err := t.noteIndexSignature(ctx, r, dir, r.Name+".db.sig"); err != nil {
+		return err
+	}
 	if strings.Contains(dir, "$") { // only pacman knows the value
 		return nil
 	}
@@ -53,12 +59,20 @@ func (pacman) install(p *plan, r *Request) error {
 
 	dir := sourceDir(pinlist.Pacman, r.Name)
 	pin := path.Join(conf.PinDir("", ""), r.PinName())
-	if !p.exists(pin) { // pacman refuses to start without it
+	// pacman refuses to start without the pin. A package mustn't own it, or each upgrade would empty it.
+	if !p.exists(PacmanConfigFile) {
+		p.steps = append(p.steps, "touch "+pin)
+	} else if !p.exists(pin) {
 		p.changes = append(p.changes, change{path: pin, mode: 0o644, unmarked: true})
 	}
-	level := "Required DatabaseOptional"
+	if len(p.steps) > 0 {
+		p.notes = append(p.notes, "Once this is installed, run: "+strings.Join(p.steps, " && "))
+	}
+	level := "Required"
 	if r.Unsigned {
 		level = "Never"
+	} else if r.UnsignedIndex {
+		level = "PackageRequired" // the machine's level for databases stands
 	}
 	p.writeKey(path.Join(dir, keyFile), r.key)
 	p.writeScript(pacmanWrapper, stub(
@@ -144,7 +158,7 @@ func editPacmanConfig(p *plan, edit func(lines []string) []string) error {
 }
 
 // trustPacmanKey makes pacman's keyring, which serves all repositories, trust a source's
-// new keys. It drops the source's old ones, unless another source has them too.
+// new keys. It drops the source's old ones, unless another source has them too, or the keyring had them first.
 func trustPacmanKey(p *plan, name string, key signingKey) error {
 	own := path.Join(sourceDir(pinlist.Pacman, name), keyFile)
 	if !p.exists(pacmanKeyring) {
@@ -154,17 +168,18 @@ func trustPacmanKey(p *plan, name string, key signingKey) error {
 		if p.root == "/" {
 			return errors.New("pacman has no keyring yet; run: pacman-key --init")
 		}
-		p.notes = append(p.notes, fmt.Sprintf("Once this is installed, run: pacman-key --add %s && pacman-key --lsign-key %s", own, strings.Join(key.fingerprints, " ")))
+		p.steps = append(p.steps, fmt.Sprintf("pacman-key --add %s && pacman-key --lsign-key %s", own, strings.Join(key.fingerprints, " ")))
 		return nil
 	}
 
-	var old []string
+	var old, brought []string
 	wanted := slices.Clone(key.fingerprints)
 	for _, file := range p.glob(path.Join(sourceDir(pinlist.Pacman, "*"), keyFile)) {
 		held, err := loadKey(p.local(file))
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.local(file), err)
 		}
+		brought = append(brought, held.fingerprints...)
 		if file == own {
 			old = held.fingerprints
 			p.pacmanKey(held.armored, "--add", "-") // --delete fails on a key that is gone already
@@ -172,6 +187,11 @@ func trustPacmanKey(p *plan, name string, key signingKey) error {
 			wanted = append(wanted, held.fingerprints...)
 		}
 	}
+	prior, err := notePriorKeys(p, name, key, brought)
+	if err != nil {
+		return err
+	}
+	wanted = append(wanted, prior...)
 	if key.armored != "" {
 		p.pacmanKey(key.armored, "--add", "-")
 		p.pacmanKey("", "--lsign-key", key.fingerprints...)
@@ -183,6 +203,33 @@ func trustPacmanKey(p *plan, name string, key signingKey) error {
 		}
 	}
 	return nil
+}
+
+// notePriorKeys records which of a source's keys were in the keyring though no source had brought them.
+// It returns all such keys, of every source.
+func notePriorKeys(p *plan, name string, key signingKey, brought []string) (all []string, _ error) {
+	for _, file := range p.glob(path.Join(sourceDir(pinlist.Pacman, "*"), priorKeysFile)) {
+		text, err := os.ReadFile(p.local(file))
+		if err != nil {
+			return nil, err
+		}
+		_, list, _ := strings.Cut(string(text), "\n")
+		all = append(all, strings.Fields(list)...)
+	}
+	var own []string
+	for _, fingerprint := range key.fingerprints {
+		lookup := exec.Command("pacman-key", "--gpgdir", p.local(pacmanKeyring), "--list-keys", fingerprint)
+		if slices.Contains(all, fingerprint) || (!slices.Contains(brought, fingerprint) && lookup.Run() == nil) {
+			own = append(own, fingerprint)
+		}
+	}
+	file := path.Join(sourceDir(pinlist.Pacman, name), priorKeysFile)
+	if len(own) == 0 {
+		p.remove(file)
+	} else {
+		p.write(file, "# "+notice+"\n"+strings.Join(own, "\n")+"\n")
+	}
+	return append(all, own...), nil
 }
 
 func (p *plan) pacmanKey(input, operation string, targets ...string) {

@@ -36,6 +36,8 @@ type plan struct {
 	// commands run when every file is ready, and before any is in place.
 	commands []command
 	notes    []string
+	// steps are commands for the install script of a package that is made of the root.
+	steps []string
 }
 
 type command struct {

@@ -26,6 +26,8 @@ type Request struct {
 	KeyFile, KeyInTree string
 	// Unsigned turns the tool's check of signatures off.
 	Unsigned bool
+	// UnsignedIndex lets dnf or pacman take an index with no signature. Unless Offline, it is set if the version has none.
+	UnsignedIndex bool
 	// Suites and Components are apt's. Those left empty are looked up in the repository.
 	Suites, Components []string
 	// SourcePackages adds apt's deb-src.
@@ -36,7 +38,8 @@ type Request struct {
 	Offline bool
 	Timeout time.Duration
 
-	key signingKey // read from KeyFile or KeyInTree
+	key     signingKey          // read from KeyFile or KeyInTree
+	offered map[string][]string // the components of each of apt's suites
 }
 
 // A manager is what differs between the package managers.
@@ -123,6 +126,9 @@ func (s System) check(r Request) error {
 	if s.tool != pinlist.Apt && (len(r.Suites)+len(r.Components) > 0 || r.SourcePackages) {
 		return fail.As(fail.ErrUsage, "--suite, --component and --deb-src are for apt")
 	}
+	if s.tool == pinlist.Apt && r.UnsignedIndex {
+		return fail.As(fail.ErrUsage, "--unsigned-index is for dnf and pacman")
+	}
 	if s.root == "/" && !slices.ContainsFunc([]string{"slipway", "/usr/local/bin/slipway", "/usr/bin/slipway"}, isProgram) {
 		return fmt.Errorf("%s wouldn't find this program: install it as /usr/local/bin/slipway first", s.tool)
 	}
@@ -134,14 +140,29 @@ func isProgram(name string) bool {
 	return err == nil
 }
 
+// stateDir returns the folder with the tool's floor, or "" for another root, whose tool hasn't run here.
+func (s System) stateDir() (string, error) {
+	if dir := os.Getenv("SLIPWAY_STATE"); dir != "" || s.root != "/" {
+		return dir, nil
+	}
+	if _, err := os.Stat(dnf4State); err == nil && s.tool == pinlist.Dnf {
+		return dnf4State, nil
+	}
+	return pin.StateDir()
+}
+
 // inspect pins as the tool will, and reads what the request needs from that version.
-// It leaves no state behind.
 func (s System) inspect(ctx context.Context, r *Request) error {
-	state, err := os.MkdirTemp("", "slipway-setup-")
+	state, err := s.stateDir()
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(state)
+	if state == "" {
+		if state, err = os.MkdirTemp("", "slipway-setup-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(state)
+	}
 	options := r.ReaderOptions()
 	options.StateDir, options.Timeout = state, r.Timeout
 	options.HTTPClient = s.manager.proxy(ctx, s.root).Client()

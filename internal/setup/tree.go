@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
+	"regexp"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -51,4 +54,51 @@ func ReadStart(ctx context.Context, s *session.Session, path string, limit uint6
 	file := s.Open(ctx, item)
 	defer file.Close()
 	return io.ReadAll(io.NewSectionReader(file, 0, int64(min(item.Size, limit))))
+}
+
+// toolVariable matches a variable of dnf or pacman, once regexp.QuoteMeta has escaped it.
+var toolVariable = regexp.MustCompile(`\\\$(\\\{[^}]*\}|\w+)`)
+
+// hasAny reports whether there is something at a path beneath dir, for any values of the variables in it.
+func (t tree) hasAny(ctx context.Context, dir, pattern string) (bool, error) {
+	item, err := t.Resolve(ctx, dir)
+	if errors.Is(err, fail.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if pattern == "" || item.Kind != manifest.Dir {
+		return pattern == "", nil
+	}
+	name, rest, _ := strings.Cut(pattern, "/")
+	if !strings.Contains(name, "$") {
+		return t.hasAny(ctx, path.Join(dir, name), rest)
+	}
+	names, err := regexp.Compile("^" + toolVariable.ReplaceAllString(regexp.QuoteMeta(name), ".*") + "$")
+	if err != nil {
+		return false, err
+	}
+	for entry, err := range t.List(ctx, item) {
+		if err != nil {
+			return false, err
+		}
+		if !names.MatchString(entry.Name) {
+			continue
+		}
+		if found, err := t.hasAny(ctx, path.Join(dir, entry.Name), rest); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// noteIndexSignature sets a request's UnsignedIndex if its folder lacks the index's signature.
+func (t tree) noteIndexSignature(ctx context.Context, r *Request, dir, signature string) error {
+	if r.Unsigned || r.UnsignedIndex {
+		return nil
+	}
+	signed, err := t.hasAny(ctx, "", path.Join(dir, signature))
+	r.UnsignedIndex = !signed
+	return err
 }

@@ -19,9 +19,11 @@ import os
 import shlex
 import subprocess
 import tempfile
+import zlib
 from urllib.parse import quote
 
 import dnf
+import dnf.callback
 import dnf.exceptions
 import dnf.repo
 import libdnf.conf
@@ -29,8 +31,19 @@ import libdnf.conf
 # dnf reads its mirror list again when it downloads packages, so no other dnf may
 # rewrite that list meanwhile. It also names its cache after the list's URL, so
 # that should stay the same from run to run. An unnamed file, open under a fixed
-# descriptor, is both private and constant.
-FIRST_DESCRIPTOR = 200
+# descriptor, is both private and constant. Its number comes from the repository's
+# name, so that adding or removing another doesn't change it.
+DESCRIPTORS = range(200, 1000)
+
+# dnf turns to the next server once it has this many connections to one.
+CONNECTIONS_PER_SERVER = 3
+
+
+class LocalKeyImport(dnf.callback.KeyImport):
+    """Accepts the configured key for checking the index, which dnf would ask each user about for each cache."""
+
+    def _confirm(self, *_):
+        return True
 
 
 def write_list(path, urls):
@@ -42,6 +55,11 @@ def root_key(repo_file):
     """Returns the line that all copies of one repo.toml have in common."""
     with open(repo_file, "rb") as lines:
         return next((line.strip() for line in lines if line.lstrip().startswith(b"root_key")), repo_file)
+
+
+def has_state_folder():
+    """Reports whether "slipway pin" has a place for this user's state. A service's user may have no home."""
+    return os.environ.get("SLIPWAY_STATE") or os.environ.get("XDG_STATE_HOME") or os.access(os.environ.get("HOME", ""), os.W_OK)
 
 
 def environment(repo):
@@ -80,16 +98,21 @@ class Slipway(dnf.Plugin):
 
     def pin_on_load(self, repo):
         """Defers the pin, so that commands such as "dnf remove" need no network."""
+        number = DESCRIPTORS[zlib.crc32(repo.id.encode()) % len(DESCRIPTORS)]
         with tempfile.TemporaryFile() as unnamed:
-            descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, FIRST_DESCRIPTOR)
+            descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, number)
         mirrorlist = "/proc/self/fd/%d" % descriptor
         # The fragment gives each folder a cache of its own, as for another $releasever.
         source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path")])
         repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
         repo.baseurl = []  # "slipway setup" gives it one, for dnf 5
+        if "--mirror" in self.setting(repo, "slipway_flags"):  # the later ones are only fallbacks
+            repo.max_parallel_downloads = min(repo.max_parallel_downloads, CONNECTIONS_PER_SERVER)
         load = repo.load
 
         def pin_and_load():
+            if all(key.startswith("file://") for key in repo.gpgkey):
+                repo._set_key_import(LocalKeyImport())
             if not self.base.conf.cacheonly:
                 urls = self.pin(repo)
                 write_list(mirrorlist, urls)
@@ -112,6 +135,8 @@ class Slipway(dnf.Plugin):
         command += ["--path", self.setting(repo, "slipway_path") or "."]
         if os.geteuid() == 0:
             command += ["--state", os.path.join(self.base.conf.persistdir, "slipway")]
+        elif not has_state_folder():
+            command += ["--state", os.path.join(self.base.conf.cachedir, "slipway")]
         command += shlex.split(self.setting(repo, "slipway_flags"))
         try:
             key = root_key(repo_file)

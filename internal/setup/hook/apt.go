@@ -28,8 +28,10 @@ type aptMethod struct {
 type aptPin struct {
 	pin.List
 	err error
-	// updating is the source's folder, open until apt hangs up. It is nil unless apt is fetching indexes.
-	updating *pin.Folder
+	// folder is open until apt hangs up.
+	folder *pin.Folder
+	// install is nil while apt is fetching indexes.
+	install *aptInstall
 }
 
 // Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request to
@@ -63,8 +65,11 @@ func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.W
 
 func (m *aptMethod) close() {
 	for _, pinned := range m.pins {
-		if pinned.updating != nil {
-			pinned.updating.Close()
+		if pinned.install != nil {
+			pinned.install.close()
+		}
+		if pinned.folder != nil {
+			pinned.folder.Close()
 		}
 	}
 }
@@ -79,6 +84,9 @@ func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 		pinned = m.pin(ctx, name, request.field("Index-File") == "true")
 		m.pins[name] = pinned
 	}
+	if pinned.install != nil {
+		pinned.List, pinned.err = pinned.install.listFor(ctx, unescape(file), request.field("Expected-SHA256"))
+	}
 	if pinned.err != nil {
 		fields := []aptField{{"URI", uri}, {"Message", strings.ReplaceAll(pinned.err.Error(), "\n", "; ")}}
 		if errors.Is(pinned.err, fail.ErrUnavailable) { // apt warns and keeps its old index, as for any dead source
@@ -88,7 +96,7 @@ func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 	}
 	// An update tries for files that may be absent, such as InRelease. apt would ask every
 	// server for one, and go by the last answer alone, so it would fail if that server is down.
-	if pinned.updating != nil && pinned.updating.Lacks(ctx, pinned.Version, unescape(file)) {
+	if pinned.install == nil && pinned.folder.Lacks(ctx, pinned.Version, unescape(file)) {
 		return writeAptMessage(m.out, "400 URI Failure",
 			aptField{"URI", uri}, aptField{"Message", "404  Not Found"}, aptField{"FailReason", "HttpError404"})
 	}
@@ -116,11 +124,14 @@ func (m *aptMethod) pin(ctx context.Context, name string, updating bool) aptPin 
 	file := filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
 	if updating {
 		list, err := m.update(ctx, source, folder, file)
-		return aptPin{List: list, err: err, updating: folder}
+		return aptPin{List: list, err: err, folder: folder}
 	}
-	defer folder.Close()
 	list, err := m.renew(ctx, source, folder, file)
-	return aptPin{List: list, err: err}
+	if err != nil {
+		return aptPin{err: err, folder: folder}
+	}
+	install, err := newAptInstall(folder, source.Path, file, list)
+	return aptPin{err: err, folder: folder, install: install}
 }
 
 func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin.Folder, file string) (pin.List, error) {
@@ -132,11 +143,22 @@ func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin
 	if err != nil {
 		return pin.List{}, err
 	}
+	// apt names its lists for the source alone, and would keep another folder's Release if that is dated later.
+	if !folder.IsListedIn(file) {
+		if err := dropLists(m.config.listsDir(), source.Name+"/"); err != nil {
+			return pin.List{}, err
+		}
+	}
 	if err := dropLostReleases(ctx, folder.Reader, source, m.config.listsDir(), old.Version, list.Version); err != nil {
 		return pin.List{}, err
 	}
 	if err := pinlist.MakeFolder(file); err != nil {
 		return pin.List{}, err
+	}
+	if old.Version != 0 && old.Version < list.Version {
+		if err := addEarlierPin(file, old.Version); err != nil {
+			return pin.List{}, err
+		}
 	}
 	return list, folder.Save(file, list)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,36 +33,64 @@ func dropLostReleases(ctx context.Context, r *session.Reader, source setup.Sourc
 		return err
 	}
 	defer s.Close()
+	var lost []string
 	for _, list := range lists {
-		// apt names a list for its escaped URI, escaped again, with "_" for each "/".
-		uri := unescape(unescape(strings.ReplaceAll(list.Name(), "_", "/")))
+		uri := listURI(list.Name())
 		name, ours := strings.CutPrefix(uri, source.Name+"/")
 		if !ours || !strings.HasSuffix(name, "Release") {
 			continue
 		}
-		if err := dropIfLater(ctx, s, path.Join(source.Path, name), filepath.Join(listsDir, list.Name())); err != nil {
+		later, err := isLater(ctx, s, path.Join(source.Path, name), filepath.Join(listsDir, list.Name()))
+		if err != nil {
+			return err
+		}
+		if later {
+			lost = append(lost, uri[:strings.LastIndex(uri, "/")+1])
+		}
+	}
+	// A suite's indexes go with its Release, or apt would offer them unsigned.
+	return dropLists(listsDir, lost...)
+}
+
+// listURI undoes apt's naming of a list: its escaped URI with no scheme, escaped again, with "_" for each "/".
+func listURI(name string) string { return unescape(unescape(strings.ReplaceAll(name, "_", "/"))) }
+
+// dropLists deletes the lists whose URIs have any of some prefixes. Their Releases and signatures go last.
+func dropLists(listsDir string, prefixes ...string) error {
+	lists, err := os.ReadDir(listsDir)
+	if err != nil {
+		return err
+	}
+	var indexes, releases []string
+	for _, list := range lists {
+		uri := listURI(list.Name())
+		switch {
+		case !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(uri, prefix) }):
+		case strings.Contains(path.Base(uri), "Release"):
+			releases = append(releases, list.Name())
+		default:
+			indexes = append(indexes, list.Name())
+		}
+	}
+	for _, name := range slices.Concat(indexes, releases) {
+		if err := os.Remove(filepath.Join(listsDir, name)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func dropIfLater(ctx context.Context, s *session.Session, treePath, heldPath string) error {
+// isLater reports whether a Release that apt holds is dated after the version's.
+func isLater(ctx context.Context, s *session.Session, treePath, heldPath string) (bool, error) {
 	published, err := setup.ReadStart(ctx, s, treePath, setup.ReleaseHeadSize)
 	if errors.Is(err, fail.ErrNotFound) {
-		return nil
+		return false, nil
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	held, err := os.ReadFile(heldPath)
-	if err != nil {
-		return err
-	}
-	if !releaseDate(held).After(releaseDate(published)) {
-		return nil
-	}
-	return os.Remove(heldPath)
+	return releaseDate(held).After(releaseDate(published)), err
 }
 
 func releaseDate(release []byte) time.Time {

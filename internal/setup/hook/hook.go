@@ -2,7 +2,7 @@
 // It gives the tool the URLs of one version, and the tool does its own downloading and checking.
 //
 // A pin belongs to the indexes that were fetched under it. So apt and pacman have one for each source
-// beside each set of indexes, and dnf, which checks its index in every command, has none on disk.
+// beside each set of indexes, and dnf has one for each index in its cache.
 package hook
 
 import (
@@ -10,15 +10,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
 )
-
-// systemState is root's state folder, which a service with no home has too.
-const systemState = "/var/lib/slipway-pin"
 
 // A Run is one command of a package manager. All its sources of one repository get one version.
 type Run struct {
@@ -35,9 +31,11 @@ func NewRun(notices io.Writer, log *slog.Logger) *Run {
 func (r *Run) open(source setup.Source, tool pinlist.Tool, proxy pin.Proxy) (*pin.Folder, error) {
 	options := source.ReaderOptions()
 	options.HTTPClient, options.Logger = proxy.Client(), r.log
-	if os.Geteuid() == 0 && os.Getenv("SLIPWAY_STATE") == "" {
-		options.StateDir = systemState
+	state, err := pin.StateDir()
+	if err != nil {
+		return nil, err
 	}
+	options.StateDir = state
 	return pin.Open(options, tool, source.Path)
 }
 

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
@@ -177,8 +179,9 @@ func (f *Folder) checkNotRaised(file string, from, above uint64) error {
 }
 
 // Renewal is for a tool that is about to install from an index that it fetched long
-// ago, under the list in a file. If no server in that list has its version, the result
-// has others that do. If the version has expired, the result is of the newest. The tool
+// ago, under the list in a file. The result begins with a server that has just answered. If none
+// in the list has its version, it has others that do.
+// If the version has expired, the result is of the newest. The tool
 // checks each package against the hash in its index, so it can still install those that
 // haven't changed, and fails on the others.
 func (f *Folder) Renewal(ctx context.Context, file string, newest Choice, notices io.Writer) (list List, changed bool, err error) {
@@ -197,9 +200,12 @@ func (f *Folder) Renewal(ctx context.Context, file string, newest Choice, notice
 	defer cancel()
 	finding, cancel := context.WithTimeout(ctx, f.options.Timeout)
 	defer cancel()
-	lack := f.Reader.CheckHeld(checking, version, servers)
+	allowed := f.allowed(servers)
+	holder, lack := f.Reader.FirstHolder(checking, version, allowed)
 	if lack == nil {
-		return listed, false, nil
+		others := slices.DeleteFunc(allowed, func(server string) bool { return server == holder })
+		list = List{Version: version, URLs: f.tool.URLs(append([]string{holder}, others...), version, f.path)}
+		return list, !slices.Equal(list.URLs, listed.URLs), nil
 	}
 	list, err = f.List(finding, At(version))
 	if err == nil {
@@ -213,8 +219,31 @@ func (f *Folder) Renewal(ctx context.Context, file string, newest Choice, notice
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fail.As(fail.ErrUnavailable, "no server gave version %d in time: %w", version, err)
 	}
-	if errors.Is(err, fail.ErrUnavailable) && f.Reader.SeemsYoung(version) { // as on a machine that is offline
+	if errors.Is(err, fail.ErrUnavailable) && f.Reader.SeemsYoung(version) && len(allowed) == len(servers) { // as on a machine that is offline
 		return listed, false, nil
 	}
 	return List{}, false, err
+}
+
+// allowed returns those of a list's servers that the options allow, which may have changed since it was written.
+// Named servers return to the order in which they were named.
+func (f *Folder) allowed(listed []string) (servers []string) {
+	candidates := listed
+	if len(f.options.Mirrors) > 0 {
+		candidates = f.options.Mirrors
+	}
+	for _, server := range candidates {
+		server = strings.TrimRight(server, "/")
+		if slices.Contains(listed, server) && (!f.options.HTTPSOnly || strings.HasPrefix(server, "https://")) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// IsListedIn reports whether a file has a list for this folder, and not for another.
+func (f *Folder) IsListedIn(file string) bool {
+	text, errText := os.ReadFile(file)
+	list, errList := f.Read(file)
+	return errors.Join(errText, errList) == nil && string(text) == f.tool.Format(list.URLs)
 }
