@@ -25,15 +25,13 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 	s.awaitOutput("/v/2/", "curl -sI $LINK/daily.iso")
 
 	const aria2 = "aria2c --no-conf -q -c -x4 -k1M "
-	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
+	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", "wget -qc --content-disposition $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
 		s.sh("F=daily.iso; rm -f *.iso *.aria2; %s; cmp $F tree/iso/$F", download)
 		s.sh("F=stable.iso; head -c 1048576 tree/iso/$F > $F; %s; cmp $F tree/iso/$F", download)
 		out := s.sh("F=daily.iso; cp begun $F; if %s; then cmp $F tree/iso/$F && echo fetched anew || echo spliced; fi", download)
 		if strings.Contains(out, "spliced") {
 			t.Errorf("%s: %s", download, out)
 		}
-		if !strings.HasSuffix(download, "?metalink") { // whose mirrors must give ranges, so only its hash tells
-			s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
-		}
+		s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
 	}
 }

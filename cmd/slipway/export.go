@@ -29,7 +29,7 @@ func newExportCommand() *cobra.Command {
 and prints its version. It fetches only what has changed, and needs no root, FUSE
 or mirror. Trees share their files, so never write in one.
 
-Point a web server at DIR/current. Give an rsync daemon's module "&merge DIR" in
+Point a web server at DIR/pinned. Give an rsync daemon's module "&merge DIR" in
 place of a path, so that each transfer gets one version however long it runs.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -39,6 +39,7 @@ place of a path, so that each transfer gets one version however long it runs.`,
 	cmd.Flags().StringArrayVar(&o.Exclude, "exclude", nil, "leave out what matches this gitignore `pattern` (repeatable; give them at every run)")
 	cmd.Flags().StringVar(&o.Adopt, "adopt", "", "take over the rsync copy in this `folder`, which becomes a symlink to DIR/current")
 	cmd.Flags().BoolVar(&o.SetAside, "set-aside", false, "with --adopt: go on though the copy has paths that the version lacks; they stay in DIR/adopted")
+	cmd.Flags().BoolVar(&o.LeaveOuterModules, "leave-outer-modules", false, "with --adopt: go on though rsync modules above the copy will have only a symlink in its place")
 	cmd.Flags().IntVar(&o.Trees, "trees", export.DefaultTrees, "keep at most `N` trees, and skip versions while none is free")
 	cmd.Flags().Var(&grace, "grace", "leave a tree as it is for this long after it goes out of service")
 	refuseRepeats(cmd, "adopt", "prefix")

@@ -68,7 +68,7 @@ the same name and deletes nothing; to keep a copy up to date, use checkout.`,
 				return err
 			}
 			var done atomic.Uint64
-			var hooks download.Hooks
+			hooks := download.Hooks{Sync: true}
 			if isTerminal(cmd.ErrOrStderr()) {
 				hooks.Done = func(manifest.Item, *unix.Stat_t) error { done.Add(1); return nil }
 			}

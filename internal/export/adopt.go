@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/symlinks"
 )
 
@@ -32,6 +33,8 @@ type adoption struct {
 	copy *cursor
 	// lent has the time and mode given to each file that has several names.
 	lent map[inode]manifest.Entry
+	// diverged has the files with several names for which the version has different bytes.
+	diverged map[inode]bool
 	// behindStale is above 0 for the files that a symlink leads to in the copy, but not in the version.
 	behindStale symlinks.Times
 }
@@ -77,6 +80,9 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 	if err := e.checkMovable(path); err != nil {
 		return nil, fail.As(fail.ErrUsage, "can't adopt %s: %w", e.opts.Adopt, err)
 	}
+	if err := e.checkOuterModules(path); err != nil {
+		return nil, err
+	}
 	links := symlinks.Set{}
 	if err := e.checkExtras(ctx, path, links); err != nil {
 		return nil, err
@@ -85,7 +91,38 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}, behindStale: links.Times()}, nil
+	diverged, err := e.findDiverged(ctx, old)
+	if err != nil {
+		old.close()
+		return nil, err
+	}
+	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}, diverged: diverged, behindStale: links.Times()}, nil
+}
+
+func (e *Export) findDiverged(ctx context.Context, old *cursor) (map[inode]bool, error) {
+	listing, err := e.log.net(0, e.state.Head.Seq)
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	wanted, diverged := map[inode]object.ID{}, map[inode]bool{}
+	for item, err := range listing.present {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		file, err := old.at(item.Path)
+		if err != nil {
+			return nil, err
+		}
+		if !file.isFile() || file.stat.Nlink == 1 {
+			continue
+		}
+		if sum, seen := wanted[file.inode()]; seen && sum != item.Sum {
+			diverged[file.inode()] = true
+		}
+		wanted[file.inode()] = item.Sum
+	}
+	return diverged, nil
 }
 
 // checkMovable finds, before hours of reading, what would fail at the end or break the site's service.
@@ -209,9 +246,13 @@ func (a *adoption) lend(ctx context.Context, here *place, want manifest.Entry) (
 	if earlier, shared := a.lent[file.inode()]; shared && (earlier.Stamp != want.Stamp || earlier.Exec != want.Exec) {
 		return false, nil
 	}
-	// Its readers would see the new time on the old bytes, and keep those once the symlink has moved.
-	if a.behindStale.At(here.path) > 0 {
-		return here.copyIfRight(ctx, file, want)
+	// Its readers would see the new time on the old bytes, and keep those once the symlink or the other name has moved on.
+	if a.behindStale.At(here.path) > 0 || a.diverged[file.inode()] {
+		copied, err := here.copyIfRight(ctx, file, want)
+		if errors.Is(err, unix.EIO) {
+			return false, nil
+		}
+		return copied, err
 	}
 	// The link comes first, so that the file that is read is the one that is kept.
 	if err := here.linkTo(file); errors.Is(err, unix.EMLINK) {
@@ -220,7 +261,7 @@ func (a *adoption) lend(ctx context.Context, here *place, want manifest.Entry) (
 		return false, err
 	}
 	if sum, err := here.sum(ctx); err != nil || sum != want.Sum {
-		return false, errors.Join(err, here.clear())
+		return false, errors.Join(ctx.Err(), here.clear()) // one that can't be read is downloaded
 	}
 	a.note(file, want)
 	return true, here.setModeAndTime(want)

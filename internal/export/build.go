@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -35,11 +36,13 @@ type builder struct {
 	sourceSeq uint64
 	equal     equalFiles
 	paths     int
+	// resumable has the temporary names of the large files that the tree still needs.
+	resumable map[string]bool
 }
 
 // build brings the work tree to the head of the log, durably.
 func (e *Export) build(ctx context.Context, s *session.Session, o buildOptions) (err error) {
-	b := &builder{buildOptions: o, Export: e, equal: newEqualFiles(e.log.dir)}
+	b := &builder{buildOptions: o, Export: e, equal: newEqualFiles(e.log.dir), resumable: map[string]bool{}}
 	defer b.equal.Close()
 	if b.work, err = openCursor(e.pathOf(o.tree)); err != nil {
 		return err
@@ -59,7 +62,15 @@ func (e *Export) build(ctx context.Context, s *session.Session, o buildOptions) 
 	defer changes.Close()
 
 	e.placed.Store(0)
+	if b.resumed {
+		if err := b.each(ctx, changes, b.noteResumable); err != nil {
+			return err
+		}
+	}
 	if err := b.each(ctx, changes, b.prepare); err != nil {
+		return err
+	}
+	if err := e.change(func(s *state) { s.Fetching = s.Head.Version }); err != nil {
 		return err
 	}
 	if err := b.fetch(ctx, s); err != nil {
@@ -68,6 +79,11 @@ func (e *Export) build(ctx context.Context, s *session.Session, o buildOptions) 
 			_ = e.change(func(s *state) { s.Sound = s.Head.Seq })
 		}
 		return err
+	}
+	if len(b.resumable) > 0 {
+		if err := b.each(ctx, changes, b.removeResumable); err != nil {
+			return err
+		}
 	}
 	if err := b.each(ctx, changes, b.finish); err != nil {
 		return err
@@ -98,6 +114,13 @@ func (b *builder) each(ctx context.Context, changes pathSet, step func(context.C
 	return nil
 }
 
+func (b *builder) noteResumable(_ context.Context, want logged) error {
+	if name := download.ResumableName(want.Item); name != "" {
+		b.resumable[name] = true
+	}
+	return nil
+}
+
 // prepare leaves a path right, or empty if it needs a file that isn't at hand.
 func (b *builder) prepare(ctx context.Context, want logged) error {
 	b.paths++
@@ -119,7 +142,12 @@ func (b *builder) prepare(ctx context.Context, want logged) error {
 	case manifest.Dir:
 		return here.failure("make", unix.Mkdirat(here.dirfd, here.name, 0o755))
 	case manifest.Symlink:
-		if err := unix.Symlinkat(want.Target, here.dirfd, here.name); err != nil {
+		err := unix.Symlinkat(want.Target, here.dirfd, here.name)
+		if errors.Is(err, unix.ENAMETOOLONG) {
+			b.logger.Warn("left out a symlink whose target is too long for this file system", "path", want.Path)
+			return nil
+		}
+		if err != nil {
 			return here.failure("make", err)
 		}
 		return here.setTime(want.Stamp)
@@ -141,14 +169,16 @@ func (b *builder) prepareFile(ctx context.Context, here *place, want logged) err
 	}
 	present := here.looksLike(want.Entry)
 	if present && want.seq > b.sound { // a power cut can leave the size and time right
-		sum, err := here.sum(ctx)
-		if err != nil {
+		var err error
+		if present, err = here.isOnDisk(ctx, want.Entry); err != nil {
 			return err
 		}
-		present = sum == want.Sum
 	}
 	if present {
 		b.old.note(here, want.Entry)
+		if err := here.setModeAndTime(want.Entry); err != nil { // an adoption may have been killed before this
+			return err
+		}
 	} else {
 		err := here.clear()
 		if err != nil {
@@ -184,7 +214,7 @@ func (b *builder) removePartials(here *place) error {
 			return err
 		}
 		for _, name := range names {
-			if download.IsPartial(name) {
+			if download.IsPartial(name) && !b.resumable[name] {
 				if err := b.removePartial(int(folder.Fd()), here.path, name); err != nil {
 					return here.failure("clean", err)
 				}
@@ -236,11 +266,16 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 			return err
 		}
 	}
-	count := download.Hooks{Done: func(manifest.Item, *unix.Stat_t) error { b.placed.Add(1); return nil }}
+	count := download.Hooks{Resume: true, Done: func(manifest.Item, *unix.Stat_t) error { b.placed.Add(1); return nil }}
 	if err := s.Download(ctx, b.pathOf(b.tree), downloads.present, count); err != nil {
 		return err
 	}
+	return b.linkEqualFiles(ctx)
+}
 
+// linkEqualFiles links each file to the first of its set.
+func (b *builder) linkEqualFiles(ctx context.Context) error {
+	copies := map[string]string{} // of the originals that can take no more links
 	originals, err := openCursor(b.pathOf(b.tree))
 	if err != nil {
 		return err
@@ -253,7 +288,7 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 		if file.original == "" || file.older {
 			continue
 		}
-		original, err := originals.at(file.original)
+		original, err := originals.at(cmp.Or(copies[file.original], file.original))
 		if err != nil {
 			return err
 		}
@@ -261,7 +296,14 @@ func (b *builder) fetch(ctx context.Context, s *session.Session) error {
 		if err != nil {
 			return err
 		}
-		if err := here.linkTo(original); err != nil {
+		err = here.linkTo(original)
+		if errors.Is(err, unix.EMLINK) {
+			copies[file.original] = file.Path
+			if err = here.copyFrom(ctx, original); err == nil {
+				err = here.setModeAndTime(file.Entry)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -311,6 +353,20 @@ func (b *builder) offerOlderFiles(ctx context.Context) error {
 		}
 		return b.equal.addOlder(file.Item)
 	})
+}
+
+func (b *builder) removeResumable(_ context.Context, want logged) error {
+	if name := download.ResumableName(want.Item); b.resumable[name] { // it is left if the file came from an equal one
+		dir, _ := manifest.Split(want.Path)
+		partial, err := b.work.at(manifest.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		if err := partial.clear(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finish dates a folder, now that nothing more is written in it, and syncs the paths of a small build.

@@ -147,6 +147,20 @@ func (p *place) sum(ctx context.Context) (object.ID, error) {
 	return object.ID{}, ctx.Err()
 }
 
+// isOnDisk reports whether the disk itself has a file's bytes here. After a failed
+// write Linux keeps them in its cache, and lets every sync but the first succeed.
+func (p *place) isOnDisk(ctx context.Context, want manifest.Entry) (bool, error) {
+	file, err := p.open()
+	if err != nil {
+		return false, err
+	}
+	if errors.Join(file.Sync(), dropCachedPages(file), file.Close()) != nil {
+		return false, ctx.Err()
+	}
+	sum, err := p.sum(ctx)
+	return err == nil && sum == want.Sum, ctx.Err()
+}
+
 // clear removes whatever is here.
 func (p *place) clear() (err error) {
 	if p.isDir() {

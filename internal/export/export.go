@@ -1,6 +1,7 @@
 // Package export keeps whole versions as plain trees, for a web server or an rsync daemon.
 //
 //	current            a symlink to the tree in service
+//	pinned/            latest and v/N, for a web server
 //	rsyncd.inc         names that tree and its lock file to an rsync daemon
 //	trees/             see [tree]
 //	adopted/           what was left of an rsync copy; see [adoption]
@@ -69,6 +70,8 @@ type Options struct {
 	Adopt string
 	// SetAside lets an adoption take out of service the paths that the version lacks.
 	SetAside bool
+	// LeaveOuterModules lets it take the copy out of the rsync modules above it.
+	LeaveOuterModules bool
 	// Trees is the most that are kept.
 	Trees int
 	// Grace is how long a tree stays as it is after it leaves service.
@@ -91,6 +94,7 @@ type Export struct {
 	state state
 	trees []tree // lowest first
 	sweep *sweep // nil if none is under way
+	scrub *scrub // the last, if any
 
 	placed atomic.Uint64 // paths, in this update
 	// settled, if set, is called once the tree in service may have changed.
@@ -116,6 +120,7 @@ func Open(o Options) (_ *Export, err error) {
 	if e.rules, err = pathlist.NewRules(o.Exclude); err != nil {
 		return nil, err
 	}
+	e.rules = e.rules.CommandLine()
 	if err := checkApart(o.Dir, o.Adopt); err != nil {
 		return nil, err
 	}
@@ -198,6 +203,7 @@ func realPath(path string) (string, error) {
 // Close lets another process open the export. The trees stay as they are.
 func (e *Export) Close() error {
 	e.stopSweep()
+	e.scrub.stop()
 	return errors.Join(e.reader.Close(), e.lock.Close())
 }
 
@@ -218,11 +224,15 @@ func (e *Export) Update(ctx context.Context) (Result, error) {
 // update also returns the session that it read, if it got one. It makes another
 // attempt after new orders, and after freeing space on a full disk.
 func (e *Export) update(ctx context.Context, following bool) (*session.Session, Result, error) {
-	for {
+	for discarded := false; ; {
 		s, result, err := e.attempt(ctx, following)
 		again := errors.Is(err, errNewOrders)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			again = e.makeRoom()
+			if !again && !discarded && s != nil && s.Root().Version != e.state.Fetching {
+				discarded = true
+				again = e.discardWorkTree()
+			}
 		}
 		if !again || ctx.Err() != nil {
 			return s, result, err
@@ -239,6 +249,9 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 	// Orders come first, since obeying them needs no version, no free tree and no space.
 	orders := e.reader.Takedowns(ctx)
 	if err := e.comply(ctx, orders); err != nil {
+		return s, result, err
+	}
+	if err := e.removeDamaged(); err != nil {
 		return s, result, err
 	}
 	e.startSweep()

@@ -111,7 +111,7 @@ func TestATreeIsReusedOnlyAfterItsGraceAndItsHolds(t *testing.T) {
 	simulate(t, func(t *testing.T, s *site) {
 		s.Trees = 2
 		first := s.release(files{"pool/a": "a", "index": "1"})
-		reused := inodeOf(first)
+		reused := inodeOf(first, "pool")
 		want := onDisk(first)
 		second := s.release(files{"index": "2"})
 		if inodeOf(first, "pool/a") != inodeOf(second, "pool/a") {
@@ -137,7 +137,7 @@ func TestATreeIsReusedOnlyAfterItsGraceAndItsHolds(t *testing.T) {
 		// A file that the log doesn't name is never looked at.
 		write(first, files{"pool/unseen": ""})
 		third := s.update()
-		if inodeOf(third) != reused {
+		if inodeOf(third, "pool") != reused {
 			t.Error("the free tree wasn't reused")
 		}
 		check(os.Remove(filepath.Join(third, "pool/unseen")))

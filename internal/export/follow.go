@@ -36,6 +36,9 @@ func (e *Export) Follow(ctx context.Context, switched func(version uint64)) erro
 	for retry := quietRound; ctx.Err() == nil; {
 		started := time.Now()
 		s, result, err := e.update(ctx, true)
+		if err == nil {
+			err = e.startScrub(ctx)
+		}
 		switch {
 		case ctx.Err() != nil:
 		case errors.Is(err, fail.ErrUsage) || errors.Is(err, fail.ErrConflict) || errors.Is(err, errDamaged):

@@ -16,19 +16,21 @@ import (
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/symlinks"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // plan brings the log to a session's version. That costs what has changed, while versions
-// rise, the exclusions are the same and a server has the last version. Otherwise it compares everything.
+// rise with no recovery, the exclusions are the same and a server has the last version. Otherwise it compares everything.
 func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	last := e.state.Head
 	next := last
 	next.Version = s.Root().Version
+	next.KeepsLostFound = true
 	next.Exclude = nil
 	for _, pattern := range e.opts.Exclude {
 		next.Exclude = append(next.Exclude, []byte(pattern))
 	}
-	sameView := last.Seq > 0 && next.Version >= last.Version &&
+	sameView := last.KeepsLostFound && next.Version >= last.Version && trust.Epoch(next.Version) == trust.Epoch(last.Version) &&
 		slices.EqualFunc(last.Exclude, next.Exclude, bytes.Equal) && len(e.state.Orders.Restore) == 0
 	if sameView && next.Version == last.Version {
 		return nil
@@ -104,6 +106,18 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	if _, err := e.applyToLinks(links, version); err != nil {
 		return err
 	}
+	redate := e.risingTimes(s.Root())
+	before, err := e.log.links(last.Links)
+	if err != nil {
+		return err
+	}
+	was := map[string]manifest.Entry{}
+	for link := range before.All {
+		was[link.Path] = link.Entry
+	}
+	for _, link := range slices.Collect(links.All) {
+		links.Add(link.Path, redate(was[link.Path], link.Entry))
+	}
 	next.Links = next.Seq
 	if err := e.log.saveLinks(links, next.Links, last.Links); err != nil {
 		return err
@@ -114,7 +128,33 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	}
 	defer listing.Close()
 	next.Compared = next.Seq
-	return e.appendToLog(ctx, s, next, align(asChanges(listing.present), e.dated(version, nil, links.Times())))
+	return e.appendToLog(ctx, s, next, func(yield func(manifest.Change, error) bool) {
+		for c, err := range align(asChanges(listing.present), e.dated(version, nil, links.Times())) {
+			c.New = redate(c.Old, c.New)
+			if !yield(c, err) {
+				return
+			}
+		}
+	})
+}
+
+// risingTimes returns a function that dates what a path has in a version, given what it has in the log. What
+// a recovery has put back is as new as the version, and keeps that time while versions rise.
+// Servers redate every file at a recovery, but here that would copy the whole tree.
+func (e *Export) risingTimes(root trust.SignedRoot) func(was, now manifest.Entry) manifest.Entry {
+	last := e.state.Head
+	recovered := last.Seq > 0 && trust.Epoch(root.Version) > trust.Epoch(last.Version)
+	return func(was, now manifest.Entry) manifest.Entry {
+		switch {
+		case root.Version < last.Version || trust.Epoch(root.Version) == trust.Epoch(1):
+		case now.Kind == manifest.Absent || now.Kind == manifest.Dir || e.state.Orders.withholds(now):
+		case was.Same(now):
+			now.Stamp = max(now.Stamp, was.Stamp)
+		case recovered:
+			now.Stamp = max(root.Stamp, was.Stamp+1)
+		}
+		return now
+	}
 }
 
 // appendToLog makes the entry that leads to a new head. A change's Old is as it was logged if the

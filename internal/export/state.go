@@ -15,7 +15,8 @@ import (
 	"github.com/harborline/slipway/internal/object"
 )
 
-const stateFormat = 1
+// stateFormat 1 had no checksum.
+const stateFormat = 2
 
 var errDamaged = errors.New("the export's records are damaged")
 
@@ -32,8 +33,19 @@ type state struct {
 	// Sound means that the work tree's files are durable, and right as of that
 	// entry of the log. It is 0 while the tree is being written, and so after a crash.
 	Sound uint64 `json:"sound"`
+	// Fetching is the last version that files were fetched for.
+	Fetching uint64 `json:"fetching,omitempty"`
 
 	Orders obeyed `json:"orders"`
+
+	// Checksum is the hash of the rest, as JSON. So a new field must be left out while it is empty.
+	Checksum object.ID `json:"checksum,omitzero"`
+}
+
+func (s state) checksum() object.ID {
+	s.Checksum = object.ID{}
+	data, _ := json.Marshal(s) // fails only for a type that it can't write
+	return object.Sum(data)
 }
 
 // head is what the log adds up to.
@@ -47,6 +59,8 @@ type head struct {
 	Needed uint64 `json:"needed"`
 	// Compared is the last entry that came from comparing everything, and so may add files of any age.
 	Compared uint64 `json:"compared"`
+	// KeepsLostFound is false until the first comparison of a log from 0.6.0, which left a published lost+found out.
+	KeepsLostFound bool `json:"keeps_lost_found,omitempty"`
 	// Links is the last entry that changed a symlink, or 0; see [changeLog.links].
 	Links uint64 `json:"links,omitempty"`
 }
@@ -72,8 +86,10 @@ func (e *Export) load() (err error) {
 		return err
 	} else if err != nil {
 		return damaged(err)
+	} else if e.state.Format != 1 && e.state.Format <= stateFormat && e.state.Checksum != e.state.checksum() {
+		return damaged(errors.New("the state has the wrong checksum"))
 	}
-	if e.state.Format != stateFormat {
+	if e.state.Format > stateFormat {
 		return fail.As(fail.ErrUsage, "%s was made by a later release", e.opts.Dir)
 	}
 	if len(e.trees) > 0 && e.trees[len(e.trees)-1].seq > e.state.Head.Seq {
@@ -111,6 +127,8 @@ func (e *Export) change(edit func(*state)) error {
 	if reflect.DeepEqual(next, e.state) {
 		return nil
 	}
+	next.Format = stateFormat
+	next.Checksum = next.checksum()
 	data, err := json.Marshal(next)
 	if err != nil {
 		return err

@@ -140,6 +140,9 @@ func (e *Export) treeAtHead(ctx context.Context, s *session.Session, old *adopti
 			return tree{}, err
 		}
 	}
+	if err := e.renewFolders(ctx, t); err != nil {
+		return tree{}, err
+	}
 	if err := e.build(ctx, s, buildOptions{tree: t, resumed: resumed, sound: sound, old: old}); err != nil {
 		return tree{}, err
 	}
@@ -200,19 +203,24 @@ func (e *Export) switchTo(t tree) error {
 			return err
 		}
 	}
-	link := e.path(privateName, currentName)
-	if err := removeIfPresent(link); err != nil {
-		return err
-	}
-	if err := os.Symlink(filepath.Join(treesName, next.name()), link); err != nil {
-		return err
-	}
-	if err := os.Rename(link, e.path(currentName)); err != nil {
+	if err := e.setSymlink(e.path(currentName), filepath.Join(treesName, next.name())); err != nil {
 		return err
 	}
 	var err error
 	e.trees, err = e.listTrees()
 	return err
+}
+
+// setSymlink makes or repoints a symlink in one step.
+func (e *Export) setSymlink(path, target string) error {
+	draft := e.path(privateName, currentName)
+	if err := removeIfPresent(draft); err != nil {
+		return err
+	}
+	if err := os.Symlink(target, draft); err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
 }
 
 // settle finishes a switch, also one that a crash cut short. It sends new rsync transfers to
@@ -238,7 +246,7 @@ func (e *Export) settle() error {
 		}
 		retired[t.name()] = since
 	}
-	return e.change(func(s *state) {
+	err := e.change(func(s *state) {
 		if len(retired)+len(s.Retired) > 0 {
 			s.Retired = retired
 		}
@@ -248,6 +256,10 @@ func (e *Export) settle() error {
 			s.Served = served{current.name(), current.version}
 		}
 	})
+	if err != nil || !ok {
+		return err
+	}
+	return e.offerPinned()
 }
 
 // prune deletes one free tree, if there are too many or it has long been idle. It leaves one for the next version.
@@ -277,6 +289,17 @@ func (e *Export) makeRoom() bool {
 		}
 	}
 	return false
+}
+
+// discardWorkTree deletes the work tree, and reports whether there was one. The
+// files of a version that didn't fit can leave no room even to log the next.
+func (e *Export) discardWorkTree() bool {
+	t, ok := e.find(func(t tree) bool { return t.role == work })
+	if !ok || e.rename(t, trashName) != nil {
+		return false
+	}
+	e.logger.Warn("the disk is full, so the unfinished tree of an earlier version is deleted")
+	return e.emptyTrash() == nil
 }
 
 func (e *Export) deleteIfFree(t tree) (deleted bool, _ error) {

@@ -137,6 +137,7 @@ func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(stri
 	trail := append(make([]Entry, 0, 8), Entry{Kind: Dir, Tree: t.Root})
 	links := 0
 	linkStamp := int64(0)
+	entered := 0 // folders on the trail since the last symlink
 	rest := path
 	for more := true; more; {
 		var name string
@@ -150,6 +151,10 @@ func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(stri
 		case name == ".." && len(trail) == 1:
 			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
 		case name == "..":
+			if entered > 0 { // its name may have been a symlink, from which ".." led elsewhere
+				linkStamp = max(linkStamp, here.Stamp)
+				entered--
+			}
 			trail = trail[:len(trail)-1]
 			continue
 		case hidden != nil && hidden(Join(pathOfTrail(trail), name)):
@@ -163,6 +168,7 @@ func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(stri
 			return "", Entry{}, NoSuchPath(path)
 		case e.Kind != Symlink:
 			trail = append(trail, e)
+			entered++
 		case e.Target[0] == '/':
 			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
 		case links == maxSymlinks:
@@ -174,6 +180,7 @@ func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(stri
 			rest = e.Target + rest
 			more = true
 			links++
+			entered = 0
 			linkStamp = max(linkStamp, e.Stamp)
 		}
 	}

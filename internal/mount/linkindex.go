@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -45,9 +44,12 @@ func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (symlinks.T
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	err := x.read(ctx, s, x.tree)
-	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok && incomplete.Refusals > 0 {
-		err = x.read(ctx, s, object.ID{}) // the last version has expired
+	// A server that lacks the last version is likely to have this one whole, and those that have both may be silent.
+	diffing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	err := x.read(fetch.OnRefusal(diffing, func(fetch.Source) { giveUp() }), s, x.tree)
+	if err != nil && diffing.Err() != nil {
+		err = x.read(ctx, s, object.ID{})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("find the version's symlinks: %w", err)
@@ -61,7 +63,7 @@ func (x *linkIndex) timesOf(ctx context.Context, s *session.Session) (symlinks.T
 func (x *linkIndex) read(ctx context.Context, s *session.Session, base object.ID) error {
 	var removed []string
 	added := symlinks.Set{}
-	for change, err := range s.DiffTrees(ctx, base, s.Root().Tree) {
+	for change, err := range s.DiffStamps(ctx, base, s.Root().Tree) {
 		switch {
 		case err != nil:
 			return err

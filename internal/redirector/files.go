@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,9 @@ import (
 // maxDetour is how many more names than a file's real path another may have, and be recorded.
 // Symlinks such as "debian -> ." give a file endless paths, whose records would fill the disk.
 const maxDetour = 4
+
+// searchWait is how long after a search began the requests for a whole file wait for it.
+const searchWait = 2 * time.Second
 
 var (
 	errNoSuchFile = errors.New("no such file")
@@ -40,13 +44,14 @@ type file struct {
 	recorded bool
 
 	mu     sync.Mutex
-	search *search // nil until somebody resumes
+	search *search // nil until somebody asks
 }
 
 // search is a look through older versions for other content at a path.
 type search struct {
-	done chan struct{}
-	err  error // set once done
+	began time.Time
+	done  chan struct{}
+	err   error // set once done
 }
 
 // find returns a file of the table's version, once it is on record as served.
@@ -90,27 +95,51 @@ func (r *Redirector) checkResume(ctx context.Context, f *file) error {
 	if !f.recorded {
 		return errChanged
 	}
-	f.mu.Lock()
-	s := f.search
-	if s == nil {
-		s = &search{done: make(chan struct{})}
-		f.search = s
-		go func() {
-			defer close(s.done)
-			if s.err = r.checkUnchanged(r.searching, f); s.err != nil && !errors.Is(s.err, errChanged) {
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				f.search = nil
-			}
-		}()
-	}
-	f.mu.Unlock()
+	s := r.searchOf(f)
 	select {
 	case <-s.done:
 		return s.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// soonShownUnchanged is checkResume for a request that can do without the answer.
+func (r *Redirector) soonShownUnchanged(ctx context.Context, f *file) bool {
+	if !f.recorded {
+		return false
+	}
+	s := r.searchOf(f)
+	select {
+	case <-s.done:
+		return s.err == nil
+	default:
+	}
+	ctx, cancel := context.WithDeadline(ctx, s.began.Add(searchWait))
+	defer cancel()
+	return r.checkResume(ctx, f) == nil
+}
+
+// searchOf returns a file's search, which it begins if need be. One that fails stands for a moment.
+func (r *Redirector) searchOf(f *file) *search {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.search != nil {
+		return f.search
+	}
+	s := &search{began: time.Now(), done: make(chan struct{})}
+	f.search = s
+	go func() {
+		defer close(s.done)
+		if s.err = r.checkUnchanged(r.searching, f); s.err != nil && !errors.Is(s.err, errChanged) {
+			time.AfterFunc(surveyEvery, func() {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.search = nil
+			})
+		}
+	}()
+	return s
 }
 
 // checkUnchanged goes by the record, and by the retained versions, from which
@@ -121,15 +150,13 @@ func (r *Redirector) checkUnchanged(ctx context.Context, f *file) error {
 		return err
 	}
 	if !record.Changed && record.Searched != f.Stamp {
-		changed, whole, err := r.searchVersions(ctx, f)
+		changed, err := r.searchVersions(ctx, f)
 		if err != nil {
 			return err
 		}
 		record, err = r.served.update(f.Item, func(record *servedFile) {
 			record.Changed = record.Changed || changed
-			if whole {
-				record.Searched = f.Stamp
-			}
+			record.Searched = f.Stamp
 		})
 		if err != nil {
 			return err
@@ -141,20 +168,20 @@ func (r *Redirector) checkUnchanged(ctx context.Context, f *file) error {
 	return nil
 }
 
-// searchVersions reports whether an older version has other content at a file's path, and whether it
-// saw them all. With the origin down, it stops at the first version that the mirrors lack.
-func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed, whole bool, _ error) {
+// searchVersions reports whether an older version has other content at a file's path.
+// It says no only if it saw them all, which it can't if the origin is down and the mirrors have skipped one.
+func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed bool, _ error) {
 	s, err := r.reader.At(ctx, f.version)
 	if err != nil {
-		return false, false, err
+		return false, err
 	}
 	defer s.Close()
 	var found atomic.Bool
 	var lookups errgroup.Group
 	lookups.SetLimit(16)
-	whole = true
+	var gap error
 	for root, err := range s.History(ctx) {
-		if whole = err == nil; !whole || found.Load() {
+		if gap = err; gap != nil || found.Load() {
 			break
 		}
 		lookups.Go(func() error {
@@ -168,10 +195,10 @@ func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed, whol
 			return err
 		})
 	}
-	if err := errors.Join(lookups.Wait(), ctx.Err()); err != nil && !found.Load() {
-		return false, false, err
+	if err := errors.Join(lookups.Wait(), gap, ctx.Err()); err != nil && !found.Load() {
+		return false, err
 	}
-	return found.Load(), whole, nil
+	return found.Load(), nil
 }
 
 // servedFiles remembers for good what each path has given, since a partial

@@ -54,7 +54,7 @@ func (r *Redirector) follow(ctx context.Context) {
 	unsettled := 0             // rounds in a row
 	for ctx.Err() == nil {
 		began := time.Now()
-		newest, err := r.reader.Pin(ctx)
+		newest, err := r.pin(ctx)
 		r.reader.Takedowns(ctx) // any that a server has spoken of count before the survey ends
 		if err == nil && patienceEnds.IsZero() {
 			patienceEnds = time.Now().Add(spreadFor)
@@ -70,11 +70,26 @@ func (r *Redirector) follow(ctx context.Context) {
 			unsettled++
 			pause = min(time.Duration(unsettled)*leastPause, surveyEvery)
 		}
-		if err == nil {
+		if err == nil && r.surveyed <= newest.Root().Version {
 			r.awaitNews(ctx, newest, began.Add(pause))
 		}
 		delay.For(ctx, time.Until(began.Add(leastPause)))
 	}
+}
+
+// pin opens the newest version that the near servers offer, or that the last survey found on a far one.
+func (r *Redirector) pin(ctx context.Context) (*session.Session, error) {
+	near, err := r.reader.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if near.Root().Version >= r.surveyed {
+		return near, nil
+	}
+	_ = near.Close()
+	version := r.surveyed
+	r.surveyed = 0
+	return r.reader.At(ctx, version)
 }
 
 // awaitNews waits until there is a newer version or order, or until a deadline.
@@ -106,6 +121,7 @@ func (r *Redirector) advance(ctx context.Context, newest *session.Session, patie
 	var found session.Survey
 	if newest != nil {
 		found = r.reader.Survey(ctx, newest.Root())
+		r.surveyed = found.Newest
 		settled = len(found.Mirrors)+len(found.Origins) > 0 && weightOf(found.Mirrors) >= weightOf(found.Behind)
 		if settled || old.session == nil || newest.Root().Version == old.version() {
 			r.offer(ctx, newest, found)

@@ -107,24 +107,36 @@ func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client
 	if request.URL.RawQuery == "" || !request.URL.Query().Has("metalink") {
 		return r.redirect(w, request, path, client)
 	}
-	t, f, err := r.lookUp(request.Context(), path, false)
+	t, f, query, err := r.lookUpWhole(request.Context(), path)
 	if err != nil {
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
+	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs), query)
 	return nil
 }
 
-func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path string, client place) error {
-	resuming := serve.ResumesBlindly(request)
-	// aria2 asks here for the whole file, and then resumes at the mirror, which must be told to refuse.
-	mayResumeThere := !resuming && strings.HasPrefix(request.UserAgent(), "aria2/")
+// lookUpWhole is lookUp for a client that asks here for the whole file. It may still resume at the mirror, as aria2
+// and wget do. So unless the path is soon shown to have had no other content, the query tells the mirror to refuse that.
+func (r *Redirector) lookUpWhole(ctx context.Context, path string) (t *table, f *file, query string, err error) {
+	t, f, err = r.lookUp(ctx, path, func(ctx context.Context, f *file) error {
+		query = ""
+		if !r.soonShownUnchanged(ctx, f) {
+			query = "?" + serve.QueryNoResume
+		}
+		return nil
+	})
+	return t, f, query, err
+}
+
+func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path string, client place) (err error) {
+	var t *table
+	var f *file
 	var query string
-	t, f, err := r.lookUp(request.Context(), path, resuming || mayResumeThere)
-	if mayResumeThere && err != nil && !errors.Is(err, errNoServer) {
-		query = "?" + serve.QueryNoResume
-		t, f, err = r.lookUp(request.Context(), path, false)
+	if serve.ResumesBlindly(request) {
+		t, f, err = r.lookUp(request.Context(), path, r.checkResume)
+	} else {
+		t, f, query, err = r.lookUpWhole(request.Context(), path)
 	}
 	if err != nil {
 		return err
@@ -140,11 +152,11 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 func (f *file) urlOn(server string) string { return strings.TrimRight(server, "/") + f.pinned }
 
 // lookUp returns a file, and a table that was the latest after all of its waiting.
-func (r *Redirector) lookUp(ctx context.Context, path string, resuming bool) (*table, *file, error) {
+func (r *Redirector) lookUp(ctx context.Context, path string, checkHistory func(context.Context, *file) error) (*table, *file, error) {
 	var patience <-chan time.Time
 	for {
 		t := r.table.Load()
-		f, err := r.check(ctx, t, path, resuming)
+		f, err := r.check(ctx, t, path, checkHistory)
 		if errors.Is(err, errNoServer) {
 			if patience == nil {
 				patience = time.After(surveyWait)
@@ -164,7 +176,7 @@ func (r *Redirector) lookUp(ctx context.Context, path string, resuming bool) (*t
 }
 
 // check returns a file if the table has a server to which its reader may be sent.
-func (r *Redirector) check(ctx context.Context, t *table, path string, resuming bool) (*file, error) {
+func (r *Redirector) check(ctx context.Context, t *table, path string, checkHistory func(context.Context, *file) error) (*file, error) {
 	if t.session == nil {
 		return nil, errNoServer
 	}
@@ -175,10 +187,7 @@ func (r *Redirector) check(ctx context.Context, t *table, path string, resuming 
 	if err := r.checkOrders(t, f); err != nil {
 		return f, err
 	}
-	if !resuming {
-		return f, nil
-	}
-	if err := r.checkResume(ctx, f); err != nil {
+	if err := checkHistory(ctx, f); err != nil {
 		return nil, err
 	}
 	return f, r.checkOrders(t, f) // one may have come during the search
@@ -196,7 +205,7 @@ func (r *Redirector) checkOrders(t *table, f *file) error {
 }
 
 // sendMetalink sends a document of RFC 5854.
-func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
+func sendMetalink(w http.ResponseWriter, f *file, servers []string, query string) {
 	type link struct {
 		Priority int    `xml:"priority,attr"`
 		URL      string `xml:",chardata"`
@@ -217,7 +226,7 @@ func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
 	about.Name, about.Size = path.Base(f.Path), f.Size
 	about.Hash.Type, about.Hash.Value = "sha-256", f.Sum.String()
 	for i, server := range servers {
-		about.Links = append(about.Links, link{i + 1, f.urlOn(server)})
+		about.Links = append(about.Links, link{i + 1, f.urlOn(server) + query})
 	}
 	body, _ := xml.MarshalIndent(document, "", "  ") // fails only for a type that it can't write
 	h := w.Header()

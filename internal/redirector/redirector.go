@@ -55,6 +55,8 @@ type Redirector struct {
 	served *servedFiles
 	table  atomic.Pointer[table]
 	wake   atomic.Pointer[context.CancelFunc] // ends the wait for the next survey
+	// surveyed is the highest version that the last survey saw. Only follow uses it.
+	surveyed uint64
 
 	// Searches of older versions outlast the requests that began them.
 	searching context.Context

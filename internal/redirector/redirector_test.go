@@ -318,6 +318,52 @@ func TestAChangedFileIsNotResumed(t *testing.T) {
 	})
 }
 
+func TestEveryClientIsKeptFromResumingAChangedFileAtTheMirror(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"iso/x.iso": "two"}, s.a, s.b)
+		s.start()
+		if _, location, _ := s.get("/latest.iso"); !strings.HasSuffix(location, "?no-resume") {
+			t.Errorf("it redirects to %s", location)
+		}
+		if _, _, metalink := s.get("/latest.iso?metalink"); strings.Count(metalink, "?no-resume") != 2 {
+			t.Errorf("the metalink is:\n%s", metalink)
+		}
+	})
+}
+
+func TestAResumeIsRefusedIfAVersionCannotBeSearched(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.stop()
+		s.Publish(testrepo.Files{"skipped": "2"})
+		s.Publish(testrepo.Files{"iso/x.iso": "two"}, s.a, s.b)
+		s.Origin.Break(refuse)
+		s.start()
+		settle()
+		s.wantStatus(http.StatusServiceUnavailable, "/latest.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/latest.iso")
+	})
+}
+
+func TestAVersionThatOnlyFarServersHaveIsOffered(t *testing.T) {
+	simulate(t, func(s *site) {
+		for _, far := range []*testrepo.Server{s.b, s.Origin} {
+			far.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				time.Sleep(200 * time.Millisecond)
+				honest.ServeHTTP(w, r)
+			})
+		}
+		s.start()
+		settle()
+		s.Publish(testrepo.Files{"new.iso": "2"}, s.b)
+		settle()
+		s.wantStatus(http.StatusFound, "/new.iso")
+		s.stop()
+		settle()
+	})
+}
+
 // writeGeoIP writes a database of networks, each with a country and its continent.
 func writeGeoIP(t *testing.T, networks map[string][2]string) string {
 	tree := must(mmdbwriter.New(mmdbwriter.Options{IncludeReservedNetworks: true}))

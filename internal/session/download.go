@@ -29,6 +29,9 @@ func (s downloadSource) Read(ctx context.Context, ranges []download.Range, fill 
 	if err != nil {
 		return err
 	}
+	if pieces, owners, err = fillFromEarlier(ranges, pieces, owners, fill); err != nil {
+		return err
+	}
 	deliver := func(i int, content []byte) error { return fill(owners[i], content, pieces[i].Offset) }
 	remote, runs := s.plan(pieces)
 	if err := s.fetchPieces(ctx, remote, func(i int, o object.Object) error { return deliver(i, o.Plain) }); err != nil {
@@ -49,6 +52,27 @@ func (s downloadSource) Read(ctx context.Context, ranges []download.Range, fill 
 		}
 	}
 	return nil
+}
+
+// fillFromEarlier delivers the pieces that an earlier download has left whole, and returns the others.
+func fillFromEarlier(ranges []download.Range, pieces []piece, owners []int, fill func(int, []byte, uint64) error) ([]piece, []int, error) {
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	lacking := 0
+	for i, p := range pieces {
+		if earlier := ranges[owners[i]].Earlier; earlier != nil {
+			content := buffer[:p.Size]
+			if n, _ := earlier.ReadAt(content, int64(p.Offset)); object.Sum(content[:n]) == p.ID {
+				if err := fill(owners[i], content, p.Offset); err != nil {
+					return nil, nil, err
+				}
+				continue
+			}
+		}
+		pieces[lacking], owners[lacking] = p, owners[i]
+		lacking++
+	}
+	return pieces[:lacking], owners[:lacking], nil
 }
 
 // piecesOf lists the chunks of some ranges, and for each the index of its range.

@@ -27,6 +27,8 @@ import (
 type hold struct {
 	session *Session
 	period  time.Duration
+	// doubted is since when only the session's mirror, which is down, could have had the version. Only a renewal uses it.
+	doubted time.Time
 
 	mu       sync.Mutex
 	timer    *time.Timer
@@ -156,6 +158,8 @@ func (h *hold) renew() <-chan struct{} {
 func (s *Session) renewHold(ctx context.Context) error {
 	r := s.reader
 	version := s.root.Version
+	doubted := cmp.Or(s.hold.doubted, time.Now())
+	s.hold.doubted = time.Time{}
 	probe, cancel := context.WithTimeout(ctx, min(retention.RenewEvery(s.root.Retention)/2, hedge.Delay))
 	o, err := r.askHead(probe, s.holder, false)
 	cancel()
@@ -186,13 +190,18 @@ func (s *Session) renewHold(ctx context.Context) error {
 		all = append(all, said...)
 	}
 	// Each server has its own deadline, so the session's mirror may come back with the version.
+	// After a whole retention, nothing that this session did still holds it there.
 	holderDown := slices.ContainsFunc(all, func(r hedge.Reply[struct{}]) bool {
 		return serverset.Same(r.From, s.holder) && !s.servers.IsOrigin(r.From) && !hedge.LacksVersion(r.Err)
 	})
-	if s.servers.Expired(all, r.SeemsYoung(version)) && !holderDown {
-		return errExpired(version)
+	if !s.servers.Expired(all, r.SeemsYoung(version)) {
+		return nil
 	}
-	return nil
+	if holderDown && time.Since(doubted) < s.root.Retention {
+		s.hold.doubted = doubted
+		return nil
+	}
+	return errExpired(version)
 }
 
 func errExpired(version uint64) error {

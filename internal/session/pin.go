@@ -140,7 +140,7 @@ func (r *Reader) newestElsewhere(ctx context.Context, set serverset.Set) uint64 
 	return best.root.Version
 }
 
-// retry repeats an attempt that needs the origin through a start or an election.
+// retry repeats an attempt that needs the origin through a start or an election, and any attempt while a server is silent.
 func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func(context.Context) (T, error)) (result T, err error) {
 	if err := r.state.reloadKeys(); err != nil {
 		return result, err
@@ -148,13 +148,18 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 	ctx = r.timed(ctx)
 	for deadline := time.Now().Add(r.opts.Timeout); ; {
 		result, err = attempt(ctx)
-		if !needsOrigin || !mayPass(err) || !time.Now().Before(deadline) {
+		if (!needsOrigin && !someSilent(err)) || !mayPass(err) || !time.Now().Before(deadline) {
 			return result, err
 		}
 		if !delay.For(ctx, retryPause) {
 			return result, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
+}
+
+func someSilent(err error) bool {
+	said, _ := errors.AsType[hedge.Refusals](err)
+	return slices.ContainsFunc(said, func(r hedge.Reply[struct{}]) bool { return errors.Is(r.Err, hedge.ErrSilent) })
 }
 
 // mayPass reports whether a failure could end by itself. One server's lies don't

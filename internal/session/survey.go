@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/session/hedge"
@@ -23,6 +24,8 @@ type Survey struct {
 	// Behind are the listed mirrors that answered, but lack the version or an order.
 	Behind    []trust.Mirror
 	Takedowns trust.Takedowns
+	// Newest is the highest version that any server proved.
+	Newest uint64
 }
 
 // Survey asks every listed mirror and origin node whether it holds a version, which keeps that held.
@@ -32,10 +35,14 @@ func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Surve
 	for _, m := range set.Listed {
 		urls = append(urls, m.URL)
 	}
+	var newest atomic.Uint64
 	ask := func(ctx context.Context, c *wire.Client) (offer, error) {
 		o, err := r.askHead(ctx, c, false)
 		if err != nil {
 			return o, err
+		}
+		for seen := newest.Load(); seen < o.root.Version; seen = newest.Load() {
+			newest.CompareAndSwap(seen, o.root.Version)
 		}
 		if o.root.Version > root.Version {
 			if o.root, err = r.askRoot(root.Version)(ctx, c); err != nil {
@@ -57,6 +64,7 @@ func (r *Reader) Survey(ctx context.Context, root trust.SignedRoot) (found Surve
 		defer cancel()
 		_ = r.refreshList(refreshing, sources, listOffers(replies)...) // the next survey tries again
 	}
+	found.Newest = newest.Load()
 	listed := r.known().Listed
 	found.Takedowns = r.Takedowns(ctx)
 	for _, reply := range replies {

@@ -143,6 +143,7 @@ func (dnf) remove(p *plan, name string) error {
 	files := dnfFilesOf(name)
 	p.remove(files.repo, files.actions, files.action, files.key)
 	p.remove(p.glob(pythonDirs + "/dnf-plugins/slipway_" + name + ".py")...)
+	p.removeGenerated("/var/cache/libdnf5/slipway/" + name + ".*")
 	p.removeGenerated(pythonDirs + "/dnf-plugins/__pycache__/slipway_" + name + ".*.pyc")
 	return nil
 }

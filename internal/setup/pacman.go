@@ -136,7 +136,7 @@ func systemPacmanConfig(p *plan) (*PacmanConfig, error) {
 
 func includeCount(conf *PacmanConfig, name string) (count int) {
 	for _, pin := range conf.Pins {
-		if filepath.Base(pin.SourceDir) == name {
+		if pin.File != "" && filepath.Base(pin.SourceDir) == name {
 			count++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/pinlist"
 )
 
 const (
@@ -34,7 +35,8 @@ type PacmanConfig struct {
 	dbPath, rootDir string
 }
 
-// A PacmanPin is a line of a config that includes a source's pin.
+// A PacmanPin is a line of a config that includes a source's pin. If pacman-conf has
+// flattened the config, it is the first of the pin's own lines, and has no File.
 type PacmanPin struct {
 	SourceDir string // for Load
 	File      string
@@ -56,9 +58,17 @@ func (c *PacmanConfig) read(file string, depth int) error {
 		return err
 	}
 	dir, isSection := sectionsSource(file)
+	var flattened string // the folder of the source that has this section's name, if the top file has the section
 	for line := range strings.Lines(text) {
 		key, value := iniSetting(line)
 		switch {
+		case depth == 0 && strings.HasPrefix(key, "["):
+			flattened = c.sourceNamed(strings.Trim(key, "[]"))
+		case key == "Server" && flattened != "" && pinlist.NamesVersion(value):
+			if len(c.Pins) > 0 && c.Pins[len(c.Pins)-1].SourceDir == flattened {
+				continue
+			}
+			c.Pins = append(c.Pins, PacmanPin{SourceDir: flattened, line: len(c.lines)})
 		case key == "Include" && isSection:
 			c.Pins = append(c.Pins, PacmanPin{SourceDir: dir, File: value, line: len(c.lines)})
 		case key == "Include":
@@ -110,6 +120,15 @@ func (c *PacmanConfig) include(pattern string, depth int) error {
 		}
 	}
 	return nil
+}
+
+// sourceNamed returns the folder of a source, or "" if there is none.
+func (c *PacmanConfig) sourceNamed(name string) string {
+	dir, ok := sectionsSource(filepath.Join(c.root, sourceDir(pinlist.Pacman, name), sectionFile))
+	if !ok {
+		return ""
+	}
+	return dir
 }
 
 func isHidden(file string) bool { return strings.HasPrefix(filepath.Base(file), ".") }

@@ -5,6 +5,7 @@ package download
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
 	"os"
 	"sync"
@@ -40,10 +41,17 @@ type Source interface {
 type Range struct {
 	File     manifest.Entry
 	From, To uint64
+	// Earlier, if set, is what an earlier download left of the file. Any part of it may be wrong.
+	Earlier io.ReaderAt
 }
 
-// Hooks let a caller follow a download. Any may be nil.
+// Hooks let a caller follow and adjust a download. Any may be unset.
 type Hooks struct {
+	// Sync puts each file's content on the disk before it takes its name.
+	Sync bool
+	// Resume keeps what has arrived of a large file under its [ResumableName], and goes on from that.
+	// No other download may be writing in the folder.
+	Resume bool
 	// Before is called, from any goroutine, just before a file or symlink takes
 	// its name in the open directory dirfd. An error ends the download.
 	Before func(item manifest.Item, dirfd int, name string) error
@@ -79,7 +87,6 @@ type part struct {
 // Write writes items, which should be in tree order, under their paths in
 // dir. It replaces files and symlinks, and makes directories as needed. It
 // follows no symlink beneath dir, and a file takes its name only when whole.
-// Nothing is synced.
 func Write(ctx context.Context, source Source, dir string, items iter.Seq2[manifest.Item, error], hooks Hooks) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
@@ -163,8 +170,12 @@ func (d *writer) write(ctx context.Context, b *batch) error {
 			}
 			continue
 		}
+		earlier, err := d.resume(at, p.output)
+		if err != nil {
+			return err
+		}
 		p.begun.Do(func() { d.source.Begin(ctx, p.Item) })
-		ranges = append(ranges, Range{p.Entry, p.from, p.to})
+		ranges = append(ranges, Range{p.Entry, p.from, p.to, earlier})
 		owners = append(owners, p.output)
 	}
 	fill := func(i int, chunk []byte, offset uint64) error { return d.fill(at, owners[i], chunk, offset) }

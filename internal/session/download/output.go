@@ -3,6 +3,7 @@ package download
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -14,16 +15,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 )
 
 const (
 	noFD          = -1
 	partialPrefix = ".slipway-partial-"
+	resumableSize = 8 << 20
 )
 
 // IsPartial reports whether a file's name is that of a download's temporary
-// file. Only a process that is killed leaves one behind.
+// file. Only a process that is killed, or [Hooks.Resume], leaves one behind.
 func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix) }
+
+// ResumableName returns the temporary name that [Hooks.Resume] gives a file, or "" if it is too small for that.
+func ResumableName(file manifest.Item) string {
+	if file.Kind != manifest.File || file.Size < resumableSize {
+		return ""
+	}
+	return partialPrefix + object.Sum(fmt.Append(nil, file.Path, file.Sum, file.Exec)).String()
+}
 
 // output is an item on its way to the disk. The batches that share a large file
 // take turns by mu.
@@ -36,6 +47,7 @@ type output struct {
 	temp    string
 	fd      int
 	written uint64
+	resumed bool // an earlier download left something under temp
 	status  *unix.Stat_t
 }
 
@@ -196,16 +208,57 @@ func (d *writer) fill(at *cursor, out *output, data []byte, offset uint64) error
 	return d.finish(at, out, name)
 }
 
+func (d *writer) keeps(out *output) bool { return d.hooks.Resume && ResumableName(out.Item) != "" }
+
+// resume opens an output that is kept when a download fails, and returns what an earlier one left of it, if anything.
+func (d *writer) resume(at *cursor, out *output) (earlier io.ReaderAt, err error) {
+	if !d.keeps(out) {
+		return nil, nil
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if out.temp == "" {
+		if _, err := at.beside(out.Path); err != nil {
+			return nil, err
+		}
+		temp := ResumableName(out.Item)
+		out.resumed = unix.Fstatat(at.fd, temp, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil
+		if out.fd, err = unix.Openat(at.fd, temp, unix.O_RDWR|unix.O_CREAT|unix.O_NOFOLLOW|unix.O_CLOEXEC, out.mode()); err != nil {
+			return nil, at.failure(out.Path, err)
+		}
+		out.temp = temp
+		d.partials.Store(out, nil)
+	}
+	if !out.resumed {
+		return nil, nil
+	}
+	return out, nil
+}
+
+// ReadAt reads the unfinished file.
+func (out *output) ReadAt(p []byte, offset int64) (int, error) {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	n, err := unix.Pread(out.fd, p, offset)
+	if err == nil && n < len(p) {
+		err = io.EOF
+	}
+	return max(n, 0), err
+}
+
+func (out *output) mode() uint32 {
+	if out.Exec {
+		return 0o777
+	}
+	return 0o666
+}
+
 func (d *writer) start(at *cursor, out *output) (err error) {
 	temp := partialPrefix + strconv.FormatUint(rand.Uint64(), 36)
 	if out.Kind == manifest.Symlink {
 		err = unix.Symlinkat(out.Target, at.fd, temp)
 	} else {
-		mode := uint32(0o666)
-		if out.Exec {
-			mode = 0o777
-		}
-		out.fd, err = unix.Openat(at.fd, temp, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode)
+		out.fd, err = unix.Openat(at.fd, temp, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, out.mode())
 	}
 	if err == nil {
 		out.temp = temp
@@ -215,6 +268,11 @@ func (d *writer) start(at *cursor, out *output) (err error) {
 }
 
 func (d *writer) finish(at *cursor, out *output, name string) error {
+	if d.hooks.Sync && out.length > 0 {
+		if err := unix.Fsync(out.fd); err != nil {
+			return at.failure(out.Path, err)
+		}
+	}
 	err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp))
 	if err != nil {
 		return at.failure(out.Path, err)
@@ -252,6 +310,9 @@ func (d *writer) discardPartials() {
 	for key := range d.partials.Range {
 		out := key.(*output)
 		_ = out.closeFile()
+		if d.keeps(out) {
+			continue
+		}
 		if _, err := at.beside(out.Path); err == nil {
 			_ = unix.Unlinkat(at.fd, out.temp, 0)
 		}

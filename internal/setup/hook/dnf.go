@@ -3,7 +3,6 @@ package hook
 import (
 	"context"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,22 +49,20 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	// version. So the first is made of variables, which are the same for as long as the folder is.
 	variable := "slipway_" + object.Sum([]byte(name + "\n" + source.RepoID() + "\n" + source.Path)).String()[:16]
 	steadyURL := "${" + variable + "_scheme}://${" + variable + "}"
-	if dnf.option("cacheonly") == "all" {
-		dnf.setOption(name+".baseurl", steadyURL)
-		return nil
-	}
-	if err := expireDnfCaches(dnf.option("cachedir"), name); err != nil {
-		return err
-	}
 	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
 	folder, err := r.open(source, pinlist.Plain, proxy)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	list, err := r.newest(ctx, source, folder)
+	cache := dnfCache{dir: dnf.option("cachedir"), repo: name, source: variable}
+	list, err := r.listForDnf(ctx, dnf, source, folder, cache)
 	if err != nil {
 		return err
+	}
+	if list.Version == 0 {
+		dnf.setOption(name+".baseurl", steadyURL)
+		return nil
 	}
 	scheme, rest, _ := strings.Cut(list.URLs[0], "://")
 	dnf.setVariable(variable+"_scheme", scheme)
@@ -74,21 +71,29 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	return nil
 }
 
-// expireDnfCaches makes dnf compare a repository's cached index with the server's, as "dnf clean expire-cache"
-// does for all. metadata_expire=0 alone would let it use one that it fetched in this same second.
-func expireDnfCaches(cacheDir, name string) error {
-	caches, err := fs.Glob(os.DirFS(cacheDir), name+"-"+strings.Repeat("[0-9a-f]", 16))
+// listForDnf returns the list of the index that dnf will use. With -C there may be none.
+func (r *Run) listForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, folder *pin.Folder, cache dnfCache) (pin.List, error) {
+	if only := dnf.option("cacheonly"); only == "all" || only == "metadata" {
+		roots := cache // dnf copies root's index for a user who has none
+		roots.dir = dnf.option("system_cachedir")
+		files := append(cache.pins(), roots.pins()...)
+		switch {
+		case len(files) > 0 && only == "all":
+			return folder.Read(files[0])
+		case len(files) > 0:
+			list, _, err := folder.Renewal(ctx, files[0], pin.Newest, r.notices)
+			return list, err
+		case only == "all":
+			return pin.List{}, nil
+		}
+	}
+	dnf.setOption(source.Name+".metadata_expire", "0") // an override for all repositories beats the source's own setting
+	if err := cache.expire(); err != nil {
+		return pin.List{}, err
+	}
+	list, err := r.newest(ctx, source, folder)
 	if err != nil {
-		return err
+		return pin.List{}, err
 	}
-	for _, cache := range caches {
-		mark := filepath.Join(cacheDir, cache, "attrs", "expired")
-		if err := pinlist.MakeFolder(mark); err != nil {
-			return err
-		}
-		if err := os.WriteFile(mark, nil, 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
+	return list, cache.savePin(ctx, folder, source.Path, list)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -24,7 +25,39 @@ func ConfiguredProxy(setting string) Proxy {
 	if setting == "" {
 		return EnvironmentProxy
 	}
-	return func(*url.URL) (string, error) { return setting, nil }
+	return func(server *url.URL) (string, error) {
+		if curlGoesDirect(server.Hostname()) {
+			return "", nil
+		}
+		return setting, nil
+	}
+}
+
+// curlGoesDirect follows CURLOPT_NOPROXY(3), which takes ranges of addresses too.
+func curlGoesDirect(host string) bool {
+	list := cmp.Or(os.Getenv("no_proxy"), os.Getenv("NO_PROXY"))
+	address, _ := netip.ParseAddr(host) // a name is in no range
+	for item := range strings.SplitSeq(list, ",") {
+		if addresses, err := netip.ParsePrefix(strings.TrimSpace(item)); err == nil && addresses.Contains(address) {
+			return true
+		}
+	}
+	return inDomains(host, list)
+}
+
+// escapeLogin makes a URL of one of apt's, whose login may have any character, escaped or not.
+func escapeLogin(proxy string) string {
+	scheme, rest, _ := strings.Cut(proxy, "://")
+	end := strings.LastIndex(rest, "@")
+	if end < 0 {
+		return proxy
+	}
+	plain := func(text string) string {
+		unescaped, _ := url.PathUnescape(text) // empty if it has a bare %
+		return cmp.Or(unescaped, text)
+	}
+	user, password, _ := strings.Cut(rest[:end], ":")
+	return scheme + "://" + url.UserPassword(plain(user), plain(password)).String() + rest[end:]
 }
 
 // AptProxy follows apt-transport-http(1). config has apt's settings, by their names in lower case.
@@ -45,7 +78,7 @@ func AptProxy(config map[string]string) Proxy {
 		if !strings.Contains(proxy, "://") { // such as DIRECT
 			return "", nil
 		}
-		return proxy, nil
+		return escapeLogin(proxy), nil
 	}
 }
 
