@@ -116,7 +116,10 @@ func (s *site) setup(format string, args ...any) {
 
 func (s *site) setupWithDefaultTimeout(format string, args ...any) {
 	s.t.Helper()
-	s.sh("slipway setup %s --root root", fmt.Sprintf(format, args...))
+	out := s.sh("slipway setup %s --root root", fmt.Sprintf(format, args...))
+	if _, pin, asked := strings.Cut(out, "touch "); asked { // as a package's install script does
+		s.sh("mkdir -p root/var/lib/pacman; touch root%s", strings.Fields(pin)[0])
+	}
 	s.sh(`grep -rl 'slipway setup' root/etc | xargs sed -Ei "s#([ =\"]|file://|json:)/(etc|var)/#\1$W/root/\2/#"`)
 	s.env = append(s.env, "SLIPWAY_STATE="+s.dir) // or root would use the machine's
 }

@@ -112,7 +112,11 @@ func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs), query)
+	servers := t.chooseSeveral(client, metalinkURLs)
+	if query != "" { // aria2 would ask the others for ranges, and fail
+		servers = servers[:1]
+	}
+	sendMetalink(w, f, servers, query)
 	return nil
 }
 

@@ -151,7 +151,7 @@ func retry[T any](ctx context.Context, r *Reader, needsOrigin bool, attempt func
 		if (!needsOrigin && !someSilent(err)) || !mayPass(err) || !time.Now().Before(deadline) {
 			return result, err
 		}
-		if !delay.For(ctx, retryPause) {
+		if needsOrigin && !delay.For(ctx, retryPause) {
 			return result, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
