@@ -32,6 +32,8 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 		if strings.Contains(out, "spliced") {
 			t.Errorf("%s: %s", download, out)
 		}
-		s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
+		if !strings.HasSuffix(download, "?metalink") { // whose mirrors must give ranges, so only its hash tells
+			s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
+		}
 	}
 }

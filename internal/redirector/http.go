@@ -107,16 +107,13 @@ func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client
 	if request.URL.RawQuery == "" || !request.URL.Query().Has("metalink") {
 		return r.redirect(w, request, path, client)
 	}
-	t, f, query, err := r.lookUpWhole(request.Context(), path)
+	// aria2 asks a Metalink's servers for ranges even for a new download, so they must give them.
+	t, f, err := r.lookUp(request.Context(), path, func(context.Context, *file) error { return nil })
 	if err != nil {
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	servers := t.chooseSeveral(client, metalinkURLs)
-	if query != "" { // aria2 would ask the others for ranges, and fail
-		servers = servers[:1]
-	}
-	sendMetalink(w, f, servers, query)
+	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
 	return nil
 }
 
@@ -209,7 +206,7 @@ func (r *Redirector) checkOrders(t *table, f *file) error {
 }
 
 // sendMetalink sends a document of RFC 5854.
-func sendMetalink(w http.ResponseWriter, f *file, servers []string, query string) {
+func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
 	type link struct {
 		Priority int    `xml:"priority,attr"`
 		URL      string `xml:",chardata"`
@@ -230,7 +227,7 @@ func sendMetalink(w http.ResponseWriter, f *file, servers []string, query string
 	about.Name, about.Size = path.Base(f.Path), f.Size
 	about.Hash.Type, about.Hash.Value = "sha-256", f.Sum.String()
 	for i, server := range servers {
-		about.Links = append(about.Links, link{i + 1, f.urlOn(server) + query})
+		about.Links = append(about.Links, link{i + 1, f.urlOn(server)})
 	}
 	body, _ := xml.MarshalIndent(document, "", "  ") // fails only for a type that it can't write
 	h := w.Header()

@@ -325,9 +325,6 @@ func TestEveryClientIsKeptFromResumingAChangedFileAtTheMirror(t *testing.T) {
 		if _, location, _ := s.get("/latest.iso"); !strings.HasSuffix(location, "?no-resume") {
 			t.Errorf("it redirects to %s", location)
 		}
-		if _, _, metalink := s.get("/latest.iso?metalink"); strings.Count(metalink, "?no-resume") != 1 {
-			t.Errorf("the metalink is:\n%s", metalink)
-		}
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session/download"
-	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -57,11 +56,7 @@ func TestEveryReadFromFrozenServersEndsAtItsTimeout(t *testing.T) {
 				repo.Origin.Break(hang)
 				began := time.Now()
 				wantKind(t, do(s), fail.ErrUnavailable)
-				want := timeout
-				if named != nil && (name == "pin" || name == "at") {
-					want = min(want, hedge.Timeout) // named servers are asked once
-				}
-				if took := time.Since(began); took < want || took > want+time.Second {
+				if took := time.Since(began); took < timeout || took > timeout+time.Second {
 					t.Errorf("%s of %q took %v of its %v", name, named, took, timeout)
 				}
 				mirror.Break(nil)
