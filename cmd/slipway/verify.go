@@ -116,7 +116,7 @@ func verifyLog(data string, s *store.Store, report func(store.Problem)) error {
 	}
 	switch {
 	case len(lacked) > 0:
-		return fail.As(fail.ErrCorrupt, "the store lacks versions that the origin node's log has: copy the whole folder again")
+		return fail.As(fail.ErrCorrupt, "the store lacks versions or other trees that the origin node's log has: copy the whole folder again")
 	case errors.Is(err, fs.ErrNotExist) && s.Stats().Versions > 0:
 		problem.Fault = "missing"
 	case err == nil, errors.Is(err, fs.ErrNotExist):

@@ -7,15 +7,15 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// SnapshotHead returns a snapshot's newest version, or the zero root. Unlike [Restore] it needs no keys.
-func SnapshotHead(data []byte) (trust.SignedRoot, error) {
+// SnapshotTrees returns a snapshot's newest version, or the zero root, and its stages and record. Unlike [Restore] it needs no keys.
+func SnapshotTrees(data []byte) (head trust.SignedRoot, rest Unmirrored, err error) {
 	var snap snapshot
-	err := json.Unmarshal(data, &snap)
+	err = json.Unmarshal(data, &snap)
 	if err = errors.Join(err, checkFormat(snap.Format)); err != nil {
-		return trust.SignedRoot{}, err
+		return head, rest, err
 	}
-	if len(snap.Roots) == 0 {
-		return trust.SignedRoot{}, nil
+	if len(snap.Roots) > 0 {
+		head, err = trust.ParseRoot([]byte(snap.Roots[len(snap.Roots)-1]))
 	}
-	return trust.ParseRoot([]byte(snap.Roots[len(snap.Roots)-1]))
+	return head, Unmirrored{Record: snap.Record, Stages: snap.Staged}, err
 }
