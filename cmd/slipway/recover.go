@@ -67,6 +67,8 @@ origin for good, as soon as word of it gets there.`,
 	flags.Uint64Var(&o.UpTo, "up-to", 0, "give up every version above `N`")
 	flags.StringVar(&o.Adopt, "adopt", "", "keep the history that leads to version `N`, though the log speaks against it")
 	flags.BoolVar(&o.Stolen, "stolen", false, "the online key was stolen: believe nothing on its word alone")
+	flags.BoolVar(&o.TrustCheckpoints, "trust-checkpoints", false, "keep the revocations and tags that an earlier run doubted")
+	cmd.MarkFlagsMutuallyExclusive("stolen", "trust-checkpoints")
 	flags.StringArrayVar(&o.KeepOrders, "keep-takedown", nil, "keep a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
 	flags.StringArrayVar(&o.DropOrders, "drop-takedown", nil, "drop a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "rehearse: fetch and check what would be kept, and sign nothing")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
@@ -66,7 +67,7 @@ func (s *survey) download(ctx context.Context, at checkpoint.Position, get func(
 	account, held := s.accounts[accountID{Position: at}]
 	s.mu.Unlock()
 	if held {
-		return account, nil
+		return plan.Account{Position: account.Position, Contents: account.Contents}, nil
 	}
 	whole, err := patientlyWithin(ctx, checkpointTimeout, get)
 	if err != nil {
@@ -92,6 +93,10 @@ func (s *survey) addAccount(account plan.Account) {
 		account.OnMirror = account.OnMirror || other.OnMirror
 		account.OnlyProvesLoss = account.OnlyProvesLoss && other.OnlyProvesLoss
 		account.Unmirrored = cmp.Or(account.Unmirrored, other.Unmirrored)
+		account.Earlier.Stages.Open = slices.Concat(account.Earlier.Stages.Open, other.Earlier.Stages.Open)
+		if own, its := account.Earlier.Record, other.Earlier.Record; its.IsLongerThan(own) {
+			account.Earlier.Record = its
+		}
 	}
 	s.accounts[id] = account
 }

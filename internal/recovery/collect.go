@@ -48,6 +48,7 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	if err := s.listVersions(ctx, e.Log.Committed.Roots); err != nil {
 		return e, err
 	}
+	s.findOtherHistories(ctx, e.Log.Committed)
 
 	e.Servers = append(s.report(), unlisted...)
 	e.Roots = s.allRoots()
@@ -56,6 +57,10 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	if err := r.addFiles(&e); err != nil {
 		return e, err
 	}
+	if e.Settled, err = r.readSettled(); err != nil {
+		return e, err
+	}
+	e.Rootless = s.rootless
 	e.StateErr = stateErr
 	e.Keys.Held = append(e.Keys.Held, plan.HeldList{By: "the state folder", Note: saved.KeyList})
 	e.Sightings = append(e.Sightings, plan.Sighting{By: "this machine's state folder has seen", Note: saved.Root})
@@ -92,7 +97,7 @@ func (r *run) chooseLog() (plan.Log, error) {
 	if len(best.Voters) == 1 && best.EndsAs(r.folder.Log) {
 		log.RestoredAt = r.folder.RestoredAt()
 	}
-	if slices.ContainsFunc(r.servers.originNodes(), func(node *server) bool { return node.working && !node.stranger }) {
+	if len(r.servers.workingNodes()) > 0 {
 		log.Complete = false // it has gone on since it was copied
 	}
 	return log, err

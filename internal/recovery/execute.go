@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // lease keeps what is fetched until it has a ref.
@@ -34,8 +35,14 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 	if p.ServersAhead != 0 {
 		r.Logger.Warn("this machine's clock is far from the servers', so the new version gets the earlier time", "servers_ahead", p.ServersAhead.Round(time.Second))
 	}
+	var lost []string
+	if p.Pruned {
+		if lost, err = pruneContent(ctx, &p, trees); err != nil {
+			return Report{}, err
+		}
+	}
 	if r.DryRun {
-		return r.describe(p, 0), nil
+		return r.describe(p, lost, 0), nil
 	}
 	for _, export := range p.Exports {
 		if err := writeExport(ctx, trees, export, r.exportFile(export)); err != nil {
@@ -45,11 +52,29 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return Report{}, err
 	}
-	head, err := r.commit(ctx, p, trees)
+	head, err := r.commit(ctx, e, p, trees)
 	if err != nil {
 		return Report{}, err
 	}
-	return r.describe(p, head), nil
+	return r.describe(p, lost, head), nil
+}
+
+// pruneContent gives a plan the tree of its new head, and returns the paths that this lacks.
+func pruneContent(ctx context.Context, p *plan.Plan, trees *salvage) (lost []string, _ error) {
+	rest, lost, err := trees.prune(ctx, p.Content.Tree, p.Stamp)
+	if err != nil {
+		return nil, err
+	}
+	for i, export := range p.Exports {
+		if export.Base.Tree == p.Content.Tree {
+			p.Exports[i].Base.Tree = rest.Tree
+		}
+	}
+	p.Content.Tree, p.Content.Size, p.Content.Count = rest.Tree, rest.Size, rest.Count
+	if rest.Tree.IsZero() {
+		return lost, nil
+	}
+	return lost, trees.obtain(ctx, refs.Hashed(refs.Entry, rest.Tree))
 }
 
 // fetch makes a plan's trees whole, and decides again for as long as it finds one that nobody has.
@@ -81,7 +106,9 @@ func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.
 			if !errors.Is(err, errNotWhole) {
 				return p, err
 			}
-			e.Incomplete[ref.Tree] = plan.Damage{Err: err, WasWhole: trees.sealed(ref.Tree)}
+			if e.Incomplete[ref.Tree], err = trees.assess(ctx, p, ref.Tree, err); err != nil {
+				return p, err
+			}
 		}
 		if len(tried) == before {
 			return p, nil
@@ -95,9 +122,12 @@ func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.
 }
 
 // commit is the point of no return. It returns the new head's number.
-func (r *run) commit(ctx context.Context, p plan.Plan, trees *salvage) (head uint64, _ error) {
+func (r *run) commit(ctx context.Context, e plan.Evidence, p plan.Plan, trees *salvage) (head uint64, _ error) {
 	chain, secret, err := r.rootKey.Rekey(p.Rekey)
 	if err != nil {
+		return 0, err
+	}
+	if err := r.saveSettled(e, chain); err != nil {
 		return 0, err
 	}
 	p.Lists, p.Secret, p.Retention = state.Lists(chain), secret, time.Duration(r.node.Retention)
@@ -108,9 +138,10 @@ func (r *run) commit(ctx context.Context, p plan.Plan, trees *salvage) (head uin
 	node.Members = []control.Member{{ID: r.node.ID, Address: r.node.Address()}}
 	var leftBehind []uint64
 	log := newReplay(r.first, p.LogIndex)
+	log.recovery = &p.Recover
 	err = r.folder.ReplaceLog(node, r.old, log, func(choice consensus.Choice) ([]byte, error) {
 		leftBehind = choice.LeftBehind
-		return state.Command{Recover: &p.Recover, Time: p.Time}.Encode()
+		return state.Command{Recover: &state.Recover{}, Time: p.Time}.Encode()
 	})
 	if err != nil {
 		return 0, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,8 +17,21 @@ import (
 	"github.com/harborline/slipway/internal/recovery/plan"
 )
 
-// deletedSuffix ends the name of the file beside an export that lists its deletions, each ended by a NUL.
-const deletedSuffix = ".deleted"
+// These end the name of the file beside an export that lists paths, each ended by a NUL: those that the
+// history deleted or, if the export isn't exact, those that it only lacks.
+const (
+	deletedSuffix = ".deleted"
+	absentSuffix  = ".absent"
+)
+
+// exportFiles returns the exports that the data folder has.
+func (r *run) exportFiles() (files []string) {
+	names, _ := fs.Glob(os.DirFS(r.DataDir), "dropped-*.tar") // the pattern is sound
+	for _, name := range names {
+		files = append(files, filepath.Join(r.DataDir, name))
+	}
+	return files
+}
 
 func (r *run) exportFile(export plan.Export) string {
 	return filepath.Join(r.DataDir, fmt.Sprintf("dropped-%d-%.8s.tar", export.Head.Version, export.Head.ID()))
@@ -58,7 +72,11 @@ func writeExport(ctx context.Context, trees *salvage, export plan.Export, name s
 	if err := os.Rename(file.Name(), name); err != nil {
 		return err
 	}
-	return durable.WriteFile(name+deletedSuffix, deleted, 0o644) // this syncs the folder
+	suffix := deletedSuffix
+	if !export.Exact {
+		suffix = absentSuffix
+	}
+	return durable.WriteFile(name+suffix, deleted, 0o644) // this syncs the folder
 }
 
 func headerOf(path string, e manifest.Entry) *tar.Header {

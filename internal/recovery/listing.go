@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -167,14 +170,66 @@ func (s *survey) takeRoot(ctx context.Context, ask rootSource, version uint64) e
 	return s.addRoot(s.chain, note)
 }
 
-// hasExpired reports whether the server that listed a version says that it has expired since.
-func (s *survey) hasExpired(ctx context.Context, version uint64) bool {
-	ask, listed := s.listedBy[version]
-	if !listed {
-		return false
+// findOtherHistories takes the roots that checkpoints name from the first number with two contents on.
+// A mirror that has moved on to the log's history may hold the last copies of them beneath its head.
+func (s *survey) findOtherHistories(ctx context.Context, log plan.LogState) {
+	named := map[uint64]map[object.ID]bool{}
+	first := uint64(math.MaxUint64)
+	for _, account := range append(slices.Collect(maps.Values(s.accounts)), log.Account) {
+		for _, v := range account.Versions {
+			if named[v.Number] == nil {
+				named[v.Number] = map[object.ID]bool{}
+			}
+			if named[v.Number][v.Root] = true; len(named[v.Number]) > 1 {
+				first = min(first, v.Number)
+			}
+		}
 	}
-	_, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
-	return errors.Is(err, fail.ErrExpired)
+	for _, root := range slices.Concat(s.allRoots(), log.Roots) {
+		delete(named[root.Version], root.ID())
+	}
+	maps.DeleteFunc(named, func(number uint64, unfound map[object.ID]bool) bool { return number < first || len(unfound) == 0 })
+	numbers := slices.Sorted(maps.Keys(named))
+	eachOf(s.all(), func(server *server) {
+		ctx, cancel := context.WithTimeout(ctx, forkSearch)
+		defer cancel()
+		for _, number := range slices.Backward(numbers) {
+			s.mu.Lock()
+			wanted := len(named[number]) > 0
+			s.mu.Unlock()
+			if !wanted || number > server.news.Whole || ctx.Err() != nil {
+				continue
+			}
+			note, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.Root(ctx, number) })
+			if err != nil || s.addRoot(s.chain, note) != nil {
+				continue // the plan asks about one that nobody gives
+			}
+			root, _ := trust.ParseRoot(note) // addRoot has read it
+			s.mu.Lock()
+			delete(named[number], root.ID())
+			s.mu.Unlock()
+		}
+	})
+}
+
+// hasExpired reports whether a working origin node, or else the server that listed a version, says that it has expired since.
+func (s *survey) hasExpired(ctx context.Context, version uint64) bool {
+	var sources []rootSource
+	for _, node := range s.workingNodes() {
+		sources = append(sources, node.Root)
+	}
+	if ask, listed := s.listedBy[version]; listed {
+		sources = append(sources, ask)
+	}
+	return slices.ContainsFunc(sources, func(ask rootSource) bool {
+		_, err := patiently(ctx, func(ctx context.Context) ([]byte, error) { return ask(ctx, version) })
+		return errors.Is(err, fail.ErrExpired)
+	})
+}
+
+// workingNodes returns the origin's nodes that can still acknowledge publishes, as in a rehearsal.
+func (s *survey) workingNodes() []*server {
+	return slices.DeleteFunc(s.originNodes(), func(node *server) bool { return !node.working || node.stranger })
 }
 
 // wantsRoot reports whether another server's root of a version could add anything.

@@ -17,6 +17,8 @@ type replay struct {
 	index                  uint64 // of the last entry that was applied
 	// through is the last entry to apply, besides a recovery's.
 	through uint64
+	// recovery is what a recovery's entry stands for. It isn't encoded, since JSON garbles text that isn't UTF-8.
+	recovery *state.Recover
 	// before, unless nil, is called before each entry.
 	before func(index uint64, c state.Command) error
 }
@@ -31,6 +33,7 @@ func (r *replay) Apply(index uint64, data []byte) (any, error) {
 		return nil, err
 	}
 	if command.Recover != nil {
+		command.Recover = r.recovery
 		return nil, r.state.ApplyAt(index, command).Err
 	}
 	if index > r.through {

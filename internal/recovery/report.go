@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/trust"
@@ -22,6 +23,8 @@ type Report struct {
 	Adopted int `json:"adopted"`
 	// Damaged says that the new head has files of which nobody had a sound copy.
 	Damaged bool `json:"damaged,omitempty"`
+	// LostFiles are left out of the new head, since nobody had them. A path that ends in a slash is a folder that has lost entries.
+	LostFiles []control.Path `json:"lost_files,omitempty"`
 	// Unreadable are versions before From that could not be kept.
 	Unreadable []uint64 `json:"unreadable,omitempty"`
 	// Renumbered, unless 0, is the first of the versions up to From that nothing showed
@@ -33,6 +36,10 @@ type Report struct {
 	Parted uint64 `json:"parted,omitempty"`
 	// Exports are the tars with the changes of the histories that were dropped.
 	Exports []string `json:"exports,omitempty"`
+	// InexactExports are those of them that were compared with another version than the last that both histories had.
+	InexactExports []string `json:"inexact_exports,omitempty"`
+	// EarlierExports are the tars that another run has left in the data folder.
+	EarlierExports []string `json:"earlier_exports,omitempty"`
 	// IDsUnknown counts the versions whose --id, if they had one, would land again.
 	IDsUnknown uint64 `json:"ids_unknown,omitempty"`
 	// IDsGuarded says that some of them are recent, so that the origin refuses unknown ids for a week.
@@ -44,6 +51,8 @@ type Report struct {
 	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
 	Stages     []string `json:"stages,omitempty"`
 	LostStages []string `json:"lost_stages,omitempty"`
+	// PartialStages may lack their first revisions, which landed in a version that was given up.
+	PartialStages []string `json:"partial_stages,omitempty"`
 	// RenamedStages are the names of the kept stages whose own were taken.
 	RenamedStages []string `json:"renamed_stages,omitempty"`
 	// LostTags have been deleted, since their versions could not be kept. The names stay taken.
@@ -57,6 +66,8 @@ type Report struct {
 	Revoked   int `json:"revoked"`
 	// ByName counts the suspended keys that "grant resume --all" leaves out.
 	ByName int `json:"by_name"`
+	// MaybeRevoked are suspended keys that a doubted checkpoint calls revoked.
+	MaybeRevoked []string `json:"maybe_revoked,omitempty"`
 	// KeysBehind says that the newest versions came with no checkpoint, so keys from that time are unknown.
 	KeysBehind bool `json:"keys_behind,omitempty"`
 
@@ -70,7 +81,7 @@ type Report struct {
 	MirrorsKnow []string `json:"mirrors_know,omitempty"`
 }
 
-func (r *run) describe(p plan.Plan, head uint64) Report {
+func (r *run) describe(p plan.Plan, lostFiles []string, head uint64) Report {
 	report := Report{
 		Version: head, From: p.Content.Version, Seen: p.Seen, Unreadable: p.Unreadable, Renumbered: p.Renumbered,
 		Damaged: p.Damaged, Forked: p.Forked, IDsUnknown: p.IDsUnknown, IDsGuarded: p.Checkpoint.LostIDs, Takedowns: p.FoundOrders, MirrorsKnow: r.servers.otherAddresses(),
@@ -85,6 +96,13 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	}
 	for _, export := range p.Exports {
 		report.Exports = append(report.Exports, r.exportFile(export))
+		if !export.Exact {
+			report.InexactExports = append(report.InexactExports, r.exportFile(export))
+		}
+	}
+	report.EarlierExports = slices.DeleteFunc(r.exportFiles(), func(file string) bool { return slices.Contains(report.Exports, file) })
+	for _, path := range lostFiles {
+		report.LostFiles = append(report.LostFiles, control.Path(path))
 	}
 	if p.UnmirroredBehind {
 		report.Behind = slices.Sorted(maps.Values(state.UnmirroredKinds))
@@ -96,7 +114,7 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	for _, stage := range p.LostStages {
 		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
 	}
-	report.RenamedStages = p.RenamedStages
+	report.RenamedStages, report.PartialStages = p.RenamedStages, p.PartialStages
 	for _, tag := range p.LostTags {
 		report.LostTags = append(report.LostTags, tag.Name)
 	}
@@ -106,7 +124,7 @@ func (r *run) describe(p plan.Plan, head uint64) Report {
 	}
 	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]+keys[checkpoint.Expired]
 	report.ByName = report.Suspended - len(p.Resumable)
-	report.KeysBehind = p.GrantsBehind
+	report.KeysBehind, report.MaybeRevoked = p.GrantsBehind, p.MaybeRevoked
 
 	for _, server := range r.servers.all() {
 		if server.answered() {
@@ -160,20 +178,29 @@ func (r Report) Text() string {
 	text = append(text, `Start this node, and add members with "slipway member add".`)
 	text.addIf(r.Suspended > r.ByName, `Then let publishers in again with "slipway grant resume --all".`)
 	text.addIf(r.ByName > 0, `A revocation may have been missed. Check the suspended keys in "slipway grants", and resume each by name.`)
+	text.addIf(len(r.MaybeRevoked) > 0, "A doubted checkpoint says that these keys were revoked: %q. If one was, or was replaced, revoke it again and don't resume it.", r.MaybeRevoked)
 	text.addIf(len(r.Stages) > 0, `No stage spreads or lands until you have checked it with "slipway stage show", and run "slipway stage resume".`)
 	return strings.Join(text, "\n")
 }
 
 func (r Report) addLosses(text *lines) {
 	text.addIf(r.Damaged, `Some of its files are damaged. Publish those that "slipway verify" finds again: until then no new member can catch up.`)
+	text.addIf(len(r.LostFiles) > 0, "Nobody had a sound copy of these, so the new head lacks them until you publish them again:")
+	for _, path := range r.LostFiles {
+		text.addIf(true, "  %q", string(path))
+	}
 	text.addIf(len(r.Unreadable) > 0, "These earlier versions could not be kept, so they have expired: %v.", r.Unreadable)
 	text.addIf(len(r.LostTags) > 0, "These tags could not be kept, and their names can't be used again: %s.", strings.Join(r.LostTags, ", "))
 	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
 	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)
 	text.addIf(r.Parted > 0, "The two may have parted as early as version %d, so the numbers are withdrawn from there on.", r.Parted)
 	for _, file := range r.Exports {
-		text.addIf(true, "The changes of a history that was dropped are in %s, and its deletions in %[1]s%s. Publish what you want of them, and delete both.", file, deletedSuffix)
+		inexact := slices.Contains(r.InexactExports, file)
+		text.addIf(inexact, "Nobody had the last version that both histories shared. So %s has files of the dropped history that may only be older than the head's, "+
+			"and %[1]s%s lists paths that it may never have had. Compare them with the head, publish only what you want, and delete both.", file, absentSuffix)
+		text.addIf(!inexact, "The changes of a history that was dropped are in %s, and its deletions in %[1]s%s. Publish what you want of them, and delete both.", file, deletedSuffix)
 	}
+	text.addIf(len(r.EarlierExports) > 0, "An earlier run saved the files of a dropped history in %s.", strings.Join(r.EarlierExports, " and "))
 	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
 	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
@@ -182,5 +209,6 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
 	text.addIf(len(r.LostStages) > 0, "No log or backup has these stages as they last were, so stage their changes again: %s. Any that was not spreading is unknown.", strings.Join(r.LostStages, ", "))
+	text.addIf(len(r.PartialStages) > 0, "The first revisions of these stages may have been given up with their landing, so stage those changes again: %s.", strings.Join(r.PartialStages, ", "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -43,8 +42,10 @@ type salvage struct {
 	withdrawn   func(manifest.Ref) bool
 	banned      map[object.ID]bool        // files whose last order is in force
 	republished map[object.ID][]object.ID // for plan.Evidence
-	whole       map[object.ID]bool        // nodes with all that lies beneath them
+	filled      map[object.ID]bool        // nodes beneath which all has been asked for
 	lacked      map[object.ID]bool        // objects that no source gave
+	unanswered  bool                      // some source didn't say whether it has one of those
+	damaged     map[object.ID]bool        // whether a filled node has any of those beneath it, once that is worked out
 	holed       []refs.Ref                // trees that can't be sealed until the orders are in force
 }
 
@@ -52,7 +53,7 @@ func newSalvage(objects *store.Store, sources []fetch.Source, log *slog.Logger) 
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: log})
 	pool.SetSources(sources)
 	return &salvage{
-		store: objects, pool: pool, sources: len(sources), whole: map[object.ID]bool{}, lacked: map[object.ID]bool{},
+		store: objects, pool: pool, sources: len(sources), filled: map[object.ID]bool{}, lacked: map[object.ID]bool{}, damaged: map[object.ID]bool{},
 		banned: map[object.ID]bool{}, republished: map[object.ID][]object.ID{},
 	}
 }
@@ -114,10 +115,8 @@ func (s *salvage) sealed(tree object.ID) bool {
 // keepHoled finishes obtain once the orders are in force.
 func (s *salvage) keepHoled() error { return s.store.AddRefs(s.holed...) }
 
-// fill fetches whatever the store lacks of a tree. It goes on past a missing file, to
-// mend all that it can.
-func (s *salvage) fill(ctx context.Context, tree object.ID) (incomplete error) {
-	met := map[object.ID]bool{tree: true}
+// fill fetches whatever the store lacks of a tree. It goes on past what is missing, to mend all that it can.
+func (s *salvage) fill(ctx context.Context, tree object.ID) error {
 	for queue := []object.ID{tree}; len(queue) > 0; {
 		nodes := queue[:min(len(queue), salvageNodes)]
 		queue = queue[len(nodes):]
@@ -126,40 +125,81 @@ func (s *salvage) fill(ctx context.Context, tree object.ID) (incomplete error) {
 		}
 		var blobs []object.ID
 		for _, id := range nodes {
-			node, err := s.store.Nodes().Load(ctx, id)
+			node, err := s.load(ctx, id)
 			if err != nil {
-				return notWholeIfCorrupt(err)
+				return err
 			}
 			for ref := range node.Refs() {
 				switch {
 				case s.takenDown(ref):
 				case !ref.Node:
 					blobs = append(blobs, ref.ID)
-				case !met[ref.ID] && !s.whole[ref.ID]:
-					met[ref.ID] = true
+				case !s.filled[ref.ID]:
+					s.filled[ref.ID] = true
 					queue = append(queue, ref.ID)
 				}
 			}
 		}
-		err := s.fetchAbsent(ctx, blobs)
-		if err != nil && !errors.Is(err, errNotWhole) {
+		if err := s.fetchAbsent(ctx, blobs); err != nil {
 			return err
 		}
-		incomplete = cmp.Or(incomplete, err)
 	}
-	if incomplete == nil {
-		maps.Copy(s.whole, met)
+	damaged, err := s.isDamaged(ctx, manifest.Ref{ID: tree, Node: true})
+	if damaged {
+		return errNotWhole
 	}
-	return incomplete
+	return err
 }
 
-// fetchAbsent fetches those of the objects of which the store has no sound copy.
+// load returns a node that has been asked for. One that nobody gave, or that doesn't decode, is lacked and empty.
+func (s *salvage) load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	if s.lacked[id] {
+		return &manifest.Node{}, nil
+	}
+	node, err := s.store.Nodes().Load(ctx, id)
+	if errors.Is(err, fail.ErrCorrupt) {
+		s.lacked[id] = true
+		return &manifest.Node{}, nil
+	}
+	return node, err
+}
+
+// isDamaged reports whether an object of a filled tree, or anything beneath it, is lacked.
+func (s *salvage) isDamaged(ctx context.Context, ref manifest.Ref) (bool, error) {
+	if len(s.lacked) == 0 || s.takenDown(ref) {
+		return false, nil
+	}
+	if !ref.Node || s.lacked[ref.ID] {
+		return s.lacked[ref.ID], nil
+	}
+	damaged, known := s.damaged[ref.ID]
+	if known {
+		return damaged, nil
+	}
+	node, err := s.load(ctx, ref.ID)
+	if err != nil {
+		return false, err
+	}
+	damaged = s.lacked[ref.ID]
+	for child := range node.Refs() {
+		if damaged, err = s.isDamaged(ctx, child); err != nil {
+			return false, err
+		}
+		if damaged {
+			break
+		}
+	}
+	s.damaged[ref.ID] = damaged
+	return damaged, nil
+}
+
+// fetchAbsent fetches those of the objects of which the store has no sound copy, and notes the rest as lacked.
 func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 	absent, err := s.absent(ids)
 	if err != nil {
 		return err
 	}
-	wanted := slices.DeleteFunc(slices.Clone(absent), func(id object.ID) bool { return s.lacked[id] })
+	wanted := slices.DeleteFunc(absent, func(id object.ID) bool { return s.lacked[id] })
 	for tries := 1; len(wanted) > 0 && s.sources > 0; tries++ {
 		writer := s.store.NewWriter()
 		failure := s.pool.Fetch(ctx, wanted, writer.Put)
@@ -180,6 +220,7 @@ func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 		incomplete, _ := errors.AsType[*fetch.IncompleteError](failure)
 		allRefused := incomplete != nil && incomplete.Refusals >= s.sources
 		if tries == salvageTries || (tries > 0 && allRefused) {
+			s.unanswered = s.unanswered || !allRefused
 			break
 		}
 		delay.For(ctx, time.Duration(tries)*salvagePause)
@@ -188,10 +229,7 @@ func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 	for _, id := range wanted {
 		s.lacked[id] = true
 	}
-	if absent, err = s.absent(absent); err != nil || len(absent) == 0 {
-		return err
-	}
-	return fmt.Errorf("%w, such as %s", errNotWhole, absent[0])
+	return nil
 }
 
 // absent returns, once each, the objects of which the store has no sound copy.

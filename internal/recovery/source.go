@@ -19,10 +19,14 @@ type Source interface {
 type Holdings struct {
 	KeyLists [][]byte // in order
 	Roots    [][]byte
+	// Rootless are the versions that it should have roots of too.
+	Rootless []uint64
 	// Checkpoint is whole, as from Checkpoint.Encode(0). Mirrors is the signed list, and may be empty.
 	Checkpoint, Mirrors []byte
 	// Unmirrored is as of that checkpoint, or nil.
 	Unmirrored *state.Unmirrored
+	// Earlier has its last copies of those parts of Unmirrored whose trees it lacks.
+	Earlier state.Unmirrored
 }
 
 // read adds what a source holds.
@@ -43,7 +47,8 @@ func (s *survey) read(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
-	account.Unmirrored = held.Unmirrored
+	account.Unmirrored, account.Earlier = held.Unmirrored, held.Earlier
+	s.rootless = append(s.rootless, held.Rootless...)
 	s.addAccount(account)
 	// A list that a retired key has signed is done without.
 	if list, err := s.chain.Through(uint64(len(held.KeyLists))).OpenMirrors(held.Mirrors); err == nil {

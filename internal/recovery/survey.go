@@ -53,7 +53,9 @@ type survey struct {
 	// listedBy has, for each version that a listing found, the server that gave its root.
 	listedBy map[uint64]rootSource
 	// retired are the roots that lie beyond their keys' ranges.
-	retired  []trust.SignedRoot
+	retired []trust.SignedRoot
+	// rootless are the versions that a source lists, and has no root of.
+	rootless []uint64
 	accounts map[accountID]plan.Account
 }
 

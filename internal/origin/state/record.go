@@ -65,7 +65,7 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	case s.Head().Version != head.Version:
 		entry = VersionEntry(head.Root, s.Head().Root)
 		entry.Index = index
-		s.describeVersion(&entry, c)
+		s.describeVersion(&entry, c, head.Version)
 	case s.chain.Seq() != keys:
 		entry.Action = control.Rotated
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
@@ -96,13 +96,14 @@ func VersionEntry(parent, root trust.Root) Entry {
 	return Entry{Act: act, From: parent.Tree, To: root.Tree}
 }
 
-func (s *State) describeVersion(entry *Entry, c Command) {
+func (s *State) describeVersion(entry *Entry, c Command, before uint64) {
 	entry.Time = cmp.Or(c.Time, entry.Time) // stamps may run ahead of the clock
 	if c.Publish != nil {
 		entry.ID = c.Publish.Name
 	}
 	switch {
 	case c.Recover != nil:
+		c.Recover.describe(entry, before)
 		entry.Action = control.Recovered
 		entry.Index = 0
 		for i := range s.Record.Pending {

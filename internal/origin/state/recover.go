@@ -107,7 +107,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 	draft := Draft{
 		Tree: r.Content.Tree, Size: r.Content.Size, Count: r.Content.Count,
 		Stamp: NextStamp(r.Content.Root, NextStamp(s.Head().Root, r.Stamp)), Retention: r.Retention,
-		Message: fmt.Sprintf("recovered from version %d", r.Content.Version),
+		Message: fmt.Sprintf(recoveredMessage, r.Content.Version),
 	}
 	if err := s.addVersion(recoverer, draft); err != nil {
 		return err

@@ -43,16 +43,31 @@ func (d *decision) keyIsSound(a Account) bool {
 	return a.KeySeq == 0 || (!d.Stolen && a.KeySeq >= d.believeFrom)
 }
 
-// believes reports whether an account counts with no word from the operator. Whoever
-// adopts a version that the log lacks has said that the log is behind.
+// believes reports whether an account counts with no further word from the operator. The admin had
+// a backup from the origin's nodes themselves, so like a log it doesn't rest on the online key.
 func (d *decision) believes(a Account) bool {
-	return a.KeySeq == 0 || d.isOwnBackup(a) || (d.keyIsSound(a) && (d.adopts || d.objection(a.KeySeq) == ""))
+	return a.Unmirrored != nil || d.believesSigner(a) || (d.TrustCheckpoints && a.Seq > 0)
 }
 
-// isOwnBackup reports whether an account is a backup from since the last recovery. The admin
-// had that from the origin's nodes themselves, so like a log it doesn't rest on the online key.
-func (d *decision) isOwnBackup(a Account) bool {
-	return a.Unmirrored != nil && d.epochOf(a.KeySeq) >= d.epochOf(d.believeFrom)
+// believesSigner goes by an account's key alone. Whoever adopts a version that the log lacks has said that the log is behind.
+func (d *decision) believesSigner(a Account) bool {
+	return a.KeySeq == 0 || (d.keyIsSound(a) && (d.adopts || d.objection(a.KeySeq) == ""))
+}
+
+// believesOrders is stricter than believes, since takedowns have flags of their own. A recovery
+// may have dropped an order on purpose, so an account from after it overrules a backup from before.
+func (d *decision) believesOrders(a Account) bool {
+	if a.KeySeq > 0 && len(d.DropOrders) > 0 { // whoever drops an order doubts the online key
+		return false
+	}
+	return d.believesSigner(a) || (a.Unmirrored != nil && !d.isOverruled(a))
+}
+
+// isOverruled reports whether a believed log or checkpoint is from after a recovery that an account is from before.
+func (d *decision) isOverruled(a Account) bool {
+	return a.KeySeq > 0 && slices.ContainsFunc(d.witnessesAndLog(), func(w witness) bool {
+		return w.believed && w.Seq > 0 && w.KeySeq > a.KeySeq && d.epochOf(w.KeySeq) > d.epochOf(a.KeySeq)
+	})
 }
 
 func (d *decision) epochOf(keyList uint64) uint64 { return d.chain.Through(keyList).Latest().Epoch() }

@@ -34,6 +34,10 @@ type Evidence struct {
 	Republished map[object.ID][]object.ID
 	// Expired are the incomplete versions whose retention has ended since they were listed.
 	Expired []uint64
+	// Rootless are the versions that a backup lists, and whose roots it has lost.
+	Rootless []uint64
+	// Settled are the IDs of the roots that a recovery on this disk knew of, and withdrew.
+	Settled map[object.ID]bool
 }
 
 // A Server is another origin node or a mirror. One that is silent may have anything.
@@ -120,6 +124,8 @@ type Account struct {
 	OnlyProvesLoss bool
 	// Unmirrored is what only a log or a backup has. It is nil for all others.
 	Unmirrored *state.Unmirrored
+	// Earlier has a backup's last copies of those parts of Unmirrored that it failed to fetch.
+	Earlier state.Unmirrored
 }
 
 // AccountOf decodes a checkpoint.
@@ -160,6 +166,14 @@ type Damage struct {
 	Err error
 	// WasWhole says that this disk once had all of it, and so can keep it as it is.
 	WasWhole bool
+	// Unanswered says that some server failed to say whether it has the rest.
+	Unanswered bool
+	// Paths, unless empty, are what the content would lose if the rest of it were kept: Entries files and folders in all.
+	Paths   []string
+	Entries uint64
+	// Rest is a stage's tree with only the WholeRevisions.
+	Rest           state.StageTrees
+	WholeRevisions map[uint64]bool
 }
 
 // last returns the last element, or the zero value.

@@ -40,9 +40,13 @@ func (d *decision) mergeGrants() {
 
 	ended, maybeEnded := map[checkpoint.KeyHash]checkpoint.GrantState{}, map[checkpoint.KeyHash]bool{}
 	for _, w := range witnesses {
+		// A retired key's last word counts, unless a later checkpoint shows what became of the keys.
+		final := w.believed || (!d.Stolen && !d.keyIsSound(w.Account) && !slices.ContainsFunc(witnesses, func(later witness) bool {
+			return later.believed && later.Seq > 0 && later.After(w.Position)
+		}))
 		for _, g := range w.Grants {
 			maybeEnded[g.Key] = maybeEnded[g.Key] || g.State.HasEnded()
-			if w.believed && g.State.Outlasts(ended[g.Key]) {
+			if final && g.State.Outlasts(ended[g.Key]) {
 				ended[g.Key] = g.State
 			}
 		}
@@ -52,6 +56,7 @@ func (d *decision) mergeGrants() {
 	current := d.grantsLookCurrent()
 	met, named := map[checkpoint.KeyHash]bool{}, map[string]bool{}
 	for _, w := range witnesses {
+		resumable := current && !d.isOverruled(w.Account)
 		for _, g := range w.Grants {
 			if met[g.Key] || g.Role == "" { // the admin's notes have only keys
 				continue
@@ -66,9 +71,12 @@ func (d *decision) mergeGrants() {
 				g.State = checkpoint.Suspended
 			case !state.SurvivesRecovery(g):
 				g.State = checkpoint.Suspended
-				if current {
+				if resumable {
 					p.Resumable = append(p.Resumable, g.Name)
 				}
+			}
+			if maybeEnded[g.Key] && !g.State.HasEnded() {
+				p.MaybeRevoked = append(p.MaybeRevoked, g.Name)
 			}
 			named[g.Name] = named[g.Name] || !g.State.HasEnded()
 			p.Grants = append(p.Grants, g)

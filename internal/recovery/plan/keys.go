@@ -103,9 +103,9 @@ func (d *decision) settleKeys() error {
 	}
 
 	d.plan.Rekey.Chain = d.chain
-	// A recovery that may never have run says nothing against the key before it.
+	// A rotation or a recovery that may never have run says nothing against the key before it.
 	d.believeFrom = d.chain.Seq()
-	for d.believeFrom > used.Seq() && IsRecovery(d.chain.Latest(), d.believeFrom) {
+	for d.believeFrom > used.Seq() && (IsRecovery(d.chain.Latest(), d.believeFrom) || d.isOnlySent(d.believeFrom)) {
 		d.believeFrom--
 	}
 	for _, end := range d.Log.Ends {
@@ -119,6 +119,11 @@ func (d *decision) settleKeys() error {
 	d.signed = allowedBy(d.chain, d.Roots)
 	d.sighted = d.sightedUnder(d.chain)
 	return nil
+}
+
+// isOnlySent reports whether a list is that of a rotation which got no answer, and which the log lacks.
+func (d *decision) isOnlySent(seq uint64) bool {
+	return bytes.Equal(d.chain.Note(seq), d.Keys.Remembered.Unconfirmed) && last(d.Log.Ends).Chain.Seq() < seq
 }
 
 // usedLists returns the lists that have been in force, none of which can be abandoned.
@@ -227,14 +232,22 @@ func (d *decision) continueUnconfirmedRotations() {
 // Unless its list is one of those used, only the operator knows whether it was abandoned, or lost with its node.
 func (d *decision) checkNoneCutOff(used *trust.Chain) error {
 	end := last(d.Log.Ends)
-	versions := []uint64{last(allowedBy(d.Keys.Announced, d.Roots)).Version, end.head()}
+	roots := allowedBy(d.Keys.Announced, d.Roots)
+	logged := []uint64{end.head()}
+	var seen []trust.SignedRoot
 	if !d.gaveUp(AcknowledgedVersions) {
-		versions = append(versions, end.HaltedBy, last(d.sightedUnder(used)).Version)
+		logged = append(logged, end.HaltedBy)
+		seen = rootsOf(d.sightedUnder(used))
 	}
 	for seq := d.Keys.Announced.Seq() + 1; seq <= d.chain.Seq(); seq++ {
 		if !IsRecovery(d.chain.Latest(), seq) {
 			continue
 		}
+		newest := func(roots []trust.SignedRoot) uint64 {
+			settled := func(root trust.SignedRoot) bool { return seq <= d.Log.Committed.Chain.Seq() && d.Settled[root.ID()] }
+			return last(slices.DeleteFunc(slices.Clone(roots), settled)).Version
+		}
+		versions := slices.Concat([]uint64{newest(roots)}, logged, []uint64{newest(seen)})
 		before := d.chain.Through(seq - 1).Latest()
 		after := d.chain.Through(seq).Latest()
 		wayOn := fmt.Sprintf("so if its node was never started, add --abandon-list %d", seq)
@@ -291,4 +304,11 @@ func (d *decision) sightedUnder(chain *trust.Chain) (all []sighted) {
 	}
 	slices.SortStableFunc(all, func(a, b sighted) int { return cmp.Compare(a.Version, b.Version) })
 	return all
+}
+
+func rootsOf(all []sighted) (roots []trust.SignedRoot) {
+	for _, s := range all {
+		roots = append(roots, s.SignedRoot)
+	}
+	return roots
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/recovery/plan"
@@ -316,6 +317,22 @@ func (d *disaster) checkKeys(p plan.Plan, after origin) error {
 	return nil
 }
 
+// A key that any source shows as revoked can't even be resumed, unless the operator doubted that source.
+func (d *disaster) checkRevocations(_ plan.Plan, after origin) error {
+	if d.Stolen || slices.Contains(d.Without, plan.DoubtedCheckpoints) {
+		return nil
+	}
+	for _, account := range append(slices.Clone(d.Accounts), d.Log.Ends[0].Account) {
+		for _, g := range account.Grants {
+			suspended := slices.ContainsFunc(after.SuspendedGrants(), func(s control.Grant) bool { return checkpoint.HashKey(s.Key) == g.Key })
+			if g.State == checkpoint.Revoked && suspended {
+				return fmt.Errorf("%s is only suspended", g.Name)
+			}
+		}
+	}
+	return nil
+}
+
 func (d *disaster) checkOrderOfAnswers(p plan.Plan, _ origin) error {
 	d.Roots = slices.Clone(d.Roots)
 	slices.Reverse(d.Roots)
@@ -357,7 +374,7 @@ func checkAgainstModel(t *testing.T, histories uint64, staging bool) {
 			}
 			after := d.execute(*p)
 			for _, check := range []func(plan.Plan, origin) error{
-				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkStages, d.checkOrderOfAnswers,
+				d.checkNothingIsDroppedInSilence, d.checkNumbers, d.checkAdoption, d.checkIDs, d.checkTakedowns, d.checkKeys, d.checkRevocations, d.checkStages, d.checkOrderOfAnswers,
 			} {
 				if err := check(*p, after); err != nil {
 					t.Errorf("seed %d, recovery %d, with %+v: %v", seed, recovery, d.Choices, err)

@@ -71,8 +71,7 @@ func (d *decision) mergeOrders() error {
 	set := orderSet{places: map[orderIdentity][]int{}}
 	set.add(d.loggedOrders(), true)
 	for _, w := range d.witnesses() {
-		// Whoever drops an order doubts the online key, whatever the evidence says.
-		set.add(w.orders(), w.believed && (w.KeySeq == 0 || len(d.DropOrders) == 0))
+		set.add(w.orders(), d.believesOrders(w.Account))
 	}
 	for _, name := range slices.Concat(d.KeepOrders, d.DropOrders) {
 		if name != OtherOrders && !slices.ContainsFunc(set.found, func(order foundOrder) bool { return order.File.String() == name }) {

@@ -5,7 +5,8 @@
 //   - A number that keeps its root was committed with that root, and is not known to have another.
 //   - A version that the log speaks against becomes the head only if the operator names it.
 //   - An id counts as landed only if the head descends from its version, and may land again only if it doesn't.
-//   - A takedown or revocation that any believed witness knows of stands.
+//   - A takedown or revocation that any believed witness knows of stands. One that only a doubted witness knows of is asked about.
+//   - No tag is deleted, unless a believed witness or the operator says so.
 //   - A revision that a log or backup has stays in a stage, unless it is known to have ended or the operator gave it up.
 package plan
 
@@ -30,6 +31,8 @@ type Plan struct {
 	Lost []string
 	// LostStages were spreading, and are at revisions that no log or backup has.
 	LostStages []checkpoint.Stage
+	// PartialStages are kept, but their first revisions may have landed in a version that is given up.
+	PartialStages []string
 	// RenamedStages are the names of the kept stages whose own were taken.
 	RenamedStages []string
 	// LostTags are those that it deletes, since their versions can't be kept.
@@ -46,6 +49,8 @@ type Plan struct {
 	Forked, Withdrawn uint64
 	// Damaged says that the content is kept though it isn't whole.
 	Damaged bool
+	// Pruned says that the new head is to be the content less what nobody has of it.
+	Pruned bool
 	// Unreadable are the versions before the content that would have been kept, had they been whole.
 	Unreadable []uint64
 	// FoundOrders are the takedowns that the log lacked.
@@ -55,6 +60,8 @@ type Plan struct {
 	UnmirroredBehind bool
 	// IDsUnknown counts the content's versions whose ids no witness gave.
 	IDsUnknown uint64
+	// MaybeRevoked are the names whose keys are only suspended, though a doubted checkpoint says that they have ended.
+	MaybeRevoked []string
 	// GrantsBehind says that no log or checkpoint reaches the content, so keys may be unknown.
 	GrantsBehind bool
 	// ServersAhead, unless 0, is how far most clocks are from this machine's.
@@ -79,6 +86,9 @@ type decision struct {
 	own       []trust.SignedRoot // the log's versions that may be history
 	adopts    bool               // the content is not among them
 	ancestors lineage            // of the content
+
+	// From mergeTags: those that are deleted because only a doubted checkpoint has them.
+	doubtedTags []string
 }
 
 // Decide returns a plan. Or it fails with [Questions], or with another error if no choice would help.
@@ -89,7 +99,7 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 	if err := c.CheckServers(e.Servers); err != nil {
 		return Plan{}, err
 	}
-	d := &decision{Evidence: e, Choices: c}
+	d := &decision{Evidence: e, Choices: c.lessCarriedOut(e.Log.Committed)}
 	d.plan.Version = state.NewestVersion
 	for _, step := range []func() error{d.settleKeys, d.openAccounts, d.chooseContent, d.checkNothingLater, d.checkAdoption, d.mergeOrders, d.chooseTrees, d.mergeTags} {
 		if err := step(); err != nil {
@@ -97,6 +107,9 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 		}
 	}
 	d.mergeGrants()
+	if err := d.checkDoubts(); err != nil {
+		return Plan{}, err
+	}
 	d.mergeIDs()
 	d.chooseTime()
 	d.describeFirstCheckpoint()

@@ -234,7 +234,9 @@ func TestWhatBecomesOfKeysAndTakedowns(t *testing.T) {
 		"the mirror is behind":      {onBackup(later).withMirror(backup, 1), "by-name revoked in-force"},
 		"the mirror is of 0.5.0":    {onBackup(backup).withOldMirror(tookDown, 1), "by-name by-name unknown, down"},
 		"only the notes have it":    {onBackup(backup).withMirror(backup, 1).edit(noted), "by-name revoked unknown"},
-		"a complete log lacks keys": {onOwnDisks(backup).withMirror(later, 1), "--all by-name by-name, closed"},
+		"a complete log lacks keys": {onOwnDisks(backup).withMirror(later, 1), doubts},
+		"and they are given up":     {onOwnDisks(backup).withMirror(later, 1).with("--without", plan.DoubtedCheckpoints), "--all by-name by-name, closed"},
+		"or they are trusted":       {onOwnDisks(backup).withMirror(later, 1).with("--trust-checkpoints"), "--all revoked in-force"},
 		"the key is stolen":         {onBackup(backup).withMirror(later, 1).with("--stolen"), "by-name by-name by-name, closed"},
 
 		"a complete log lacks an order": {onOwnDisks(later).withMirror(tookDown, 1), keepOrDrop},

@@ -20,6 +20,8 @@ type Choices struct {
 	Adopt string
 	// Stolen says that the online key is in other hands, so that nothing is believed on its word alone.
 	Stolen bool
+	// TrustCheckpoints says that the origin signed every checkpoint that was found, whatever speaks against it.
+	TrustCheckpoints bool
 	// KeepOrders and DropOrders name, by the file's SHA-256 or as [OtherOrders], the
 	// takedowns that a stolen key may have signed or lifted.
 	KeepOrders, DropOrders []string
@@ -37,12 +39,14 @@ const (
 	AcknowledgedVersions = "acknowledged-versions"
 	// DamagedFiles are the objects of which nobody gave a sound copy.
 	DamagedFiles = "damaged-files"
-	// TaggedVersions are those that have a tag, and that nobody has whole.
+	// TaggedVersions are those that have a tag, and that can't be kept under it.
 	TaggedVersions = "tagged-versions"
 	// StageHistory is the knowledge of which revisions of a saved stage have since landed or been dropped.
 	StageHistory = "stage-history"
 	// ExcessStages are those beyond an origin's limits, when several histories have stages.
 	ExcessStages = "excess-stages"
+	// DoubtedCheckpoints are those that a stolen key may have signed, with their revocations and tags.
+	DoubtedCheckpoints = "doubted-checkpoints"
 )
 
 // OtherOrders stands for the doubtful takedowns that are not named one by one.
@@ -76,6 +80,7 @@ const (
 	flagKeep    = "--keep-takedown"
 	flagDrop    = "--drop-takedown"
 	flagAbandon = "--abandon-list"
+	flagTrust   = "--trust-checkpoints"
 )
 
 // Questions is the error of a decision that needs answers. They are all of one kind.

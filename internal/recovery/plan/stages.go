@@ -19,8 +19,8 @@ type endings struct {
 	from     uint64 // none is missing from this version to the content
 }
 
-// mergeStages keeps each revision of every log and backup, unless it is known to have ended. Even a doubted
-// backup counts, since a stage comes back suspended. The chosen account's stages have first claim to their names.
+// mergeStages keeps each revision of every log and backup, unless it is known to have ended.
+// The chosen account's stages have first claim to their names.
 func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (questions []Question) {
 	p := &d.plan
 	ended := d.mergeEndings()
@@ -31,28 +31,62 @@ func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (qu
 
 	p.LostStages = slices.Clone(spreading)
 	kept := map[checkpoint.RevisionHash]bool{}
-	for _, saved := range d.logAndBackups(chosen) {
+	all := d.logAndBackups(chosen)
+	for _, saved := range all {
 		stages := saved.Unmirrored.Stages
 		p.LostStages = slices.DeleteFunc(p.LostStages, func(s checkpoint.Stage) bool { return s.Revision <= stages.Find(s.Name).Last })
-		for _, stage := range stages.Open {
+		for _, stage := range slices.Concat(stages.Open, saved.Earlier.Stages.Open) {
 			stage = ended.trim(stage, kept)
 			if len(stage.Revisions) == 0 {
 				continue
 			}
-			if question, failed := d.keepStage(stage); failed {
-				questions = append(questions, question)
+			stage, from := d.fullest(stage, saved, all, func(s state.Stage) state.Stage { return ended.trim(s, kept) })
+			open := d.lastSeenOpen(stage)
+			stage, losses := d.keepStage(stage)
+			questions = append(questions, losses...)
+			if len(stage.Revisions) == 0 {
 				continue
 			}
 			for _, r := range stage.Revisions {
 				kept[r.Hash()] = true
 			}
-			if d.mayHaveEnded(stage, ended) {
+			if d.mayHaveEnded(stage, open, ended) {
 				questions = append(questions, missing(StageHistory, "some of stage %q may have landed or been dropped since it was saved, and to land that again could undo a revert: "+
 					`give a newer backup, or a mirror that has the checkpoint, or else keep it whole and read "slipway stage show" before it lands`, stage.Name))
+			}
+			if first := stage.Revisions[0].Number; first > stage.Opened && d.losesALanding(from) {
+				p.PartialStages = append(p.PartialStages, stage.Name)
+				questions = append(questions, missing(StageHistory, "the revisions of stage %q before %d may have landed in a version that is given up, and the rest may need them: "+
+					"give a backup from before that landing, or else stage their changes again before the rest lands", stage.Name, first))
 			}
 		}
 	}
 	return questions
+}
+
+// fullest returns the copy of a stage that has all its revisions and the most others, and the account that has
+// it. So a stage comes back in one piece from before a landing that is given up.
+func (d *decision) fullest(stage state.Stage, from Account, all []Account, trim func(state.Stage) state.Stage) (state.Stage, Account) {
+	for _, saved := range all {
+		other := trim(saved.Unmirrored.Stages.Find(stage.Name))
+		if len(other.Revisions) <= len(stage.Revisions) || !d.isWhole(other.Tree) {
+			continue
+		}
+		has := map[checkpoint.RevisionHash]bool{}
+		for _, r := range other.Revisions {
+			has[r.Hash()] = true
+		}
+		if !slices.ContainsFunc(stage.Revisions, func(r state.Revision) bool { return !has[r.Hash()] }) {
+			stage, from = other, saved
+		}
+	}
+	return stage, from
+}
+
+// losesALanding reports whether an account has a landing that the content is known to lack.
+func (d *decision) losesALanding(a Account) bool {
+	descent := d.descentFrom(a.Versions)
+	return slices.ContainsFunc(a.Endings, func(e checkpoint.Ending) bool { return !e.Dropped && descent.Of(e.Version) == state.Dropped })
 }
 
 // logAndBackups returns the accounts that have stages, with one of them first. The log
@@ -77,25 +111,38 @@ func (e endings) trim(stage state.Stage, kept map[checkpoint.RevisionHash]bool) 
 	return stage
 }
 
-func (d *decision) keepStage(stage state.Stage) (_ Question, failed bool) {
+// keepStage adds to the plan those of a stage's revisions that it can, and returns them.
+func (d *decision) keepStage(stage state.Stage) (_ state.Stage, questions []Question) {
 	p := &d.plan
 	what := fmt.Sprint("stage ", stage.Name, "@", stage.Last)
-	if !d.isWhole(stage.Tree) {
-		return p.lose(what), true
+	if damage, incomplete := d.Incomplete[stage.Tree]; incomplete {
+		var lost []uint64
+		stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r state.Revision) bool {
+			if !damage.WholeRevisions[r.Number] {
+				lost = append(lost, r.Number)
+			}
+			return !damage.WholeRevisions[r.Number]
+		})
+		if len(stage.Revisions) == 0 {
+			return stage, []Question{p.lose(what)}
+		}
+		questions = append(questions, p.lose(fmt.Sprint("revisions ", lost, " of ", what)))
+		stage.StageTrees, stage.ValidFrom = damage.Rest, stage.Last+1
 	}
 	stages, name, err := p.Unmirrored.Stages.Restore(stage)
 	if err != nil {
-		return missing(ExcessStages, "the logs and backups together have more stages or revisions than an origin may hold, so there is no room for %s", what), true
+		return state.Stage{}, append(questions,
+			missing(ExcessStages, "the logs and backups together have more stages or revisions than an origin may hold, so there is no room for %s", what))
 	}
 	p.Unmirrored.Stages = stages
 	if name != stage.Name {
 		p.RenamedStages = append(p.RenamedStages, name)
 	}
-	return Question{}, false
+	return stage, questions
 }
 
-func (d *decision) mayHaveEnded(stage state.Stage, ended endings) bool {
-	next := d.lastSeenOpen(stage) + 1
+func (d *decision) mayHaveEnded(stage state.Stage, lastSeenOpen uint64, ended endings) bool {
+	next := lastSeenOpen + 1
 	doubted := slices.ContainsFunc(stage.Revisions, func(r state.Revision) bool { return ended.doubtful[r.Hash()] })
 	return doubted || (next <= d.plan.Content.Version && next < ended.from)
 }

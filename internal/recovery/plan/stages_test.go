@@ -60,6 +60,8 @@ func TestWhichRevisionsAreKept(t *testing.T) {
 		"or after an old disk":       {onBackup(saved).withMirror(landed, 3), "[2 3]"},
 		"of more than it has":        {onBackup(saved).withMirror(saved.staged(1, 3).landed(4), 2), "[]"},
 		"a landing that is given up": {onBackup(saved).withMirror(landed, 3).with("--up-to", "1"), "[1 2 3]"},
+		"and that only the log had":  {onOwnDisks(landed).with("--up-to", "1"), asks},
+		"with a backup from before":  {onOwnDisks(landed).withBackup(saved).with("--up-to", "1"), "[1 2 3]"},
 		"another history's numbers":  {onBackup(saved).withMirror(first.staged(2, 3).landed(3), 2), "[2 3]"},
 		"a drop":                     {onBackup(saved).withMirror(dropped, 1), "[3]"},
 		"a thief's":                  {onOwnDisks(saved).withMirror(dropped, 1).with("--stolen"), asks},

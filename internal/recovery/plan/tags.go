@@ -12,49 +12,68 @@ import (
 // have seen it. A tag stays in force if it is believed, has meant only one version, and that version is kept.
 func (d *decision) mergeTags() error {
 	p := &d.plan
-	tags, lost := d.witnessedTags()
+	tags := d.witnessedTags()
 	kept := map[version]bool{}
 	for _, root := range p.Kept {
 		kept[versionOf(root)] = true
 	}
-	var unfound []string
+	var unfound, forked []string
 	for _, name := range slices.Sorted(maps.Keys(tags)) {
 		t := tags[name]
-		if !t.Deleted && (lost[name] || !kept[t.Version]) {
-			if !lost[name] && t.Number <= p.Rekey.Last { // or else its number is given up
+		if !t.Deleted && (t.doubted || t.ambiguous || !kept[t.Version]) {
+			switch {
+			case t.Number > d.Limit() && !t.ambiguous: // the operator has given it up
+			case t.doubted:
+				d.doubtedTags = append(d.doubtedTags, name)
+			case t.ambiguous, t.Number > p.Rekey.Last, !inRange(d.chain.Latest(), t.Number):
+				forked = append(forked, name)
+			default:
 				unfound = append(unfound, name)
 			}
-			p.LostTags = append(p.LostTags, t)
+			p.LostTags = append(p.LostTags, t.Tag)
 			t.Deleted = true
 		}
-		p.Checkpoint.Tags = append(p.Checkpoint.Tags, t)
+		p.Checkpoint.Tags = append(p.Checkpoint.Tags, t.Tag)
 	}
-	if len(unfound) == 0 {
-		return nil
+	var questions []Question
+	if len(unfound) > 0 {
+		questions = append(questions, missing(TaggedVersions, "no server that was found has all of the versions that are tagged %s: "+
+			"give a backup with --backup, or name a mirror that keeps tags with --mirror", strings.Join(unfound, ", ")))
 	}
-	return d.ask(missing(TaggedVersions, "no server that was found has all of the versions that are tagged %s: "+
-		"give a backup with --backup, or name a mirror that keeps tags with --mirror", strings.Join(unfound, ", ")))
+	if len(forked) > 0 {
+		questions = append(questions, missing(TaggedVersions, "these tags would be deleted, since two histories used their names or their versions' numbers: %s; "+
+			"first copy any that you need from a server that still has it", strings.Join(forked, ", ")))
+	}
+	return d.ask(questions...)
 }
 
-// witnessedTags returns the tags by name, and the names that can't be trusted to mean one version.
-func (d *decision) witnessedTags() (tags map[string]checkpoint.Tag, doubtful map[string]bool) {
-	tags, doubtful = map[string]checkpoint.Tag{}, map[string]bool{}
+// A witnessedTag is what all the witnesses together say of a name.
+type witnessedTag struct {
+	checkpoint.Tag
+	doubted   bool // only a stolen or retired key has signed it
+	ambiguous bool // it has meant two versions
+}
+
+// witnessedTags returns the tags by name.
+func (d *decision) witnessedTags() map[string]witnessedTag {
+	tags := map[string]witnessedTag{}
 	for _, w := range append([]witness{{d.log.Account, true}}, d.witnesses()...) {
+		doubted := !w.believed && !d.keyIsSound(w.Account)
 		for _, t := range w.Tags {
 			known, met := tags[t.Name]
 			switch {
 			case !met && len(tags) < checkpoint.MaxTags:
-				tags[t.Name] = t
-				doubtful[t.Name] = !w.believed && !d.keyIsSound(w.Account)
-			case !met, !w.believed && !d.keyIsSound(w.Account): // a thief ends no tag
+				known = witnessedTag{Tag: t, doubted: doubted}
+			case !met, doubted: // a thief ends no tag
+				continue
 			case known.Version != t.Version:
-				doubtful[t.Name] = true
+				known.ambiguous = true
 			case w.believed:
 				known.Deleted = known.Deleted || t.Deleted
 				known.Until = max(known.Until, t.Until)
-				tags[t.Name] = known
 			}
+			tags[t.Name] = known
 		}
 	}
-	return tags, doubtful
+	return tags
 }

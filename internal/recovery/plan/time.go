@@ -29,7 +29,7 @@ func (d *decision) chooseTime() {
 	if median := clocks[(len(clocks)-1)/2]; median.Abs() > clockTolerance {
 		p.ServersAhead = median
 	}
-	roots := slices.Concat(d.log.Roots, d.signed, d.sightedRoots())
+	roots := slices.Concat(d.log.Roots, d.signed, rootsOf(d.sighted))
 	ahead := max(0, -p.ServersAhead)
 	for _, root := range roots {
 		if age := d.Now.Sub(time.Unix(root.Stamp, 0)); age >= 0 { // nor back before a version

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,22 +11,18 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// An Export is a history whose acknowledged changes the new head lacks.
-type Export struct {
-	Head trust.SignedRoot
-	// Base is the last version that it shares with the head's history. If none is at hand, it is the content.
-	Base trust.SignedRoot
-}
+// pathsShown is how many of a version's damaged paths a question names.
+const pathsShown = 5
 
-// Refs returns the trees that must be whole before the plan is carried out, the most needed first.
+// Refs returns the trees that must be whole before the plan is carried out. The stages
+// and the record come first, since a working origin keeps a replaced one only briefly.
 func (p Plan) Refs() []refs.Ref {
-	all := []refs.Ref{refs.Hashed(refs.Entry, p.Content.Tree)}
+	all := append(p.Unmirrored.Refs(), refs.Hashed(refs.Entry, p.Content.Tree))
 	for _, root := range slices.Backward(p.Kept) {
 		all = append(all, refs.Hashed(refs.Entry, root.Tree))
 	}
-	all = append(all, p.Unmirrored.Refs()...)
 	for _, export := range p.Exports {
-		all = append(all, refs.Hashed(refs.Entry, export.Head.Tree))
+		all = append(all, refs.Hashed(refs.Entry, export.Head.Tree), refs.Hashed(refs.Entry, export.Base.Tree))
 	}
 	return slices.DeleteFunc(all, func(ref refs.Ref) bool { return ref.Tree.IsZero() })
 }
@@ -50,7 +45,7 @@ func (d *decision) chooseTrees() error {
 		return err
 	}
 	for _, root := range allowedBy(d.chain, upTo(history, p.Rekey.Last)) {
-		if d.isWhole(root.Tree) || root.Tree == p.Content.Tree {
+		if d.isWhole(root.Tree) || (p.Damaged && root.Tree == p.Content.Tree) {
 			p.Kept = append(p.Kept, root)
 		} else {
 			p.Unreadable = append(p.Unreadable, root.Version)
@@ -59,6 +54,10 @@ func (d *decision) chooseTrees() error {
 	for _, root := range p.Kept {
 		p.Retained = append(p.Retained, root.Version)
 	}
+
+	p.Unreadable = append(p.Unreadable, d.rootless()...)
+	slices.Sort(p.Unreadable)
+	p.Unreadable = slices.Compact(p.Unreadable)
 
 	var questions []Question
 	early := slices.DeleteFunc(slices.Clone(p.Unreadable), func(version uint64) bool { return slices.Contains(d.Expired, version) })
@@ -71,12 +70,21 @@ func (d *decision) chooseTrees() error {
 	return d.ask(slices.Concat(questions, d.chooseUnmirrored(), d.chooseExports())...)
 }
 
+// rootless returns the versions that would have been adopted from a backup, had it not lost their roots.
+func (d *decision) rootless() []uint64 {
+	p := &d.plan
+	return slices.DeleteFunc(slices.Clone(d.Rootless), func(version uint64) bool {
+		_, kept := slices.BinarySearch(p.Retained, version)
+		return kept || version <= p.Certain || version > p.Rekey.Last || !inRange(d.chain.Latest(), version)
+	})
+}
+
 // chooseUnmirrored takes what mirrors never have from the log, or from a backup that is later.
-func (d *decision) chooseUnmirrored() (questions []Question) {
+func (d *decision) chooseUnmirrored() []Question {
 	p := &d.plan
 	from, newest := d.log.Account, d.log.Account
 	for _, w := range d.witnesses() {
-		if !w.believed || w.Seq == 0 {
+		if w.Seq == 0 || (!w.believed && !d.keyIsSound(w.Account)) {
 			continue
 		}
 		if w.After(newest.Position) {
@@ -91,12 +99,35 @@ func (d *decision) chooseUnmirrored() (questions []Question) {
 		p.Recorded.Head = p.Certain
 	}
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
-	p.Unmirrored.Record = from.Unmirrored.Record
-	if !d.isWhole(p.Unmirrored.Record.Tree) {
-		p.Unmirrored.Record = state.Record{Pending: p.Unmirrored.Record.Pending}
-		questions = append(questions, p.lose(state.UnmirroredKinds[refs.Record]))
+	return append(d.keepRecord(from), d.mergeStages(from, newest.Stages)...)
+}
+
+// keepRecord takes an account's permanent record. If its archive is damaged, the longest whole one takes its place.
+func (d *decision) keepRecord(from Account) []Question {
+	p := &d.plan
+	record := from.Unmirrored.Record
+	p.Unmirrored.Record = record
+	if d.isWhole(record.Tree) {
+		return nil
 	}
-	return append(questions, d.mergeStages(from, newest.Stages)...)
+	var best state.Record
+	for _, saved := range d.logAndBackups(from) {
+		for _, older := range []state.Record{saved.Unmirrored.Record, saved.Earlier.Record} {
+			if older.IsLongerThan(best) && older.Segments < record.Segments && d.isWhole(older.Tree) {
+				best = older
+			}
+		}
+	}
+	pendingStill := func(e state.Entry) bool {
+		return slices.ContainsFunc(record.Pending, func(other state.Entry) bool { return other.Index == e.Index && other.Time.Equal(e.Time) })
+	}
+	best.Pending = append(slices.DeleteFunc(slices.Clone(best.Pending), pendingStill), record.Pending...)
+	p.Unmirrored.Record = best
+	what := state.UnmirroredKinds[refs.Record]
+	if best.Segments > 0 {
+		what = "the later part of " + what
+	}
+	return []Question{p.lose(what)}
 }
 
 // lose notes that nobody has the whole of a tree that is no version, and returns the question about it.
@@ -114,6 +145,14 @@ func (d *decision) checkContentWhole() error {
 		d.plan.Damaged = incomplete
 		return nil
 	}
+	prunable := !damage.WasWhole && len(damage.Paths) > 0
+	if prunable && d.gaveUp(DamagedFiles) {
+		d.plan.Pruned = true
+		if damage.Unanswered {
+			return d.ask(missing(SilentMirrors, "a server stopped answering while version %d was fetched, and may have the rest of it", content.Version))
+		}
+		return nil
+	}
 	q := Question{Why: fmt.Sprintf("no server that answered has all of version %d (%v): start the other survivors, or name more mirrors with --mirror", content.Version, damage.Err)}
 	if len(d.DropOrders) > 0 {
 		q.Why += ", or, since servers erase the files of true takedowns, give --keep-takedown for one that you dropped"
@@ -126,91 +165,13 @@ func (d *decision) checkContentWhole() error {
 		q.Why += ", or keep it as it is, and then publish the files again that slipway verify finds, with --without " + DamagedFiles
 		q.Answers = append(q.Answers, Answer{flagWithout, DamagedFiles})
 	}
+	if prunable {
+		q.Why += fmt.Sprintf(", or keep all but %d of its %d files and folders, such as %q, with --without %s",
+			damage.Entries, content.Count, damage.Paths[:min(len(damage.Paths), pathsShown)], DamagedFiles)
+		q.Answers = append(q.Answers, Answer{flagWithout, DamagedFiles})
+	}
 	if len(q.Answers) == 0 {
 		return fail.As(fail.ErrUnavailable, "%s", q.Why)
 	}
 	return Questions{q}
-}
-
-// chooseExports picks the newest whole version of each history that is dropped though nobody gave it up:
-// the other side of a fork, and what a key signed beyond the point at which a rotation closed it.
-func (d *decision) chooseExports() (questions []Question) {
-	if d.Stolen {
-		return nil
-	}
-	p := &d.plan
-	dropped := upTo(d.cutOffByRotation(), d.Limit())
-	for _, root := range dropped {
-		d.graph.addRoot(root, nil)
-	}
-	if p.Forked > 0 {
-		for _, root := range slices.Concat(d.own, d.signed, d.sightedRoots()) {
-			if root.Version >= p.Withdrawn && d.isOfOtherHistory(root) {
-				dropped = append(dropped, root)
-			}
-		}
-	}
-	dropped = inOrder(dropped)
-	p.Seen = max(p.Seen, last(dropped).Version)
-	for _, head := range d.headsAmong(dropped) {
-		if !d.isWhole(head.Tree) {
-			questions = append(questions, missing(AcknowledgedVersions, "there is a version %d of another history, as when a backup was started or rotated without a recovery, "+
-				"and no server that was found has all of it: unless a thief signed it, name its mirror with --mirror, so that its changes can be saved", head.Version))
-		}
-	}
-	for _, head := range d.headsAmong(slices.DeleteFunc(dropped, func(root trust.SignedRoot) bool { return !d.isWhole(root.Tree) })) {
-		p.Exports = append(p.Exports, Export{Head: head, Base: d.baseOf(head)})
-	}
-	return questions
-}
-
-func (d *decision) sightedRoots() (roots []trust.SignedRoot) {
-	for _, s := range d.sighted {
-		roots = append(roots, s.SignedRoot)
-	}
-	return roots
-}
-
-func (d *decision) isOfOtherHistory(root trust.SignedRoot) bool {
-	v := versionOf(root)
-	switch {
-	case d.ancestors.includes(v):
-		return false
-	case v.Number > d.plan.Content.Version, len(d.graph.contents[v.Number]) > 1:
-		return true
-	}
-	return d.ancestors.contradicts(d.graph.lineageOf(v))
-}
-
-func (d *decision) baseOf(head trust.SignedRoot) trust.SignedRoot {
-	its := d.graph.lineageOf(versionOf(head))
-	for _, root := range slices.Backward(d.plan.Kept) {
-		if its.includes(versionOf(root)) {
-			return root
-		}
-	}
-	return d.plan.Content
-}
-
-// cutOffByRotation returns the roots, other than the content's ancestors, that a rotation since the last recovery made invalid.
-func (d *decision) cutOffByRotation() (cutOff []trust.SignedRoot) {
-	roots := slices.Concat(d.Roots, d.own)
-	for _, s := range d.Sightings {
-		if root, err := trust.ParseRoot(s.Note); err == nil {
-			roots = append(roots, root)
-		}
-	}
-	keys := d.chain.Latest()
-	for _, root := range inOrder(roots) {
-		if _, err := d.chain.OpenRoot(root.Note); !errors.Is(err, trust.ErrRetiredKey) {
-			continue
-		}
-		for seq := keys.Seq; seq > 1 && !IsRecovery(keys, seq) && !d.ancestors.includes(versionOf(root)); seq-- {
-			if _, err := d.chain.Through(seq - 1).OpenRoot(root.Note); err == nil {
-				cutOff = append(cutOff, root)
-				break
-			}
-		}
-	}
-	return cutOff
 }

@@ -225,6 +225,8 @@ func (s *scene) with(flags ...string) *scene {
 			s.KeepOrders = append(s.KeepOrders, value)
 		case "--drop-takedown":
 			s.DropOrders = append(s.DropOrders, value)
+		case "--trust-checkpoints":
+			s.TrustCheckpoints = true
 		case "--stolen":
 			s.Stolen = true
 		default:

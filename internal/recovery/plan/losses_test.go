@@ -1,0 +1,126 @@
+package plan_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/recovery/plan"
+)
+
+const doubts = "asks [{--without doubted-checkpoints} {--trust-checkpoints }]"
+
+// after adds what the admin's files have of a recovery whose node has run, and is lost.
+func (s *scene) after(recovered origin) *scene {
+	s.Keys.Held = append(s.Keys.Held, plan.HeldList{By: "repo.toml", Note: recovered.Chain().Note(recovered.Chain().Seq())})
+	return s.withListsOf(recovered)
+}
+
+func TestASecondRecoveryFromOneBackupKeepsWhatTheFirstDid(t *testing.T) {
+	o := newOrigin(true).publish().staged(1, 1).tagged("x", 1)
+	o.grant(credential.Mirror)
+	o.do(state.Command{Revoke: o.grant(credential.Publisher).Name})
+	o.takeDown()
+	alone := func() *scene { return onBackup(o.empty()).withBackup(o) }
+	kept := func(p plan.Plan, _ origin) string {
+		return fmt.Sprint(p.Unmirrored, p.Recorded, p.Grants, p.Takedowns, p.IDs, p.Checkpoint.Tags)
+	}
+	rows{"again": {alone().after(alone().recovered(t)), alone().outcome(kept)}}.check(t, kept)
+}
+
+func TestARevokedKeyDisplacesItsReplacementOnlyOnTheAdminsWord(t *testing.T) {
+	snapshot := newOrigin(true).publish()
+	leaked := snapshot.grant(credential.Publisher)
+	later := snapshot.clone()
+	later.do(state.Command{Revoke: leaked.Name})
+	later.do(state.Command{Grant: &control.Grant{Name: leaked.Name, Role: leaked.Role, Key: "new"}})
+	named := "[false] [" + leaked.Name + "]"
+	found := func() *scene { return onOwnDisks(snapshot).withMirror(later, 1) }
+	rows{
+		"no flag":  {found(), doubts},
+		"trusted":  {found().with("--trust-checkpoints"), "[true] []"},
+		"given up": {found().with("--without", plan.DoubtedCheckpoints), named},
+		"stolen":   {found().with("--stolen"), named},
+	}.check(t, func(p plan.Plan, after origin) string {
+		var isNew []bool
+		for _, g := range after.SuspendedGrants() {
+			isNew = append(isNew, checkpoint.HashKey(g.Key) == checkpoint.HashKey("new"))
+		}
+		return fmt.Sprint(isNew, p.MaybeRevoked)
+	})
+}
+
+func TestASpreadingStageThatASnapshotLacksIsNamed(t *testing.T) {
+	snapshot := newOrigin(true).publish()
+	later := snapshot.staged(1, 1)
+	later.do(state.Command{Spread: &control.StageRevision{Name: "s", Revision: 1}})
+	rows{"a snapshot": {onOwnDisks(snapshot).withMirror(later, 1), "1"}}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(len(p.LostStages)) })
+}
+
+func TestTheOtherSideOfAForkIsSavedOrAskedAbout(t *testing.T) {
+	a, b := twoHistories()
+	expired := a[4].clone()
+	expired.expire()
+	expired.expire()
+	rows{
+		"only a checkpoint names it":    {onOwnDisks(a[4]).withMirror(b[3]), "asks [{--without acknowledged-versions}]"},
+		"only its start is found":       {onOwnDisks(a[5]).withMirror(b[4], 3), "asks [{--without acknowledged-versions}]"},
+		"only a backup has their base":  {onOwnDisks(expired).withBackup(b[3]), "3 since 2: true"},
+		"nobody has their base":         {onOwnDisks(expired).withMirror(b[3], 3), "3 since 4: false"},
+		"only an earlier one was found": {onOwnDisks(expired).withMirror(b[3], 1, 3), "3 since 1: false"},
+	}.check(t, func(p plan.Plan, _ origin) (text string) {
+		for _, e := range p.Exports {
+			text += fmt.Sprintf("%d since %d: %v", e.Head.Version, e.Base.Version, e.Exact)
+		}
+		return text
+	})
+}
+
+func TestAnInterruptedRecoveryOfAForkCanBeRunAgain(t *testing.T) {
+	a, b := twoHistories()
+	for _, flags := range [][]string{nil, {"--adopt", "3"}, {"--up-to", "3"}} {
+		first := onOwnDisks(a[4]).withMirror(b[3], 3).with(flags...)
+		done := first.recovered(t)
+		again := func() *scene {
+			s := onOwnDisks(done).withMirror(b[3], 3).with(flags...)
+			s.Keys.Announced, s.Roots, s.Settled = a[4].Chain(), first.Roots, map[object.ID]bool{}
+			for _, root := range first.Roots {
+				s.Settled[root.ID()] = root.Version > 2
+			}
+			return s
+		}
+		tree := func(_ plan.Plan, after origin) string { return after.Head().Tree.String() }
+		rows{fmt.Sprint(flags): {again(), done.Head().Tree.String()}}.check(t, tree)
+		if flags == nil {
+			rows{"the old origin went on": {again().withMirror(a[5], 5), "asks [{--abandon-list 2} {--up-to 2}]"}}.check(t, tree)
+		}
+	}
+}
+
+func TestADamagedFileOfTheNewestVersionCostsOnlyThatFile(t *testing.T) {
+	a, _ := twoHistories()
+	damaged := func(unanswered bool) *scene {
+		return onBackup(a[0].empty()).withBackup(a[2]).edit(func(s *scene) {
+			s.Incomplete[a[2].Head().Tree] = plan.Damage{Err: errors.New("missing"), Paths: []string{"f"}, Unanswered: unanswered}
+		})
+	}
+	rows{
+		"no flag":          {damaged(false), "asks [{--up-to 1} {--without damaged-files}]"},
+		"given up":         {damaged(false).with("--without", plan.DamagedFiles), "2 true [1]"},
+		"a server is gone": {damaged(true).with("--without", plan.DamagedFiles), "asks [{--without silent-mirrors}]"},
+	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.Content.Version, p.Pruned, p.Retained) })
+}
+
+func TestVersionsWhoseRootsABackupHasLostAreAskedAbout(t *testing.T) {
+	a, _ := twoHistories()
+	rootless := func(s *scene) { s.Rootless = []uint64{1, 2} }
+	rows{
+		"a mirror has the head": {onBackup(a[0].empty()).withMirror(a[2], 2).edit(rootless), "asks [{--without damaged-files}]"},
+		"it has both":           {onBackup(a[0].empty()).withMirror(a[2], 1, 2).edit(rootless), "[1 2]"},
+	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.Retained) })
+}
