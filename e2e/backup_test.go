@@ -1,15 +1,20 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
 
 func TestTheWholeOriginComesBackFromABackupAlone(t *testing.T) {
 	d := newDrill(t, "rclone")
-	const carry = "slipway backup backup; rclone -q copy --immutable backup/data bucket/data; rclone -q sync --exclude '/partial-*/**' backup bucket"
-	d.sh(carry)
-	d.sh(carry)
+	at := slices.IndexFunc(blocksOf("backup.md"), func(block string) bool { return strings.Contains(block, "rclone") })
+	// This is how rclone compares files on a remote that keeps no times.
+	carry := "export RCLONE_SIZE_ONLY=true RCLONE_QUIET=true\n" + strings.ReplaceAll(blocksOf("backup.md")[at], "remote:backup", "bucket")
+	for range 3 {
+		d.sh("%s", carry)
+		d.sh("cmp backup/backup.json bucket/backup.json")
+	}
 	record := d.sh("slipway log --all")
 	for _, stop := range d.stopMirrors {
 		stop()

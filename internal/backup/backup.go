@@ -5,6 +5,7 @@
 //   - No file changes once it is written, but for the head, which is written last.
 //   - The head names a store that has the newest version whole, and has erased what is taken down.
 //   - A backup is never replaced by an origin that has lost some of it.
+//   - A stage or the record stays as it was until its next state has been fetched whole.
 //   - It holds no key.
 package backup
 
@@ -64,7 +65,7 @@ func Update(ctx context.Context, dir string, o Options) (version uint64, err err
 	if err != nil {
 		return 0, err
 	}
-	c := newCopier(s, f.contents.Origin, o)
+	c := newCopier(s, f.contents, o)
 	next, err := c.run(ctx)
 	lacks := lacking(s, next.Origin)
 	if err := errors.Join(err, s.Close()); err != nil {

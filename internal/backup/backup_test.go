@@ -127,7 +127,7 @@ func (r *rig) leaveUnfinished() (*folder, contents) {
 	must(0, prepareFolder(r.dir))
 	f := must(readFolder(r.dir))
 	s := must(f.openStore(f.workDir(), nil))
-	next := must(newCopier(s, f.contents.Origin, r.options).run(r.t.Context()))
+	next := must(newCopier(s, f.contents, r.options).run(r.t.Context()))
 	return f, must(next, s.Close())
 }
 
@@ -310,7 +310,7 @@ func TestItNeedsTheAdminAndAFolderOfItsOwnAndHoldsNoKey(t *testing.T) {
 		if err := r.try(); !errors.Is(err, control.ErrDenied) {
 			t.Errorf("a publisher got %v", err)
 		}
-		if _, err := newCopier(nil, control.Inventory{}, r.options).pool.Get(t.Context(), object.Sum([]byte("1"))); err == nil {
+		if _, err := newCopier(nil, contents{}, r.options).pool.Get(t.Context(), object.Sum([]byte("1"))); err == nil {
 			t.Error("a publisher read an object")
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/transfer"
@@ -34,9 +35,11 @@ type copier struct {
 	pool  *fetch.Pool
 	// held is the inventory of the last run that ended.
 	held control.Inventory
+	// tried is the origin's state at the last try, and earlier what stands in for the parts that the store lacks.
+	tried, earlier state.Unmirrored
 }
 
-func newCopier(s *store.Store, held control.Inventory, o Options) *copier {
+func newCopier(s *store.Store, last contents, o Options) *copier {
 	urls, transport := o.Origin.BackupURLs()
 	client := &http.Client{Transport: fetch.Transport(transport, 0)}
 	var sources []fetch.Source
@@ -45,12 +48,15 @@ func newCopier(s *store.Store, held control.Inventory, o Options) *copier {
 	}
 	pool := fetch.NewPool(fetch.PoolOptions{})
 	pool.SetSources(sources)
-	return &copier{Options: o, store: s, pool: pool, held: held}
+	return &copier{Options: o, store: s, pool: pool, held: last.Origin, earlier: last.Earlier}
 }
 
 // run copies until the store lacks nothing. Trees may expire or lose a file to a takedown
 // meanwhile, so each try has a new inventory. If the tries get nowhere, the newest version will do.
-func (c *copier) run(ctx context.Context) (contents, error) {
+func (c *copier) run(ctx context.Context) (_ contents, err error) {
+	if c.tried, err = unmirroredOf(c.held); err != nil {
+		return contents{}, err
+	}
 	if err := c.store.Lease(leaseName); err != nil {
 		return contents{}, err
 	}
@@ -95,7 +101,7 @@ func (c *copier) run(ctx context.Context) (contents, error) {
 }
 
 func (c *copier) readInventory(ctx context.Context) (inventory, error) {
-	reply, err := control.ReadInventory.Do(ctx, c.Origin, control.None{})
+	reply, err := c.Origin.Inventory(ctx)
 	if err != nil {
 		return inventory{}, err
 	}
@@ -108,7 +114,7 @@ func (c *copier) readInventory(ctx context.Context) (inventory, error) {
 
 // copy goes on past a tree that can't be had, and returns the first such failure.
 func (c *copier) copy(ctx context.Context, origin inventory) (incomplete error) {
-	if err := c.store.Withdraw(origin.takedowns); err != nil {
+	if err := c.store.Withdraw(origin.says.Takedowns.Orders); err != nil {
 		return err
 	}
 	// A run that didn't end may have copied another history, or another repository.
@@ -128,7 +134,7 @@ func (c *copier) copy(ctx context.Context, origin inventory) (incomplete error) 
 	for older := range slices.Chunk(wanted[newest:], versionsAtOnce) {
 		steps = append(steps, func() error { return c.copyVersions(ctx, origin.chain, older) })
 	}
-	steps = append(steps, func() error { return c.expireAndRepair(ctx, origin.Inventory) })
+	steps = append(steps, func() error { return c.expireAndRepair(ctx, origin) })
 	for _, step := range steps {
 		err := step()
 		if _, ok := errors.AsType[*fetch.IncompleteError](err); ok {
@@ -173,16 +179,16 @@ func (c *copier) copyVersions(ctx context.Context, chain *trust.Chain, versions 
 }
 
 // expireAndRepair expires first, since the origin has no objects for what it has expired.
-func (c *copier) expireAndRepair(ctx context.Context, origin control.Inventory) error {
-	expired := slices.DeleteFunc(c.store.VersionNumbers(), func(v uint64) bool { return lists(origin, v) })
+func (c *copier) expireAndRepair(ctx context.Context, origin inventory) error {
+	expired := slices.DeleteFunc(c.store.VersionNumbers(), func(v uint64) bool { return lists(origin.Inventory, v) })
 	if err := c.store.Drop(expired...); err != nil {
 		return err
 	}
-	if len(lacking(c.store, control.Inventory{Refs: origin.Refs})) > 0 {
-		return nil // the earlier ones may be the last copies
-	}
+	c.earlier = standIns(c.store, origin.unmirrored, []state.Unmirrored{c.tried, c.earlier})
+	c.tried = origin.unmirrored
+	needed := slices.Concat(origin.Refs, c.earlier.Refs())
 	for _, ref := range c.store.Refs() {
-		if ref.Kind == refs.Version || slices.Contains(origin.Refs, ref) {
+		if ref.Kind == refs.Version || slices.Contains(needed, ref) {
 			continue
 		}
 		if err := c.store.RemoveRef(ref); err != nil {
@@ -204,5 +210,5 @@ func (c *copier) finish(ctx context.Context, origin control.Inventory) (contents
 		return contents{}, err
 	}
 	newest, _ := c.store.Newest()
-	return contents{Origin: origin, Version: newest.Version, Time: time.Now().UTC()}, nil
+	return contents{Origin: origin, Earlier: c.earlier, Version: newest.Version, Time: time.Now().UTC()}, nil
 }

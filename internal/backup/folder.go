@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
 )
@@ -45,6 +47,8 @@ type head struct {
 type contents struct {
 	// Origin is what the origin had. The store lacks some of it if the run failed.
 	Origin control.Inventory `json:"origin"`
+	// Earlier has the last copies of the stages and the record whose trees it so lacks.
+	Earlier state.Unmirrored `json:"earlier,omitzero"`
 	// Version is the newest in the store.
 	Version uint64    `json:"version"`
 	Time    time.Time `json:"time"`
@@ -82,18 +86,36 @@ func readFolder(dir string) (*folder, error) {
 	if h.Format != format {
 		return nil, fmt.Errorf("the backup in %q has format %d, which this release can't read", dir, h.Format)
 	}
-	f.id = h.Contents
-	name := contentsName(f.id)
-	if data, err = os.ReadFile(f.dataPath(name)); err != nil {
-		return nil, f.damaged(name, err)
+	err = f.readContents(h.Contents)
+	if errors.Is(err, fs.ErrNotExist) && f.readContentsAfter(h.Time) {
+		return f, nil
 	}
-	if object.Sum(data) != f.id {
-		return nil, f.damaged(name, errors.New("wrong hash"))
-	}
-	if f.contents, err = parseContents(data); err != nil {
-		return nil, f.damaged(name, err)
+	if err != nil {
+		return nil, f.damaged(contentsName(h.Contents), err)
 	}
 	return f, nil
+}
+
+func (f *folder) readContents(id object.ID) error {
+	data, err := os.ReadFile(f.dataPath(contentsName(id)))
+	if err != nil {
+		return err
+	}
+	if object.Sum(data) != id {
+		return errors.New("wrong hash")
+	}
+	f.id = id
+	f.contents, err = parseContents(data)
+	return err
+}
+
+// readContentsAfter looks for the contents of a later run. A copy has those beside an old head if it was made by comparing sizes.
+func (f *folder) readContentsAfter(t time.Time) (found bool) {
+	names, _ := fs.Glob(os.DirFS(f.dataPath("")), "*.json") // the pattern is sound
+	return slices.ContainsFunc(names, func(name string) bool {
+		id, _ := object.ParseID(strings.TrimSuffix(name, ".json")) // or one that names no file
+		return f.readContents(id) == nil && f.contents.Time.After(t)
+	})
 }
 
 func parseContents(data []byte) (c contents, err error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
@@ -21,7 +22,8 @@ type inventory struct {
 	control.Inventory
 	chain      *trust.Chain
 	checkpoint *checkpoint.Checkpoint
-	takedowns  []trust.Order
+	says       checkpoint.Contents
+	unmirrored state.Unmirrored
 }
 
 func openInventory(repo config.Repo, reply control.Inventory) (inventory, error) {
@@ -36,8 +38,10 @@ func openInventory(repo config.Repo, reply control.Inventory) (inventory, error)
 	if opened.checkpoint, err = checkpoint.Open(opened.chain, nil, reply.Checkpoint); err != nil {
 		return opened, err
 	}
-	all, err := opened.checkpoint.Contents()
-	opened.takedowns = all.Takedowns.Orders
+	if opened.says, err = opened.checkpoint.Contents(); err != nil {
+		return opened, err
+	}
+	opened.unmirrored, err = unmirroredOf(reply)
 	return opened, err
 }
 
@@ -64,11 +68,54 @@ func (i inventory) continues(held control.Inventory) error {
 		if then.Epoch() != i.chain.Latest().Epoch() {
 			return errors.New("it is from before the origin was recovered, and may have what that lost: keep it for now, and give a new folder")
 		}
-		if own.Signed().Version > i.chain.Latest().Keys[len(then.Keys)-1].Last {
+		wouldBeNamed := i.checkpoint.Position().Seq <= own.Position().Seq+checkpoint.Recent
+		if wouldBeNamed || own.Signed().Version > i.chain.Latest().Keys[len(then.Keys)-1].Last {
 			return errOlder
 		}
 	}
+	said, err := own.Contents()
+	if err != nil {
+		return err
+	}
+	saved, err := unmirroredOf(held)
+	if err != nil {
+		return err
+	}
+	if i.lacksSomeOf(said.Versions, saved.Stages) {
+		return errOlder
+	}
 	return nil
+}
+
+// lacksSomeOf reports whether the origin has other roots than a backup, or doesn't know one of its revisions.
+// That shows another history for longer than the list of earlier checkpoints does.
+func (i inventory) lacksSomeOf(versions []checkpoint.Version, stages state.Stages) bool {
+	roots := map[uint64]object.ID{}
+	for _, v := range i.says.Versions {
+		roots[v.Number] = v.Root
+	}
+	var head uint64
+	for _, v := range versions {
+		if root, named := roots[v.Number]; v.Number > i.head() || (named && root != v.Root) {
+			return true
+		}
+		head = v.Number
+	}
+	unknown := map[checkpoint.RevisionHash]bool{}
+	for _, stage := range stages.Open {
+		for _, r := range stage.Revisions {
+			unknown[r.Hash()] = true
+		}
+	}
+	for _, stage := range i.unmirrored.Stages.Open {
+		for _, r := range stage.Revisions {
+			delete(unknown, r.Hash())
+		}
+	}
+	for _, e := range i.says.Endings {
+		delete(unknown, e.Revision)
+	}
+	return len(unknown) > 0 && i.says.EndingsFrom <= head
 }
 
 func lists(origin control.Inventory, version uint64) bool {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -81,9 +82,15 @@ func (r *Reader) Verify(ctx context.Context, report func(store.Problem)) error {
 // Holdings returns the backup's signed notes, and the state that no checkpoint has.
 func (r *Reader) Holdings(context.Context) (recovery.Holdings, error) {
 	origin := r.folder.contents.Origin
-	held := recovery.Holdings{KeyLists: origin.KeyLists, Checkpoint: origin.Checkpoint, Mirrors: origin.Mirrors}
+	held := recovery.Holdings{KeyLists: origin.KeyLists, Checkpoint: origin.Checkpoint, Mirrors: origin.Mirrors, Earlier: r.folder.contents.Earlier}
 	for _, root := range r.store.Versions() {
 		held.Roots = append(held.Roots, root.Note)
+	}
+	numbers := r.store.VersionNumbers()
+	for _, version := range origin.Versions {
+		if _, found := slices.BinarySearch(numbers, version); !found {
+			held.Rootless = append(held.Rootless, version)
+		}
 	}
 	err := json.Unmarshal(origin.Unmirrored, &held.Unmirrored)
 	return held, err

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 
 	"github.com/harborline/slipway/internal/config"
@@ -28,6 +30,21 @@ type Inventory struct {
 	// Unmirrored is the state that no checkpoint has, and Refs are the trees that it needs.
 	Unmirrored json.RawMessage `json:"unmirrored"`
 	Refs       []refs.Ref      `json:"refs"`
+}
+
+// maxInventory is several times what the most key lists and revisions that an origin may have come to.
+const maxInventory = 2 << 30
+
+// Inventory calls [ReadInventory], whose reply may be far larger than any other.
+func (c *Client) Inventory(ctx context.Context) (inventory Inventory, _ error) {
+	err := c.do(ctx, string(ReadInventory), fromBytes([]byte("{}")), streamedReply(func(body io.Reader) error {
+		reply, err := io.ReadAll(io.LimitReader(body, maxInventory))
+		if err != nil {
+			return &RetryError{Reason: err.Error()}
+		}
+		return json.Unmarshal(reply, &inventory)
+	}))
+	return inventory, err
 }
 
 // BackupURLs returns where each origin node gives objects to a backup, and the transport that reaches them.
