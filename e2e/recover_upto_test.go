@@ -43,7 +43,7 @@ func TestTheTarOfADroppedHistoryHasEveryKindOfChangeButNoTakenDownFile(t *testin
 	d.startMirror()
 	d.awaitLatest(d.mirror, 2)
 	d.recover(true, "Version 2 was published twice", "--keep-takedown others --mirror http://"+d.mirror)
-	d.sh("mkdir got; tar -C got -xf %s/dropped-2-*.tar; rm tree/bad tree/index; diff -r --no-dereference tree got; test -x got/tool", node.Dir)
+	d.sh("mkdir got; tar -C got -xf %s/dropped-2-*.tar; rm tree/bad tree/index; diff -r --no-dereference -x .slipway-copy tree got; test -x got/tool", node.Dir)
 	if got := d.sh("cat %s/dropped-2-*.deleted | xargs -0", node.Dir); got != "file" {
 		t.Errorf("the deletions are %q", got)
 	}
