@@ -1,0 +1,13 @@
+# Dnf goes round its cache
+
+State: fixed
+
+**Found by** a model that tested what the code assumes about outside tools and formats.
+
+**How it showed** With `max_parallel_downloads=10` and the manual's cache plus fallback, dnf 4 takes about half its packages from the fallback while the cache is well (minor: the bytes are right).
+
+**Cause** packaging/dnf/slipway.py, pin_on_load lists all servers, and dnf takes the next once it has 3 connections to one.
+
+**Fix** By a model. With `--mirror`, dnf 4's plugin allows at most three downloads at once.
+
+**Test** No Go test shows it yet. The script that found it now passes.

@@ -1,0 +1,13 @@
+# Dnf5 cache only prints no urls
+
+State: fixed
+
+**Found by** a model that tested "slipway setup dnf" with dnf 5.4.6.
+
+**How it showed** With dnf 5, `-C download --url` and `-C repoquery --location` exit 0 and print no URL and no message, where a plain repository gives one.
+
+**Cause** internal/setup/hook/dnf.go, pinForDnf gives only the URL that is made of variables when cacheonly is "all", and sets neither variable.
+
+**Fix** By a model. With `-C`, dnf gets the saved pin of its cached index.
+
+**Test** No Go test shows it yet. The script that found it now passes.
