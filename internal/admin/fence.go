@@ -25,16 +25,11 @@ func (a *Admin) fenceOldCluster(ctx context.Context) error {
 	if err := a.origin.RefuseLoneFounder(ticket); err != nil {
 		return err
 	}
-	if ticket.Doubt == nil { // also after a refusal: an origin that has stopped publishing still takes the admin's changes
+	keyList := a.origin.AskAbout(ctx, ticket.Doubt)
+	if keyList == nil { // also after a refusal: an origin that has stopped publishing still takes the admin's changes
 		return nil
 	}
-	chain, err := a.repo.Chain()
-	if err != nil {
-		return err
-	}
-	if keyList := ticket.Doubt.Ask(ctx, chain); keyList != nil {
-		_, err = control.Fence.Do(ctx, a.origin, keyList)
-	}
+	_, err = control.Fence.Do(ctx, a.origin, keyList)
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/units"
 )
 
 // AddMember admits a new origin node and writes its config to a new file. The
@@ -125,6 +126,8 @@ func (a *Admin) saveMembership(cluster control.Cluster) (err error) {
 		if node.Address() != "" {
 			node.Cluster = cluster.Name // this may be a copy that a recovery didn't rewrite
 			node.Repo = forNodes(repo)
+			// It may have been raised on the nodes alone, whose configs this one is to replace.
+			node.Retention = max(node.Retention, units.Duration(cluster.Retention))
 			node.OnlineKey = "" // only needed to found the cluster
 			err = errors.Join(err, node.Save(config.LinkTarget(file)))
 		}

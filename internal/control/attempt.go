@@ -39,6 +39,7 @@ type attempt struct {
 	quiet        func() // called in its own goroutine when most of replyTimeout has passed
 
 	answered, timedOut bool
+	doubt              *Doubt // of the last reply
 }
 
 // A streamedReply reads a successful reply of any length.
@@ -98,6 +99,9 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	quiet.Stop()
 	a.ids.Store(cmp.Or(a.via, a.node), credential.Peer(*response.TLS).Name)
 	silent.Reset(5 * a.replyTimeout)
+	if a.doubt, err = doubtOf(response); err != nil {
+		return unanswered(err)
+	}
 	if read, streamed := out.(streamedReply); streamed && response.StatusCode == http.StatusOK {
 		return read(io.TeeReader(response.Body, onWrite(func() {
 			silent.Reset(5 * a.replyTimeout)

@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
@@ -31,6 +33,9 @@ type Client struct {
 	wide          sync.Map              // of *wideUpload, likewise
 	distances     distances
 
+	keys         *trust.Chain // nil unless it was opened with a repo.toml
+	recovery     []byte       // the key list of the last that repo.toml can prove
+	cleared      atomic.Pointer[clearedDoubt]
 	onDoubt      atomic.Pointer[func(Doubt)]
 	askingOthers atomic.Bool // see askOthers
 
@@ -49,6 +54,10 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 		return nil, err
 	}
 	c := NewClient(repo.Origins, secure, timeout)
+	if c.keys, err = repo.Chain(); err != nil {
+		return nil, err
+	}
+	c.recovery = credential.Recovery(repo.Authority)
 	c.http.Proxy = http.ProxyFromEnvironment
 	c.foundingToken.Store(findFoundingToken(keyFile, key.Identity))
 	return c, nil
@@ -110,5 +119,9 @@ func (c Call[In, Out]) Do(ctx context.Context, client *Client, in In) (out Out, 
 }
 
 func (c *Client) do(ctx context.Context, path string, body func() io.Reader, out any) error {
-	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return try.post(path, body(), out) })
+	post := (*attempt).post
+	if slices.Contains(trueOriginCalls, path) {
+		post = (&leaderCheck{client: c}).postToTrueOrigin
+	}
+	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return post(try, path, body(), out) })
 }

@@ -43,11 +43,6 @@ const (
 // Ask returns the newest key list that the servers have and the leader lacks, or
 // nil. The chain supplies the root key.
 func (d Doubt) Ask(ctx context.Context, chain *trust.Chain) (newest []byte) {
-	if d.Recent {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, RecentAskTimeout)
-		defer cancel()
-	}
 	seq := d.KeySeq
 	for answer := range d.Answers(ctx, chain) {
 		if list, err := chain.OpenKeyList(answer.KeyList); err == nil && list.Seq > seq {

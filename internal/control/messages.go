@@ -142,6 +142,8 @@ type Outcome struct {
 	Version uint64 `json:"version"`
 	Root    []byte `json:"root,omitempty"` // Version's signed note, unless it has expired
 	Made    bool   `json:"made"`           // whether the publish made a version
+	// Doubt is the leader's, as of its reply. [Client.Publish] sets it.
+	Doubt *Doubt `json:"-"`
 	// Staged is set for a publish to a stage. Made then says whether it made that revision, and Version was the head.
 	Staged *StageRevision `json:"staged,omitempty"`
 	// LandedIn is the version that has since taken that revision in, or 0.

@@ -181,6 +181,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			c.inDoubt.Store(request.ID, true)
 			return unconfirmed
 		}
+		outcome.Doubt = try.doubt
 		return err
 	})
 	_, decided := errors.AsType[Decided](err)

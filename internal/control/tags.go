@@ -38,7 +38,7 @@ func (c *Client) Tag(ctx context.Context, ticket Ticket, t Tagging) (version uin
 			return err
 		}
 		sent = true
-		return try.post(string(Tag), bytes.NewReader(body), &version)
+		return check.postToTrueOrigin(try, string(Tag), bytes.NewReader(body), &version)
 	})
 	if _, decided := errors.AsType[Decided](err); sent && !decided && errors.Is(err, fail.ErrUnavailable) {
 		return 0, fail.As(fail.ErrUnknownOutcome, "the change to the tag may or may not have been saved: %v", err)

@@ -169,7 +169,6 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		r.patches.Run,
 		r.enforceTakedowns,
 		r.repair,
-		n.publishes.stageChecker.readAhead,
 		n.publishes.possession.ForgetEnded,
 	}
 	for _, loop := range loops {

@@ -133,7 +133,7 @@ func (p *publication) prepare(ctx context.Context) error {
 // It leaves anything doubtful to prepareLarge, and so does an origin that is short of room: an entry that the
 // followers can't store would block the log, and with it the expiry that could make some.
 func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
-	if p.expansion != nil || !p.replica.hasGroups() || !p.succession.QuorumHasRoom() {
+	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasRoom() {
 		return false, nil
 	}
 	defer p.activity.begin()()
@@ -202,6 +202,9 @@ func (p *publication) prepareLarge(ctx context.Context) error {
 	err := local.Wait()
 	p.yieldSlot()
 	err = cmp.Or(err, storing.Wait())
+	if err == nil && d.makesVersion() && p.reusesContent() {
+		err = p.readBackDraft(ctx)
+	}
 	if d.refusal != nil && errors.Is(d.refusal.Err(), fail.ErrTakenDown) {
 		err = nil // the check may have failed only because those bytes were erased again
 	}

@@ -63,8 +63,9 @@ func (n *node) routes() http.Handler {
 	control.Fence.Handle(mux, n.fence.Serve)
 
 	port := http.NewServeMux()
-	port.Handle("/", n.orProxy(mux))
-	n.peerRoutes(port, mux)
+	callers := control.Doubting(mux, n.fence.Doubt)
+	port.Handle("/", n.orProxy(callers))
+	n.peerRoutes(port, callers)
 	n.backupRoutes(port, mux)
 	port.Handle("POST "+consensus.Path, fence.GuardMessages(n.gate(standing.Vote), n.raft.Handler(peerID)))
 	return port
@@ -81,6 +82,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
 	replication.BulkCall.Handle(calls, func(context.Context, control.Caller) error { return nil }, n.replica.inbox.ReceiveBulk)
 	checkStageCall.Handle(calls, n.publishes.stageChecker.serve)
+	readBackCall.Handle(calls, n.publishes.serveReadBack)
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))

@@ -175,7 +175,7 @@ func TestAPatchCannotCopyWhatIsUnderEmbargo(t *testing.T) {
 	})
 }
 
-func TestALargeStageIsReadBackAheadOfItsLanding(t *testing.T) {
+func TestALargeStageDoesNotLandOverRot(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client, big := c.Client(c.AdminKey), noise(1, 900_000)
 		records, one, err := change{Files: files{"f": big}}.Build()
@@ -187,8 +187,13 @@ func TestALargeStageIsReadBackAheadOfItsLanding(t *testing.T) {
 		id := begin(t, client)
 		check(t, client.Upload(t.Context(), id, records))
 		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: "s"}, testcluster.Sequence(changes)))
+		landing := request{FromStage: control.StageRevision{Name: "s"}, DryRun: true}
+		testrepo.Must(change{Request: landing}.Send(t.Context(), client)) // which reads it, and finds it sound
 		rot(t, c.Nodes[0], big[:64])
-		time.Sleep(6 * time.Second)
+		landing.DryRun = false
+		if outcome, err := (change{Request: landing}).Send(t.Context(), client); err == nil {
+			t.Errorf("it landed as version %d", outcome.Version)
+		}
 		if status := testrepo.Must(c.Nodes[0].Reader().Status(t.Context())); status.Damaged == 0 {
 			t.Errorf("the node has found no damage: %+v", status)
 		}

@@ -53,13 +53,19 @@ func (f *fenced) BeginWith(ctx context.Context, opening control.Opening) (contro
 	if err != nil {
 		return ticket, err
 	}
-	if ticket.Doubt != nil {
-		q := f.inquire(background, *ticket.Doubt)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.heeded = append(f.heeded, heeded{q, ticket.Doubt.Recent})
-	}
+	f.heed(background, ticket.Doubt)
 	return ticket, nil
+}
+
+// heed has a doubt, if there is one, looked into before the next reply is believed.
+func (f *fenced) heed(ctx context.Context, doubt *control.Doubt) {
+	if doubt == nil {
+		return
+	}
+	q := f.inquire(ctx, *doubt)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heeded = append(f.heeded, heeded{q, doubt.Recent})
 }
 
 func (f *fenced) learn(note []byte) {
@@ -127,6 +133,7 @@ func (f *fenced) send(ctx context.Context, request control.Request, changes iter
 	if err != nil {
 		return outcome, err
 	}
+	f.heed(ctx, outcome.Doubt)
 	if ticketErr == nil || request.DryRun {
 		return outcome, nil
 	}
