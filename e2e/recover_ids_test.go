@@ -50,7 +50,7 @@ func TestARecoveryFromAMirrorTellsNewIDsFromUsedOnes(t *testing.T) {
 	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("404", "1000000001/file")
 	d.sh("mkdir out; echo other >out/file")
-	d.wantJob("2", "old out")
+	d.wantJob("10", "old out")
 	d.wantJob("1000000002", "add out")
 	d.wantJob("2", "old --delete file")
 	d.wantJob("1000000003", "new --delete file")

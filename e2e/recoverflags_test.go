@@ -55,7 +55,7 @@ func TestARevertAfterARecoveryMayHaveAnID(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("2", "1000000001/index")
-	const spoil = `mkdir -p out; echo bad >out/index; bad=$(slipway publish out --base "$(slipway pin --origin)" --state "$(mktemp -dp .)"); `
+	const spoil = `mkdir -p out; echo bad >out/index; bad=$(slipway publish out --allow-undo --base "$(slipway pin --origin)" --state "$(mktemp -dp .)"); `
 	for _, revert := range []string{"$bad --id plain", "--to 1000000001 --id since", "--to 2 --id older"} {
 		if out := d.sh(spoil+"slipway revert %s >/dev/null; slipway cat index", revert); out != "2" {
 			t.Errorf("revert %s left %q", revert, out)

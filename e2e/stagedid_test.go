@@ -17,7 +17,7 @@ func TestARecoveryKeepsTheIDsOfAStageThatHasLanded(t *testing.T) {
 		t.Helper()
 		d.wantServed("404", "4/undone")
 		d.wantJob("1", "kept kept --stage s")
-		d.wantExit(2, "was used for s@2", namedJob+"undone undone --stage s")
+		d.want("2", namedJob+"undone undone --stage s")
 		d.wantExit(2, "was used for another change", namedJob+"undone undone")
 	}
 	d.origin.Nodes[0].Stop()

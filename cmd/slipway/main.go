@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -92,6 +93,7 @@ func exitCode(err error) int {
 		code int
 	}{
 		{fail.ErrUnknownOutcome, 8},
+		{control.ErrRebuilt, 10},
 		{fail.ErrUsage, 2},
 		{fail.ErrTakenDown, 9},
 		{fail.ErrConflict, 3},

@@ -38,6 +38,7 @@ type requestOptions struct {
 	allowKeys    []string
 	allowPrivate []string
 	allowStaged  []string
+	allowRebuilt bool
 }
 
 // addRequestFlags adds those that need no source.
@@ -46,6 +47,7 @@ func (o *requestOptions) addRequestFlags(cmd *cobra.Command) {
 	r := &o.request
 	flags.StringVarP(&r.Message, "message", "m", "", "the `text` that the log shows for this version")
 	flags.StringVar(&r.Name, "id", "", "a unique `name` for this change: the same one returns the same version")
+	flags.BoolVar(&o.allowRebuilt, "allow-rebuilt", false, "exit 0, not 10, if --id has landed with other content than this run's")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "list the changes and check for conflicts, but publish nothing")
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
@@ -76,6 +78,7 @@ func (o *requestOptions) publish(cmd *cobra.Command, work func(context.Context, 
 		return err
 	}
 	defer closePublisher()
+	p.AllowRebuilt = o.allowRebuilt
 	stop := progress.Show(cmd.ErrOrStderr(), p.Progress.String)
 	defer stop()
 	for _, name := range o.allowKeys {

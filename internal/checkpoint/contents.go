@@ -88,6 +88,8 @@ type ID struct {
 	// Staged says that it went to a stage, which was then at Revision, and which Version landed.
 	Staged   bool
 	Revision uint64
+	// Digest stands for what it asked for. It is zero for one that landed under release 0.6.0.
+	Digest [NameSize]byte
 }
 
 // The bits of an id's flags.
@@ -95,6 +97,7 @@ const (
 	idMade = 1 << iota
 	idDoubtful
 	idStaged
+	idDigested
 )
 
 func (id ID) encode() []byte {
@@ -105,11 +108,16 @@ func (id ID) encode() []byte {
 	if id.Doubtful {
 		flags |= idDoubtful
 	}
-	data := binary.AppendUvarint(id.Name[:], id.Version)
+	var rest []byte
 	if id.Staged {
-		return binary.AppendUvarint(append(data, flags|idStaged), id.Revision)
+		flags |= idStaged
+		rest = binary.AppendUvarint(rest, id.Revision)
 	}
-	return append(data, flags)
+	if id.Digest != [NameSize]byte{} {
+		flags |= idDigested
+		rest = append(rest, id.Digest[:]...)
+	}
+	return append(append(binary.AppendUvarint(id.Name[:], id.Version), flags), rest...)
 }
 
 func readID(in *reader) (id ID) {
@@ -119,6 +127,9 @@ func readID(in *reader) (id ID) {
 	id.Made, id.Doubtful = flags&idMade != 0, flags&idDoubtful != 0
 	if id.Staged = flags&idStaged != 0; id.Staged {
 		id.Revision = in.number()
+	}
+	if flags&idDigested != 0 {
+		in.fill(id.Digest[:])
 	}
 	return id
 }

@@ -110,6 +110,8 @@ type Request struct {
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
 	// AllowUndo says that the user means to undo other publishes, where that may be a mistake.
 	AllowUndo bool `json:"allow_undo,omitempty"`
+	// TakesRebuilt says that the caller heeds [Outcome.Rebuilt]. Any other is refused instead.
+	TakesRebuilt bool `json:"takes_rebuilt,omitempty"`
 	// Undoes marks a revert that the publisher worked out, for the record: "of 7" or "to 7".
 	Undoes string `json:"undoes,omitempty"`
 	// Restores, unless 0, is the version whose content such a revert names.
@@ -151,10 +153,12 @@ type Outcome struct {
 	// FromStage is the last revision that the publish landed, if any.
 	FromStage *StageRevision `json:"from_stage,omitempty"`
 	// Repeated says that an earlier request with the same Name did this.
-	Repeated bool   `json:"repeated,omitempty"`
-	Added    uint64 `json:"added"`
-	Changed  uint64 `json:"changed"`
-	Deleted  uint64 `json:"deleted"`
+	Repeated bool `json:"repeated,omitempty"`
+	// Rebuilt says that this request asks for more or other content than that one, which is not saved.
+	Rebuilt bool   `json:"rebuilt,omitempty"`
+	Added   uint64 `json:"added"`
+	Changed uint64 `json:"changed"`
+	Deleted uint64 `json:"deleted"`
 	// FetchBytes is set by the publisher, after a dry run: the most content that a current mirror would fetch.
 	FetchBytes *uint64 `json:"fetch_bytes,omitempty"`
 	// Notes are only in the first reply, since the log doesn't keep them.

@@ -17,6 +17,8 @@ type Act struct {
 	Version uint64 `json:"version,omitempty"`
 	// ID is the [Request.Name] of the publish that made it, if it had one.
 	ID string `json:"id,omitempty"`
+	// Digest stands for what a publish with an ID asked for.
+	Digest string `json:"digest,omitempty"`
 	// Subject is the grant, version, order or key list that was acted on.
 	Subject string `json:"subject,omitempty"`
 	// Message is a publisher's message or a takedown's reason.

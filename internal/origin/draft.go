@@ -75,19 +75,17 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	if err != nil {
 		return err
 	}
-	d.refuseLostName(stamp)
-	return nil
-}
-
-// refuseLostName keeps a job from making a version if a recovery may have lost its id.
-func (d *draft) refuseLostName(now int64) {
-	if d.Name == "" || !d.makesVersion() {
-		return
+	if err := d.takeDigest(ctx); err != nil {
+		return err
 	}
-	if err := view(d.replica, func(s *state.State) error { return s.CheckNewName(d.Name, now) }); err != nil {
+	if !d.makesVersion() {
+		return nil
+	}
+	if err := d.checkNew(stamp); err != nil {
 		d.result = commit.Result{}
 		d.refusal = describeRefusal(err)
 	}
+	return nil
 }
 
 // describeRefusal returns a refusal as the log has it.
@@ -176,7 +174,7 @@ func (d *draft) store(ctx context.Context) error {
 
 // item returns the verdict for the log.
 func (d *draft) item() sequencer.Item {
-	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Undoes: d.Undoes, Landing: d.landing, Refusal: d.refusal}}
+	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Digest: d.digest, Undoes: d.Undoes, Landing: d.landing, Refusal: d.refusal}}
 	if !d.makesVersion() {
 		return sequencer.Item{Verdict: verdict}
 	}

@@ -38,6 +38,7 @@ type publication struct {
 
 	changes func(context.Context) changeSeq // set by openChanges; each call starts from the first change
 	draft   *draft
+	digest  string // see [publication.takeDigest]
 
 	// uploaded are those of the changes that bring content. The others are the expansion's, which may be nil.
 	uploaded  func(context.Context) changeSeq
@@ -69,10 +70,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 		result.Outcome.Notes = p.draft.notes()
 		return result
 	}
-	if err := p.checkRepeat(ctx, body, result.Outcome); err != nil {
-		return state.Result{Err: err}
-	}
-	return result
+	return p.answerRepeat(ctx, body, result)
 }
 
 // runNew gets the request's content checked and on its way to the followers, and then has a [contender] commit it.

@@ -1,80 +1,240 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// This file is for a request whose name an earlier one has used.
+// This file is for a request that may repeat an earlier one.
+
+// checkNew says why a request with no outcome yet may not change anything at Unix time now: its job may have landed before.
+func (p *publication) checkNew(now int64) error {
+	// The digest of a revert or a landing doesn't say what it changes.
+	knownByDigest := p.Name == "" && p.digest != "" && p.Undoes == "" && p.FromStage.Name == ""
+	onlySpreads := p.Intent != nil && p.Intent.SpreadOnly
+	return view(p.replica, func(s *state.State) error {
+		if knownByDigest && !onlySpreads && !p.AllowUndo {
+			return s.CheckNotReverted(p.digest)
+		}
+		return s.CheckNewName(p.Name, now)
+	})
+}
 
 // recall looks in the permanent record for a named request that the state has forgotten.
 func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
 	defer p.activity.begin()()
-	version, err := p.findNamed(ctx)
+	act, err := p.findNamed(ctx)
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	if version == 0 {
+	if act.Version == 0 {
 		return forgotten
 	}
-	root, _ := p.replica.root(version)
-	outcome := control.Outcome{Version: version, Root: root.Note, Made: true, Repeated: true}
-	return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}
+	root, _ := p.replica.root(act.Version)
+	outcome := control.Outcome{Version: act.Version, Root: root.Note, Made: true, Repeated: true}
+	return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}, Digest: act.Digest}
 }
 
-// findNamed returns the version that the permanent record has under the request's name, or 0.
-func (p *publication) findNamed(ctx context.Context) (uint64, error) {
+// findNamed returns the act that the permanent record has under the request's name, or the zero act.
+func (p *publication) findNamed(ctx context.Context) (none control.Act, _ error) {
 	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
 	for {
 		page, err := p.replica.searchRecord(ctx, query)
 		switch {
 		case err != nil:
-			return 0, err
+			return none, err
 		case len(page.Acts) > 0:
-			return page.Acts[0].Version, nil
+			return page.Acts[0], nil
 		case page.Next == 0:
-			return 0, nil
+			return none, nil
 		}
 		query.Next = page.Next
 	}
 }
 
-// checkRepeat refuses to give an earlier request's outcome to plainly another change.
-func (p *publication) checkRepeat(ctx context.Context, body io.Reader, outcome control.Outcome) error {
-	defer p.activity.begin()()
-	if p.changes == nil {
-		if err := p.receiveChanges(ctx, body); err != nil {
+// takeDigest works out the digest of what the request asks for. That leaves out what a job may work out afresh when
+// it is run again: its base, its message, its files' times and what it expects their paths to hold.
+func (p *publication) takeDigest(ctx context.Context) error {
+	if p.digest != "" || p.replica.clusterVersion() < state.Version7 {
+		return nil
+	}
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%q %v %q %q %q\n", p.Scope, p.Sync, p.Stage, p.FromStage, p.Undoes)
+	if p.Undoes == "" { // a revert's changes depend on the head
+		if err := p.writeAsked(ctx, hash); err != nil {
 			return err
 		}
 	}
-	if done, err := p.checkStageRepeat(ctx, outcome); done {
-		return err
+	p.digest = state.RequestDigest(p.by.Name, hash.Sum(nil))
+	return nil
+}
+
+func (p *publication) writeAsked(ctx context.Context, w io.Writer) error {
+	changes := p.changes
+	intent := cmp.Or(p.Intent, new(control.Intent))
+	if p.Name != "" { // its copies aren't expanded the second time, since their sources may be gone
+		fmt.Fprint(w, intent.Copies.Digest())
+		if p.expansion != nil {
+			changes = p.uploaded
+		}
+	}
+	if x := intent.Exclusions; x != nil && p.Sync {
+		fmt.Fprintf(w, "%q %q\n", x.Patterns, x.Files)
+	}
+	return control.WriteChanges(w, func(yield func(manifest.Change, error) bool) {
+		for c, err := range changes(ctx) {
+			c.New.Stamp = 0
+			if !yield(manifest.Change{Path: c.Path, New: c.New}, err) {
+				return
+			}
+		}
+	})
+}
+
+// answerRepeat gives the request an earlier one's outcome, and says if that may lack its changes.
+func (p *publication) answerRepeat(ctx context.Context, body io.Reader, earlier state.Result) state.Result {
+	saved, err := p.checkRepeat(ctx, body, earlier)
+	if refusal, refused := errors.AsType[commit.Refusal](err); refused {
+		err = control.Decided{Err: refusal} // no request with that name can land
+	}
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	earlier.Outcome.Rebuilt = !saved
+	if !saved && !p.TakesRebuilt {
+		return state.Result{Err: control.Decided{Err: control.Rebuilt(p.Name, earlier.Outcome)}}
+	}
+	return earlier
+}
+
+// checkRepeat reports whether an earlier request has saved all that this one asks for. It refuses plainly another change.
+func (p *publication) checkRepeat(ctx context.Context, body io.Reader, earlier state.Result) (saved bool, err error) {
+	defer p.activity.begin()()
+	if p.changes == nil {
+		if err := p.receiveChanges(ctx, body); err != nil {
+			return false, err
+		}
+	}
+	if err := p.takeDigest(ctx); err != nil {
+		return false, err
+	}
+	if earlier.Digest == "" || earlier.Digest != p.digest {
+		if saved, err = p.compareWithEarlier(ctx, earlier); !saved {
+			return false, err
+		}
+	}
+	return p.namesTheSame(ctx, earlier.Outcome)
+}
+
+// namesTheSame reports whether the stage and the sources that the request only names have gained nothing since an outcome.
+func (p *publication) namesTheSame(ctx context.Context, earlier control.Outcome) (bool, error) {
+	if p.FromStage.Name != "" && p.FromStage.Revision == 0 {
+		if view(p.replica, func(s *state.State) bool { return len(s.Stages().Find(p.FromStage.Name).Revisions) > 0 }) {
+			return false, nil
+		}
+	}
+	source := cmp.Or(p.Base, p.replica.head().Version)
+	if !p.hasCopies() || p.Intent.Copies.Version != 0 || source <= earlier.Version {
+		return true, nil
+	}
+	now, err := p.acquire(ctx, source)
+	if err != nil {
+		return false, err
+	}
+	// Of an expired version, the nearest that is left is the oldest one after it.
+	next := view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(earlier.Version) })
+	then, err := p.acquire(ctx, next)
+	if err != nil {
+		return false, err
+	}
+	return p.newJudge(nil).SameSources(ctx, then.Tree, now.Tree)
+}
+
+func (p *publication) hasCopies() bool { return p.Intent != nil && p.Intent.Copies != nil }
+
+// compareWithEarlier is for a request whose digest doesn't show it to be the earlier one. Release 0.6.0 kept none.
+func (p *publication) compareWithEarlier(ctx context.Context, result state.Result) (saved bool, _ error) {
+	outcome := result.Outcome
+	otherCopies := p.hasCopies() && result.Digest != ""
+	if err := p.checkSameStages(result); err != nil {
+		return false, err
+	}
+	if outcome.Staged != nil {
+		saved, err := p.checkStagedAlready(ctx, *outcome.Staged)
+		return saved && !otherCopies, err
 	}
 	earlier, known, err := p.findEarlier(ctx, outcome)
 	if errors.Is(err, fail.ErrCorrupt) {
-		return awaitRepair(err)
+		return false, awaitRepair(err)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	if !known {
-		return nil
-	}
-	err = p.newJudge(nil).CheckRepeat(ctx, earlier)
-	if refusal, refused := errors.AsType[commit.Refusal](err); refused {
-		return control.Decided{Err: refusal} // no request with that name can land
+	judge := p.newJudge(nil)
+	if known {
+		err = judge.CheckRepeat(ctx, earlier)
 	}
 	if errors.Is(err, fail.ErrNotFound) { // the version was lost before its paths were recorded
+		known = false
+	} else if err != nil {
+		return false, err
+	}
+	if p.Undoes != "" {
+		saved = known
+	} else if saved, err = judge.HeldBy(ctx, earlier.Tree); err != nil {
+		return false, err
+	}
+	if !known && (!saved || p.hasCopies()) {
+		return false, commit.Refusal{Err: fmt.Errorf("nothing was published: the id %q was used in version %d, and nothing shows whether that was for this change; "+
+			"if this is another job, give it a new id", p.Name, outcome.Version)}
+	}
+	return saved && !otherCopies, nil
+}
+
+// checkSameStages refuses a request that adds to, or lands, another stage than the earlier one did.
+func (p *publication) checkSameStages(earlier state.Result) error {
+	outcome := earlier.Outcome
+	staged, landed := *cmp.Or(outcome.Staged, new(control.StageRevision)), *cmp.Or(outcome.FromStage, new(control.StageRevision))
+	otherRevision := p.FromStage.Revision != 0 && p.FromStage.Revision != landed.Revision
+	if p.Stage == staged.Name && p.FromStage.Name == landed.Name && !otherRevision {
 		return nil
 	}
-	return err
+	return commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: the id %q was used for another change, in %s; give this one a new id", p.Name, outcome.Target())}
+}
+
+// checkStagedAlready reports whether the request's stage or the head has its changes. It refuses one with a path that neither has.
+func (p *publication) checkStagedAlready(ctx context.Context, earlier control.StageRevision) (saved bool, _ error) {
+	g := &stageGroup{publishService: p.publishService, name: p.Stage}
+	if err := g.open(ctx); err != nil {
+		return false, err
+	}
+	preview := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: g.preview.Root.Tree}
+	for c, err := range p.changes(ctx) {
+		if err != nil {
+			return false, err
+		}
+		held, err := preview.Find(ctx, c.Path)
+		if err != nil {
+			return false, err
+		}
+		refilled := held.Kind == manifest.Dir && c.New.Kind == manifest.Absent
+		if !commit.MayRead(p.grant, c) || held.Kind != c.New.Kind && !refilled {
+			return false, commit.Refusal{Err: fail.As(fail.ErrUsage,
+				"nothing was staged: the id %q was used for %s, and neither that stage nor the head has this change to %q; give it a new id", p.Name, earlier, c.Path)}
+		}
+	}
+	return p.newJudge(nil).HeldBy(ctx, preview.Root)
 }
 
 // findEarlier looks up what an earlier request did. That isn't known if the record has lost it.
@@ -90,7 +250,7 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 	}
 	earlier.Tree = root.Tree
 	if !outcome.Made {
-		return earlier, true, nil
+		return earlier, !earlier.Expired && p.Undoes == "", nil // only its version shows what it asked for
 	}
 	found, err := p.findRecorded(ctx, outcome.Version)
 	if err != nil {
@@ -123,11 +283,12 @@ func (p *publication) findRecorded(ctx context.Context, version uint64) (*record
 	if found == nil || found.Action != control.Recovered {
 		return found, nil
 	}
-	if version, err = p.findNamed(ctx); err != nil {
+	act, err := p.findNamed(ctx)
+	if err != nil {
 		return nil, err
 	}
-	if version == 0 {
+	if act.Version == 0 {
 		return nil, nil
 	}
-	return record.FindVersion(ctx, p.replica.store, current, version)
+	return record.FindVersion(ctx, p.replica.store, current, act.Version)
 }

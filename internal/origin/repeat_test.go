@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -14,19 +15,56 @@ func TestAnIDStandsForOneChangeAfterItsVersionHasExpired(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})
 	client := c.Client(c.AdminKey)
 	job := func(built files) change {
-		return change{Request: request{Name: "zlib-1", Overwrite: true}, Files: built}
+		return change{Request: request{Name: "zlib-1", Overwrite: true, TakesRebuilt: true}, Files: built}
 	}
 	testrepo.Must(job(files{"index": "1", "pool/amd64": "1"}).Send(t.Context(), client))
 	c.Publish(files{"index": "2"}, "pool")
-	testcluster.Eventually(t, func() error {
-		if _, err := (change{Request: request{Base: 1, DryRun: true}}).Send(t.Context(), client); !errors.Is(err, fail.ErrExpired) {
-			return errors.Join(errors.New("version 1 has yet to expire"), err)
-		}
-		return nil
-	})
-	if again, err := job(files{"index": "3", "pool/amd64": "3"}).Send(t.Context(), client); err != nil || again.Version != 1 {
+	awaitExpiryOf(t, client, 1)
+	if again, err := job(files{"index": "3", "pool/amd64": "3"}).Send(t.Context(), client); err != nil || again.Version != 1 || !again.Rebuilt {
 		t.Errorf("the same job got %+v, %v", again, err)
 	}
 	_, err := job(files{"index": "3", "pool/arm64": "3"}).Send(t.Context(), client)
 	wantRefusal(t, err, "another change")
+}
+
+func awaitExpiryOf(t *testing.T, client *control.Client, version uint64) {
+	testcluster.Eventually(t, func() error {
+		if _, err := (change{Request: request{Base: version, DryRun: true}}).Send(t.Context(), client); !errors.Is(err, fail.ErrExpired) {
+			return errors.Join(errors.New("it has yet to expire"), err)
+		}
+		return nil
+	})
+}
+
+func TestAnIDThatChangedNothingSwallowsNoChangeOnceItsVersionExpires(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})
+	client := c.Client(c.AdminKey)
+	job := change{Request: request{Name: "nightly", Overwrite: true, TakesRebuilt: true}, Files: files{"a": "1"}}
+	c.Publish(job.Files)
+	testrepo.Must(job.Send(t.Context(), client))
+	c.Publish(files{"a": "2"})
+	awaitExpiryOf(t, client, 1)
+	if again, err := job.Send(t.Context(), client); err != nil || again.Version != 1 || again.Rebuilt {
+		t.Errorf("the same job got %+v, %v", again, err)
+	}
+	job.Files = files{"arm64/zlib": "z"}
+	_, err := job.Send(t.Context(), client)
+	wantRefusal(t, err, "give it a new id")
+}
+
+func TestACopyIsKnownByItsIDOnceItsVersionExpires(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})
+	client := c.Client(c.AdminKey)
+	c.Publish(files{"testing/bin": "bin", "testing/doc": "doc", "stable/doc": "doc"})
+	list := control.NewCopyWriter()
+	for _, name := range []string{"bin", "doc"} {
+		check(t, list.Add(control.Copy{Source: "testing/" + name, Dest: "stable/" + name}))
+	}
+	job := change{Request: request{Name: "promote", Intent: &control.Intent{Copies: &control.Copies{List: testrepo.Must(list.Finish())}}}}
+	testrepo.Must(job.Send(t.Context(), client))
+	c.Publish(nil, "stable/doc")
+	awaitExpiryOf(t, client, 2)
+	if again, err := job.Send(t.Context(), client); err != nil || again.Version != 2 {
+		t.Errorf("the same job got %+v, %v", again, err)
+	}
 }

@@ -224,9 +224,12 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err != nil {
 		return err
 	}
+	if err := a.takeDigest(a.ctx); err != nil {
+		return err
+	}
+	verdict.Digest = a.digest
 	if result.Root.Tree != on.Tree {
-		now := a.now()
-		if err := view(g.replica, func(s *state.State) error { return s.CheckNewName(a.Name, now) }); err != nil {
+		if err := a.checkNew(a.now()); err != nil {
 			return commit.Refusal{Err: err}
 		}
 	}

@@ -152,47 +152,6 @@ func (p *publication) openLanding(ctx context.Context) error {
 	return p.checkSoundOnMajority(ctx, found)
 }
 
-// checkStageRepeat is [publication.checkRepeat] for what the two requests had to do with stages. It reports whether that is all to check.
-func (p *publication) checkStageRepeat(ctx context.Context, outcome control.Outcome) (done bool, _ error) {
-	staged, landed := *cmp.Or(outcome.Staged, new(control.StageRevision)), *cmp.Or(outcome.FromStage, new(control.StageRevision))
-	otherRevision := p.FromStage.Revision != 0 && p.FromStage.Revision != landed.Revision
-	if p.Stage != staged.Name || p.FromStage.Name != landed.Name || otherRevision {
-		earlier := fmt.Sprint("version ", outcome.Version)
-		if outcome.Staged != nil {
-			earlier = "stage " + staged.String()
-		}
-		return true, control.Decided{Err: fail.As(fail.ErrUsage, "nothing was published: the id %q was used for another change, in %s; give this one a new id", p.Name, earlier)}
-	}
-	if outcome.Staged == nil {
-		return false, nil
-	}
-	return true, p.checkStagedAlready(ctx, staged)
-}
-
-// checkStagedAlready refuses a request with a path that neither its stage nor the head has.
-// A job that is run again may make other bytes, and the earlier revision may have landed.
-func (p *publication) checkStagedAlready(ctx context.Context, earlier control.StageRevision) error {
-	g := &stageGroup{publishService: p.publishService, name: p.Stage}
-	if err := g.open(ctx); err != nil {
-		return err
-	}
-	preview := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: g.preview.Root.Tree}
-	for c, err := range p.changes(ctx) {
-		if err != nil {
-			return err
-		}
-		held, err := preview.Find(ctx, c.Path)
-		if err != nil {
-			return err
-		}
-		refilled := held.Kind == manifest.Dir && c.New.Kind == manifest.Absent
-		if held.Kind != c.New.Kind && !refilled {
-			return control.Decided{Err: fail.As(fail.ErrUsage, "nothing was staged: the id %q was used for %s, and neither that stage nor the head has this change to %q; give it a new id", p.Name, earlier, c.Path)}
-		}
-	}
-	return nil
-}
-
 // listStages serves [control.ListStages].
 func (s *publishService) listStages(ctx context.Context, from control.Caller, _ control.None) ([]control.Stage, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdd); err != nil {

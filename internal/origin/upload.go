@@ -227,6 +227,9 @@ func (s *uploadService) settle(ctx context.Context, from control.Caller, request
 		return control.Settlement{}, err
 	}
 	defer unlock()
+	if err := view(s.gateway.replica, func(current *state.State) error { return current.CheckSettle(from.Identity, request) }); err != nil {
+		return control.Settlement{}, err
+	}
 	result := s.gateway.propose(state.Command{By: from.Identity, Settle: request})
 	if result.Landed { // otherwise the next run may want what was uploaded
 		s.leases.Drop(lease.UploadName(from.Identity, request))

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -25,7 +26,8 @@ func (p *Publisher) dryRun(ctx context.Context, ticket control.Ticket, d *draft)
 		return err
 	}
 	if outcome.Repeated { // its id has landed, so it would change nothing
-		return p.Report(control.Outcome{Version: outcome.Version, Repeated: true, FetchBytes: new(uint64)})
+		err := p.Report(control.Outcome{Version: outcome.Version, Repeated: true, Rebuilt: outcome.Rebuilt, FetchBytes: new(uint64)})
+		return cmp.Or(err, p.refuseRebuilt(*outcome))
 	}
 	if d.request.FromStage.Name != "" {
 		if err := d.estimate.addUnread(ctx, effects.Changes("")); err != nil {

@@ -101,6 +101,8 @@ type Publisher struct {
 	AllowPrivate workcopy.PrivateFolders
 	// AllowStaged names paths of the source at and beneath which changes may be published though the tree has staged some.
 	AllowStaged []string
+	// AllowRebuilt lets a job succeed whose name has landed with other content.
+	AllowRebuilt bool
 	// Check, if set, must pass once the source has been read.
 	Check Command
 
@@ -254,7 +256,15 @@ func (p *Publisher) attempt(ctx context.Context, from source, box outbox) error 
 	if err != nil {
 		p.Logger.Warn("the publish is saved, but the state folder could not be updated; the next run will try again", "error", err)
 	}
-	return nil
+	return p.refuseRebuilt(*outcome)
+}
+
+// refuseRebuilt fails a run whose outcome, though reported, lacks its changes.
+func (p *Publisher) refuseRebuilt(outcome control.Outcome) error {
+	if !outcome.Rebuilt || p.AllowRebuilt {
+		return nil
+	}
+	return control.Rebuilt(p.Request.Name, outcome)
 }
 
 // prepare reads the source, uploads it and saves the request, each step
@@ -372,6 +382,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	p.reserveRoom()
 	request := d.request
 	request.ID = ticket.ID
+	request.TakesRebuilt = true
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))

@@ -59,7 +59,7 @@ func TestAReportedTarIsNotTakenForARetry(t *testing.T) {
 	archive := makeTar(t, "new=1")
 	_, _ = u.tar(archive, failing(loseRequest))
 	for _, want := range []uint64{1, 3} {
-		if got, err := u.tar(archive, failing(loseUploads)); err != nil || got.Version != want {
+		if got, err := u.tar(archive, failing(loseUploads), allowingUndo); err != nil || got.Version != want {
 			t.Fatalf("got version %d, %v, want %d", got.Version, err, want)
 		}
 		_, err := u.revert(want)

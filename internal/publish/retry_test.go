@@ -31,7 +31,7 @@ func syncing(t *testing.T, base uint64) option {
 // mustTar publishes members over whatever is there.
 func (u *user) mustTar(members ...string) uint64 {
 	u.t.Helper()
-	outcome, err := u.tar(makeTar(u.t, members...), overwriting)
+	outcome, err := u.tar(makeTar(u.t, members...), overwriting, allowingUndo)
 	check(u.t, err)
 	return outcome.Version
 }
@@ -109,7 +109,7 @@ func TestARetryWithAnotherKeyDoesNotLandAgain(t *testing.T) {
 		u, other := r.user(t), r.user(t)
 		u.write("bad", "1")
 		before := other.mustTar(name + "=")
-		_, err := send(u, failing(loseReply))
+		_, err := send(u, failing(loseReply), allowingUndo)
 		wantUnknown(t, err)
 		_, err = other.revert(before + 1)
 		check(t, err)
@@ -159,7 +159,7 @@ func TestASecondCopyRecordsWhatItsIDHasPublished(t *testing.T) {
 	second.write("own", "")
 	for _, u := range []*user{first, second} {
 		u.write("bad", "")
-		if got, err := u.publish(nil, named("job")); err != nil || got.Version != 2 {
+		if got, err := u.publish(nil, named("job"), func(p *Publisher) { p.AllowRebuilt = true }); err != nil || got.Version != 2 {
 			t.Fatalf("got version %d, %v", got.Version, err)
 		}
 	}

@@ -26,7 +26,7 @@ type Earlier struct {
 }
 
 // CheckRepeat refuses a request that has an earlier one's name, and is plainly another change.
-// It would otherwise be told of a version that lacks it.
+// One that passes may yet have other content: see [Commit.HeldBy].
 //
 // A job that is run again may make other bytes, a working copy sends only some of its paths
 // again, and a build folder may have gained some. So two changes differ only if each has a path that the other lacks.
@@ -34,9 +34,6 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	differs := func(how string, args ...any) error {
 		return refuse(fail.ErrUsage, "nothing was published: the id %q was used for another change, in version %d, which %s; give this one a new id",
 			c.Name, earlier.Version, fmt.Sprintf(how, args...))
-	}
-	if !earlier.Made && (c.Undoes != "" || earlier.Expired) { // nothing says what it asked for
-		return nil
 	}
 	touched, err := anyWithin(earlier.Paths, string(c.Scope))
 	if err != nil {

@@ -94,6 +94,8 @@ type Publish struct {
 	Basis *Basis `json:"basis,omitempty"`
 	// Takedowns is the serial of the orders that it saw.
 	Takedowns uint64 `json:"takedowns,omitempty"`
+	// Digest is its [RequestDigest]. It needs [Version7].
+	Digest string `json:"digest,omitempty"`
 	// Undoes is as in [control.Request].
 	Undoes string `json:"undoes,omitempty"`
 	// Landing, if set, names the staged revisions that end with it. It needs [Version6].

@@ -46,7 +46,7 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 	outcome.Staged = r.Staged
 	outcome.LandedIn = r.LandedIn
 	outcome.FromStage = r.FromStage
-	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}}, true
+	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}, Digest: r.Digest}, true
 }
 
 // publish applies the leader's verdict on a request. It checks again what may have
@@ -73,7 +73,10 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 		s.Requests.refuse(by.Name, p.ID, err)
 		return Result{Err: control.Decided{Err: err}}
 	}
-	landed := decision{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts}
+	landed := decision{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts, Digest: p.Digest}
+	if landed.Made && p.Digest != "" {
+		s.Requests.noteRevert(p.Undoes)
+	}
 	if p.Landing != nil {
 		s.land(*p.Landing)
 		landed.FromStage = &p.Landing.StageRevision
@@ -96,6 +99,14 @@ func (s *State) MayPublish(by credential.Identity) error {
 
 // A run that has settled its own unanswered request may send it again, with a later key list.
 var errWithdrawn = fail.As(fail.ErrUnavailable, "nothing was published, because the request went unanswered and was withdrawn: run this again")
+
+// CheckSettle refuses to settle a request whose outcome a recovery may have lost, though it kept its version.
+func (s *State) CheckSettle(by credential.Identity, id string) error {
+	if _, known := s.decision(by, id, ""); known || epochOf(id) >= s.Requests.UnloggedBefore {
+		return nil
+	}
+	return fail.As(control.ErrForgotten, "the origin was recovered without its whole log, so it no longer knows whether the request landed")
+}
 
 // settle returns a request's outcome, and refuses it for good if it has none yet.
 func (s *State) settle(by credential.Identity, id string) Result {

@@ -98,8 +98,8 @@ func VersionEntry(parent, root trust.Root) Entry {
 
 func (s *State) describeVersion(entry *Entry, c Command, before uint64) {
 	entry.Time = cmp.Or(c.Time, entry.Time) // stamps may run ahead of the clock
-	if c.Publish != nil {
-		entry.ID = c.Publish.Name
+	if c.Publish != nil && c.Publish.Name != "" {
+		entry.ID, entry.Digest = c.Publish.Name, c.Publish.Digest
 	}
 	switch {
 	case c.Recover != nil:

@@ -150,6 +150,9 @@ func (r *Record) addAdopted(head, root trust.SignedRoot) {
 func (s *State) restoreRequests(r Recover) {
 	q := &s.Requests
 	keys := s.chain.Latest()
+	if s.AtVersion7() && r.Descent.Of(r.Content.Version) != Included {
+		q.UnloggedBefore = keys.Epoch()
+	}
 	numberOf := func(version uint64) uint64 {
 		if (version > r.Certain && len(r.Adopted) == 0) || keys.Before(version+1) != version {
 			return s.Head().Version // its own is no longer its
@@ -200,6 +203,9 @@ func doubtOf(version uint64) *control.Failure {
 // restore gives an id an outcome, unless it is known to have landed.
 func (q *requests) restore(id checkpoint.ID, outcome decision) {
 	outcome.Name = base64.RawStdEncoding.EncodeToString(id.Name[:])
+	if id.Digest != [checkpoint.NameSize]byte{} {
+		outcome.Digest = base64.RawStdEncoding.EncodeToString(id.Digest[:])
+	}
 	if id.Staged { // a stage's name isn't public
 		outcome.Staged = &control.StageRevision{Revision: id.Revision}
 		outcome.LandedIn = outcome.Version

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// MaxRequests is how many decided requests are remembered, at about 100 bytes
+	// MaxRequests is how many decided requests are remembered, at about 130 bytes
 	// each in a snapshot. A retry from before them is refused.
 	MaxRequests = 20_000
 	// maxRefusal bounds the text kept of a refusal, for a retry to read.
@@ -40,16 +40,22 @@ type requests struct {
 	// Renewed has the count at each slow request's last renewal, by the digest of its id.
 	Renewed map[string]uint64 `json:"renewed,omitempty"`
 
+	// UnloggedBefore is the epoch of the last recovery that kept what its log lacked, and so lost requests that had landed.
+	UnloggedBefore uint64 `json:"unlogged_before,omitempty"`
+
 	byDigest map[string]*decision
 }
 
 type decision struct {
-	ID      string           `json:"id"`             // a digest
-	Name    string           `json:"name,omitempty"` // a digest; only of requests that landed, or may have
-	Version uint64           `json:"v,omitempty"`
-	Made    bool             `json:"made,omitempty"`
-	Counts  Counts           `json:"n,omitzero"`
-	Refusal *control.Failure `json:"refusal,omitempty"`
+	ID   string `json:"id"`             // a digest
+	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
+	// Digest is the [RequestDigest] of one that landed, from [Version7] on.
+	Digest   string           `json:"digest,omitempty"`
+	Reverted bool             `json:"reverted,omitempty"`
+	Version  uint64           `json:"v,omitempty"`
+	Made     bool             `json:"made,omitempty"`
+	Counts   Counts           `json:"n,omitzero"`
+	Refusal  *control.Failure `json:"refusal,omitempty"`
 	// These are as in [control.Outcome].
 	Staged    *control.StageRevision `json:"staged,omitempty"`
 	FromStage *control.StageRevision `json:"from_stage,omitempty"`
@@ -114,6 +120,19 @@ func digest(publisher, kind, text string) string {
 	return base64.RawStdEncoding.EncodeToString(sum[:checkpoint.NameSize])
 }
 
+// RequestDigest shortens the hash of what a publisher's request asks for.
+func RequestDigest(publisher string, sum []byte) string {
+	return digest(publisher, "asks", string(sum))
+}
+
+// epochOf returns the epoch in which a request's id was issued.
+func epochOf(id string) uint64 {
+	_, rest, _ := strings.Cut(id, ".")
+	_, suffix, _ := strings.Cut(rest, ".")
+	epoch, _ := strconv.ParseUint(suffix, 10, 64) // the first has no suffix
+	return epoch
+}
+
 // find returns the record of the request or, failing that, of its name.
 func (q *requests) find(publisher, id, name string) (r *decision, byName bool, err error) {
 	if r := q.byDigest[digest(publisher, "id", id)]; r != nil {
@@ -170,6 +189,8 @@ func idsOf(records []*decision) (ids []checkpoint.ID) {
 			continue
 		}
 		id := checkpoint.ID{Name: [checkpoint.NameSize]byte(name), Version: r.Version, Made: r.Made, Doubtful: r.Refusal != nil}
+		asked, _ := base64.RawStdEncoding.DecodeString(r.Digest) // likewise
+		copy(id.Digest[:], asked)
 		if r.Staged != nil {
 			id.Version, id.Staged, id.Revision = r.LandedIn, true, r.Staged.Revision
 		}

@@ -30,6 +30,7 @@ type Addition struct {
 	Name    string              `json:"name,omitempty"`
 	Message string              `json:"message,omitempty"`
 	Refusal *control.Failure    `json:"refusal,omitempty"`
+	Digest  string              `json:"digest,omitempty"` // as in [Publish]
 	// Made says that it is the next revision. Otherwise it had nothing to change.
 	Made   bool   `json:"made,omitempty"`
 	Size   uint64 `json:"size,omitempty"`
@@ -65,7 +66,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			stage.Revisions = append(stage.Revisions, made)
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
-		added := decision{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at}
+		added := decision{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at, Digest: a.Digest}
 		if len(stage.Revisions) == 0 { // so the head has its changes
 			added.LandedIn = added.Version
 		}

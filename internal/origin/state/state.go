@@ -58,6 +58,7 @@ func New(chain *trust.Chain) *State {
 
 // A Result is what a command came to.
 type Result struct {
+	Digest string // the [RequestDigest] of the request that landed, if known
 	control.Settlement
 	ListDate time.Time // for [Command.DateList]
 	Err      error
