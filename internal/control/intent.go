@@ -30,6 +30,8 @@ type Intent struct {
 	Spellings []Spelling `json:"spellings,omitempty"`
 	// Dates stand in for the content of a dry run's files, by their SHA-256.
 	Dates map[object.ID]IndexDate `json:"dates,omitempty"`
+	// AllowStaged are paths at and beneath which the user means to end the embargo of any staged file.
+	AllowStaged []Path `json:"allow_staged,omitempty"`
 	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
 	SpreadOnly bool `json:"spread_only,omitempty"`
 }

@@ -68,6 +68,8 @@ type Ticket struct {
 	Unfolds bool `json:"unfolds,omitempty"`
 	// Judges says that the origin takes a request's Intent.
 	Judges bool `json:"judges,omitempty"`
+	// KeepsEmbargo says that the origin takes an Intent's AllowStaged.
+	KeepsEmbargo bool `json:"keeps_embargo,omitempty"`
 	// NameUsed says that the opening's name has landed, so that the request will change nothing.
 	NameUsed bool `json:"name_used,omitempty"`
 	// Alone says that the origin knows of no other node, present or past, and of no recovery.

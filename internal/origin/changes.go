@@ -50,7 +50,7 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 		return err
 	}
 	p.draft.judge = p.newJudge(base)
-	return nil
+	return p.checkEmbargo(ctx)
 }
 
 // receiveChanges reads the request's intent, and starts to take in its changes.

@@ -41,6 +41,7 @@ type publishService struct {
 	replicator   *replication.Leader
 	checker      *filecheck.Checker
 	stageChecker *stageChecker
+	stagedSums   stagedSums
 	possession   *possession.Tracker
 	compressors  *sync.Pool // of *object.Compressor
 	calls        perPublisher
@@ -112,6 +113,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.Doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Lanes = s.lanesFor(opening)
+	ticket.KeepsEmbargo = true
 	for _, m := range s.members.Status().Members {
 		if m.ID != s.members.Self && m.Reachable {
 			ticket.Followers = append(ticket.Followers, peer.ToPublic(m.Member).Address)

@@ -125,7 +125,7 @@ func TestAHashIsNotEnoughToPublishWhatIsUnderEmbargo(t *testing.T) {
 		}
 		// What is public, or staged within its grant, it need not send.
 		own["mine/copy"] = noise(3, 900_000)
-		if missing, err := byHash(request{}, own); missing != 0 || err != nil {
+		if missing, err := byHash(request{Intent: &control.Intent{AllowStaged: []control.Path{"mine"}}}, own); missing != 0 || err != nil {
 			t.Errorf("%d objects were missing: %v", missing, err)
 		}
 		outcome := testrepo.Must(change{Files: files{"mine/own": "secret"}}.Send(t.Context(), narrow))

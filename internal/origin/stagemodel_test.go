@@ -133,6 +133,7 @@ func (m *stageModel) newBuilder() *modelBuilder {
 func (m *stageModel) send(ch change, by *control.Client) (outcome control.Outcome, err error) {
 	ch.AllowMassDelete = true
 	var sending sync.WaitGroup
+	ch.Intent = &control.Intent{AllowStaged: []control.Path{""}} // it publishes what stages have
 	sending.Go(func() { outcome, err = ch.Send(m.t.Context(), by) })
 	if m.random.IntN(5) == 0 {
 		leader := m.c.Leader()

@@ -116,7 +116,7 @@ func (g *stageGroup) begin() (_ context.Context, end func()) {
 	}
 }
 
-// prune commits a group of no publishes, whose tree is without the revisions that have ended. The caller holds the stage's lock.
+// prune commits a group of no publishes, after which mirrors get only the files that would land. The caller holds the stage's lock.
 func (g *stageGroup) prune() error {
 	ctx, end := g.begin()
 	defer end()
@@ -277,13 +277,20 @@ func (g *stageGroup) note(unsent ...object.ID) {
 	g.unsent = append(g.unsent, unsent[:min(len(unsent), fetch.MaxBatch-len(g.unsent))]...)
 }
 
+func (g *stageGroup) nextTrees(ctx context.Context, current state.Stage, put func(object.Object) error) (state.StageTrees, error) {
+	if len(g.verdicts) == 0 {
+		return g.stageObjects().Prune(ctx, current, put)
+	}
+	return g.stageObjects().Extend(ctx, current, g.revisions, put)
+}
+
 // propose makes the stage's next tree durable here and on a quorum, and commits the verdicts.
 func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
 	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts}
 	if len(g.revisions) > 0 || len(g.verdicts) == 0 {
 		w := g.newWriter(ctx, func(object.Object) error { return nil })
-		to, err := g.stageObjects().Extend(ctx, current, g.revisions, w.Put)
+		to, err := g.nextTrees(ctx, current, w.Put)
 		if err := cmp.Or(w.Close(), err); err != nil {
 			return state.Result{Err: err}
 		}

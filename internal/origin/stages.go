@@ -228,7 +228,7 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 		if seen.Revision < found.Opened {
 			return control.NoSuchStage(seen.String())
 		}
-		if found.ValidFrom != 0 && !found.Spreading { // its tree may still have files that were dropped under embargo
+		if !found.Spreading && found.Last > found.Opened { // a later revision may have taken files out
 			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {
 				return err
 			}
@@ -252,8 +252,17 @@ func (s *publishService) resumeStage(ctx context.Context, from control.Caller, s
 
 // dropStage serves [control.DropStage].
 func (s *publishService) dropStage(ctx context.Context, from control.Caller, drop control.StageDrop) (control.None, error) {
-	err := s.controlStage(ctx, from, drop.Name, func(*leaderState, state.Stage) error {
-		return s.gateway.propose(state.Command{By: from.Identity, Drop: &drop}).Err
+	err := s.controlStage(ctx, from, drop.Name, func(leader *leaderState, _ state.Stage) error {
+		if err := s.gateway.propose(state.Command{By: from.Identity, Drop: &drop}).Err; err != nil {
+			return err
+		}
+		if !s.replica.stages().Find(drop.Name).Spreading {
+			return nil
+		}
+		if err := (&stageGroup{publishService: s, leader: leader, name: drop.Name}).prune(); err != nil {
+			return fmt.Errorf("the changes are dropped, but mirrors still get their files, so run this again: %w", err)
+		}
+		return nil
 	})
 	if errors.Is(err, fail.ErrNotFound) { // the call is being repeated
 		err = nil

@@ -373,6 +373,11 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 			return err
 		}
 	}
+	if ticket.KeepsEmbargo {
+		for _, allowed := range p.AllowStaged {
+			d.request.Intent.AllowStaged = append(d.request.Intent.AllowStaged, d.inScope(allowed))
+		}
+	}
 	return d.noteExclusions(p.obeyed)
 }
 

@@ -150,6 +150,14 @@ func (o Objects) Files(ctx context.Context, content object.ID) iter.Seq2[manifes
 // Extend returns the trees of a stage with more revisions, which are numbered from its last on.
 // They are without the revisions that have ended.
 func (o Objects) Extend(ctx context.Context, stage state.Stage, added []Revision, put func(object.Object) error) (state.StageTrees, error) {
+	spread, err := o.extendSpread(ctx, stage, added, put)
+	if err != nil {
+		return state.StageTrees{}, err
+	}
+	return o.extend(ctx, stage, added, spread, put)
+}
+
+func (o Objects) extend(ctx context.Context, stage state.Stage, added []Revision, spread manifest.Entry, put func(object.Object) error) (state.StageTrees, error) {
 	changes, err := o.extendFolder(ctx, stage, changesDir, added, func(r Revision) manifest.Entry { return r.changes }, put)
 	if err != nil {
 		return state.StageTrees{}, err
@@ -158,7 +166,12 @@ func (o Objects) Extend(ctx context.Context, stage state.Stage, added []Revision
 	if err != nil {
 		return state.StageTrees{}, err
 	}
-	top, err := manifest.Tree{Nodes: o.nodes()}.Place(ctx, listed([]manifest.Change{{Path: changesDir, New: changes}, {Path: contentDir, New: content}}), 1, put)
+	folders := []manifest.Change{{Path: changesDir, New: changes}, {Path: contentDir, New: content}}
+	if spread.Kind != manifest.Absent && spread.Tree != content.Tree {
+		folders = append(folders, manifest.Change{Path: spreadDir, New: spread})
+		content = spread
+	}
+	top, err := manifest.Tree{Nodes: o.nodes()}.Place(ctx, listed(folders), 1, put)
 	return state.StageTrees{Tree: top.Tree, Content: content.Tree}, err
 }
 

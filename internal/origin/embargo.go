@@ -1,0 +1,208 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/keylock"
+	"github.com/harborline/slipway/internal/origin/stage"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// maxNamedEmbargoed is how many paths a refusal names, and maxComparedEmbargoed how many files one reading of a stage looks for.
+const (
+	maxNamedEmbargoed    = 20
+	maxComparedEmbargoed = 100_000
+)
+
+// stagedSums remember which files each stage may have, so that a publish which has none of them reads no stage. The zero value is ready.
+type stagedSums struct {
+	reading keylock.Set[string]
+	byStage sync.Map // of *sumSet
+}
+
+// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 20 bytes each.
+type sumSet struct {
+	first, through uint64 // the revisions that have been read
+
+	mu   sync.RWMutex
+	sums map[[8]byte]struct{}
+}
+
+func (s *sumSet) has(sum object.ID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	_, found := s.sums[[8]byte(sum[:])]
+	return found
+}
+
+func (s *sumSet) add(sum object.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sums[[8]byte(sum[:])] = struct{}{}
+}
+
+// of reads only the revisions that are new. The caller keeps the stage's tree.
+func (all *stagedSums) of(ctx context.Context, objects stage.Objects, found state.Stage) (*sumSet, error) {
+	unlock, err := all.reading.Lock(ctx, found.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	known, _ := all.byStage.Load(found.Name)
+	set, _ := known.(*sumSet)
+	if first := found.Revisions[0].Number; set == nil || set.first < first {
+		set = &sumSet{first: first, sums: map[[8]byte]struct{}{}}
+		all.byStage.Store(found.Name, set)
+	}
+	read := sort.Search(len(found.Revisions), func(i int) bool { return found.Revisions[i].Number > set.through })
+	found.Revisions = found.Revisions[read:]
+	contents, _, err := objects.Contents(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	for i, content := range contents {
+		for file, err := range objects.Files(ctx, content) {
+			if err != nil {
+				return nil, err
+			}
+			set.add(file.Sum)
+		}
+		set.through = found.Revisions[i].Number
+	}
+	return set, nil
+}
+
+// keepOnly forgets the other stages.
+func (all *stagedSums) keepOnly(names []string) {
+	for name := range all.byStage.Range {
+		if !slices.Contains(names, name.(string)) {
+			all.byStage.Delete(name)
+		}
+	}
+}
+
+// checkEmbargo refuses a request that would make public a file which only a stage under embargo has.
+// It heeds only the staged paths that the publisher may read, or a refusal would confirm a guess.
+func (p *publication) checkEmbargo(ctx context.Context) error {
+	stages := p.replica.stages()
+	var embargoed []string
+	for _, open := range stages.Open {
+		if !open.Spreading {
+			embargoed = append(embargoed, open.Name)
+		}
+	}
+	p.stagedSums.keepOnly(embargoed)
+	staysPrivate := p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && !stages.Find(p.Stage).Spreading
+	if staysPrivate || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
+		return nil
+	}
+	for _, name := range embargoed {
+		if name == p.Stage {
+			continue
+		}
+		err := p.checkEmbargoOf(ctx, name)
+		if retry, unread := errors.AsType[*control.RetryError](err); unread {
+			return &control.RetryError{Reason: fmt.Sprintf("stage %s can't be read, so this could end its embargo (if that lasts, drop it or give --allow-staged .): %s", name, retry.Reason)}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
+	defer p.activity.begin()()
+	found, release, err := p.replica.acquireStage(control.StageRevision{Name: name})
+	if errors.Is(err, fail.ErrNotFound) { // it has ended meanwhile
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer release()
+	sums, err := p.stagedSums.of(ctx, p.stageObjects(), found)
+	if err != nil {
+		return err
+	}
+	suspects := map[object.ID]string{} // a path for each SHA-256
+	for c, err := range p.uploaded(ctx) {
+		if err != nil {
+			return err
+		}
+		if ref, _ := c.New.Ref(); !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || p.replica.store.IsPublic(ref.ID) {
+			continue
+		}
+		if suspects[c.New.Sum] = c.Path; len(suspects) == maxComparedEmbargoed {
+			if err := p.refuseStaged(ctx, found, suspects); err != nil {
+				return err
+			}
+			clear(suspects)
+		}
+	}
+	return p.refuseStaged(ctx, found, suspects)
+}
+
+func (p *publication) allowsStaged(path string) bool {
+	return p.Intent != nil && slices.ContainsFunc(p.Intent.AllowStaged, func(allowed control.Path) bool { return manifest.Within(path, string(allowed)) })
+}
+
+// refuseStaged names those of some files that a stage would land, and that this request doesn't land from it.
+func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspects map[object.ID]string) error {
+	staged, err := p.stagedAmong(ctx, found, suspects)
+	if err != nil {
+		return err
+	}
+	if p.landing != nil && p.landing.Name == found.Name {
+		found.Revisions = slices.DeleteFunc(slices.Clone(found.Revisions), func(r state.Revision) bool { return r.Number > p.landing.Revision })
+		landing, err := p.stagedAmong(ctx, found, staged)
+		if err != nil {
+			return err
+		}
+		for sum := range landing {
+			delete(staged, sum)
+		}
+	}
+	if len(staged) == 0 {
+		return nil
+	}
+	var listed strings.Builder
+	for _, path := range slices.Sorted(maps.Values(staged))[:min(len(staged), maxNamedEmbargoed)] {
+		fmt.Fprintf(&listed, "\n  %q", strings.TrimPrefix(path, string(p.Scope)+"/"))
+	}
+	if more := len(staged) - maxNamedEmbargoed; more > 0 {
+		fmt.Fprintf(&listed, "\n  and %d more", more)
+	}
+	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
+		"or land them with --from-stage, or to publish them now give --allow-staged PATH:%s", found.Name, &listed)
+}
+
+// stagedAmong leaves out the files that are taken down, which the rules refuse.
+func (p *publication) stagedAmong(ctx context.Context, found state.Stage, files map[object.ID]string) (map[object.ID]string, error) {
+	staged := map[object.ID]string{}
+	if len(files) == 0 {
+		return staged, nil
+	}
+	for c, err := range p.stageObjects().Changes(ctx, found) {
+		if err != nil {
+			return nil, err
+		}
+		ref, _ := c.New.Ref()
+		if path, listed := files[c.New.Sum]; listed && commit.MayRead(p.grant, c) && !p.replica.store.Withdrawn(ref) {
+			staged[c.New.Sum] = path
+		}
+	}
+	return staged, nil
+}
