@@ -130,32 +130,3 @@ func TestAStaleSmoothedRoundTripIsNotAQueue(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
-
-func TestReadersBehindAProxyMakeWayBriefly(t *testing.T) {
-	const usual = 8_000_000
-	var c fallbackLimit
-	run := func(ticks, readers int, urgent units.Rate) (slowed int) {
-		for range ticks {
-			if rate := c.observe(readers, usual, urgent); rate > usual/8 {
-				t.Fatalf("readers got %v", rate)
-			} else if rate > 0 {
-				slowed++
-			}
-		}
-		return slowed
-	}
-	if run(100, minCrowd-1, usual) > 0 || run(100, minCrowd, 1000) > 0 {
-		t.Error("a few readers were slowed, or many for a trickle")
-	}
-	if got := run(20, minCrowd, usual/10); got != 20 {
-		t.Errorf("a publish was made way for in %d ticks of 20", got)
-	}
-	if got := run(1000, minCrowd, usual); got != 1000 {
-		t.Errorf("relaying that filled the link was made way for in %d ticks of 1,000", got)
-	}
-	for _, urgent := range []units.Rate{usual / 10, usual * 10} {
-		if got := run(10_000, minCrowd, urgent); got > 2050 {
-			t.Errorf("endless relaying at %v slowed readers for %d ticks of 10,000", urgent, got)
-		}
-	}
-}

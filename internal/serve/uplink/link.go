@@ -59,7 +59,6 @@ type Link struct {
 	all         pacer     // the upload limit
 	readerShare pacer     // what other classes leave of the upload limit
 	readerPace  hostPacer // the governor's rate
-	proxiedPace pacer     // the same for readers behind a proxy
 	relayShare  pacer     // what replication leaves of a full link
 	relayPace   hostPacer
 	stageShare  pacer // what all other classes leave of the limit, or of a full link
@@ -158,9 +157,6 @@ func (l *Link) pacersFor(s sending, pacers []*pacer) []*pacer {
 	case Reading:
 		if l.readerPace.slows(s.host) {
 			add(&l.readerPace.pacer)
-		}
-		if s.proxied {
-			add(&l.proxiedPace)
 		}
 		add(&l.readerShare)
 	case Relaying:

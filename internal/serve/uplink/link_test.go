@@ -287,3 +287,29 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// Slow clients take their bytes in bursts, between which the link carries next to nothing.
+func TestSlowClientsBehindAProxyDoNotPaceAnIdleLink(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		l.uplink.SetLimit(0)
+		var reader *Flow
+		for host := range minCrowd {
+			reader = l.open(host, Reading)
+			defer reader.Close()
+			reader.sending.proxied = true
+		}
+		news := l.open(100, Announcing)
+		defer news.Close()
+		const ticks = 3 * standingTicks
+		began := time.Now()
+		for range ticks {
+			must(reader.Write(make([]byte, 10)))
+			must(news.Write(make([]byte, 100)))
+			time.Sleep(tick)
+		}
+		must(reader.Write(make([]byte, 200_000)))
+		if waited := time.Since(began) - ticks*tick; waited > 0 {
+			t.Errorf("a reader waited %v", waited)
+		}
+	})
+}

@@ -18,7 +18,6 @@ type reviewer struct {
 	relayGovernor governor
 	// stageGovernor paces stages, which all else is ahead of.
 	stageGovernor governor
-	fallback      fallbackLimit
 	peak          peakMeter
 	timer         *time.Timer
 	stopped       bool
@@ -81,7 +80,6 @@ func (l *Link) review() {
 	r.replicated = max(rates[Replicating], inbound, r.replicated/2)
 
 	readers := int(l.flows.busy[Reading].Load())
-	l.proxiedPace.set(r.fallback.observe(readers, rates[Reading], r.relayed+r.replicated))
 	var relays int
 	if r.governor.dedicated && r.relayingWeighs(rates[Staging]) {
 		relays = int(l.flows.busy[Relaying].Load())

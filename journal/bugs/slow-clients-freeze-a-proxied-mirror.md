@@ -1,0 +1,15 @@
+# Slow clients freeze a mirror behind a proxy
+
+State: fixed
+
+**Found by** a model that tested mirrors, the store and the HTTP server on 0.6.0.
+
+**How it showed.** Behind the manual's nginx block, on an idle link, 14 slow downloads made the mirror pace every reader to a few bytes a second. A package of 200 kB took over 25 s, against 2 ms.
+
+**Cause.** A proxy hides the link's queue, so `fallbackLimit` guessed: whenever anything was relayed, a crowd got an eighth of its usual rate. Slow clients take their bytes in bursts, between which that rate decayed to nearly nothing, and a ping then counted as relaying.
+
+**Fix.** The guess is deleted. A floor under the rate was weighed, but any floor is wrong for some link, and an idle link would still have been paced.
+
+**Test.** `TestSlowClientsBehindAProxyDoNotPaceAnIdleLink` in `internal/serve/uplink`. `TestReadersBehindAProxyMakeWayBriefly` went with the code that it tested.
+
+**Cost.** Behind a proxy, relaying goes ahead of readers only with `upload_limit`.
