@@ -79,8 +79,10 @@ func TestARecoveryKeepsTheIDsOfManySkippedVersions(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "content of version 10", "--mirror http://"+d.mirror)
 	d.wantServed("404", "1000000001/file")
-	d.sh("echo other >out/file")
+	d.sh("echo 1 >out/pkg")
 	d.wantJob("3", "job-1 out")
+	d.sh("echo other >out/file")
+	d.wantJob("1", "job-1 out") // its id doesn't stand for this change
 	d.wantJob("1000000002", "add out")
 	d.wantJob("2", "old --delete file")
 }

@@ -30,5 +30,5 @@ func TestAPlainAptLineInstallsWhatItsIndexNames(t *testing.T) {
 
 	// wget obeys robots.txt, which must keep out crawlers and not it.
 	s.sh("curl -fsS http://%s/robots.txt | grep -x 'Disallow: /'", addr)
-	s.sh("wget -q -r -l inf -np -nH --cut-dirs=2 -R 'index.html*' -P walked http://%s/v/2/; diff -r tree walked", addr)
+	s.sh("wget -q -r -l inf -np -nH --cut-dirs=2 -R 'index.html*' -P walked http://%s/v/2/; diff -r -x .slipway-copy tree walked; test ! -e walked/.slipway-copy", addr)
 }

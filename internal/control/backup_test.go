@@ -10,6 +10,7 @@ import (
 func TestAnInventoryMayBeLargerThanOtherReplies(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
 		mux := http.NewServeMux()
+		Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) { return Leadership{}, nil })
 		ReadInventory.Handle(mux, func(context.Context, Caller, None) (Inventory, error) {
 			return Inventory{KeyLists: [][]byte{make([]byte, maxReply)}}, nil
 		})

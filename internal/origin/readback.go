@@ -82,7 +82,12 @@ func (p *publication) reusesContent() bool {
 
 // readBackDraft needs the draft's tree on a majority.
 func (p *publication) readBackDraft(ctx context.Context) error {
-	change := treeChange{From: p.draft.on.Tree, To: p.draft.tree()}
+	// The version that the draft was built on may have expired on the followers during a slow upload.
+	head, err := p.acquire(ctx, p.replica.head().Version)
+	if err != nil {
+		return err
+	}
+	change := treeChange{From: head.Tree, To: p.draft.tree()}
 	here := func() error { return p.readBackChange(ctx, change) }
 	if !view(p.replica, (*state.State).AtVersion7) { // a follower may lack the call
 		return here()
