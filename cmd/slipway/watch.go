@@ -42,7 +42,7 @@ one. It needs no key, waits out any outage, and runs until it is stopped.
 With --exec, a version is printed once the command has passed for it. The command
 has the version in $SLIPWAY_VERSION, and the one before in $SLIPWAY_PREVIOUS.
 If it fails, watch exits 1, and says how to go on from there.`,
-		Example: `  slipway watch --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" | ./announce'`,
+		Example: `  slipway watch --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" >changes && ./announce <changes'`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			w.cmd = cmd
