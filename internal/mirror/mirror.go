@@ -123,6 +123,9 @@ func (m *Mirror) load(repo config.Repo) error {
 	}
 	m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
 	if !owned { // only now, since the board refuses another repository's origin
+		if err := m.refuseOriginsStore(); err != nil {
+			return err
+		}
 		if err := saveMeta(m.store, ownerKey, owner{repo.Name, repo.RootKey}); err != nil {
 			return err
 		}

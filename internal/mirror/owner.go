@@ -1,9 +1,14 @@
 package mirror
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
+
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 // owner is the repository that a mirror's store is tied to. Another's version
@@ -32,4 +37,14 @@ func (m *Mirror) checkOwner(repo config.Repo) (owned bool, err error) {
 		return false, fail.As(fail.ErrUsage, "%s holds a copy of another repository (%q, under a different root key): choose another --data folder", m.config.Data, saved.Name)
 	}
 	return true, nil
+}
+
+// refuseOriginsStore is for a store that no mirror owns. A mirror gives anyone any object, and an origin node's may be under embargo.
+func (m *Mirror) refuseOriginsStore() error {
+	_, noLog := os.Stat(filepath.Join(m.config.Data, "log"))
+	isPrivate := func(r refs.Ref) bool { return r.Kind == refs.Stage || r.Kind == refs.Record }
+	if (noLog == nil && m.store.Stats().Objects > 0) || slices.ContainsFunc(m.store.Refs(), isPrivate) {
+		return fail.As(fail.ErrUsage, "%s is an origin node's folder, and may hold files under embargo: give the mirror an empty --data folder", m.config.Data)
+	}
+	return nil
 }

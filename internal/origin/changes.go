@@ -49,6 +49,9 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if err := p.expandCopies(ctx); err != nil {
 		return err
 	}
+	if err := p.noteUnproven(ctx); err != nil {
+		return err
+	}
 	p.draft.judge = p.newJudge(base)
 	return p.checkEmbargo(ctx)
 }

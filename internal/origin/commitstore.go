@@ -23,7 +23,9 @@ type commitStore struct{ *publication }
 
 func (s commitStore) Nodes() manifest.Loader { return s.replica.store.Nodes() }
 
-func (s commitStore) Files() commit.Files { return filecheck.Uploaded{Store: s.replica.store} }
+func (s commitStore) Files() commit.Files {
+	return filesWithout{filecheck.Uploaded{Store: s.replica.store}, s.unproven}
+}
 
 func (s commitStore) NewWriter(ctx context.Context) commit.Writer {
 	if s.Stage != "" {
@@ -44,6 +46,9 @@ func (s commitStore) Holds(file manifest.Entry) (bool, error) {
 
 func (s commitStore) Withdrawn(file manifest.Entry) bool {
 	ref, _ := file.Ref()
+	if _, ordered := s.replica.takedowns().Latest(file.Sum); ordered && (s.Stage != "" || s.landing != nil) && !s.replica.store.Needed(ref.ID) {
+		return true // it may be staged, and have the stamp of a preview in place of its own
+	}
 	return s.replica.store.Withdrawn(ref)
 }
 

@@ -206,3 +206,21 @@ func (p *publication) stagedAmong(ctx context.Context, found state.Stage, files 
 	}
 	return staged, nil
 }
+
+// checkSpreadWithin refuses to disclose a change on the word of a key that couldn't have made it.
+func (g *stageGroup) checkSpreadWithin(a *addition) error {
+	found := g.stages.Find(g.name)
+	if !found.Spreading || len(found.SpreadWithin) == 0 {
+		return nil
+	}
+	for c, err := range a.changes(a.ctx) {
+		if err != nil {
+			return err
+		}
+		if !commit.MayRead(control.Grant{Prefixes: found.SpreadWithin}, c) {
+			return commit.Refusal{Err: fail.As(fail.ErrConflict, "nothing was staged: %q would be public at once, since a key that is held to %q has spread this stage; "+
+				`use another stage, or to disclose it run "slipway stage spread %s" first`, c.Path, found.SpreadWithin, g.name)}
+		}
+	}
+	return nil
+}

@@ -252,6 +252,9 @@ func openStore(dir string, fs store.FS, log *slog.Logger) (*store.Store, error) 
 	if err := errors.Join(durable.MkdirAll(dir, ownerOnly), durable.MkdirAll(filepath.Join(dir, logDirName), ownerOnly)); err != nil {
 		return nil, err
 	}
+	if err := durable.MkdirPrivate(filepath.Join(dir, store.DirName)); err != nil { // it holds the stages
+		return nil, err
+	}
 	return store.Open(filepath.Join(dir, store.DirName), store.Options{Logger: log, MemoryBudget: 96 << 20, TakesUploads: true, FS: fs})
 }
 

@@ -43,6 +43,7 @@ type publication struct {
 	// uploaded are those of the changes that bring content. The others are the expansion's, which may be nil.
 	uploaded  func(context.Context) changeSeq
 	expansion *commit.Expansion
+	unproven  map[object.ID]bool // see [publication.noteUnproven]
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing
@@ -90,6 +91,9 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	err := p.prepare(ctx)
 	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
 		err = p.prepareLarge(ctx)
+	}
+	if d := p.draft; d.refusal != nil && errors.Is(d.refusal.Err(), fail.ErrTakenDown) {
+		d.refusalStands, err = true, nil // the check may have failed only because those bytes were erased
 	}
 	if err != nil {
 		return state.Result{Err: err}
@@ -202,9 +206,6 @@ func (p *publication) prepareLarge(ctx context.Context) error {
 	err = cmp.Or(err, storing.Wait())
 	if err == nil && d.makesVersion() && p.reusesContent() {
 		err = p.readBackDraft(ctx)
-	}
-	if d.refusal != nil && errors.Is(d.refusal.Err(), fail.ErrTakenDown) {
-		err = nil // the check may have failed only because those bytes were erased again
 	}
 	d.refusalStands = d.refusal != nil
 	return err

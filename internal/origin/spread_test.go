@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -24,5 +25,20 @@ func TestASpreadDisclosesOnlyWhatWouldLand(t *testing.T) {
 			awaitStatus(t, n.URL+"/objects/"+objectsOf(t, content)[0].String(), http.StatusOK)
 		}
 		wantPrivate(t, n, append(objectsOf(t, "mistake in a"), objectsOf(t, "mistake in b")...)...)
+	})
+}
+
+func TestASpreadDisclosesNothingOutsideItsSpreadersGrant(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, client, narrow := t.Context(), c.Client(c.AdminKey), c.Client(c.Grant(credential.Publisher, "narrow", "contrib"))
+		c.Publish(files{"first": "version"})
+		at := stageFiles(t, narrow, "s", files{"contrib/a": "a"})
+		testrepo.Must(control.SpreadStage.Do(ctx, narrow, at))
+		at = stageFiles(t, client, "s", files{"contrib/b": "b"})
+		release := change{Request: request{Stage: "s"}, Files: files{"release/iso": "secret"}}
+		wantRefusal(t, errorOf(release.Send(ctx, client)), "would be public at once")
+		wantPrivate(t, c.Nodes[0], objectsOf(t, "secret")...)
+		testrepo.Must(control.SpreadStage.Do(ctx, client, at))
+		check(t, errorOf(release.Send(ctx, client)))
 	})
 }

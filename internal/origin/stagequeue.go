@@ -224,6 +224,9 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err != nil {
 		return err
 	}
+	if err := g.checkSpreadWithin(a); err != nil {
+		return err
+	}
 	if err := a.takeDigest(a.ctx); err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	if err != nil {
 		return trust.Order{}, err
 	}
+	if err := s.publishes.exemptStagedLists(ctx, from, file.Sum); err != nil {
+		return trust.Order{}, err
+	}
 	ref, _ := file.Ref()
 	draft := trust.Order{File: file.Sum, Reason: request.Reason, Objects: []object.ID{ref.ID}}
 	if err := s.gateway.giveOrder(ctx, from.Identity, state.Takedown{Order: draft, Path: control.Path(path)}); err != nil {
@@ -47,6 +50,22 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	order, _ := s.replica.takedowns().Latest(file.Sum)
 	return order, nil
+}
+
+// exemptStagedLists gives a new tree to each stage whose changes a takedown of the file would erase.
+func (s *publishService) exemptStagedLists(ctx context.Context, from control.Caller, file object.ID) error {
+	for _, open := range s.replica.stages().Open {
+		if !s.stageObjects().WouldLoseChanges(ctx, open, file) {
+			continue
+		}
+		err := s.controlStage(ctx, from, open.Name, func(leader *leaderState, _ state.Stage) error {
+			return (&stageGroup{publishService: s, leader: leader, name: open.Name}).prune()
+		})
+		if err != nil && !errors.Is(err, fail.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // giveOrder commits a takedown. Its order has the file, the reason and any objects that are known,

@@ -1,10 +1,20 @@
 package origin_test
 
 import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestANodeThatLacksAnOrderGivesNoStagedFile(t *testing.T) {
@@ -14,6 +24,58 @@ func TestANodeThatLacksAnOrderGivesNoStagedFile(t *testing.T) {
 		awaitProblem(t, startOnBackupWithoutAnOrder(t, c), "a mirror has a takedown order")
 		if client.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, "staged"), func(object.Object) error { return nil }) == nil {
 			t.Error("the file was given")
+		}
+	})
+}
+
+func TestATakedownSparesAStagesListOfChanges(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		ctx, client := t.Context(), c.Client(c.AdminKey)
+		at := stageFiles(t, client, "s", files{"staged": "staged"})
+		var list strings.Builder
+		check(t, client.ReadStage(ctx, at, func(_ control.Stage, changes iter.Seq2[manifest.Change, error]) error {
+			return control.WriteChanges(&list, changes)
+		}))
+		c.Publish(files{"twin": list.String()})
+		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "twin", Reason: "bad"}))
+		wantReport(t, c, control.Complied)
+		wantFiles(t, c.Leader(), testrepo.Must(landStage(t, client, at)).Version, files{"staged": "staged"})
+	})
+}
+
+func releaseOf(year string) string {
+	return "Suite: stable\nDate: Mon, 01 Jan " + year + " 00:00:00 UTC\nSHA256:\n"
+}
+
+func TestAStagedIndexThatIsTakenDownCanBeReplaced(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, client := t.Context(), c.Client(c.AdminKey)
+		c.Publish(files{"f": "one"})
+		at := stageFiles(t, client, "s", files{"Release": releaseOf("2018")})
+		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "Release", Stage: at, Reason: "bad"}))
+		wantReport(t, c, control.Complied)
+		time.Sleep(time.Minute)
+		c.Publish(files{"f": "two"})
+		check(t, errorOf(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"Release": releaseOf("2024")}}.Send(ctx, client)))
+	})
+}
+
+func TestALargeRestoreOfATakenDownFileSaysSo(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		ctx, client := t.Context(), c.Client(c.AdminKey)
+		c.Publish(files{"z": "bad"})
+		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "z", Reason: "bad"}))
+		wantReport(t, c, control.Complied)
+		added := files{}
+		for i := range 3000 {
+			added[fmt.Sprint("a", i)] = ""
+		}
+		c.Publish(added, "z")
+		_, changes, err := change{Files: files{"z": "bad"}, Delete: slices.Collect(maps.Keys(added))}.Build()
+		check(t, err)
+		for range 5 {
+			_, err = client.Publish(ctx, request{ID: begin(t, client), Overwrite: true}, testcluster.Sequence(changes))
+			wantError(t, err, fail.ErrTakenDown)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/wire"
@@ -159,7 +160,10 @@ func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<
 		return false
 	}
 	go func() {
-		_ = b.reader.store.Await(ctx, id) // sendAll finds out how it ended
+		_ = b.reader.store.Await(ctx, id)                     // sendAll finds out how it ended
+		for b.reader.gate.isPrivate(id) && ctx.Err() == nil { // an earlier answer would confirm its hash
+			delay.For(ctx, reviewParkingEvery)
+		}
 		if !first {
 			awaits.Release(1)
 		}

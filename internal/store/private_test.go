@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -168,5 +169,29 @@ func TestAFileWithANodesBytesDisclosesAndHidesNothing(t *testing.T) {
 			t.Errorf("staged first: %v; the staged file is public: %v; the published one is private: %v", stagedFirst, leaked, hidden)
 		}
 		kill(s)
+	}
+}
+
+func TestAnIndexFromBeforeStagesEndsNoEmbargo(t *testing.T) {
+	t.Parallel()
+	node, staged := roomy(plainFS()), release(t, 1)
+	node.TakesUploads = true
+	s := open(t, node)
+	check(t, errors.Join(putAll(s, staged), s.AddRefs(refs.Hashed(refs.Stage, staged.id))))
+	s.Disclose(staged.id) // so that no entry has a mark
+	check(t, s.MarkDisclosed())
+	old := s.freeze().state
+	for _, p := range s.packs.all() {
+		old.Packs = append(old.Packs, p.packState)
+	}
+	encoded, err := json.Marshal(old)
+	check(t, errors.Join(err, s.index.Save(encoded, nil)))
+	kill(s)
+	s = open(t, node)
+	defer kill(s)
+	for id := range staged.byID {
+		if s.IsPublic(id) || !s.Holds(id) {
+			t.Fatalf("the staged object %s is public, or lost", id)
+		}
 	}
 }

@@ -62,6 +62,10 @@ func (rv *recoverer) recover(saved []byte) error {
 			return fmt.Errorf("read the checkpoint: %w", err)
 		}
 	}
+	hasStage := slices.ContainsFunc(rv.refs.All(), func(r refs.Ref) bool { return r.Kind == refs.Stage })
+	if hasStage && len(state.Packs) > 0 { // a release that knows nothing of privacy has made the index again
+		return rv.rebuild()
+	}
 	withdrawn, err := rv.eraser.savedWithdrawals()
 	if err != nil {
 		return err

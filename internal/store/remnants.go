@@ -106,7 +106,7 @@ func (wh *withholder) findRemnants() (found map[object.ID]bool, settled bool) {
 	}
 	wh.dropOwnNodes(aboveWithheld)
 	for id := range aboveWithheld {
-		search.takeFromChildren(id, 1, func(ref manifest.Ref) bool { return orders.Forbids(ref.File) })
+		search.takeFromChildren(id, 1, orders.Overtakes)
 	}
 	wh.pieces.add(maps.Keys(search.taken))
 

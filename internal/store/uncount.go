@@ -49,7 +49,7 @@ func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 			}
 			continue
 		}
-		if carries := withdrawn.Forbids(ref.File) || (ref.Node && t.aboveWithheld[ref.ID]); carries && !t.aboveWithheld[id] {
+		if carries := withdrawn.Overtakes(ref) || (ref.Node && t.aboveWithheld[ref.ID]); carries && !t.aboveWithheld[id] {
 			t.aboveWithheld[id] = true
 			t.remnants.invalidate()
 			if c != nil {

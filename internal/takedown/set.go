@@ -11,6 +11,10 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// Exempt is the stamp of a file that holds Slipway's own data. It is later than any order's,
+// so a published file with the same bytes can be taken down without it.
+const Exempt = 1 << 40
+
 // A Set has the files that have been taken down, by SHA-256. Stores save it as JSON. It is never changed once it is in use.
 type Set map[object.ID]File
 
@@ -70,6 +74,9 @@ func (s Set) Forbids(file object.ID) bool {
 	one, found := s[file]
 	return found && !one.Lifted
 }
+
+// Overtakes reports whether a reference keeps a file against an order in force, as that of a publish under way does.
+func (s Set) Overtakes(ref manifest.Ref) bool { return ref.Stamp != Exempt && s.Forbids(ref.File) }
 
 // Restores reports whether any entry that was withdrawn before needs its content again.
 func (s Set) Restores(before Set) bool {

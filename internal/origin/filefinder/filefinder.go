@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -111,7 +112,7 @@ func (f *Finder) follow(ctx context.Context, id object.ID, dir string, version u
 	}
 	for _, entry := range node.Entries {
 		child, _ := entry.Ref()
-		if entry.Kind == manifest.File && entry.Sum == f.file {
+		if entry.Kind == manifest.File && entry.Sum == f.file && entry.Stamp != takedown.Exempt {
 			f.path = dir + entry.Name
 			f.note(child, version)
 		}

@@ -185,7 +185,7 @@ func (u Usable) Only(ctx context.Context, changes iter.Seq2[manifest.Change, err
 	return func(yield func(manifest.Change, error) bool) {
 		for c, err := range changes {
 			if err == nil && c.New.Kind == manifest.File {
-				err = u.checkFile(ctx, c)
+				err = u.CheckFile(ctx, c)
 			}
 			if !yield(c, err) {
 				return
@@ -194,7 +194,8 @@ func (u Usable) Only(ctx context.Context, changes iter.Seq2[manifest.Change, err
 	}
 }
 
-func (u Usable) checkFile(ctx context.Context, c manifest.Change) error {
+// CheckFile is [Usable.Only] for one change that brings a file.
+func (u Usable) CheckFile(ctx context.Context, c manifest.Change) error {
 	for chunk, err := range manifest.Chunks(ctx, u, c.New, 0) {
 		if err == nil && !u.tracker.mayUse(u.grant, u.upload, chunk.ID) {
 			err = notInStore(chunk.ID)

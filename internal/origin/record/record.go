@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 const (
@@ -36,8 +37,8 @@ const (
 	replyBytes = 8 << 20
 	// maxLine is far above an act's JSON.
 	maxLine = 1 << 20
-	// stamp is on every entry of the tree. It is later than any takedown's.
-	stamp = 1 << 40
+	// stamp is on every entry of the tree.
+	stamp = takedown.Exempt
 )
 
 func segmentName(number uint64) string { return fmt.Sprintf("%012d", number) }

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/takedown"
 )
 
 // spreadDir is contentDir without the files that had been replaced or taken out when the stage
@@ -64,4 +65,17 @@ func (o Objects) extendSpread(ctx context.Context, stage state.Stage, added []Re
 		return manifest.Entry{}, err
 	}
 	return o.extendFolder(ctx, stage, spreadDir, added, func(r Revision) manifest.Entry { return r.content }, put)
+}
+
+// WouldLoseChanges reports whether a takedown of a file would erase one of a stage's lists of changes too.
+// That is so only for a tree of release 0.6.0, until it is extended or pruned.
+func (o Objects) WouldLoseChanges(ctx context.Context, stage state.Stage, file object.ID) bool {
+	tree := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}
+	folder, _ := tree.Find(ctx, changesDir) // damage mustn't hold up a takedown
+	for list, err := range o.Files(ctx, folder.Tree) {
+		if err == nil && list.Sum == file && list.Stamp != takedown.Exempt {
+			return true
+		}
+	}
+	return false
 }

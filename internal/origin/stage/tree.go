@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -90,7 +91,7 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 	defer encoded.Close()
 	encoding.Go(func() { out.CloseWithError(control.WriteChanges(out, changes(true))) })
 	r.changes, err = manifest.BuildFile(encoded, put)
-	r.changes.Stamp = 1
+	r.changes.Stamp = takedown.Exempt
 	return r, err
 }
 
@@ -190,6 +191,10 @@ func (o Objects) extendFolder(ctx context.Context, stage state.Stage, name strin
 		}
 		if len(live) > 0 && e.Name == nameOf(live[0].Number) {
 			live = live[1:]
+			if name == changesDir && e.Stamp != takedown.Exempt { // as release 0.6.0 stored it
+				e.Stamp = takedown.Exempt
+				edits = append(edits, manifest.Change{Path: e.Name, New: e})
+			}
 		} else {
 			edits = append(edits, manifest.Change{Path: e.Name})
 		}

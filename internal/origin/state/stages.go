@@ -43,6 +43,8 @@ type Stage struct {
 	ValidFrom uint64 `json:"valid_from,omitempty"`
 	StageTrees
 	Spreading bool `json:"spreading,omitempty"`
+	// SpreadWithin are the prefixes of the keys that have spread it, unless one had none. It takes no change outside them.
+	SpreadWithin []control.Path `json:"spread_within,omitempty"`
 	// Suspended says that a recovery has brought it back, and may have missed its drop or its
 	// last revisions. So it neither spreads nor lands until it is resumed.
 	Suspended bool `json:"suspended,omitempty"`
@@ -276,9 +278,25 @@ func (s *State) spreadStage(by credential.Identity, at control.StageRevision) er
 	if err := stage.CheckResumed(); err != nil {
 		return err
 	}
+	if s.AtVersion7() {
+		spreader, _ := s.grantOf(by) // the admin has no prefixes
+		stage.SpreadWithin = stage.widenedBy(spreader.Prefixes)
+	}
 	stage.Spreading = true
 	s.setStage(stage)
 	return nil
+}
+
+func (s Stage) widenedBy(prefixes []control.Path) []control.Path {
+	switch {
+	case !s.Spreading:
+		return prefixes
+	case len(prefixes) == 0 || len(s.SpreadWithin) == 0:
+		return nil
+	}
+	all := slices.Concat(s.SpreadWithin, prefixes)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (s *State) resumeStage(by credential.Identity, at control.StageRevision) error {
