@@ -1,6 +1,7 @@
 package indexcheck
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -21,36 +22,34 @@ type stanza map[string]string
 // A hashField is the name of a field that has hashes of one kind.
 type hashField struct{ name, algorithm string }
 
-// These are strongest first.
 var (
 	binaryHashes = []hashField{{"sha512", "sha512"}, {"sha256", "sha256"}, {"sha1", "sha1"}, {"md5sum", "md5"}}
 	sourceHashes = []hashField{{"checksums-sha512", "sha512"}, {"checksums-sha256", "sha256"}, {"checksums-sha1", "sha1"}, {"files", "md5"}}
 )
 
-func (s stanza) strongest(fields []hashField) (value, algorithm string) {
-	for _, f := range fields {
-		if s[f.name] != "" {
-			return s[f.name], f.algorithm
-		}
-	}
-	return "", ""
-}
-
 var listLine = regexp.MustCompile(`^([[:xdigit:]]+)\s+(\d+)\s+(.+)$`)
 
-// listed returns the files of the stanza's strongest list of hashes, each of which is in dir.
+// listed returns the files of the stanza's lists of hashes, each of which is in dir.
 func (s stanza) listed(fields []hashField, dir string) (expectations []expectation, _ error) {
-	list, algorithm := s.strongest(fields)
-	for line := range strings.Lines(list) {
-		fields := listLine.FindStringSubmatch(strings.TrimSpace(line))
-		if fields == nil {
-			return nil, fmt.Errorf("%.200q is not a hash, a size and a name", line)
+	places := map[string]int{}
+	for _, field := range fields {
+		for line := range strings.Lines(s[field.name]) {
+			words := listLine.FindStringSubmatch(strings.TrimSpace(line))
+			if words == nil {
+				return nil, fmt.Errorf("%.200q is not a hash, a size and a name", line)
+			}
+			size, err := parseSize(words[2])
+			if err != nil {
+				return nil, err
+			}
+			name := path.Join(dir, words[3])
+			at, known := places[name]
+			if !known || expectations[at].size != size {
+				at, places[name] = len(expectations), len(expectations)
+				expectations = append(expectations, expectation{path: name, size: size})
+			}
+			expectations[at].addSum(field.algorithm, words[1])
 		}
-		size, err := parseSize(fields[2])
-		if err != nil {
-			return nil, err
-		}
-		expectations = append(expectations, expectation{path.Join(dir, fields[3]), size, algorithm, fields[1]})
 	}
 	return expectations, nil
 }
@@ -62,16 +61,13 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 		if err != nil {
 			return err
 		}
-		for first := true; ; first = false {
+		for {
 			in.next()
 			p, err := paragraphs.Next()
-			_, inDists := archiveRoot(index)
-			switch {
-			case errors.Is(err, io.EOF):
+			if errors.Is(err, io.EOF) {
 				return nil
-			case err != nil && first && !inDists && withoutCompression(index) == index: // it is some other text
-				return errNoIndex
-			case err != nil:
+			}
+			if err != nil {
 				return err
 			}
 			fields := stanza{}
@@ -88,6 +84,34 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 	})
 }
 
+// One of these fields tells an index outside dists from some other text of the same name.
+var (
+	releaseField = regexp.MustCompile(`(?im)^(md5sum|sha1|sha256|sha512):`)
+	packageField = regexp.MustCompile(`(?im)^package:`)
+)
+
+// requireField returns errNoIndex for a file outside dists that has no such field anywhere.
+func (c *checker) requireField(index string, field *regexp.Regexp) error {
+	if _, inDists := archiveRoot(index); inDists {
+		return nil
+	}
+	return c.read(index, func(in *stanzaLimiter) error {
+		lines := bufio.NewReader(in.Reader)
+		for blank := true; ; {
+			line, _, err := lines.ReadLine()
+			switch {
+			case field.Match(line), errors.Is(err, io.EOF) && blank:
+				return nil
+			case errors.Is(err, io.EOF):
+				return errNoIndex
+			case err != nil:
+				return err
+			}
+			blank = blank && len(line) == 0
+		}
+	})
+}
+
 // archiveRoot returns the folder that holds the "dists" above an index, if there is one.
 func archiveRoot(index string) (root string, found bool) {
 	for dir := path.Dir(index); dir != "."; dir = path.Dir(dir) {
@@ -98,13 +122,24 @@ func archiveRoot(index string) (root string, found bool) {
 	return "", false
 }
 
+func isRelease(name string) bool {
+	return path.Base(name) == "Release" || path.Base(name) == "InRelease"
+}
+
 // readRelease checks the indexes that a Release or InRelease lists. Archives list forms of an index
 // that they don't ship, such as the uncompressed one, so one form of each is enough.
 func readRelease(c *checker, index string) error {
+	if err := c.requireField(index, releaseField); err != nil {
+		return err
+	}
 	var expectations []expectation
-	err := c.readStanzas(index, func(s stanza) (err error) {
-		if expectations == nil {
-			expectations, err = s.listed(binaryHashes, path.Dir(index))
+	first := true
+	err := c.readStanzas(index, func(s stanza) error {
+		listed, err := s.listed(binaryHashes, path.Dir(index))
+		if first {
+			expectations, first = listed, false
+		} else if len(listed) > 0 {
+			return errors.New("it has hashes after an empty line, where apt stops reading")
 		}
 		return err
 	})
@@ -117,22 +152,32 @@ func readRelease(c *checker, index string) error {
 		}
 		return errNoIndex // as a component's doesn't
 	}
+	byPath := map[string]expectation{}
+	for _, want := range expectations {
+		byPath[want.path] = want
+	}
 	shipped := map[string]bool{}
 	for _, want := range expectations {
-		if want.path == index { // apt-ftparchive lists the start of its own output
+		if path.Dir(want.path) == path.Dir(index) && isRelease(want.path) { // apt-ftparchive lists the start of its own output
 			continue
 		}
 		stem := withoutCompression(want.path)
 		if c.tree.has(want.path) {
 			c.expect(index, want)
+			if plain, listed := byPath[stem]; listed && stem != want.path {
+				plain.path, plain.decompressed = want.path, true
+				c.expect(index, plain)
+			}
 			shipped[stem] = true
 		} else if _, listed := shipped[stem]; !listed {
 			shipped[stem] = isInside(want.path) && c.skips(want.path, false)
 		}
-		byHash := want
-		byHash.path = path.Join(path.Dir(want.path), "by-hash", strings.ToUpper(want.algorithm), want.sum)
-		if c.tree.has(byHash.path) {
-			c.expect(index, byHash)
+		for _, sum := range want.sums {
+			byHash := want
+			byHash.path = path.Join(path.Dir(want.path), byHashFolder, strings.Replace(strings.ToUpper(sum.algorithm), "MD5", "MD5Sum", 1), sum.hex)
+			if c.tree.has(byHash.path) {
+				c.expect(index, byHash)
+			}
 		}
 	}
 	for _, stem := range slices.Sorted(maps.Keys(shipped)) {
@@ -145,10 +190,13 @@ func readRelease(c *checker, index string) error {
 
 // readAptList checks the files that a Packages or Sources names.
 func readAptList(c *checker, index string) error {
+	if err := c.requireField(index, packageField); err != nil {
+		return err
+	}
 	root, rootKnown := archiveRoot(index)
 	return c.readStanzas(index, func(s stanza) error {
-		if s["package"] == "" && !rootKnown {
-			return errNoIndex
+		if s["package"] == "" {
+			return errors.New("a stanza has no Package field")
 		}
 		expectations, err := s.packageFiles()
 		if err != nil {
@@ -180,8 +228,11 @@ func (s stanza) packageFiles() ([]expectation, error) {
 		return expectations, nil
 	}
 	size, err := parseSize(s["size"])
-	sum, algorithm := s.strongest(binaryHashes)
-	return []expectation{{s["filename"], size, algorithm, sum}}, err
+	want := expectation{path: s["filename"], size: size}
+	for _, field := range binaryHashes {
+		want.addSum(field.algorithm, s[field.name])
+	}
+	return []expectation{want}, err
 }
 
 // flatRoot returns the folder that the paths in a flat repository's index start from. Only a user's sources.list says

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -52,6 +54,11 @@ type format func(c *checker, index string) error
 // errNoIndex is a file that only has the name of one.
 var errNoIndex = errors.New("not an index")
 
+// byHashFolder has copies of indexes, which clients ask for only by hash. aptly keeps symlinks of its own there.
+const byHashFolder = "by-hash"
+
+var compressions = []string{".gz", ".bz2", ".xz", ".zst"}
+
 // unreadCompressions are the other extensions that apt or pacman accept.
 var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
 
@@ -59,11 +66,13 @@ var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
 func formatOf(name string) format {
 	base := path.Base(name)
 	switch stem := withoutCompression(base); {
+	case path.Base(path.Dir(path.Dir(name))) == byHashFolder:
+		return nil
 	case slices.Contains(unreadCompressions, path.Ext(base)) && formatOf(strings.TrimSuffix(name, path.Ext(base))) != nil:
 		return func(*checker, string) error {
 			return errors.New("only gzip, bzip2, xz and zstd can be; if another form of it has the same packages, --skip this one")
 		}
-	case base == "Release", base == "InRelease":
+	case isRelease(name):
 		return readRelease
 	case stem == "Packages", stem == "Sources":
 		return readAptList
@@ -77,7 +86,7 @@ func formatOf(name string) format {
 
 // withoutCompression takes off the extension of a format that the check can read.
 func withoutCompression(name string) string {
-	if ext := path.Ext(name); slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, ext) {
+	if ext := path.Ext(name); slices.Contains(compressions, ext) {
 		return strings.TrimSuffix(name, ext)
 	}
 	return name
@@ -92,6 +101,9 @@ type checker struct {
 	hashers errgroup.Group
 	seen    map[digest]bool // of each expectation so far
 
+	outerReleases  []string        // outside dists, and not yet read
+	linkedReleases map[string]bool // the real paths of those in dists
+
 	mu     sync.Mutex
 	report Report
 }
@@ -103,9 +115,14 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}}
+	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}, linkedReleases: map[string]bool{}}
 	c.hashers.SetLimit(workcopy.Workers())
 	err = c.walk(".", false)
+	for _, name := range c.outerReleases {
+		if !c.linkedReleases[name] {
+			c.readIndex(name, readRelease)
+		}
+	}
 	_ = c.hashers.Wait() // they report problems, and return no error
 	c.cache.save(err == nil && c.report.ProblemCount == 0)
 	switch {
@@ -143,11 +160,25 @@ func (c *checker) walk(dir string, linked bool) error {
 			if err := c.walk(name, linked || follow); err != nil {
 				return err
 			}
+		case isRelease(name):
+			c.meetRelease(name)
 		default:
 			c.readIndex(name, read)
 		}
 	}
 	return c.ctx.Err()
+}
+
+// meetRelease puts off one outside dists. Debian keeps those in zzz-dists, and clients read them only through symlinks in dists.
+func (c *checker) meetRelease(name string) {
+	if _, inDists := archiveRoot(name); !inDists {
+		c.outerReleases = append(c.outerReleases, name)
+		return
+	}
+	if target, err := c.tree.resolve(name); err == nil {
+		c.linkedReleases[target] = true
+	}
+	c.readIndex(name, readRelease)
 }
 
 // movesIndexes reports whether a symlink leads to a folder of indexes, and has clients look for their packages elsewhere than its real path does.
@@ -185,10 +216,19 @@ func (c *checker) skips(name string, isDir bool) bool {
 
 // An expectation is what an index says of a file.
 type expectation struct {
-	path      string
-	size      int64 // or unknownSize
-	algorithm string
-	sum       string
+	path string
+	size int64 // or unknownSize
+	sums []sum
+	// decompressed is set if the size and sums are of what the file decompresses to.
+	decompressed bool
+}
+
+type sum struct{ algorithm, hex string }
+
+func (e *expectation) addSum(algorithm, hex string) {
+	if algorithms[algorithm] != nil && hex != "" {
+		e.sums = append(e.sums, sum{algorithm, hex})
+	}
 }
 
 const unknownSize = -1
@@ -203,9 +243,7 @@ func (c *checker) expect(index string, want expectation) {
 	if isInside(want.path) && c.skips(want.path, false) {
 		return
 	}
-	c.mu.Lock()
-	c.report.Files++
-	c.mu.Unlock()
+	c.count(&c.report.Files, want)
 	file, err := c.tree.open(want.path)
 	if err != nil {
 		c.wrong(index, want.path, err)
@@ -220,32 +258,66 @@ func (c *checker) expect(index string, want expectation) {
 	})
 }
 
+func (c *checker) count(files *int, want expectation) {
+	if want.decompressed { // the file has another expectation too
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	*files++
+}
+
 func (c *checker) compare(file *os.File, want expectation) error {
-	newHash, known := algorithms[want.algorithm]
-	if !known || want.sum == "" {
+	if len(want.sums) == 0 {
 		return errors.New("has no hash of a known kind there")
 	}
 	state, err := stateOf(file)
 	if err != nil {
 		return err
 	}
-	if want.size != unknownSize && state.size != want.size {
+	if !want.decompressed && want.size != unknownSize && state.size != want.size {
 		return fmt.Errorf("has %d bytes, not %d", state.size, want.size)
 	}
 	if c.cache.has(state, want) {
 		return nil
 	}
-	hash := newHash()
-	if _, err := io.Copy(hash, interruptible{c.ctx, file}); err != nil {
+	c.count(&c.report.Hashed, want)
+	match := matchSums
+	if want.decompressed {
+		match = matchDecompressed
+	}
+	if err := match(interruptible{c.ctx, file}, want); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	c.report.Hashed++
-	c.mu.Unlock()
-	if found := fmt.Sprintf("%x", hash.Sum(nil)); !strings.EqualFold(found, want.sum) {
-		return fmt.Errorf("has %s %s, not %.128q", want.algorithm, found, want.sum)
-	}
 	c.cache.add(state, want)
+	return nil
+}
+
+func matchDecompressed(content io.Reader, want expectation) error {
+	plain, err := publish.Decompress(content)
+	if err == nil {
+		err = matchSums(io.LimitReader(plain, want.size+1), want)
+	}
+	if err != nil {
+		return fmt.Errorf("isn't %q once decompressed: %w", withoutCompression(want.path), err)
+	}
+	return nil
+}
+
+func matchSums(content io.Reader, want expectation) error {
+	hashes, writers := make([]hash.Hash, len(want.sums)), make([]io.Writer, len(want.sums))
+	for i, sum := range want.sums {
+		hashes[i] = algorithms[sum.algorithm]()
+		writers[i] = hashes[i]
+	}
+	if _, err := io.Copy(io.MultiWriter(writers...), content); err != nil {
+		return err
+	}
+	for i, sum := range want.sums {
+		if found := fmt.Sprintf("%x", hashes[i].Sum(nil)); !strings.EqualFold(found, sum.hex) {
+			return fmt.Errorf("has %s %s, not %.128q", sum.algorithm, found, sum.hex)
+		}
+	}
 	return nil
 }
 

@@ -35,6 +35,7 @@ func TestOddIndexesAreProblems(t *testing.T) {
 	listed := func(content string) string {
 		return fmt.Sprintf("SHA256:\n %x %d main/Packages\n", sha256.Sum256([]byte(content)), len(content))
 	}
+	stale := string(testindex.Gzip([]byte(stanzaFor("a", ""))))
 	for says, files := range map[string]map[string]string{
 		"leads out of the tree":       {list: stanzaFor("../a", "")},
 		`"/etc/passwd", named by`:     {list: stanzaFor("/etc/passwd", "")},
@@ -51,10 +52,37 @@ func TestOddIndexesAreProblems(t *testing.T) {
 		`tar.lzo" can't be read`:      {"core.db.tar.lzo": "", list: ""},
 		`Packages.xz" can't be read`:  {list + ".xz": "\xfd7zXZ\x00\x00\x04\xe6\xd6\xb4\x46"}, // cut off before a block
 		"it is empty":                 {"core.db.tar.gz": ""},
+		`"core.db" can't be read`:     {"core.db": "", "core.db.tar": strings.Repeat("\x00", 1024)},
+		"has no Package field":        {"Packages": "W: a warning\n\n" + stanzaFor("a", ""), "a": ""},
+		`"Packages" can't be read`:    {"Packages": "a stray line\n" + stanzaFor("a", ""), "a": ""},
+		"has md5":                     {list: "MD5sum: 00\n" + stanzaFor("a", ""), "a": ""},
+		"has sha1":                    {list: "", "dists/s/Release": listed("") + "SHA1:\n 00 0 main/Packages\n"},
+		"after an empty line":         {list: "", "dists/s/Release": "Suite: s\n\n" + listed("")},
+		"once decompressed": {list: "", list + ".gz": stale, "a": "",
+			"dists/s/Release": listed("") + fmt.Sprintf(" %x %d main/Packages.gz\n", sha256.Sum256([]byte(stale)), len(stale))},
 	} {
 		report, err := Check(t.Context(), write(t.TempDir(), files), Options{})
 		if !errors.Is(err, fail.ErrCorrupt) || !strings.Contains(strings.Join(report.Problems, "\n"), says) {
 			t.Errorf("got %q, %v; want a problem that says %s", report.Problems, err, says)
+		}
+	}
+}
+
+func TestRealLayoutsPass(t *testing.T) {
+	release := fmt.Sprintf("SHA256:\n %x 0 main/Packages\n", sha256.Sum256(nil))
+	for name, layout := range map[string]struct {
+		files        map[string]string
+		link, target string
+	}{
+		"apt-ftparchive": {map[string]string{"dists/s/Release": release + " 00 38 Release\n", "dists/s/InRelease": release + " 00 38 Release\n"}, "dists/stable", "s"},
+		"aptly":          {map[string]string{"dists/s/Release": release, "dists/s/main/by-hash/SHA256/00": ""}, "dists/s/main/by-hash/SHA256/Packages", "/aptly/00"},
+		"Debian":         {map[string]string{"zzz-dists/s/InRelease": release}, "dists/s/InRelease", "../../zzz-dists/s/InRelease"},
+	} {
+		layout.files["dists/s/main/Packages"] = ""
+		dir := write(t.TempDir(), layout.files)
+		testrepo.Must(dir, os.Symlink(layout.target, filepath.Join(dir, layout.link)))
+		if report, err := Check(t.Context(), dir, Options{}); err != nil {
+			t.Errorf("%s: %v: %q", name, err, report.Problems)
 		}
 	}
 }

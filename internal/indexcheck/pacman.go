@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -18,7 +19,8 @@ func readPacman(c *checker, index string) error {
 		return errors.New("it is a symlink that leads nowhere")
 	}
 	// Other programs' files end in .db too.
-	namedAsTar := path.Ext(withoutCompression(resolved)) == ".tar"
+	namedAsTar := path.Ext(withoutCompression(resolved)) == ".tar" ||
+		slices.ContainsFunc(append([]string{""}, compressions...), func(ext string) bool { return c.tree.has(index + ".tar" + ext) })
 	return c.read(index, func(in *stanzaLimiter) error {
 		buffered := bufio.NewReader(in)
 		start, err := buffered.Peek(512)
@@ -79,9 +81,10 @@ func readDesc(desc io.Reader) (expectation, error) {
 		name, value, _ := strings.Cut(strings.Trim(field, "\n"), "\n")
 		fields[name] = value
 	}
-	want := expectation{path: fields["%FILENAME%"], algorithm: "sha256", sum: fields["%SHA256SUM%"]}
-	if want.sum == "" {
-		want.algorithm, want.sum = "md5", fields["%MD5SUM%"]
+	want := expectation{path: fields["%FILENAME%"]}
+	want.addSum("sha256", fields["%SHA256SUM%"])
+	if len(want.sums) == 0 { // unlike apt, pacman checks only the strongest
+		want.addSum("md5", fields["%MD5SUM%"])
 	}
 	if want.path == "" {
 		return expectation{}, errors.New("it names no file")

@@ -84,7 +84,9 @@ func (c *checker) readRPMFiles(index, root, element string, visit func(kind, nam
 				return err
 			}
 			name := path.Join(root, file.Location.Href)
-			c.expect(index, expectation{name, size, strings.ToLower(file.Checksum.Type), strings.TrimSpace(file.Checksum.Sum)})
+			want := expectation{path: name, size: size}
+			want.addSum(strings.ToLower(file.Checksum.Type), strings.TrimSpace(file.Checksum.Sum))
+			c.expect(index, want)
 			visit(file.Type, name)
 		}
 	})
