@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -206,6 +207,9 @@ func (f *follower) switched(job *syncJob) {
 func (f *follower) afterFailure(ctx context.Context, cause error) {
 	job := f.job
 	full := errors.Is(cause, store.ErrFull)
+	if full {
+		f.health.report(cleanUp, f.patches.SweepBelow(math.MaxUint64))
+	}
 	if full && f.stager.holdsAny() {
 		f.health.report(cleanUp, f.makeRoom(ctx)) // first, since the target may be a stage that has landed
 		f.stager.evict(ctx)

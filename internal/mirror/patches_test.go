@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/trust"
@@ -239,5 +240,23 @@ func TestPatchesAreFreedWithTheirVersions(t *testing.T) {
 			}
 			time.Sleep(5 * time.Minute)
 		}
+	})
+}
+
+func TestAFullMirrorFreesThePatchThatLedToItsVersion(t *testing.T) {
+	simulateArchive(t, testcluster.Options{Retention: time.Minute}, func(a *archive) {
+		image := noise(1, 8e6)
+		a.version = a.Publish(map[string]string{"image": string(image)})
+		c := a.behind(a.Nodes[0].URL, nil)
+		c.DiskLimit, c.DownloadLimit = 27e6, 1e6
+		r := a.follow(c)
+		for at, edits := 0, noise(2, len(image)); at < len(image); at += 40_000 {
+			copy(image[at:], edits[at:at+20_000])
+		}
+		r.awaitSlowly(a.Publish(map[string]string{"image": string(image)}))
+		if len(r.store.Refs(refs.Patch)) == 0 {
+			a.t.Fatal("the version came without a patch")
+		}
+		r.awaitSlowly(a.Publish(map[string]string{"image": string(noise(3, 11e6))}))
 	})
 }
