@@ -289,12 +289,25 @@ func (m *takedownModel) checkCompliance(t *rapid.T) {
 	for _, e := range m.versions {
 		for _, file := range e.files {
 			ordered := slices.ContainsFunc(m.orders, func(o trust.Order) bool { return o.File == file.entry.Sum && (!o.Lifted || e.stamp <= o.Stamp) })
-			withheld := slices.ContainsFunc(file.parts.objects, func(o object.Object) bool { return m.store.MayBeWithdrawn(o.ID) })
+			withheld := slices.ContainsFunc(file.parts.objects, func(o object.Object) bool {
+				return m.store.MayBeWithdrawn(o.ID) && !m.awaitsRepair(e, o.ID)
+			})
 			if complied && withheld && !ordered {
 				t.Fatalf("the file of %d bytes is withheld with no order", file.entry.Size)
 			}
 		}
 	}
+}
+
+// awaitsRepair reports whether a fault has taken an object from a version, which the store no longer offers.
+// If another tree brings the same bytes, nothing ties them to that version until its nodes are back.
+func (m *takedownModel) awaitsRepair(version edition, id object.ID) bool {
+	_, release, err := m.store.AcquireWhole(uint64(version.stamp))
+	if err != nil {
+		return m.lost[id]
+	}
+	release()
+	return false
 }
 
 func TestTakedownsAgainstModel(t *testing.T) {
