@@ -46,3 +46,25 @@ func TestWatchReportsEachVersionOnceItsShareOfTheFleetHasIt(t *testing.T) {
 	s.wantExit(2, "--reached", "slipway watch --reached 90")
 	s.wantExit(2, "--exec is empty", "slipway watch --exec ''")
 }
+
+func TestWatchFailsOverAVersionThatExpiredUnreported(t *testing.T) {
+	s := newLoneSite(t, 2*time.Second)
+	s.sh("for n in 1 2 3; do echo $n > tree/f; slipway publish tree; done")
+	s.awaitOutput("with 1 retained", "slipway status")
+	s.wantExit(5, "--after 2", "slipway watch --reached 0 --after 1 --exec false")
+	s.wantExit(1, "failed for version 3", "slipway watch --reached 0 --after 2 --exec false")
+}
+
+func TestSilentMirrorsStillCountAfterARecovery(t *testing.T) {
+	s := newLoneSite(t, time.Hour)
+	node := s.origin.Nodes[0]
+	s.sh("slipway grant mirror silent -o silent.key; echo 1 > tree/f; slipway publish tree")
+	stop := s.serve("slipway mirror --data silent --key silent.key --listen %s", testport.Addr(t, "127.0.0.2"))
+	s.sh("slipway status --wait 1; slipway backup backup")
+	stop()
+	node.Stop()
+	s.sh("rm -r %s; slipway recover --data %[1]s --config %s --backup backup --without silent-mirrors", node.Dir, node.ConfigFile)
+	node.Start()
+	node.AwaitVersion(1000000001)
+	s.awaitOutput("0 of 1 mirrors", "slipway status --wait 1 --fraction 0.5 --deadline 1s 2>&1 || true")
+}

@@ -173,6 +173,8 @@ func mirrorState(m fleet.MirrorView, head uint64) string {
 	switch {
 	case !m.Alive:
 		return "silent for " + m.Seen.Round(time.Second).String()
+	case m.Withheld:
+		return "offers no version"
 	case m.Stopped:
 		return "stopped syncing"
 	case m.Unlisted != "":

@@ -41,7 +41,8 @@ one. It needs no key, waits out any outage, and runs until it is stopped.
 
 With --exec, a version is printed once the command has passed for it. The command
 has the version in $SLIPWAY_VERSION, and the one before in $SLIPWAY_PREVIOUS.
-If it fails, watch exits 1, and says how to go on from there.`,
+If it fails, watch exits 1, and says how to go on from there. It exits 5 in the
+same way if a version has expired before its turn.`,
 		Example: `  slipway watch --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" >changes && ./announce <changes'`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -90,9 +91,9 @@ func (w *watcher) findStart(ctx context.Context) error {
 		return nil
 	}
 	for {
-		status, err := admin.ReadStatus(ctx, w.repo, timeout())
+		head, err := admin.ReadHead(ctx, w.repo, timeout())
 		if !errors.Is(err, fail.ErrUnavailable) {
-			w.last = max(status.Version, status.NewestKnown)
+			w.last = head
 			return err
 		}
 		w.log.Warn("still waiting", "because", err)
@@ -113,7 +114,7 @@ func (w *watcher) reportNext(ctx context.Context, r *session.Reader) error {
 	}
 	for _, root := range roots {
 		if before := r.Chain().Latest().Before(root.Version); before > w.last {
-			w.log.Warn("versions that have expired or were lost are left out", "after", w.last, "before", root.Version)
+			return fail.As(fail.ErrExpired, "the versions after %d and up to %d have expired unreported; to go on without them, run this again with --after %[2]d", w.last, before)
 		}
 		if err := w.report(ctx, root); err != nil {
 			return err

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -34,6 +36,7 @@ type Status struct {
 	wire.Status
 	fleet.View
 	listed int // mirrors on the signed list, which outlasts a change of leader
+	node   *wire.Client
 }
 
 func (s Status) fromLeader() bool {
@@ -43,7 +46,7 @@ func (s Status) fromLeader() bool {
 // ReadStatus returns the leader's view. If no node leads within timeout, it
 // returns an error beside whatever another node says.
 func ReadStatus(ctx context.Context, repo config.Repo, timeout time.Duration) (Status, error) {
-	return poll(ctx, repo, timeout, func(Status) error { return nil })
+	return poll(ctx, repo, askOrigin, timeout, func(Status) error { return nil })
 }
 
 // A Goal is a state of the fleet to wait for.
@@ -62,20 +65,48 @@ type Goal struct {
 
 // AwaitFleet returns once the fleet meets the goal. It fails at the goal's
 // deadline or, if that has none, once the fleet has come no closer for timeout.
+// It fails at once, with [fail.ErrExpired], for a version that a recovery went on without.
 func AwaitFleet(ctx context.Context, repo config.Repo, goal Goal, timeout time.Duration) (Status, error) {
 	if goal.Stage.Name != "" && goal.Stage.Revision == 0 {
 		delay.For(ctx, viewAge) // or a revision that was saved before this call could be missed
 	}
+	unmet := func(s Status) error { return cmp.Or(s.checkKept(ctx, repo, goal.Version), goal.unmet(s)) }
 	if goal.Deadline == 0 {
-		return poll(ctx, repo, timeout, goal.unmet)
+		return poll(ctx, repo, askOrigin, timeout, unmet)
 	}
 	waiting, cancel := context.WithTimeout(ctx, goal.Deadline)
 	defer cancel()
-	status, err := poll(waiting, repo, goal.Deadline, goal.unmet)
-	if err != nil && ctx.Err() == nil {
+	status, err := poll(waiting, repo, askOrigin, goal.Deadline, unmet)
+	if errors.Is(err, fail.ErrUnavailable) && ctx.Err() == nil {
 		err = fail.As(fail.ErrUnavailable, "gave up after %v: %v", goal.Deadline, err)
 	}
 	return status, err
+}
+
+// checkKept fails unless the origin's later versions descend from that one. Only the key lists tell, once there has been a recovery.
+func (s Status) checkKept(ctx context.Context, repo config.Repo, version uint64) error {
+	if version == 0 || s.Version < version || trust.Epoch(version) == trust.Epoch(s.Version) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	chain, err := repo.Chain()
+	if err != nil {
+		return err
+	}
+	for chain.Seq() == 0 || chain.Latest().Current().Last < s.Version {
+		note, err := s.node.KeyList(ctx, chain.Seq()+1)
+		if err != nil {
+			return fail.As(fail.ErrUnavailable, "key list %d: %v", chain.Seq()+1, err)
+		}
+		if chain, err = chain.Extend(note); err != nil {
+			return err
+		}
+	}
+	if chain.Latest().Before(version+1) != version {
+		return fail.As(fail.ErrExpired, "the origin has been recovered without version %d, so no mirror will get it; publish its changes again", version)
+	}
+	return nil
 }
 
 // unmet says how s falls short of the goal.
@@ -107,6 +138,8 @@ func (g *Goal) unmet(s Status) error {
 		case m.Version < g.Version:
 			lacking = append(lacking, fmt.Sprintf("%s (at %d)", m.Name, m.Version))
 			left += m.Left
+		case m.Withheld:
+			lacking = append(lacking, m.Name+" (which offers no version)")
 		case stage.Held < g.Stage.Revision:
 			lacking = append(lacking, m.Name)
 			left += m.Left + stage.Left
@@ -141,20 +174,21 @@ func (g *Goal) unmet(s Status) error {
 }
 
 // poll asks the origin until unmet returns nil, or has said the same for timeout.
-func poll(ctx context.Context, repo config.Repo, timeout time.Duration, unmet func(Status) error) (Status, error) {
+// A [fail.ErrExpired] from unmet is final.
+func poll(ctx context.Context, repo config.Repo, ask func(context.Context, config.Repo) (Status, error), timeout time.Duration, unmet func(Status) error) (Status, error) {
 	var status Status
 	var problem error
 	var lastUnmet string
 	for deadline := time.Now().Add(timeout); ; {
-		answer, err := askOrigin(ctx, repo)
+		answer, err := ask(ctx, repo)
 		if ctx.Err() == nil || problem == nil {
 			status = answer
 			problem = err
 		}
 		if err == nil {
 			problem = unmet(answer)
-			if problem == nil {
-				return answer, nil
+			if problem == nil || errors.Is(problem, fail.ErrExpired) {
+				return answer, problem
 			}
 			if problem.Error() != lastUnmet {
 				lastUnmet = problem.Error()
@@ -171,22 +205,23 @@ func poll(ctx context.Context, repo config.Repo, timeout time.Duration, unmet fu
 	}
 }
 
+type nodeAnswer struct {
+	Status
+	err error
+}
+
 // askOrigin asks all nodes at once, and any other that one of them takes for the leader.
 func askOrigin(ctx context.Context, repo config.Repo) (best Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	type answer struct {
-		Status
-		err error
-	}
-	answers := make(chan answer, 2*len(repo.Origins))
+	answers := make(chan nodeAnswer, 2*len(repo.Origins))
 	asked := map[string]bool{}
 	ask := func(address string) {
 		if !asked[address] && len(asked) < cap(answers) {
 			asked[address] = true
 			go func() {
 				status, err := askNode(ctx, "http://"+address)
-				answers <- answer{status, err}
+				answers <- nodeAnswer{status, err}
 			}()
 		}
 	}
@@ -234,16 +269,21 @@ func (s *Status) addProblems(byNode map[string][]string) {
 }
 
 func askNode(ctx context.Context, url string) (s Status, err error) {
-	node := wire.NewClient(url, http.DefaultClient)
-	s.Status, err = node.Status(ctx)
+	s.node = wire.NewClient(url, http.DefaultClient)
+	s.Status, err = s.node.Status(ctx)
 	if err != nil {
 		return s, err
 	}
 	if !s.fromLeader() {
 		return s, nil
 	}
-	list, _ := node.Mirrors(ctx) // a new leader may have none yet
-	s.listed = bytes.Count(list, []byte("\nmirror "))
-	err = node.Fleet(ctx, &s.View)
+	err = s.readFleet(ctx)
 	return s, err
+}
+
+// readFleet gets the leader's view of the mirrors, which any node passes on.
+func (s *Status) readFleet(ctx context.Context) error {
+	list, _ := s.node.Mirrors(ctx) // a new leader may have none yet
+	s.listed = bytes.Count(list, []byte("\nmirror "))
+	return s.node.Fleet(ctx, &s.View)
 }

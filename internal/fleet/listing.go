@@ -66,7 +66,9 @@ func merit(m trust.Mirror) units.Rate {
 	return m.Uplink
 }
 
-func (r *Register) fresh(m *member) bool { return !m.Stopped && m.Version >= max(1, r.due) }
+func (r *Register) fresh(m *member) bool {
+	return !m.Stopped && !m.Withheld && m.Version >= max(1, r.due)
+}
 
 // weights returns the listed mirrors' shares of the clients, as rates. A mirror's
 // word can lower its weight. To weigh more than the typical mirror, it must have

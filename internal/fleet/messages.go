@@ -41,6 +41,8 @@ type Report struct {
 	// Version is the newest that it holds whole, and Held how long it has.
 	Version uint64        `json:"version"`
 	Held    time.Duration `json:"held,omitempty"`
+	// Withheld says that it doesn't offer that version, as when it has lost a part.
+	Withheld bool `json:"withheld,omitempty"`
 	// Earlier gives how long it has held each version that it switched to before
 	// that one, since its last report.
 	Earlier map[uint64]time.Duration `json:"earlier,omitempty"`

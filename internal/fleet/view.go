@@ -62,6 +62,8 @@ type MirrorView struct {
 	Name    string `json:"name"`
 	URL     string `json:"url,omitempty"`
 	Version uint64 `json:"version"`
+	// Withheld is as in its [Report].
+	Withheld bool `json:"withheld,omitempty"`
 	// Lag is how long ago the oldest recorded version that it lacks was
 	// published, or zero if it is current.
 	Lag time.Duration `json:"lag"`
@@ -107,7 +109,7 @@ func (r *Register) View(now time.Time) View {
 	weights := r.weights(now)
 	for _, m := range r.sorted {
 		v := MirrorView{
-			Name: m.name, URL: m.URL, Version: m.Version, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
+			Name: m.name, URL: m.URL, Version: m.Version, Withheld: m.Withheld, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
 			Stages: m.Stages, Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
 			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link,
 		}

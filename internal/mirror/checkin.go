@@ -192,6 +192,7 @@ func nextTimeoutFactor(last int, took time.Duration, downloading bool) int {
 func (m *Mirror) report() fleet.Report {
 	state := m.board.State()
 	status := m.health.status()
+	withheld := m.whyWithheld()
 	place := &m.fleet.place
 	now := time.Now()
 	m.fleet.mu.Lock()
@@ -201,6 +202,10 @@ func (m *Mirror) report() fleet.Report {
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
 		Mesh: true, Release: release.Version, Advised: place.advised, SparesSum: fleet.SumOf(place.Sources),
 		Problem: cmp.Or(m.health.first(erasing, storing, syncing, listening, keepingUp, cleanUp, owningKey), m.server.LinkProblem()),
+	}
+	if withheld != nil {
+		report.Withheld = true
+		report.Problem = cmp.Or(report.Problem, withheld.Error())
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
 	report.Displaced = state.Displaced.Signed().Note
@@ -222,6 +227,20 @@ func (m *Mirror) report() fleet.Report {
 		report.Left = status.Progress.BytesLeft
 	}
 	return report
+}
+
+// whyWithheld says why readers aren't offered the mirror's newest version, or returns nil.
+func (m *Mirror) whyWithheld() error {
+	version, err := m.offer()
+	if version == 0 {
+		return err
+	}
+	_, release, err := m.store.AcquireWhole(version)
+	if err != nil {
+		return fmt.Errorf("version %d: %w", version, err)
+	}
+	release()
+	return m.checkNotCutOff()
 }
 
 // applyAdvice takes from a check-in's reply whether the mirror is listed, and the highest

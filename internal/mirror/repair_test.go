@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -50,5 +52,22 @@ func TestOnceRepairsEveryLevelOfATree(t *testing.T) {
 			check(t, m.store.Verify(t.Context(), func(store.Problem) {}))
 			check(t, m.Close())
 		}
+	})
+}
+
+func TestAWaitLeavesOutAMirrorThatHasLostPartOfItsVersion(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
+		f.publish()
+		m := f.keyed("mirror").start(t)
+		m.await(1)
+		m.stop()
+		loseContent(t, m.settings)
+		m.settings.DownloadLimit = payload / 100
+		m.start(t)
+		time.Sleep(20 * time.Second)
+		must(admin.AwaitFleet(t.Context(), f.Repo, admin.Goal{Version: 1, Deadline: time.Hour}, time.Hour))
+		m.expect("/v/1/file", 200, f.content)
 	})
 }

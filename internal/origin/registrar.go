@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -52,7 +53,26 @@ func (r *registrar) newRegister() *fleet.Register {
 	granted := r.replica.grantedMirrors()
 	keepGranted(reported, granted)
 	keepGranted(relays, granted)
-	return fleet.NewRegister(r.originURLs(), r.replica.head().Root, reported, relays, time.Now())
+	head := r.replica.head().Root
+	if head.Version > 0 {
+		reported = withUnrecorded(reported, granted, head.Version)
+	}
+	return fleet.NewRegister(r.originURLs(), head, reported, relays, time.Now())
+}
+
+// withUnrecorded adds every mirror that has a key to a table that can't tell which keys are in use:
+// one that is empty, as on a new disk, or older than the last recovery.
+func withUnrecorded(reported fleet.Told, granted map[string]bool, head uint64) fleet.Told {
+	for _, version := range reported {
+		if trust.Epoch(version) == trust.Epoch(head) {
+			return reported
+		}
+	}
+	all := fleet.Told{}
+	for name := range granted {
+		all[name] = reported[name]
+	}
+	return all
 }
 
 func keepGranted[V any](table map[string]V, granted map[string]bool) {
