@@ -119,7 +119,8 @@ func TestAStagedFileThatTheHeadHadAlreadyIsNotLost(t *testing.T) {
 	s.sh("mkdir r; echo x | tee tree/lib tree/o tree/p r/lib r/app; slipway publish tree")
 	const stage = "tar -cC r . | slipway publish --tar - --stage s"
 	s.sh(stage + "; slipway publish --delete lib --base 1")
-	s.want("app\nlib\no\np", "slipway publish --from-stage s >&2; slipway ls --version 3")
+	s.wantExit(3, "lib", "slipway publish --from-stage s")
+	s.want("app\nlib\no\np", "slipway publish --from-stage s --overwrite >&2; slipway ls --version 3")
 
 	s.sh(stage + "; mkdir fix; echo fix >fix/lib; slipway publish fix --base 3")
 	s.wantExit(3, "lib", "slipway publish --from-stage s")

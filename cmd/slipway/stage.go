@@ -107,7 +107,7 @@ func newStageDropCommand() *cobra.Command {
 				} else if onlyRevoked {
 					text = fmt.Sprintf("dropped the changes of %q from %s", stage.Revoked, stage.Name)
 				}
-				drop := control.StageDrop{Name: stage.Name, Through: stage.Revision, OnlyRevoked: onlyRevoked}
+				drop := control.StageDrop{Name: stage.Name, From: stage.First, Through: stage.Revision, OnlyRevoked: onlyRevoked}
 				if _, err := control.DropStage.Do(cmd.Context(), s.origin, drop); err != nil {
 					return err
 				}

@@ -255,6 +255,9 @@ func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Call
 			if err := unmarshal(line, &request); err != nil {
 				return nil, malformed(err)
 			}
+			if path != publishPath && (request.Overwrite || request.Sync) { // which its publisher has judged on a head that may have moved
+				return nil, fail.As(fail.ErrUsage, "nothing was published: --overwrite and --sync need a publisher on release 0.6.0 or later; upgrade slipway on this machine")
+			}
 			if request.ListEffects {
 				request.Effects = sendChanges[Outcome](from)
 			}

@@ -110,6 +110,17 @@ func TestAnUnknownConditionIsRefused(t *testing.T) {
 	})
 }
 
+func TestAnOldPublisherMayNeitherOverwriteNorSync(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		client := f.client(time.Minute, f.node("", answers(nil)))
+		for line, want := range map[string]error{`{}`: nil, `{"overwrite":true}`: fail.ErrUsage, `{"sync":true}`: fail.ErrUsage} {
+			if err := client.do(t.Context(), "/v1/publish3", fromBytes([]byte(line+"\n")), new(Outcome)); !errors.Is(err, want) {
+				t.Errorf("%s gave %v", line, err)
+			}
+		}
+	})
+}
+
 func FuzzReadIntent(f *testing.F) {
 	sample := must((&Intent{Delete: []Path{"a\xff"}, Exclusions: &Exclusions{Files: []IgnoreFile{{"d", "# \xe9\n*.o"}}}}).encode())
 	for _, size := range []int{len(sample), len(sample) + 1, -1, MaxIntent + 1} {

@@ -74,6 +74,8 @@ type Stage struct {
 // A StageDrop gives a stage up.
 type StageDrop struct {
 	Name string `json:"name"`
+	// From is the first revision that the caller saw. The drop is refused if any from that to Through has landed.
+	From uint64 `json:"from,omitempty"`
 	// Through is the last revision to drop, so that a repeated call takes no later one.
 	Through uint64 `json:"through"`
 	// OnlyRevoked keeps the changes of the keys that have not been revoked.

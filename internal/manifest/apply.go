@@ -19,6 +19,8 @@ type ApplyOptions struct {
 	Base *object.ID
 	// Overwrite wins every conflict.
 	Overwrite bool
+	// KeepFilled leaves a directory that is to be deleted, if the changes beneath it don't empty it.
+	KeepFilled bool
 	// Replace, if set, is a folder of which the changes name every entry that is
 	// to stay. The others are deleted, or are conflicts if they differ from Base.
 	Replace *string
@@ -308,7 +310,7 @@ func (a *applier) applyAt(ctx context.Context, path string, held Entry, how poli
 // the path itself becomes, and check that against what the change expected to find.
 func (a *applier) rewriteEntry(ctx context.Context, path string, held Entry, c Change, how policy) (Entry, error) {
 	named := c.Path != ""
-	removesDir := named && held.Kind == Dir && c.New.Kind != Dir
+	removesDir := named && held.Kind == Dir && c.New.Kind != Dir && (c.New.Kind != Absent || !a.KeepFilled)
 	asExpected := c.Old.Kind == Dir && c.Old.Tree == held.Tree
 	cleared := removesDir && (how.force || asExpected)
 	dir := Entry{Kind: Dir, Stamp: a.Stamp}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -32,7 +33,8 @@ type stageModel struct {
 
 	head     files
 	version  uint64
-	before   files // the head before the last version, while that can be reverted
+	changed  map[string]uint64 // the version that last changed each path
+	before   files             // the head before the last version, while that can be reverted
 	stages   map[string]*modelStage
 	builders [2]*modelBuilder
 	written  []string        // every content so far
@@ -51,44 +53,59 @@ type modelBuilder struct {
 }
 
 type modelStage struct {
-	last, validFrom uint64
-	revisions       []modelRevision
-	spreading       bool
-	brought         []string // all its contents since it was opened
+	last, validFrom, landed uint64
+	revisions               []modelRevision
+	spreading               bool
+	brought                 []string // all its contents since it was opened
 }
 
 type modelRevision struct {
 	number uint64
 	by     *modelBuilder
-	edits  map[string][]edit
+	edits  map[string]edit
+	// follows is the last version that landed earlier revisions without this one.
+	follows uint64
 }
 
 // An edit is a path's content before and after. "" is absent.
-type edit struct{ from, to string }
+type edit struct {
+	from, to string
+	// published is what the head had, in the version asOf. In a sum, no later version may have changed the path.
+	published string
+	asOf      uint64
+	onStage   bool // an earlier revision had named the path
+	isNew     bool // in a sum: nobody meant to replace the head's file
+}
 
 func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 	sum = map[string]edit{}
-	changed := map[string]bool{}
+	named := map[string]bool{}
 	for _, r := range s.revisions {
 		if r.number > revision {
 			break
 		}
 		count++
-		for path, edits := range r.edits {
-			for _, e := range edits {
-				first, again := sum[path]
-				if !again || first.from == first.to {
-					first, changed[path] = e, e.from != e.to
-				}
-				sum[path] = edit{first.from, e.to}
+		for path, e := range r.edits {
+			onLanded := e.onStage && r.follows > 0
+			total, held := sum[path]
+			switch {
+			case held && !onLanded && (e.published == e.from || e.published == e.to || e.published == ""):
+				total.from, total.asOf = e.published, e.asOf
+			case held:
+			case onLanded:
+				total = edit{from: e.from, asOf: r.follows}
+			case !e.onStage, named[path] && e.from == e.published, r.number < s.validFrom && e.published == "":
+				total = edit{from: e.published, asOf: e.asOf, isNew: e.from == e.to}
+			default:
+				total = edit{from: e.from, asOf: math.MaxUint64, isNew: e.from == e.to}
 			}
-		}
-	}
-	for path, e := range sum {
-		if !changed[path] {
-			sum[path] = edit{to: e.to}
-		} else if e.from == e.to {
-			delete(sum, path)
+			takenOut := total.isNew && e.from != "" && e.to == ""
+			total.to = e.to
+			total.isNew = total.from == "" || (total.isNew && total.from == e.to)
+			sum[path], named[path] = total, true
+			if takenOut || (total.from == "" && e.from != "" && e.to == "") {
+				delete(sum, path)
+			}
 		}
 	}
 	return sum, count
@@ -97,7 +114,7 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 func (s *modelStage) keep(revisions []modelRevision) {
 	s.revisions = revisions
 	if len(revisions) == 0 {
-		*s = modelStage{last: s.last}
+		*s = modelStage{last: s.last, landed: s.landed}
 	}
 }
 
@@ -172,7 +189,7 @@ func (m *stageModel) add() {
 	ch := change{Request: request{Stage: name, Overwrite: m.random.IntN(3) > 0}, Files: files{}}
 	asked := files{pick(m, modelPaths...): m.content(), pick(m, modelPaths...): pick(m, "", m.content())}
 	staged, _ := stage.through(stage.last)
-	edits, conflict := map[string][]edit{}, false
+	edits, conflict := map[string]edit{}, false
 	for path, content := range asked {
 		if content == "" {
 			ch.Delete = append(ch.Delete, path)
@@ -183,13 +200,9 @@ func (m *stageModel) add() {
 		if e, changed := staged[path]; changed {
 			held = e.to
 		}
-		if held != content {
-			edits[path] = []edit{{held, content}}
-			conflict = conflict || (held != "" && !ch.Overwrite)
-		}
-		if (m.head[path] != content && m.head[path] != held) || (m.head[path] == content && (content != "" || held == "")) {
-			edits[path] = append(edits[path], edit{content, content})
-		}
+		conflict = conflict || (held != content && held != "" && !ch.Overwrite)
+		onStage := slices.ContainsFunc(stage.revisions, func(r modelRevision) bool { return r.edits[path] != edit{} })
+		edits[path] = edit{from: held, to: content, published: m.head[path], asOf: m.version, onStage: onStage}
 	}
 
 	outcome, err := m.send(ch, by.client)
@@ -198,7 +211,7 @@ func (m *stageModel) add() {
 	}
 	if len(edits) > 0 {
 		stage.last++
-		stage.revisions = append(stage.revisions, modelRevision{stage.last, by, edits})
+		stage.revisions = append(stage.revisions, modelRevision{number: stage.last, by: by, edits: edits})
 		stage.brought = slices.AppendSeq(stage.brought, maps.Values(ch.Files))
 	}
 	if outcome.Made != (len(edits) > 0) || outcome.Staged.Revision != stage.last {
@@ -214,7 +227,7 @@ func (m *stageModel) land() {
 	next := maps.Clone(m.head)
 	var conflict, erased bool
 	for path, e := range staged {
-		conflict = conflict || (!overwrite && m.head[path] != e.from && m.head[path] != e.to)
+		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
 		erased = erased || m.erased[e.to]
 		next[path] = e.to
 	}
@@ -225,6 +238,10 @@ func (m *stageModel) land() {
 	if m.expect("landing", err, when(count == 0, fail.ErrNotFound), when(through < stage.validFrom, fail.ErrConflict),
 		when(revoked, control.ErrDenied), when(erased, fail.ErrTakenDown), when(conflict, fail.ErrConflict)) {
 		stage.keep(stage.revisions[count:])
+		stage.landed = through
+		for i := range stage.revisions {
+			stage.revisions[i].follows = outcome.Version
+		}
 		wantFiles(m.t, m.c.Leader(), outcome.Version, index)
 		m.advance(next, outcome)
 	}
@@ -233,6 +250,11 @@ func (m *stageModel) land() {
 func (m *stageModel) advance(next files, outcome control.Outcome) {
 	if outcome.Version != m.version+1 {
 		m.t.Fatalf("version %d follows %d", outcome.Version, m.version)
+	}
+	for path, content := range next {
+		if content != m.head[path] {
+			m.changed[path] = outcome.Version
+		}
 	}
 	m.before, m.head, m.version = m.head, next, outcome.Version
 }
@@ -269,7 +291,7 @@ func (m *stageModel) drop() {
 	name, stage := m.anyStage()
 	onlyRevoked := m.random.IntN(3) > 0
 	_, err := control.DropStage.Do(m.t.Context(), m.admin, control.StageDrop{Name: name, Through: stage.last, OnlyRevoked: onlyRevoked})
-	check(m.t, err)
+	m.expect("dropping", err, when(!onlyRevoked && stage.last > 0 && stage.last == stage.landed, fail.ErrConflict))
 	left := slices.DeleteFunc(slices.Clone(stage.revisions), func(r modelRevision) bool { return !onlyRevoked || r.by.revoked })
 	if len(left) > 0 && len(left) < len(stage.revisions) {
 		stage.last++
@@ -443,7 +465,7 @@ func runStageModel(t *testing.T, c *cluster, seed uint64) {
 	m := &stageModel{
 		t: t, c: c, random: rand.New(rand.NewPCG(seed, 0)), admin: c.Client(c.AdminKey), head: files{}, written: []string{noise(0, 30)},
 		stages: map[string]*modelStage{"x": {}, "y": {}}, public: map[string]bool{}, erased: map[string]bool{}, outcomes: map[string]int{},
-		objects: map[string][]object.ID{},
+		objects: map[string][]object.ID{}, changed: map[string]uint64{},
 	}
 	for _, path := range modelPaths {
 		m.head[path] = ""

@@ -136,7 +136,7 @@ func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
 	if err := g.open(ctx); err != nil {
 		return failAll(waiting, err)
 	}
-	for size := 0; len(waiting) > 0 && len(g.members) < maxStageGroup && size < maxStageGroupBytes; waiting = waiting[1:] {
+	for size := 0; len(waiting) > 0 && len(g.members) < maxStageGroup && size < maxStageGroupBytes && !g.preview.Outdated; waiting = waiting[1:] {
 		size += g.admit(waiting[0])
 	}
 	var sealing sync.WaitGroup
@@ -181,12 +181,13 @@ func (g *stageGroup) read() {
 // open reads the stage and the head, and makes the preview.
 func (g *stageGroup) open(ctx context.Context) error {
 	g.read()
-	current, last := g.stages.Find(g.name), g.preview
-	g.preview = stage.Preview{Head: g.head.Tree}
 	w := g.replica.store.NewWriter()
-	root, err := g.stageObjects().Preview(ctx, current, g.head, last, w.Put)
-	g.preview.Root = root
-	return cmp.Or(w.Flush(), err)
+	preview, err := g.stageObjects().Preview(ctx, g.stages.Find(g.name), g.head, g.preview, w.Put)
+	if err := cmp.Or(w.Flush(), err); err != nil {
+		return err
+	}
+	g.preview = preview
+	return nil
 }
 
 // admit gives a publish a verdict and returns the size of that, or else its outcome.
@@ -246,7 +247,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
-	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree}
+	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
 	if a.Intent == nil || !a.Intent.SpreadOnly {
 		effect.Asked = a.changes
 	}
@@ -264,7 +265,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	verdict.Size = revision.Size()
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
 	g.revisions = append(g.revisions, revision)
-	g.preview.Root = result.Root
+	g.preview.Root, g.preview.Stage = result.Root, object.ID{} // until the log has the revision
 	return nil
 }
 

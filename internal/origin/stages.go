@@ -125,7 +125,7 @@ func (p *publication) dryRunOnStage(ctx context.Context) state.Result {
 	if err := g.open(ctx); err != nil {
 		return state.Result{Err: err}
 	}
-	if err := g.judge(&addition{publication: p, ctx: ctx}, nil); err != nil {
+	if err := g.judge(&addition{publication: p, ctx: ctx}, new(state.Addition)); err != nil {
 		return state.Result{Err: err}
 	}
 	result := p.draft.result
@@ -264,8 +264,8 @@ func (s *publishService) dropStage(ctx context.Context, from control.Caller, dro
 		}
 		return nil
 	})
-	if errors.Is(err, fail.ErrNotFound) { // the call is being repeated
-		err = nil
+	if errors.Is(err, fail.ErrNotFound) { // the call is being repeated, or a landing has come first
+		err = s.replica.stages().CheckDrop(drop)
 	}
 	return control.None{}, err
 }

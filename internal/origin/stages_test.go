@@ -322,10 +322,29 @@ func TestALateCopyOfACallSparesTheNextStageOfThatName(t *testing.T) {
 
 		_, err := control.SpreadStage.Do(t.Context(), client, first)
 		wantError(t, err, fail.ErrNotFound)
-		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: first.Revision}))
+		wantError(t, errorOf(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: first.Revision})), fail.ErrConflict)
 		if stage, err := client.FindStage(t.Context(), "s"); err != nil || stage.Spreading || stage.Revision != 2 {
 			t.Errorf("the stage is %+v: %v", stage, err)
 		}
+	})
+}
+
+func TestADropThatALandingHasOvertakenFails(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		drop := func(from, through uint64) error {
+			return errorOf(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", From: from, Through: through}))
+		}
+		for _, at := range []control.StageRevision{stageFiles(t, client, "s", files{"a": "a"}), stageFiles(t, client, "s", files{"b": "b"})} {
+			testrepo.Must(landStage(t, client, at))
+			wantError(t, drop(1, 2), fail.ErrConflict)
+		}
+		stageFiles(t, client, "s", files{"c": "c"})
+		check(t, drop(3, 3))
+		next := stageFiles(t, client, "s", files{"d": "d"})
+		check(t, drop(3, 3)) // a late copy
+		testrepo.Must(landStage(t, client, next))
+		check(t, drop(3, 3))
 	})
 }
 
@@ -365,7 +384,11 @@ func TestLandingAStageIsLikePublishingItsRevisionsInTurn(t *testing.T) {
 		for range 400 {
 			changes, overwrite := randomChange(random), random.IntN(4) > 0
 			_, direct := send(request{Overwrite: overwrite}, "direct", changes)
-			outcome, err := send(request{Overwrite: overwrite, Stage: "s"}, "staged", changes)
+			staging := request{Overwrite: overwrite, Stage: "s"}
+			if overwrite { // or a deletion might only take a path out of the stage
+				staging.Base = testrepo.Must(client.Begin(t.Context())).Version
+			}
+			outcome, err := send(staging, "staged", changes)
 			if (err == nil) != (direct == nil) {
 				t.Fatalf("staging %v gave %v, and publishing %v", changes, err, direct)
 			}

@@ -29,7 +29,7 @@ func (p *Publisher) newDraft() *draft {
 		}
 		d.request.Intent.Depends = append(d.request.Intent.Depends, full)
 	}
-	if d.request.Sync && d.request.Overwrite && len(p.Depends) == 0 { // nothing needs the base, which may have expired
+	if d.request.Sync && d.request.Overwrite && len(p.Depends) == 0 && d.request.Stage == "" { // nothing needs the base, which may have expired
 		d.request.Base = 0
 	}
 	return d

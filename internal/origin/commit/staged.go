@@ -11,7 +11,8 @@ import (
 
 // applyStaged merges a stage's changes into the head, ahead of the request's own. Each says itself what its path held, whatever the
 // request's base. The rules see those that take effect, but not what was asked or deleted: that they
-// judge by what a user meant, and they did so when each change was staged.
+// judge by what a user meant, and they did so when each change was staged. So an overwrite wins only at the
+// paths that the stage names, and takes away nothing else that the head has gained.
 func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, err error) {
 	if t.Staged == nil {
 		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root, Count: t.Count}}, nil
@@ -28,6 +29,9 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 				t.result.Asked++
 				err = t.checkStaged(c)
 			}
+			if err == nil {
+				c.Old, err = t.expectedBy(ctx, c)
+			}
 			if !yield(c, err) {
 				return
 			}
@@ -35,11 +39,30 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 	}
 	err = t.write(ctx, func(w Writer) (err error) {
 		result, err = t.before.Apply(ctx, changes, manifest.ApplyOptions{
-			Stamp: t.result.Stamp, Overwrite: t.Overwrite, Put: w.Put, Admit: changed, Read: t.reads.add,
+			Stamp: t.result.Stamp, KeepFilled: t.Overwrite, Put: w.Put, Admit: changed, Read: t.reads.add,
 		})
 		return err
 	})
 	return result, err
+}
+
+// expectedBy returns the entry that a staged change may replace.
+func (t *transaction) expectedBy(ctx context.Context, c manifest.Change) (manifest.Entry, error) {
+	if !t.Overwrite && (!isLeaf(c.Old) || c.Old.Stamp == 0) {
+		return c.Old, nil
+	}
+	held, err := t.before.Find(ctx, c.Path)
+	switch {
+	case err != nil:
+		return c.Old, err
+	case !t.Overwrite && held.Stamp > c.Old.Stamp: // it has changed, if only there and back
+		return manifest.Entry{}, nil
+	case !t.Overwrite:
+		return c.Old, nil
+	case held.Kind == manifest.Symlink && c.Old.Kind != manifest.Symlink && c.New.Kind == manifest.Dir:
+		return held, t.refuseReplacing(ctx, t.before, manifest.Item{Path: c.Path, Entry: held})
+	}
+	return withoutChildren(held), nil
 }
 
 // countStaged adds a stage's changes to the result's totals, in which no path counts twice.

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"hash/maphash"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -17,18 +18,90 @@ type Preview struct {
 	// Stage and Revisions say which changes it has: the stage's tree, and how many of its revisions counted.
 	Stage     object.ID
 	Revisions int
+	// Outdated says that a revision may have taken a path out, so that the head's should show there again.
+	Outdated bool
+
+	// quiet has the paths that the stage names, though the preview has what the head has. It may have others that it names.
+	quiet pathSet
+	// hidesHead says that a folder has taken the place of a file or symlink of the head's, or the reverse.
+	hidesHead bool
 }
 
-// Preview returns the tree of a stage's preview on a head, which is the last one if that still applies.
+// Preview returns a stage's preview on a head, by way of the last one if that still applies.
 // The caller holds a lease.
-func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Head, last Preview, put func(object.Object) error) (manifest.Entry, error) {
+func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Head, last Preview, put func(object.Object) error) (Preview, error) {
+	p := Preview{Head: head.Tree, Stage: stage.Tree, Revisions: len(stage.Revisions), quiet: pathSet{}}
 	if len(stage.Revisions) == 0 {
-		return manifest.Entry{Kind: manifest.Dir, Tree: head.Tree, Count: head.Count}, nil
+		p.Root = manifest.Entry{Kind: manifest.Dir, Tree: head.Tree, Count: head.Count}
+		return p, nil
 	}
-	current := last.Head == head.Tree && last.Stage == stage.Tree && last.Revisions == len(stage.Revisions)
-	if kept, _ := o.Store.Whole(last.Root.Tree); kept && current { // making it again meets any error
-		return last.Root, nil
+	if last.Stage == p.Stage && last.Revisions == p.Revisions && !last.Outdated && o.carry(ctx, &last, head, put) {
+		return last, nil
 	}
-	result, err := manifest.Tree{Nodes: o.nodes(), Root: head.Tree}.Apply(ctx, o.Changes(ctx, stage), manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put})
-	return result.Root, err
+	changes := func(yield func(manifest.Change, error) bool) {
+		for h, err := range o.histories(ctx, stage) {
+			if err == nil && !h.held {
+				p.quiet.add(h.Path)
+			} else if !yield(h.Change, err) {
+				return
+			}
+		}
+	}
+	result, err := manifest.Tree{Nodes: o.nodes(), Root: head.Tree}.Apply(ctx, changes, manifest.ApplyOptions{
+		Stamp: head.Stamp, Overwrite: true, KeepFilled: true, Put: put,
+		Admit: func(c manifest.Change) error {
+			p.hidesHead = p.hidesHead || (isLeaf(c.Old) && c.New.Kind == manifest.Dir) || (c.Old.Kind == manifest.Dir && isLeaf(c.New))
+			return nil
+		},
+		Read: func(path string, beneath bool) {
+			p.quiet.add(path)
+			if beneath {
+				p.quiet.add(path + "/")
+			}
+		},
+	})
+	p.Root = result.Root
+	return p, err
+}
+
+// carry moves a preview to another head, unless that differs at a path which the stage names. The work follows
+// the difference. It gives up at any error, which making the preview again will meet if it matters.
+func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put func(object.Object) error) bool {
+	if kept, _ := o.Store.Whole(p.Root.Tree); !kept || p.Head == head.Tree {
+		return kept
+	}
+	nodes := o.Store.Nodes()
+	for c, err := range manifest.Diff(ctx, nodes, p.Head, head.Tree) {
+		if err != nil || p.quiet.covers(c.Path) {
+			return false
+		}
+	}
+	root, _, err := manifest.Tree{Nodes: nodes, Root: p.Root.Tree}.Graft(ctx, p.Head, head.Tree, head.Stamp, put)
+	p.Root, p.Head = root, head.Tree
+	return err == nil
+}
+
+// A pathSet takes about 20 bytes a path. One that ends in a slash stands for all in that folder.
+type pathSet map[pathHash]struct{}
+
+type pathHash uint64
+
+var pathSeed = maphash.MakeSeed()
+
+func hashOf(path string) pathHash { return pathHash(maphash.String(pathSeed, path)) }
+
+func (s pathSet) add(path string) { s[hashOf(path)] = struct{}{} }
+
+func (s pathSet) has(path string) bool {
+	_, found := s[hashOf(path)]
+	return found
+}
+
+func (s pathSet) covers(path string) bool {
+	for dir := manifest.Parent(path); dir != ""; dir = manifest.Parent(dir) {
+		if s.has(dir + "/") {
+			return true
+		}
+	}
+	return s.has(path)
 }

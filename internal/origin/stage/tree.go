@@ -1,8 +1,9 @@
 // Package stage keeps a stage's revisions in a tree, so that the store, replication, takedowns,
-// backups and recovery treat them as they do any other. The tree has two folders:
+// backups and recovery treat them as they do any other. The tree has these folders:
 //
 //	changes/REVISION    a file: that revision's changes, as [manifest.AppendChange] writes them
 //	content/REVISION/N  each file that those changes bring, numbered in that order
+//	facts/REVISION      a file: how each of those changes stood to the head; release 0.6.0 wrote none
 //
 // Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
 // of them count is up to the state. So landing or dropping some needs no new tree, and no room.
@@ -14,7 +15,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"sync"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -30,6 +30,7 @@ import (
 const (
 	changesDir = "changes"
 	contentDir = "content"
+	factsDir   = "facts"
 )
 
 // nameOf returns a name that sorts by its number.
@@ -46,8 +47,18 @@ func (o Objects) nodes() manifest.Loader { return commit.Retained(o.Store.Nodes(
 
 // A Revision is stored, and not yet part of a stage.
 type Revision struct {
-	changes, content manifest.Entry
-	size             uint64
+	changes, content, facts manifest.Entry
+	size                    uint64
+}
+
+// parts are a revision's entries, in the order of their folders.
+var parts = []struct {
+	folder string
+	of     func(Revision) manifest.Entry
+}{
+	{changesDir, func(r Revision) manifest.Entry { return r.changes }},
+	{contentDir, func(r Revision) manifest.Entry { return r.content }},
+	{factsDir, func(r Revision) manifest.Entry { return r.facts }},
 }
 
 // IsEmpty reports whether it has no changes.
@@ -85,26 +96,27 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 	}
 	r.content = content
 
-	encoded, out := io.Pipe()
-	var encoding sync.WaitGroup
-	defer encoding.Wait()
-	defer encoded.Close()
-	encoding.Go(func() { out.CloseWithError(control.WriteChanges(out, changes(true))) })
-	r.changes, err = manifest.BuildFile(encoded, put)
-	r.changes.Stamp = takedown.Exempt
+	r.changes, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, changes(true)) }, put)
+	if err != nil {
+		return r, err
+	}
+	r.facts, err = buildFile(func(w io.Writer) error { return effect.writeFacts(ctx, o.nodes(), w) }, put)
 	return r, err
 }
 
+// withoutContent leaves that of a folder to the changes beneath it.
+func withoutContent(e manifest.Entry) manifest.Entry {
+	if e.Kind == manifest.Dir {
+		return manifest.Entry{Kind: manifest.Dir, Stamp: e.Stamp}
+	}
+	return e
+}
+
 // stamped gives each file the earliest stamp that no takedown so far covers, so that any later one does.
-// It leaves folders without their content, for which the changes beneath them speak.
 func stamped(changes commit.Changes, head commit.Head) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
 		for c, err := range changes {
-			for _, e := range []*manifest.Entry{&c.Old, &c.New} {
-				if e.Kind == manifest.Dir {
-					*e = manifest.Entry{Kind: manifest.Dir, Stamp: e.Stamp}
-				}
-			}
+			c.Old, c.New = withoutContent(c.Old), withoutContent(c.New)
 			if c.New.Kind == manifest.File {
 				order, ordered := head.Takedowns.Latest(c.New.Sum)
 				c.New.Stamp = order.Stamp + 1
@@ -159,15 +171,18 @@ func (o Objects) Extend(ctx context.Context, stage state.Stage, added []Revision
 }
 
 func (o Objects) extend(ctx context.Context, stage state.Stage, added []Revision, spread manifest.Entry, put func(object.Object) error) (state.StageTrees, error) {
-	changes, err := o.extendFolder(ctx, stage, changesDir, added, func(r Revision) manifest.Entry { return r.changes }, put)
-	if err != nil {
-		return state.StageTrees{}, err
+	var folders []manifest.Change
+	var content manifest.Entry
+	for _, part := range parts {
+		folder, err := o.extendFolder(ctx, stage, part.folder, added, part.of, put)
+		if err != nil {
+			return state.StageTrees{}, err
+		}
+		folders = append(folders, manifest.Change{Path: part.folder, New: folder})
+		if part.folder == contentDir {
+			content = folder
+		}
 	}
-	content, err := o.extendFolder(ctx, stage, contentDir, added, func(r Revision) manifest.Entry { return r.content }, put)
-	if err != nil {
-		return state.StageTrees{}, err
-	}
-	folders := []manifest.Change{{Path: changesDir, New: changes}, {Path: contentDir, New: content}}
 	if spread.Kind != manifest.Absent && spread.Tree != content.Tree {
 		folders = append(folders, manifest.Change{Path: spreadDir, New: spread})
 		content = spread
@@ -189,14 +204,14 @@ func (o Objects) extendFolder(ctx context.Context, stage state.Stage, name strin
 		if err != nil {
 			return manifest.Entry{}, err
 		}
-		if len(live) > 0 && e.Name == nameOf(live[0].Number) {
+		for len(live) > 0 && nameOf(live[0].Number) < e.Name {
 			live = live[1:]
-			if name == changesDir && e.Stamp != takedown.Exempt { // as release 0.6.0 stored it
-				e.Stamp = takedown.Exempt
-				edits = append(edits, manifest.Change{Path: e.Name, New: e})
-			}
-		} else {
+		}
+		if len(live) == 0 || e.Name != nameOf(live[0].Number) {
 			edits = append(edits, manifest.Change{Path: e.Name})
+		} else if name == changesDir && e.Stamp != takedown.Exempt { // as release 0.6.0 stored it
+			e.Stamp = takedown.Exempt
+			edits = append(edits, manifest.Change{Path: e.Name, New: e})
 		}
 	}
 	for i, r := range added {

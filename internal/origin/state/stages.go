@@ -17,7 +17,7 @@ import (
 const (
 	// MaxRevisions is how many all stages together may hold, at about 280 bytes each in a snapshot.
 	MaxRevisions = 50_000
-	// maxEndedStages is how many names keep their last revision after their stages have ended.
+	// maxEndedStages is how many names keep their last revision after their stages have ended, and how many landings are kept.
 	maxEndedStages = 1000
 )
 
@@ -29,6 +29,16 @@ type Stages struct {
 	// Ended has the last revisions of recent stages, oldest first. Floor is at least that of any older one.
 	Ended []control.StageRevision `json:"ended,omitempty"`
 	Floor uint64                  `json:"floor,omitempty"`
+	// Landed has the latest landings, oldest first, from [Version7] on.
+	Landed []Landed `json:"landed,omitempty"`
+}
+
+// Landed says that a version has taken in a stage's revisions from First to Last.
+type Landed struct {
+	Name    string `json:"name"`
+	First   uint64 `json:"first"`
+	Last    uint64 `json:"last"`
+	Version uint64 `json:"version"`
 }
 
 // A Stage is a saved set of changes. It ends with its last revision.
@@ -65,6 +75,8 @@ type Revision struct {
 	Name    string              `json:"name,omitempty"` // the digest of the request's name, if it has one
 	Time    time.Time           `json:"time"`
 	Size    uint64              `json:"size,omitempty"`
+	// Follows is the head's stamp when earlier revisions last landed without this one, or 0.
+	Follows int64 `json:"follows,omitempty"`
 }
 
 // Stages returns them as they are now.
@@ -240,7 +252,15 @@ func (s *State) land(l Landing) {
 	for _, r := range stage.Revisions[:l.Count] {
 		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version})
 	}
-	stage.Revisions = stage.Revisions[l.Count:]
+	landed := Landed{l.Name, stage.Revisions[0].Number, l.Revision, s.Head().Version}
+	stage.Revisions = slices.Clone(stage.Revisions[l.Count:])
+	if s.AtVersion7() {
+		for i := range stage.Revisions {
+			stage.Revisions[i].Follows = s.Head().Stamp
+		}
+		earlier := s.Staged.Landed
+		s.Staged.Landed = append(slices.Clip(earlier[max(0, len(earlier)+1-maxEndedStages):]), landed)
+	}
 	s.setStage(stage)
 	for _, r := range s.Requests.Decisions {
 		if r.awaitsLanding() && r.Staged.Name == l.Name && r.Staged.Revision <= l.Revision {
@@ -309,8 +329,22 @@ func (s *State) resumeStage(by credential.Identity, at control.StageRevision) er
 	return nil
 }
 
+// CheckDrop refuses to drop revisions of which some have landed.
+func (all Stages) CheckDrop(d control.StageDrop) error {
+	for _, l := range all.Landed {
+		if !d.OnlyRevoked && l.Name == d.Name && l.First <= d.Through && l.Last >= cmp.Or(d.From, d.Through) {
+			return fail.As(fail.ErrConflict, "conflict: nothing was dropped, because stage %q has just landed up to revision %d: version %d has those changes",
+				d.Name, l.Last, l.Version)
+		}
+	}
+	return nil
+}
+
 func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
+		return err
+	}
+	if err := s.Staged.CheckDrop(d); err != nil {
 		return err
 	}
 	stage := s.Staged.Find(d.Name)

@@ -1,0 +1,189 @@
+package stage
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"iter"
+	"maps"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A step is one of a revision's changes to the preview, with how that stood to the head.
+type step struct {
+	manifest.Change
+	facts     facts
+	published manifest.Entry // what the head had
+}
+
+type facts uint8
+
+const (
+	// recorded is on every step but those of release 0.6.0, which have no facts and no published entry.
+	recorded facts = 1 << iota
+	// restsOnStage says that an earlier revision had named the path.
+	restsOnStage
+	// knewContent says that the publisher expected what the head had, and knewVersion that its base had that very entry.
+	knewContent
+	knewVersion
+	// beneathLeaf says that the revision has put a file or symlink above the path.
+	beneathLeaf
+	// ownEntry is only in the encoding, where it says that published is not Old, and so follows.
+	ownEntry
+)
+
+func (s step) has(f facts) bool { return s.facts&f != 0 }
+
+// knewItExists reports whether the publisher has seen what the head has at the path.
+func (s step) knewItExists() bool { return s.has(knewContent) && s.published.Kind != manifest.Absent }
+
+// mayTakeOut reports whether a deletion may be meant only for what the stage has.
+func (s step) mayTakeOut() bool {
+	return s.Old.Kind != manifest.Absent && s.New.Kind == manifest.Absent && !s.knewItExists() && !s.has(beneathLeaf)
+}
+
+// appendFacts encodes all but the change.
+func appendFacts(dst []byte, s step) []byte {
+	if s.published.Same(s.Old) && s.published.Stamp == s.Old.Stamp {
+		return append(dst, byte(s.facts))
+	}
+	return manifest.AppendChange(append(dst, byte(s.facts|ownEntry)), manifest.Change{Old: s.published})
+}
+
+func readFacts(in *bufio.Reader, c manifest.Change) (step, error) {
+	bits, err := in.ReadByte()
+	s := step{Change: c, facts: facts(bits) &^ ownEntry, published: c.Old}
+	if facts(bits)&ownEntry == 0 {
+		return s, err
+	}
+	own, err := manifest.ReadChange(in)
+	s.published = own.Old
+	return s, err
+}
+
+// steps adds the facts to an effect's changes.
+func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step, error] {
+	return func(yield func(step, error) bool) {
+		leaf := "" // the last that the effect has put in a folder's place
+		for c, err := range stamped(e.changes(ctx, nodes, true), e.Head) {
+			var s step
+			if err == nil {
+				s, err = e.stepOf(ctx, nodes, c)
+			}
+			if leaf != "" && manifest.Within(c.Path, leaf) {
+				s.facts |= beneathLeaf
+			} else if c.Old.Kind == manifest.Dir && isLeaf(c.New) {
+				leaf = c.Path
+			}
+			if !yield(s, err) {
+				return
+			}
+		}
+	}
+}
+
+func isLeaf(e manifest.Entry) bool { return e.Kind == manifest.File || e.Kind == manifest.Symlink }
+
+func (e Effect) stepOf(ctx context.Context, nodes manifest.Loader, c manifest.Change) (s step, err error) {
+	s = step{Change: c, facts: recorded}
+	if s.published, err = (manifest.Tree{Nodes: nodes, Root: e.Head.Tree}).Find(ctx, c.Path); err != nil {
+		return s, err
+	}
+	s.published = withoutContent(s.published)
+	if !s.published.Same(c.Old) || e.Preview.quiet.has(c.Path) {
+		s.facts |= restsOnStage
+	}
+	if e.Base == nil {
+		if right, expects := e.expected[hashOf(c.Path)]; right || (!expects && s.published.Kind == manifest.Absent) {
+			s.facts |= knewContent
+		}
+		return s, nil
+	}
+	seen, err := manifest.Tree{Nodes: nodes, Root: *e.Base}.Find(ctx, c.Path)
+	if seen.Same(s.published) {
+		s.facts |= knewContent
+		if seen.Stamp == s.published.Stamp {
+			s.facts |= knewVersion
+		}
+	}
+	return s, err
+}
+
+// steps yields those of a stored revision.
+func (o Objects) steps(ctx context.Context, tree object.ID, revision uint64, each func(step) error) error {
+	changesFile, err := manifest.Tree{Nodes: o.nodes(), Root: tree}.Lookup(ctx, changesDir+"/"+nameOf(revision))
+	if err != nil {
+		return err
+	}
+	factsFile, err := o.find(ctx, tree, factsDir, revision)
+	if err != nil {
+		return err
+	}
+	changes, stop := o.open(ctx, changesFile)
+	defer stop()
+	facts, stop := o.open(ctx, factsFile)
+	defer stop()
+	for c, err := range control.Stream(changes, manifest.ReadChange) {
+		s := step{Change: c, published: c.Old}
+		if err == nil && factsFile.Kind == manifest.File {
+			s, err = readFacts(facts, c)
+		}
+		if err != nil {
+			return err
+		}
+		if err := each(s); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// writeFacts also tells the preview of each step.
+func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer) (err error) {
+	if e.expected, err = e.rightlyExpected(ctx, nodes); err != nil {
+		return err
+	}
+	out := bufio.NewWriter(to)
+	quiet := pathSet{}
+	for s, err := range e.steps(ctx, nodes) {
+		if err != nil {
+			return err
+		}
+		if s.published.Same(s.New) {
+			quiet.add(s.Path)
+		}
+		if s.mayTakeOut() && (s.published.Kind != manifest.Absent || e.Preview.hidesHead) {
+			e.Preview.Outdated = true
+		}
+		if _, err := out.Write(appendFacts(out.AvailableBuffer(), s)); err != nil {
+			return err
+		}
+	}
+	maps.Copy(e.Preview.quiet, quiet)
+	return out.Flush()
+}
+
+// rightlyExpected says, of each path at which a request with no base expects something, whether the head has that.
+func (e Effect) rightlyExpected(ctx context.Context, nodes manifest.Loader) (map[pathHash]bool, error) {
+	right := map[pathHash]bool{}
+	if e.Base != nil || e.Asked == nil {
+		return right, nil
+	}
+	for c, err := range e.Asked(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old.Kind == manifest.Absent {
+			continue
+		}
+		published, err := manifest.Tree{Nodes: nodes, Root: e.Head.Tree}.Find(ctx, c.Path)
+		if err != nil {
+			return nil, err
+		}
+		right[hashOf(c.Path)] = published.Same(c.Old)
+	}
+	return right, nil
+}
