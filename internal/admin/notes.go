@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/durable"
@@ -35,17 +37,26 @@ const (
 
 // note edits the notes. A failure is only a warning, since they must not keep a leaked key or a bad file in force.
 func (a *Admin) note(edit func(*Notes) error) {
-	file := noteFile(a.keyFile, notesSuffix)
-	notes, err := readNotes(file)
-	if err != nil || notes.RootKey != a.repo.RootKey { // a damaged copy is replaced
-		notes = Notes{Format: notesFormat, RootKey: a.repo.RootKey}
-	}
-	if err = edit(&notes); err == nil {
-		err = durable.WriteJSON(file, notes)
-	}
-	if err != nil {
+	if err := editNotes(noteFile(a.keyFile, notesSuffix), a.repo.RootKey, edit); err != nil {
 		slog.Warn("this can't be noted beside the admin's key, so a recovery would need a mirror or a later backup to know of it", "error", err)
 	}
+}
+
+// editNotes waits for any other command that is editing them.
+func editNotes(file, rootKey string, edit func(*Notes) error) error {
+	lock := flock.New(file + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	notes, err := readNotes(file)
+	if err != nil || notes.RootKey != rootKey { // a damaged copy is replaced
+		notes = Notes{Format: notesFormat, RootKey: rootKey}
+	}
+	if err := edit(&notes); err != nil {
+		return err
+	}
+	return durable.WriteJSON(file, notes)
 }
 
 // noteOrders copies the origin's orders.

@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -41,5 +43,27 @@ func TestTheNotesOfAnEarlierReleaseAreRead(t *testing.T) {
 	notes := testrepo.Must(ReadNotes("root", key))
 	if len(notes) != 2 || notes[0].Orders[0].Reason != "bad" || !reflect.DeepEqual(notes[1].Revoked, []string{"0a1b", "2c3d"}) {
 		t.Errorf("got %+v", notes)
+	}
+}
+
+func TestCommandsThatRunTogetherKeepEachOthersNotes(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "admin.key.notes")
+	const commands = 12
+	var all sync.WaitGroup
+	for range commands {
+		all.Go(func() {
+			err := editNotes(file, "root", func(notes *Notes) error {
+				time.Sleep(5 * time.Millisecond) // as for a call to the origin
+				notes.Revoked = append(notes.Revoked, "key")
+				return nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if got := len(testrepo.Must(readNotes(file)).Revoked); got != commands {
+		t.Errorf("%d of %d revocations are noted", got, commands)
 	}
 }

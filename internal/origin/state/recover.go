@@ -114,7 +114,9 @@ func (s *State) recover(r Recover, now time.Time) error {
 	}
 	s.restoreRequests(r)
 	s.restoreStagedNames()
-	now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC() // the versions may show that the clock is behind
+	if !s.AtVersion7() { // which took stamps for the time, though they can run ahead
+		now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC()
+	}
 	s.Record.add(0, s.expireKeys(now)...)
 	return nil
 }

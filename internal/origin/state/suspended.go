@@ -35,6 +35,9 @@ func (r *Record) addFoundGrants(recorded, found []checkpoint.Grant, now time.Tim
 		states[g.Key] = g.State
 	}
 	for _, g := range found {
+		if g.Role == "" { // only the admin's notes know of it, and they don't say whose it was
+			continue
+		}
 		before, known := states[g.Key]
 		if !known {
 			act := control.Act{Time: now, By: recoverer}

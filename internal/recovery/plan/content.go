@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -41,7 +42,7 @@ func (d *decision) chooseContent() error {
 		}
 		d.ancestors = d.graph.lineageOf(d.logHistory(p.Content.Version)...)
 	}
-	if haltedBy := d.log.HaltedBy; haltedBy > 0 && haltedBy <= p.Certain && len(d.graph.contents[haltedBy]) == 1 {
+	if haltedBy := d.log.HaltedBy; !d.Stolen && haltedBy > 0 && haltedBy <= p.Certain && len(d.graph.contents[haltedBy]) == 1 {
 		d.graph.addHistory(version{Number: haltedBy, Root: unknownRoot})
 	}
 	p.Forked, p.Withdrawn = d.graph.fork(d.Limit())
@@ -69,7 +70,7 @@ func (d *decision) witnessedAncestry() *ancestry {
 	}
 	keys := d.chain.Latest().Keys
 	for _, account := range d.Accounts {
-		if d.Stolen || len(account.Versions) == 0 {
+		if (d.Stolen && account.Unmirrored == nil) || len(account.Versions) == 0 {
 			continue
 		}
 		// A retired key's checkpoint counts as far as its roots do.
@@ -192,13 +193,20 @@ func (d *decision) checkNothingLater() error {
 	if d.StateErr != nil {
 		questions = append(questions, missing(AcknowledgedVersions, "this machine's state folder can't be read, and may have seen a later version: %v", d.StateErr))
 	}
-	found := max(p.Content.Version, last(d.own).Version)
+	found := cmp.Or(p.Content.Version, last(d.own).Version)
+	if d.adopts {
+		found = max(found, last(upTo(d.own, d.Limit())).Version)
+	}
 	if p.Forked > 0 { // the other history's are found too, and are exported
 		found = max(found, last(upTo(d.signed, d.Limit())).Version)
 	}
 	if wanted := d.chain.Latest().Before(min(p.Seen, d.Limit()) + 1); wanted > found {
-		questions = append(questions, missing(AcknowledgedVersions, "%s version %d, and no server that was found has any from %d to %d: name a mirror with --mirror",
-			witness, p.Seen, found+1, wanted))
+		advice := "name a mirror with --mirror"
+		if last(d.own).Version > wanted {
+			advice += ", or give a later --up-to and then revert"
+		}
+		questions = append(questions, missing(AcknowledgedVersions, "%s version %d, and no server that was found has any from %d to %d: %s",
+			witness, p.Seen, found+1, wanted, advice))
 	}
 	if err := d.ask(append(questions, d.askAboutHalt()...)...); err != nil {
 		return err

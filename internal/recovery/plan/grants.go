@@ -82,6 +82,11 @@ func (d *decision) mergeGrants() {
 			p.Grants = append(p.Grants, g)
 		}
 	}
+	for key, end := range ended {
+		if !met[key] && end.HasEnded() { // or a late checkpoint could grant it again
+			p.Grants = append(p.Grants, checkpoint.Grant{Key: key, State: end})
+		}
+	}
 	checkpoint.SortGrants(p.Grants)
 }
 

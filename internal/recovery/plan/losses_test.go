@@ -3,6 +3,7 @@ package plan_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/checkpoint"
@@ -123,4 +124,75 @@ func TestVersionsWhoseRootsABackupHasLostAreAskedAbout(t *testing.T) {
 		"a mirror has the head": {onBackup(a[0].empty()).withMirror(a[2], 2).edit(rootless), "asks [{--without damaged-files}]"},
 		"it has both":           {onBackup(a[0].empty()).withMirror(a[2], 1, 2).edit(rootless), "[1 2]"},
 	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.Retained) })
+}
+
+func TestALimitThatHasExpiredDoesNotFallBackToATag(t *testing.T) {
+	o := newOrigin(true).publish().tagged("x", 1).publish().publish().publish()
+	o.expire()
+	o.expire()
+	rows{
+		"expired": {onOwnDisks(o).with("--up-to", "3"), "asks [{--without acknowledged-versions}]"},
+		"the tag": {onOwnDisks(o).with("--up-to", "1"), "1"},
+	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.Content.Version) })
+}
+
+func TestAThiefsEarlyVersionNeitherEndsTagsNorIsAdopted(t *testing.T) {
+	founded := newOrigin(true)
+	thief, o := founded.clone().publish(), founded.clone().publish().publish().tagged("x", 2).publish()
+	halted, expired := o.clone(), founded.clone().publish().publish().publish()
+	halted.do(state.Command{Witness: thief.Head().Note})
+	expired.expire()
+	expired.expire()
+	stolen := func(s *scene) *scene { return s.with("--up-to", "3", "--stolen") }
+	rows{
+		"it halted the origin":  {stolen(onOwnDisks(halted)), "[1 2 3], 0 tags lost"},
+		"a mirror still has it": {stolen(onOwnDisks(halted).withMirror(thief, 1)), "asks [{--without tagged-versions}]"},
+		"beside a backup":       {stolen(onBackup(o.empty()).withBackup(expired).withMirror(thief, 1)), "asks [{--adopt 3} {--adopt 1}]"},
+		"the backup is adopted": {stolen(onBackup(o.empty()).withBackup(expired).withMirror(thief, 1)).with("--adopt", "3"), "[], 0 tags lost"},
+	}.check(t, func(p plan.Plan, _ origin) string {
+		return fmt.Sprintf("%v, %d tags lost", p.Retained, len(p.LostTags))
+	})
+}
+
+func TestANotedOrderDoesNotUndoALaterLift(t *testing.T) {
+	o := newOrigin(true).publish().publish()
+	o.takeDown()
+	var notes plan.Account
+	notes.Takedowns.Orders = slices.Clone(o.Takedowns().Orders)
+	notes.Takedowns.Orders[0].Stamp-- // as it was first given, before a recovery
+	o.lift(1)
+	noted := func() *scene { return onOwnDisks(o).edit(func(s *scene) { s.Accounts = append(s.Accounts, notes) }) }
+	file := notes.Takedowns.Orders[0].File
+	rows{
+		"no flag": {noted(), fmt.Sprintf("asks [{--keep-takedown %s} {--drop-takedown %[1]s}]", file)},
+		"kept":    {noted().with("--keep-takedown", file.String()), "true"},
+		"dropped": {noted().with("--drop-takedown", file.String()), "false"},
+	}.check(t, func(_ plan.Plan, after origin) string { return fmt.Sprint(after.Takedowns().Check(file) != nil) })
+}
+
+func TestANotedRevocationOutlastsALateGrant(t *testing.T) {
+	backup := newOrigin(true).publish()
+	later := backup.clone()
+	rogue := later.grant(credential.Mirror)
+	var notes plan.Account
+	notes.Grants = []checkpoint.Grant{{Key: checkpoint.HashKey(rogue.Key), State: checkpoint.Revoked}}
+	after := onBackup(backup).edit(func(s *scene) { s.Accounts = append(s.Accounts, notes) }).recovered(t).clone()
+	for _, c := range after.LateCommands(later.Checkpoint().Position(), must(later.Contents())) {
+		after.do(c)
+	}
+	if after.admits(rogue) {
+		t.Error("the revoked key is in force")
+	}
+}
+
+func TestARecoveryEndsNoKeyByAStamp(t *testing.T) {
+	s := onBackup(newOrigin(true).publish())
+	p, _, err := s.decide()
+	must(0, err)
+	now := s.log.Head().Stamp
+	p.Grants = []checkpoint.Grant{{Name: "job", Role: string(credential.Publisher), State: checkpoint.Suspended, TTL: 100, Expires: now + 100}}
+	p.Stamp = now + 150
+	if left := s.execute(p).SuspendedGrants(); len(left) != 1 {
+		t.Errorf("%d keys can be resumed, want 1", len(left))
+	}
 }

@@ -51,6 +51,13 @@ func (s *orderSet) add(orders []trust.Order, believed bool) {
 	}
 }
 
+// isOutdated reports whether a later order against the file has been lifted. This one may be
+// the same, from before a late checkpoint had it given again under a new stamp.
+func (s *orderSet) isOutdated(order foundOrder) bool {
+	later := slices.DeleteFunc(slices.Clone(s.found), func(other foundOrder) bool { return other.File != order.File || other.Stamp <= order.Stamp })
+	return !order.Lifted && len(later) > 0 && !slices.ContainsFunc(later, func(other foundOrder) bool { return !other.Lifted })
+}
+
 // loggedOrders returns the log's orders, less the lifts that nothing shows to have been committed.
 func (d *decision) loggedOrders() []trust.Order {
 	orders := slices.Clone(d.log.orders())
@@ -81,7 +88,7 @@ func (d *decision) mergeOrders() error {
 	}
 	p := &d.plan
 	var questions []Question
-	for _, order := range set.found {
+	for i, order := range set.found {
 		file := order.File.String()
 		ask := func(remark string) {
 			questions = append(questions, Question{fmt.Sprintf("%s  %q%s", file, order.Reason, remark), []Answer{{flagKeep, file}, {flagDrop, file}}})
@@ -92,6 +99,9 @@ func (d *decision) mergeOrders() error {
 		}
 		keep, drop := slices.Contains(d.KeepOrders, name), slices.Contains(d.DropOrders, name)
 		undecided := keep == drop
+		if i >= len(d.log.orders()) && set.isOutdated(order) {
+			order.doubtful, order.maybeLifted = true, true
+		}
 		switch {
 		case order.doubtful && order.maybeLifted && undecided:
 			ask(" was given and then lifted; to keep it undoes the lift")

@@ -41,8 +41,12 @@ func (d *decision) mergeTags() error {
 			"give a backup with --backup, or name a mirror that keeps tags with --mirror", strings.Join(unfound, ", ")))
 	}
 	if len(forked) > 0 {
-		questions = append(questions, missing(TaggedVersions, "these tags would be deleted, since two histories used their names or their versions' numbers: %s; "+
-			"first copy any that you need from a server that still has it", strings.Join(forked, ", ")))
+		advice := "first copy any that you need from a server that still has it"
+		if d.Stolen {
+			advice = "to keep them, stop and wipe the mirrors that have a thief's version; or " + advice
+		}
+		questions = append(questions, missing(TaggedVersions, "these tags would be deleted, since two histories used their names or their versions' numbers: %s; %s",
+			strings.Join(forked, ", "), advice))
 	}
 	return d.ask(questions...)
 }
