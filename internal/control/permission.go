@@ -1,9 +1,12 @@
 package control
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 )
 
@@ -56,4 +59,27 @@ func (g Grant) Check(p Permission) error {
 // CheckRole is [Grant.Check] for any grant that an identity could have.
 func CheckRole(who credential.Identity, p Permission) error {
 	return Grant{Name: who.Name, Role: who.Role}.Check(p)
+}
+
+// askAgainEvery is how long a call may outlast its key.
+const askAgainEvery = time.Second
+
+// WatchPermission calls cut if allowed fails before end is called. end returns that error, or nil.
+func WatchPermission(allowed func() error, cut func()) (end func() error) {
+	ctx, stop := context.WithCancel(context.Background())
+	refusal := make(chan error, 1)
+	go func() {
+		defer close(refusal)
+		for delay.For(ctx, askAgainEvery) {
+			if err := allowed(); err != nil {
+				cut()
+				refusal <- err
+				return
+			}
+		}
+	}()
+	return func() error {
+		stop()
+		return <-refusal
+	}
 }

@@ -53,7 +53,7 @@ func Proxy(w http.ResponseWriter, r *http.Request, target string, transport http
 		},
 	}
 	r = r.WithContext(r.Context()) // a copy, whose body may be replaced
-	r.Body = &watchedBody{ReadCloser: r.Body, conn: http.NewResponseController(w), progress: new(atomic.Uint64)}
+	r.Body = &watchedBody{ReadCloser: r.Body, ctx: r.Context(), conn: http.NewResponseController(w), progress: new(atomic.Uint64)}
 	proxy.ServeHTTP(w, r)
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -34,20 +35,21 @@ type Caller struct {
 	// while it stands still.
 	Progress *atomic.Uint64
 
-	term *atomic.Pointer[context.Context]
-	body *watchedBody
+	term    *atomic.Pointer[context.Context]
+	allowed *atomic.Pointer[func() error]
 	// startReply begins a successful reply that the call writes itself. If the call then fails, the connection is cut.
 	startReply func() io.Writer
 }
 
-// SendsOnlyWhile asks allowed every askAgainEvery for as long as the body goes on, and ends
-// the call with its error. It must not be called while the body is being read.
-func (c Caller) SendsOnlyWhile(allowed func() error) {
-	c.body.allowed = allowed
-	c.body.asked = time.Now()
-}
+// LastsOnlyWhile ends the call with allowed's error, within a second of its giving one.
+func (c Caller) LastsOnlyWhile(allowed func() error) { c.allowed.Store(&allowed) }
 
-const askAgainEvery = time.Minute
+func (c Caller) checkAllowed() error {
+	if allowed := c.allowed.Load(); allowed != nil {
+		return (*allowed)()
+	}
+	return nil
+}
 
 // WaitsOnlyDuring stops the call's keep-alives once term ends. The caller then times out and
 // looks for the new leader, even if this call is stuck on a disk.
@@ -78,27 +80,34 @@ func malformed(err error) error { return fail.As(fail.ErrUsage, "malformed reque
 func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (any, error)) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		from := Caller{Identity: callerOf(r), Progress: new(atomic.Uint64), term: new(atomic.Pointer[context.Context])}
-		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
-		from.body = &watchedBody{ReadCloser: r.Body, conn: http.NewResponseController(w), progress: from.Progress}
-		r.Body = from.body
+		from.allowed = new(atomic.Pointer[func() error])
+		conn := http.NewResponseController(w)
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		r = r.WithContext(ctx) // a copy, whose body may be replaced
+		r.Body = &watchedBody{ReadCloser: r.Body, ctx: ctx, conn: conn, progress: from.Progress}
+		endWatch := WatchPermission(from.checkAllowed, cancel)
+		defer endWatch() //nolint:errcheck // only in case of a panic
 		stop := sync.OnceFunc(startKeepAlives(w, from))
 		started := false
 		from.startReply = func() io.Writer {
 			stop()
 			started = true
 			w.Header().Set("Content-Type", "application/json") // or a follower wouldn't pass it on
-			return watchedReply{w}
+			return watchedReply{w, ctx}
 		}
 		reply, err := serve(r, from)
 		stop()
+		refusal := endWatch()
 		if started {
 			if err != nil {
 				panic(http.ErrAbortHandler)
 			}
 			return
 		}
-		if refusal := from.body.refusal.Load(); err != nil && refusal != nil {
-			err = *refusal // whatever the body's reader has made of it
+		_, undecided := errors.AsType[*RetryError](err) // it may yet land
+		if err != nil && refusal != nil && !undecided {
+			err = refusal // whatever the call has made of its end
 		} else if err != nil && r.Context().Err() != nil {
 			err = &RetryError{Reason: "the node is stopping", Proposed: true}
 		}
@@ -138,38 +147,38 @@ func startKeepAlives(w http.ResponseWriter, to Caller) (stop func()) {
 	return func() { quit <- struct{}{} }
 }
 
-// A watchedReply fails if its reader stops taking it.
-type watchedReply struct{ http.ResponseWriter }
+// A watchedReply fails if its reader stops taking it, or its call has been ended.
+type watchedReply struct {
+	http.ResponseWriter
+	ctx context.Context
+}
 
 func (w watchedReply) Write(p []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
 	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(bodyStall)); err != nil {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(p)
 }
 
-// A watchedBody fails if it stops arriving, however long it has run, or its sender is no longer allowed.
+// A watchedBody fails if it stops arriving, however long it has run, or its call has been ended.
 type watchedBody struct {
 	io.ReadCloser
 	conn     *http.ResponseController
 	progress *atomic.Uint64
-	allowed  func() error
-	asked    time.Time
-	refusal  atomic.Pointer[error] // from allowed
+	ctx      context.Context
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
+	if err := b.ctx.Err(); err != nil {
+		return 0, err
+	}
 	if err := b.conn.SetReadDeadline(time.Now().Add(bodyStall)); err != nil {
 		return 0, err
 	}
 	n, err := b.ReadCloser.Read(p)
-	if b.allowed != nil && n > 0 && time.Since(b.asked) >= askAgainEvery {
-		b.asked = time.Now()
-		if refusal := b.allowed(); refusal != nil {
-			b.refusal.Store(&refusal)
-			return 0, refusal
-		}
-	}
 	b.progress.Add(uint64(n))
 	if err == io.EOF { // the server now reads only to notice a closed connection
 		_ = b.conn.SetReadDeadline(time.Time{})

@@ -32,6 +32,8 @@ type adminService struct {
 	unlockHead atomic.Pointer[func()]
 	// revoking keeps a name's key from being replaced between revokeKey's check and its command.
 	revoking sync.Mutex
+	// keyChanges keeps a registrar from filling the log ahead of publishes, and of its own revocation.
+	keyChanges perPublisher
 }
 
 // handleCommand serves a call that is one command for the log.
@@ -69,6 +71,11 @@ func (s *adminService) addGrant(ctx context.Context, from control.Caller, g cont
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
+	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	if err != nil {
+		return control.None{}, err
+	}
+	defer release()
 	if g.IsLimited() && s.replica.clusterVersion() < state.Version6 { // such a node would take it for a full key
 		return control.None{}, control.ErrLimitsTooEarly
 	}
@@ -80,6 +87,11 @@ func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
+	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	if err != nil {
+		return control.None{}, err
+	}
+	defer release()
 	s.revoking.Lock()
 	defer s.revoking.Unlock()
 	grants := view(s.replica, func(s *state.State) []control.Grant { return append(s.GrantsInForce(), s.SuspendedGrants()...) })

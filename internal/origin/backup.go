@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -17,12 +18,13 @@ func (n *node) backupRoutes(port, calls *http.ServeMux) {
 	control.ReadInventory.Handle(calls, n.admin.readInventory)
 	control.ReadRoots.Handle(calls, n.admin.readRoots)
 	port.HandleFunc(control.BackupPrefix+"/", func(w http.ResponseWriter, r *http.Request) {
-		// Any node answers, though it may not have heard of a key's end. So its clock counts too.
-		grant, err := n.replica.authorize(credential.Peer(*r.TLS), control.MayAudit)
-		if err != nil || grant.IsDue(n.gateway.clock.now(reading{})) {
+		allowed := func() error { return n.checkAudits(credential.Peer(*r.TLS)) }
+		if allowed() != nil {
 			http.Error(w, "for the admin and auditors only", http.StatusForbidden)
 			return
 		}
+		end := control.WatchPermission(allowed, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+		defer end() //nolint:errcheck // the reply has been cut
 		http.StripPrefix(control.BackupPrefix, n.toBackups).ServeHTTP(w, r)
 	})
 }
@@ -63,4 +65,16 @@ func (s *adminService) readRoots(ctx context.Context, from control.Caller, versi
 		}
 	}
 	return notes, nil
+}
+
+// checkAudits is for any node, though it may not have heard of a key's end. So its clock counts too.
+func (n *node) checkAudits(caller credential.Identity) error {
+	grant, err := n.replica.authorize(caller, control.MayAudit)
+	if err != nil {
+		return err
+	}
+	if grant.IsDue(n.gateway.clock.now(reading{})) {
+		return control.ErrDenied
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,7 +50,7 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if err := p.expandCopies(ctx); err != nil {
 		return err
 	}
-	if err := p.noteUnproven(ctx); err != nil {
+	if err := cmp.Or(p.checkFolderBytes(ctx), p.noteUnproven(ctx)); err != nil {
 		return err
 	}
 	p.draft.judge = p.newJudge(base)

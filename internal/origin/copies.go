@@ -24,6 +24,9 @@ func (p *publication) expandCopies(ctx context.Context) error {
 	if p.KeepTimes || p.Sync {
 		return fail.As(fail.ErrUsage, "a request with copies can neither sync nor keep times")
 	}
+	if err := p.checkCopiesWithinGrant(); err != nil {
+		return err
+	}
 	defer p.activity.begin()()
 	if err := p.gateway.confirm(ctx); err != nil {
 		return err
@@ -45,6 +48,19 @@ func (p *publication) expandCopies(ctx context.Context) error {
 		w.CloseWithError(control.WriteChanges(w, p.expansion.Merge(p.uploaded(ctx))))
 	}()
 	return p.spoolChanges(r)
+}
+
+// checkCopiesWithinGrant refuses, before any work, a copy that can bring nothing into the publisher's folders.
+func (p *publication) checkCopiesWithinGrant() error {
+	for c, err := range p.Intent.Copies.All() {
+		if err != nil {
+			return err
+		}
+		if !commit.MayRead(p.grant, manifest.Change{Path: c.Dest, New: manifest.Entry{Kind: manifest.Dir}}) {
+			return fail.As(control.ErrDenied, "publisher %q may not change %q: it is held to %q", p.grant.Name, c.Dest, p.grant.Prefixes)
+		}
+	}
+	return nil
 }
 
 // A chargedSorter is a sorter whose data counts against the publisher's disk quota, since a short request can

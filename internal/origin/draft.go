@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -94,7 +95,15 @@ func describeRefusal(err error) *control.Failure {
 	if len(refusal.Conflicts) > 0 {
 		refusal.Message = "" // it repeats the paths, and a log entry has no room for both
 	}
-	return &refusal
+	// It shares a log entry of 4 MiB with others' verdicts.
+	const maxMessage, maxEncoded = 256 << 10, 3 << 20
+	refusal.Message = refusal.Message[:min(len(refusal.Message), maxMessage)]
+	for {
+		if encoded, _ := json.Marshal(refusal); len(encoded) <= maxEncoded {
+			return &refusal
+		}
+		refusal.Conflicts = refusal.Conflicts[:len(refusal.Conflicts)/2]
+	}
 }
 
 // rebase is decide by way of [commit.Commit.Rebase].

@@ -63,7 +63,7 @@ func (g *gateway) admit(ctx context.Context, from control.Caller, need control.P
 		return nil, control.Grant{}, err
 	}
 	from.WaitsOnlyDuring(leader.ctx)
-	from.SendsOnlyWhile(func() error {
+	from.LastsOnlyWhile(func() error {
 		_, err := g.replica.authorize(from.Identity, need)
 		return err
 	})

@@ -221,7 +221,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		possession: n.uploads.possession, stageChecker: newStageChecker(r, n.activity, host.Dir),
 	}
 	n.uploads.stages = newStageReader(n.publishes)
-	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes}
+	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes, keyChanges: perPublisher{limit: 1}}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
 	n.leadership = &leadership{

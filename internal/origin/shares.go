@@ -8,6 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -77,4 +79,28 @@ func (f *fruitlessLimit) of(by credential.Identity) *rate.Limiter {
 	}
 	found, _ := f.byKey.LoadOrStore(by.Key, rate.NewLimiter(limit, fruitlessBurst))
 	return found.(*rate.Limiter)
+}
+
+// checkFolderBytes refuses an addition to a stage whose paths are so deep that their folders' far outweigh them. A stage
+// lists each folder by its whole path, and all its builders wait while that list is sorted.
+func (p *publication) checkFolderBytes(ctx context.Context) error {
+	if p.Stage == "" || p.by.Role == credential.Admin {
+		return nil
+	}
+	const free, perPathByte = 256 << 10, 32
+	credit, last := free, ""
+	for c, err := range p.changes(ctx) {
+		if err != nil {
+			return nil //nolint:nilerr // the rules meet it again
+		}
+		credit += perPathByte * len(c.Path)
+		for dir := manifest.Parent(c.Path); !manifest.Within(last, dir); dir = manifest.Parent(dir) {
+			credit -= len(dir)
+		}
+		if credit < 0 {
+			return fail.As(fail.ErrUsage, "nothing was staged: %.60q... lies too many folders deep for a stage; publish it directly, or with the admin's key", c.Path)
+		}
+		last = c.Path
+	}
+	return nil
 }

@@ -3,8 +3,6 @@ package origin_test
 import (
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,12 +64,11 @@ func TestALargeRestoreOfATakenDownFileSaysSo(t *testing.T) {
 		c.Publish(files{"z": "bad"})
 		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "z", Reason: "bad"}))
 		wantReport(t, c, control.Complied)
-		added := files{}
-		for i := range 3000 {
-			added[fmt.Sprint("a", i)] = ""
+		added := files{"zz": "bad"}
+		for i := range 3000 { // so that the rules are slower than the check of hashes
+			added[fmt.Sprint("a/", i, "/b/c/d/e")] = ""
 		}
-		c.Publish(added, "z")
-		_, changes, err := change{Files: files{"z": "bad"}, Delete: slices.Collect(maps.Keys(added))}.Build()
+		_, changes, err := change{Files: added}.Build()
 		check(t, err)
 		for range 5 {
 			_, err = client.Publish(ctx, request{ID: begin(t, client), Overwrite: true}, testcluster.Sequence(changes))

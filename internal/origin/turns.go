@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -224,10 +225,15 @@ func (c *contender) queueAmongBulky(ctx context.Context) error {
 }
 
 func (c *contender) reserve(path string) {
-	if c.reservation == nil {
+	if !c.reservation.IsHeld() {
 		c.reservation = c.leader.reservations.Reserve(path)
 	}
 	c.reservation.Widen(path)
+	// A short request can take any time to judge. Beyond its own folders a key gets only what its changes should need.
+	if !commit.MayRead(c.grant, manifest.Change{Path: c.reservation.Path()}) {
+		const least, perChange = 2 * time.Second, 20 * time.Microsecond
+		time.AfterFunc(least+time.Duration(c.draft.result.Asked)*perChange, c.reservation.Release)
+	}
 }
 
 func (c *contender) unreserve() {

@@ -45,8 +45,27 @@ func (r *Reservation) Widen(path string) {
 func (r *Reservation) Release() {
 	r.all.mu.Lock()
 	defer r.all.mu.Unlock()
-	r.all.held = slices.DeleteFunc(r.all.held, func(other *Reservation) bool { return other == r })
-	close(r.released)
+	if i := slices.Index(r.all.held, r); i >= 0 {
+		r.all.held = slices.Delete(r.all.held, i, i+1)
+		close(r.released)
+	}
+}
+
+// IsHeld is false once it has been released, and for nil.
+func (r *Reservation) IsHeld() bool {
+	if r == nil {
+		return false
+	}
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
+	return slices.Contains(r.all.held, r)
+}
+
+// Path returns what it covers.
+func (r *Reservation) Path() string {
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
+	return r.path
 }
 
 // Wait returns once the reservation has been released.

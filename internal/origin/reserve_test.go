@@ -1,0 +1,25 @@
+package origin
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+)
+
+func TestAReservationBeyondAKeysFoldersLapses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for path, lasts := range map[string]bool{"contrib/a": true, "": false} {
+			c := &contender{publication: &publication{leader: new(leaderState), draft: new(draft), grant: control.Grant{Prefixes: []control.Path{"contrib"}}}}
+			c.reserve(path)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			if held := c.reservation.Wait(ctx) != nil; held != lasts {
+				t.Errorf("%q is still reserved: %v", path, held)
+			}
+			cancel()
+			c.unreserve()
+		}
+	})
+}
