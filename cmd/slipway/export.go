@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/export"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -52,12 +53,15 @@ place of a path, so that each transfer gets one version however long it runs.`,
 		if o.Prefix, err = prefixFlag(cmd, prefix); err != nil {
 			return err
 		}
-		var named bool
-		if o.Version, named, err = flags.chosen(cmd); err != nil {
+		_, text, named := flags.given(cmd)
+		if checkpoint.CheckTagName(text) == nil { // the export looks it up, since it obeys takedowns even if that fails
+			o.Tag = text
+		} else if o.Version, _, err = flags.chosen(cmd); err != nil {
 			return err
-		} else if named && follow {
+		}
+		if named && follow {
 			return fail.As(fail.ErrUsage, "--follow can't keep to one version: leave out --version, and unset SLIPWAY_VERSION")
-		} else if named && o.Version == 0 {
+		} else if named && o.Version == 0 && o.Tag == "" {
 			return fail.As(fail.ErrNotFound, "there is no version 0")
 		}
 		if o.Session, err = flags.options(); err != nil {
@@ -105,7 +109,7 @@ func updateExport(cmd *cobra.Command, o export.Options) error {
 	}
 	if result.Skipped != 0 {
 		const why = "every tree is held, or left service within the grace period; run this again later, or raise --trees"
-		if o.Version != 0 {
+		if o.Version != 0 || o.Tag != "" {
 			return fail.As(fail.ErrUnavailable, "version %d stays in service: %s", result.Version, why)
 		}
 		o.Session.Logger.Warn("skipped the update: "+why, "newest", result.Skipped)

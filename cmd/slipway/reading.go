@@ -72,13 +72,7 @@ func (f *readFlags) withStage(ctx context.Context, use func(context.Context, *se
 
 // chosen returns the version that the user named, if any.
 func (f *readFlags) chosen(cmd *cobra.Command) (version uint64, named bool, err error) {
-	text := f.version
-	source := "--version"
-	named = cmd.Flags().Changed("version")
-	if !named {
-		source = "SLIPWAY_VERSION"
-		text, named = os.LookupEnv(source)
-	}
+	source, text, named := f.given(cmd)
 	switch {
 	case !named:
 		return 0, false, nil
@@ -87,6 +81,15 @@ func (f *readFlags) chosen(cmd *cobra.Command) (version uint64, named bool, err 
 	}
 	version, err = f.resolve(cmd.Context(), source, text)
 	return version, true, err
+}
+
+// given returns what the user has named as the version, and where.
+func (f *readFlags) given(cmd *cobra.Command) (source, text string, named bool) {
+	if cmd.Flags().Changed("version") {
+		return "--version", f.version, true
+	}
+	text, named = os.LookupEnv("SLIPWAY_VERSION")
+	return "SLIPWAY_VERSION", text, named
 }
 
 func parseVersion(source, text string) (uint64, error) {

@@ -210,6 +210,7 @@ func (c *Cache) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	beside.Go(func() { c.follow(ctx, informed) })
+	beside.Go(func() { c.listen(ctx) })
 	beside.Go(func() { _ = c.board.Run(ctx) }) // what it can't save is fetched again
 	beside.Go(func() {
 		noPatches := func() error { return nil }

@@ -61,6 +61,14 @@ func (c *Cache) refresh(ctx context.Context) (source *wire.Client, err error) {
 	return source, nil
 }
 
+// listen takes orders from other sources than the one that is followed, which may be cut off, until ctx ends.
+func (c *Cache) listen(ctx context.Context) {
+	for delay.For(ctx, askEvery) {
+		c.reader.AskForTakedowns(ctx)
+		c.obey(ctx)
+	}
+}
+
 // obey adopts the key lists and the orders that the reader has heard of.
 func (c *Cache) obey(ctx context.Context) {
 	serial := c.reader.Takedowns(ctx).Serial
@@ -131,6 +139,17 @@ type upToDate struct {
 var errLacksTakedown = errors.New("it doesn't show that it obeys every takedown; it is behind, or needs an upgrade")
 
 func (t upToDate) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.ask(request)
+	if !errors.Is(err, errLacksTakedown) || request.Method != http.MethodGet || request.URL.RawQuery != "" {
+		return response, err
+	}
+	// A CDN keeps the header with the object, for a year. It has nothing that old under a new query.
+	request = request.Clone(request.Context())
+	request.URL.RawQuery = fmt.Sprint("takedowns=", t.serial.Load())
+	return t.ask(request)
+}
+
+func (t upToDate) ask(request *http.Request) (*http.Response, error) {
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err != nil {
 		return nil, err

@@ -138,7 +138,9 @@ func (d *documents) Put(o object.Object) error {
 // Withhold forgets every object at each new order. An order names no chunks, and
 // the sources have erased the list of them.
 func (d *documents) Withhold(t trust.Takedowns) {
-	d.serial.Store(t.Serial) // first, or an object could come in between from a source that lacks it
+	if len(t.Orders) > 0 { // a rotation alone raises the serial too
+		d.serial.Store(t.Serial) // first, or an object could come in between from a source that lacks it
+	}
 	var files []byte
 	for _, order := range t.Orders {
 		files = append(files, order.File[:]...)

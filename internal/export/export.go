@@ -66,6 +66,8 @@ type Options struct {
 	Exclude []string
 	// Version, unless 0, is exported in place of the newest.
 	Version uint64
+	// Tag, unless empty, names that version instead.
+	Tag string
 	// Adopt, if set, is an rsync copy to take over.
 	Adopt string
 	// SetAside lets an adoption take out of service the paths that the version lacks.
@@ -248,13 +250,17 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 	s, pinErr := e.pin(ctx)
 	// Orders come first, since obeying them needs no version, no free tree and no space.
 	orders := e.reader.Takedowns(ctx)
-	if err := e.comply(ctx, orders); err != nil {
-		return s, result, err
+	if !following && !errors.Is(pinErr, fail.ErrUnavailable) { // a follower asks while it waits
+		orders = e.reader.AskForTakedowns(ctx)
 	}
-	if err := e.removeDamaged(); err != nil {
-		return s, result, err
+	err = e.comply(ctx, orders)
+	if err == nil {
+		err = e.removeDamaged()
 	}
 	e.startSweep()
+	if err != nil {
+		return s, result, cmp.Or(err, e.finishSweep(ctx, !following))
+	}
 	defer func() {
 		if errors.Is(err, errNewOrders) {
 			return
@@ -283,6 +289,13 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 }
 
 func (e *Export) pin(ctx context.Context) (*session.Session, error) {
+	if e.opts.Tag != "" && e.opts.Version == 0 {
+		version, err := e.reader.Tagged(ctx, e.opts.Tag)
+		if err != nil {
+			return nil, err
+		}
+		e.opts.Version = version
+	}
 	if e.opts.Version != 0 {
 		return e.reader.At(ctx, e.opts.Version)
 	}

@@ -58,6 +58,9 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 	for _, order := range orders.Orders {
 		latest[order.File] = order
 		next.Withheld[order.File] = order.Stamp
+		if order.Restored() {
+			delete(next.Withheld, order.File)
+		}
 	}
 	var suspects []manifest.Item
 	err := e.log.scan(0, e.state.Head.Seq, func(l logged) error {
@@ -85,7 +88,9 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 		_, still := next.Withheld[sum]
 		return still
 	})
-	return e.change(func(s *state) { s.Orders = next })
+	err = e.change(func(s *state) { s.Orders = next })
+	e.state.Orders = next // for the sweep, even on a full disk
+	return err
 }
 
 func (e *Export) report(p purge) {

@@ -41,6 +41,7 @@ type gateway struct {
 	leader    atomic.Pointer[leaderState] // nil unless this node leads
 	sequencer *sequencer.Sequencer        // through which publishes come
 	requests  keylock.Set[requestKey]
+	restorer  restorer
 	expiring  keylock.Set[struct{}] // so that many callers cost one entry
 	bulky     *semaphore.Weighted   // see [contender.queueAmongBulky]
 }
@@ -128,7 +129,7 @@ func actionOf(command state.Command) standing.Action {
 		return standing.Publish
 	case command.Rotate != nil:
 		return standing.Rotate
-	case command.Takedown != nil, command.Lift != 0:
+	case command.Takedown != nil, command.Lift != 0, command.Restore != nil:
 		return standing.TakeDown
 	}
 	return standing.Lead

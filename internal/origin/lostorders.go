@@ -51,7 +51,7 @@ func (r *replica) ordersLacking(theirs *trust.SignedTakedowns) []trust.Order {
 	}
 	var lacking []trust.Order
 	for i, order := range theirs.Orders {
-		if i >= len(held.Orders) || held.Orders[i].File != order.File || (order.Lifted && !held.Orders[i].Lifted) {
+		if i >= len(held.Orders) || held.Orders[i].File != order.File || (order.Lifted && !held.Orders[i].Lifted) || (order.Restored() && !held.Orders[i].Restored()) {
 			lacking = append(lacking, order)
 		}
 	}

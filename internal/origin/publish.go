@@ -190,6 +190,9 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	}
 	if result.Outcome.Made && !result.Outcome.Repeated && request.Stage == "" {
 		leader.register.Published(result.Outcome.Version, time.Now())
+		brief, stop := context.WithTimeout(ctx, time.Second)
+		defer stop()
+		_ = s.gateway.restoreRepublished(brief) // the leader's loop tries again, and reports
 	}
 	return result.Outcome, result.Err
 }

@@ -3,14 +3,14 @@ package origin
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 func TestAReservationBeyondAKeysFoldersLapses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		for path, lasts := range map[string]bool{"contrib/a": true, "": false} {
 			c := &contender{publication: &publication{leader: new(leaderState), draft: new(draft), grant: control.Grant{Prefixes: []control.Path{"contrib"}}}}
 			c.reserve(path)

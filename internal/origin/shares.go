@@ -91,7 +91,7 @@ func (p *publication) checkFolderBytes(ctx context.Context) error {
 	credit, last := free, ""
 	for c, err := range p.changes(ctx) {
 		if err != nil {
-			return nil //nolint:nilerr // the rules meet it again
+			break // the rules meet it again
 		}
 		credit += perPathByte * len(c.Path)
 		for dir := manifest.Parent(c.Path); !manifest.Within(last, dir); dir = manifest.Parent(dir) {

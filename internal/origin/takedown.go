@@ -98,10 +98,10 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 // upgrader is who the record names for what the origin changes by itself after an upgrade.
 var upgrader = credential.Identity{Role: credential.Admin, Name: "upgrade"}
 
-// keepOrdersComplete calls replaceEmptyOrders now and then, until ctx ends.
+// keepOrdersComplete calls replaceEmptyOrders and restoreRepublished now and then, until ctx ends.
 func (g *gateway) keepOrdersComplete(ctx context.Context) {
-	warn := warnOnce(g.replica.log, "can't replace a takedown that erases nothing")
-	delay.Every(ctx, time.Minute, func() { warn(ctx, g.replaceEmptyOrders(ctx)) })
+	warn := warnOnce(g.replica.log, "can't bring the takedown orders up to date")
+	delay.Every(ctx, time.Minute, func() { warn(ctx, errors.Join(g.replaceEmptyOrders(ctx), g.restoreRepublished(ctx))) })
 }
 
 // replaceEmptyOrders gives again, with its objects, each order in force that names none. Releases up

@@ -50,3 +50,20 @@ func TestAMirrorThatTakesOnlyGETIsRead(t *testing.T) {
 		wantFile(t, pin(t, open(t, repo, mirror, repo.Origin), 2), "news", "only at the origin")
 	})
 }
+
+func TestANodeWithATakenDownFilesBytesIsReadByGET(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		root := repo.Publish(files{"f": "sound"})
+		repo.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			switch {
+			case r.Method == http.MethodPost:
+				w.WriteHeader(http.StatusMethodNotAllowed)
+			case r.URL.Path == wire.PathObject+root.Tree.String():
+				w.WriteHeader(http.StatusUnavailableForLegalReasons)
+			default:
+				honest.ServeHTTP(w, r)
+			}
+		})
+		wantFile(t, pin(t, open(t, repo, repo.Origin), 1), "f", "sound")
+	})
+}

@@ -50,6 +50,8 @@ type state struct {
 
 	mu   sync.Mutex
 	keys *trust.Chain
+	// unsaved counts the last of its lists, which the disk has refused.
+	unsaved uint64
 }
 
 func openState(chosen string, repo config.Repo) (*state, error) {
@@ -96,6 +98,7 @@ func (s *state) reloadKeys() error {
 			return fmt.Errorf("%s is damaged; delete it to fetch it again: %w", path, err)
 		}
 		s.keys = longer
+		s.unsaved = 0 // whoever saved it has saved those before
 	}
 }
 
@@ -110,9 +113,25 @@ func (s *state) addKeyList(seq uint64, note []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(s.keyPath(seq), longer.Note(seq), 0o644); err != nil {
-		return err
-	}
 	s.keys = longer
+	s.unsaved++
+	_ = s.saveKeysLocked() // a takedown under the new key can't wait for the disk
+	return nil
+}
+
+// saveKeys must succeed before anything is saved that those keys have signed.
+func (s *state) saveKeys() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.saveKeysLocked()
+}
+
+func (s *state) saveKeysLocked() error {
+	for ; s.unsaved > 0; s.unsaved-- {
+		seq := s.keys.Seq() + 1 - s.unsaved
+		if err := durable.WriteFile(s.keyPath(seq), s.keys.Note(seq), 0o644); err != nil {
+			return err
+		}
+	}
 	return nil
 }

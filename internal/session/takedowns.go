@@ -30,6 +30,9 @@ const (
 	askAgainAfter = 10 * time.Second
 	// listenEvery is how long [Session.Listen] goes without a word from a server.
 	listenEvery = 5 * time.Second
+
+	mirrorsHeard      = 3
+	secondOpinionWait = 2 * time.Second
 )
 
 var errNoNewerOrders = errors.New("it has no newer takedowns")
@@ -82,10 +85,42 @@ func (r *Reader) SavedTakedowns() []byte { return r.takedowns.known.Load().Note 
 // It needs no session, so it works while the servers are behind the floor.
 func (r *Reader) Takedowns(ctx context.Context) trust.Takedowns { return r.orders(ctx, r.known) }
 
-// AskForTakedowns is [Reader.Takedowns] for a caller that may have heard from no server lately.
+// AskForTakedowns is [Reader.Takedowns] for whoever keeps files in service. Any one server may
+// be cut off from the orders, so it first hears from several mirrors and the origin.
 func (r *Reader) AskForTakedowns(ctx context.Context) trust.Takedowns {
-	r.hear(ctx, r.known())
+	set := r.known()
+	var others sync.WaitGroup
+	others.Go(func() { r.hearOthers(ctx, set) })
+	r.hear(ctx, set)
+	others.Wait()
 	return r.Takedowns(ctx)
+}
+
+// hearOthers adopts the orders of a few mirrors after the first, and of an origin node.
+func (r *Reader) hearOthers(ctx context.Context, set serverset.Set) {
+	brief, cancel := context.WithTimeout(ctx, secondOpinionWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for i, c := range set.Mirrors {
+		if i > 0 && (i < mirrorsHeard || set.IsOrigin(c)) {
+			asking.Go(func() { _, _ = r.takeOrders(brief, c) })
+		}
+	}
+	if len(set.Mirrors) > 0 {
+		asking.Go(func() { _, _, _ = hedge.First(brief, hedge.Waves(set.Origins, 1), r.takeOrders) })
+	}
+}
+
+// takeOrders adopts a server's orders, if it says that it has newer ones.
+func (r *Reader) takeOrders(ctx context.Context, c *wire.Client) (offer, error) {
+	head, err := r.askHead(ctx, c, false)
+	if r.takedowns.heard.Load() > r.KnownTakedowns().Serial {
+		if orders, err := r.askTakedowns(ctx, c); err == nil {
+			_ = r.adoptTakedowns(orders) // they are in force even if they can't be saved
+		}
+	}
+	return head, err
 }
 
 // hear gets a reply from some server. The transport notes what any reply says.
@@ -179,8 +214,9 @@ func (s *Session) Listen(ctx context.Context) {
 	waiting, answered := context.WithTimeout(ctx, s.patience)
 	defer answered()
 	s.reader.inBackground(func(ctx context.Context) {
-		defer answered()
 		s.reader.hear(ctx, s.servers)
+		answered()
+		s.reader.hearOthers(ctx, s.servers)
 	})
 	<-waiting.Done()
 	t.listened = time.Now()

@@ -33,7 +33,7 @@ func Of(orders []trust.Order) Set {
 	all := Set{}
 	for _, order := range orders {
 		if len(order.Objects) == 0 {
-			continue // from an earlier release, whose servers need the file until the origin replaces the order
+			continue // restored, or from an earlier release, whose servers need the file until the origin replaces the order
 		}
 		f := all[order.File]
 		f.Through = max(f.Through, order.Stamp)

@@ -22,16 +22,19 @@ type Order struct {
 	File   object.ID `json:"sha256"` // of the whole file
 	Reason string    `json:"reason"`
 	// Stamp is the newest version's, when the order was given. Entries up to it
-	// have lost their content for good. A later one was published after a lift.
+	// have lost their content, unless it is restored. A later one was published after a lift.
 	Stamp int64 `json:"stamp"`
 	// Lifted means that the bytes may be published again.
 	Lifted bool `json:"lifted"`
 	// Objects are what the file's entries point to: File itself, or a chunk list.
-	// There are none if the whole file is also a part of another.
+	// There are none if the whole file is also a part of another, or has been restored.
 	Objects []object.ID `json:"objects,omitempty"`
 	// Versions are those that added the file, whose patches may hold its bytes, and the newest when the order was given.
 	Versions []uint64 `json:"versions,omitempty"`
 }
+
+// Restored reports whether the order has been lifted, and all entries have their content again.
+func (o Order) Restored() bool { return o.Lifted && len(o.Objects) == 0 }
 
 // Err is what a reader of the file is told.
 func (o Order) Err() error {
@@ -76,7 +79,7 @@ func (t Takedowns) Check(file object.ID) error {
 // its content, and otherwise cause.
 func (t Takedowns) Explain(file object.ID, stamp int64, cause error) error {
 	order, found := t.Latest(file)
-	if found && stamp <= order.Stamp {
+	if found && stamp <= order.Stamp && !order.Restored() {
 		return order.Err()
 	}
 	return cause

@@ -59,8 +59,21 @@ func (c *Client) getObject(ctx context.Context, id object.ID) (object.Record, er
 		}
 		return err
 	})
-	if errors.Is(err, fail.ErrNotFound) || errors.Is(err, errWithheld) {
+	if errors.Is(err, errWithheld) {
+		return c.getShared(ctx, id), nil
+	}
+	if errors.Is(err, fail.ErrNotFound) {
 		return object.Record{ID: id, Codec: object.Missing}, nil
 	}
 	return object.Record{ID: id, Codec: object.Raw, Size: len(data), Data: data}, err
+}
+
+// getShared asks for an object that an order names. It is given as a part if a folder or another file has the same bytes.
+func (c *Client) getShared(ctx context.Context, id object.ID) object.Record {
+	record := object.Record{ID: id, Codec: object.Missing}
+	_ = c.Parts(ctx, id, object.Span{To: 1, Of: 1}, func(whole object.Part) error { // or else it stays missing
+		record = whole.Record
+		return nil
+	})
+	return record
 }

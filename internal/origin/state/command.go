@@ -31,9 +31,10 @@ type Command struct {
 	Recover *Recover          `json:"recover,omitempty"`
 	Witness []byte            `json:"witness,omitempty"` // a signed root or checkpoint that somebody showed
 
-	Takedown *Takedown `json:"takedown,omitempty"`
-	Lift     uint64    `json:"lift,omitempty"` // an order's ID
-	Archive  *Archive  `json:"archive,omitempty"`
+	Takedown *Takedown    `json:"takedown,omitempty"`
+	Lift     uint64       `json:"lift,omitempty"` // an order's ID
+	Restore  *Restoration `json:"restore,omitempty"`
+	Archive  *Archive     `json:"archive,omitempty"`
 	// Raise says that every member can follow that version.
 	Raise ClusterVersion `json:"raise,omitempty"`
 

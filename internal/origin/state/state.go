@@ -139,6 +139,8 @@ func (s *State) execute(c Command) Result {
 		err = s.takeDown(c.By, *c.Takedown)
 	case c.Lift != 0:
 		err = s.lift(c.By, c.Lift)
+	case c.Restore != nil:
+		err = s.restoreFile(*c.Restore)
 	case c.Archive != nil:
 		err = s.Record.archive(*c.Archive)
 	case c.Raise != 0:

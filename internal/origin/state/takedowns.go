@@ -83,6 +83,30 @@ func (s *State) lift(by credential.Identity, id uint64) error {
 	return s.signOrders(orders)
 }
 
+// A Restoration says that a version has the bytes of a lifted order again.
+type Restoration struct {
+	Order   uint64 `json:"order"`
+	Version uint64 `json:"version"` // the oldest that is relied on
+}
+
+// restoreFile gives the old entries of a file their content again. It needs [Version7].
+func (s *State) restoreFile(r Restoration) error {
+	orders := slices.Clone(s.takedowns.Orders)
+	if r.Order == 0 || r.Order > uint64(len(orders)) {
+		return ErrStale
+	}
+	latest, _ := s.takedowns.Latest(orders[r.Order-1].File)
+	if _, retained := s.findRoot(r.Version); !retained || latest.ID != r.Order || !latest.Lifted {
+		return ErrStale
+	}
+	for i := range orders {
+		if orders[i].File == latest.File {
+			orders[i].Objects = nil
+		}
+	}
+	return s.signOrders(orders)
+}
+
 // signOrders replaces the orders, or signs them again under a new key.
 func (s *State) signOrders(orders []trust.Order) error {
 	s.unsigned.takedowns = true
@@ -93,6 +117,9 @@ func (s *State) signOrders(orders []trust.Order) error {
 	for _, order := range orders {
 		changes++
 		if order.Lifted {
+			changes++
+		}
+		if order.Restored() && s.AtVersion7() {
 			changes++
 		}
 	}

@@ -47,6 +47,9 @@ func (s *orderSet) add(orders []trust.Order, believed bool) {
 			known.Lifted = believed
 			known.maybeLifted = !believed
 		}
+		if known := &s.found[s.places[id][met[id]]]; believed && order.Restored() {
+			known.Objects = nil
+		}
 		met[id]++
 	}
 }

@@ -9,6 +9,9 @@ import (
 // They erase nothing, like servers that have yet to comply.
 func (r *Repo) TakeDown(content string, lifted bool, mirrors ...*Server) {
 	order := trust.Order{ID: 1, File: object.Sum([]byte(content)), Reason: "bad", Stamp: r.Head.Stamp, Lifted: lifted}
+	if lifted {
+		order.Objects = []object.ID{order.File} // or it would count as restored
+	}
 	r.postOrders([]trust.Order{order}, mirrors)
 }
 
