@@ -58,7 +58,7 @@ func TestTheBuildFarmPageWorksAsWritten(t *testing.T) {
 	s.wantExit(4, "debian", "slipway ls debian")
 
 	// The fourth builder adds between the indexer's reading and its landing.
-	s.write("bin/reprepro", "#!/bin/sh\n"+build("p4")+"\nexec "+must(exec.LookPath("reprepro"))+` "$@"`)
+	s.write("bin/reprepro", "#!/bin/sh\n"+build("p4")+" >&2\nexec "+must(exec.LookPath("reprepro"))+` "$@"`)
 	s.sh("chmod +x bin/reprepro; PATH=$W/bin:$PATH\n%s", indexer)
 	s.want("p1\np2\np3", "slipway ls --version 2 debian/pool/main/p")
 	s.want("p4", "slipway ls --stage incoming debian/pool/main/p")
@@ -78,10 +78,10 @@ func TestTheBuildFarmPageWorksAsWritten(t *testing.T) {
 	const indexed = "slipway cat --version $(slipway pin --origin) debian/dists/stable/main/binary-amd64/Packages | sed -n 's/^Package: //p'"
 	s.want("p1\np2\np3\np4\np6", indexed)
 
-	// An indexer with a new database would drop them all.
+	// An indexer with a new database drops none of them.
 	s.sh("rm -r index\n%s", configure)
-	s.wantExit(1, "another reprepro folder", indexer)
-	s.want("p1\np2\np3\np4\np6", indexed)
+	s.sh("%s", indexer)
+	s.want("p1\np2\np3\np4\np5\np6", indexed)
 }
 
 func TestTheReleaseDayPageWorksAsWritten(t *testing.T) {

@@ -1,0 +1,15 @@
+# An urgent run's index named packages that were only staged
+
+State: fixed
+
+**Found by** a model that tested the guides as a release engineer.
+
+**How it showed.** After one failed landing, exit 0, and apt got 404.
+
+**Cause.** The script trusted reprepro's database, which a failed run, a revert or a deletion leaves apart from the repository.
+
+**Fix.** [The indexer starts from the published index](indexer-names-a-reverted-package.md).
+
+**Test.** `TestTheIndexerFollowsWhatHappensBetweenRuns`, and `TestTheIndexerGetsPastEachFailure`, which fails each call in turn.
+
+**Cost.** See there.
