@@ -120,3 +120,12 @@ func TestARedirectByHashChangesNoAnswer(t *testing.T) {
 		t.Errorf("after the manual's purge the CDN gave %s, and has %q", got, left)
 	}
 }
+
+func TestAnOriginNodeRedirectsWithinItsAdvertisedPrefix(t *testing.T) {
+	need(t, "curl")
+	s, addr := newShell(t), testport.Addr(t, "127.0.0.1")
+	s.sh("slipway init conf --origin %s; mkdir tree; echo a >tree/a.deb", addr)
+	s.serve("env SLIPWAY_MARK_DIR=$W/marks slipway origin --config conf/origin-0.toml --data origin --redirect-by-hash --advertise https://cdn.example/harborline")
+	s.sh("slipway publish tree --repo conf/repo.toml --key conf/admin.key")
+	s.sh("curl -si 'http://%s/v/1/a.deb?by-hash' | grep '^Location: /harborline/slipway-files/'", addr)
+}

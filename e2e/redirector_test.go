@@ -26,14 +26,16 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 
 	const aria2 = "aria2c --no-conf -q -c -x4 -k1M "
 	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", "wget -qc --content-disposition $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
-		s.sh("F=daily.iso; rm -f *.iso *.aria2; %s; cmp $F tree/iso/$F", download)
+		saved := "$F"
+		if strings.HasSuffix(download, "?metalink") {
+			saved = "$(find . -name $F ! -path './tree/*' -size +1024k)"
+		}
+		s.sh("F=daily.iso; rm -f *.iso *.aria2; %s; cmp %s tree/iso/$F; rm %[2]s", download, saved)
 		s.sh("F=stable.iso; head -c 1048576 tree/iso/$F > $F; %s; cmp $F tree/iso/$F", download)
-		out := s.sh("F=daily.iso; cp begun $F; if %s; then cmp $F tree/iso/$F && echo fetched anew || echo spliced; fi", download)
+		out := s.sh("F=daily.iso; cp begun $F; if %s; then cmp %s tree/iso/$F && echo fetched anew || echo spliced; fi", download, saved)
 		if strings.Contains(out, "spliced") {
 			t.Errorf("%s: %s", download, out)
 		}
-		if !strings.HasSuffix(download, "?metalink") { // whose mirrors must give ranges, so only its hash tells
-			s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
-		}
+		s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
 	}
 }

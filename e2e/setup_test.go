@@ -28,7 +28,7 @@ func TestSigningKey(t *testing.T) {
 	for name, sign := range map[string]string{
 		"apt":    "cd dists/stable; gpg -u ours@ --clearsign -o InRelease Release",
 		"dnf":    signRPM,
-		"dnf5":   signRPM,
+		"dnf5":   signRPM + "; gpg -u ours@ -ab repodata/repomd.xml",
 		"pacman": "gpg -u ours@ --detach-sign demo-1-1-any.pkg.tar",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/origin"
 )
 
@@ -18,6 +19,7 @@ const originHeapLimit = 700 << 20
 
 func newOriginCommand() *cobra.Command {
 	var configFile, dir, listen string
+	var advertise mirror.URL
 	cmd := &cobra.Command{
 		Use:   "origin --config FILE --data DIR",
 		Short: "Run one origin node",
@@ -35,6 +37,7 @@ a majority is sound. Otherwise, and for one node on a backup, use recover first.
 			if err := applyServingFlags(cmd.Flags(), &settings.Settings); err != nil {
 				return err
 			}
+			settings.Advertise = cmp.Or(advertise.String(), settings.Advertise)
 			listeners, err := origin.Listen(cmp.Or(listen, settings.Address()))
 			if err != nil {
 				return err
@@ -50,6 +53,7 @@ a majority is sound. Otherwise, and for one node on a backup, use recover first.
 	addNodeFlags(cmd, &configFile, &dir)
 	addServingFlags(cmd.Flags())
 	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on, if not the node's public one")
+	cmd.Flags().Var(&advertise, "advertise", "the address that readers use for this node behind a proxy or a CDN, path prefix included")
 	return cmd
 }
 

@@ -32,7 +32,8 @@ type Config struct {
 	UploadLimit units.Rate     `toml:"upload_limit,omitempty" comment:"The most to send to readers and mirrors. The rest of the link is left to the other nodes."`
 	// TrustOwnDisk spares a one-node origin the wait for its mirrors or a vouch after a reboot. It is off because
 	// a node on a snapshot then gives out numbers again. It suits trials, such as "up": see journal/old-disks.md.
-	TrustOwnDisk bool `toml:"trust_own_disk,omitempty" comment:"A one-node origin goes on unchecked after a reboot. On an old snapshot it then loses publishes."`
+	TrustOwnDisk bool   `toml:"trust_own_disk,omitempty" comment:"A one-node origin goes on unchecked after a reboot. On an old snapshot it then loses publishes."`
+	Advertise    string `toml:"advertise,omitempty" comment:"The URL that readers use for this node, if it is behind a proxy or a CDN."`
 	serve.Settings
 	OnlineKey  string           `toml:"online_key,omitempty" comment:"Secret. The first online key, read only when the cluster is founded."`
 	Credential string           `toml:"credential,multiline" comment:"Secret. What this node shows on its TLS port."`

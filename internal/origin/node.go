@@ -34,6 +34,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -239,7 +240,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
 		IsPublic: r.store.IsPublic, IsNewIn: r.store.IsNewIn, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
-		PublicURL: "http://" + c.Address(), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
+		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers())
 	replicator.MakeRoom = n.public.MakeRoom

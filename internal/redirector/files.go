@@ -180,7 +180,7 @@ func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed bool,
 	var lookups errgroup.Group
 	lookups.SetLimit(16)
 	var gap error
-	for root, err := range s.History(ctx) {
+	for root, err := range s.Retained(ctx) {
 		if gap = err; gap != nil || found.Load() {
 			break
 		}

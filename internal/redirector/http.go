@@ -107,13 +107,12 @@ func (r *Redirector) answer(w http.ResponseWriter, request *http.Request, client
 	if request.URL.RawQuery == "" || !request.URL.Query().Has("metalink") {
 		return r.redirect(w, request, path, client)
 	}
-	// aria2 asks a Metalink's servers for ranges even for a new download, so they must give them.
-	t, f, err := r.lookUp(request.Context(), path, func(context.Context, *file) error { return nil })
+	t, f, query, err := r.lookUpWhole(request.Context(), path)
 	if err != nil {
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	sendMetalink(w, f, t.chooseSeveral(client, metalinkURLs))
+	sendMetalink(w, f, query != "", t.chooseSeveral(client, metalinkURLs))
 	return nil
 }
 
@@ -206,7 +205,7 @@ func (r *Redirector) checkOrders(t *table, f *file) error {
 }
 
 // sendMetalink sends a document of RFC 5854.
-func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
+func sendMetalink(w http.ResponseWriter, f *file, mayHaveChanged bool, servers []string) {
 	type link struct {
 		Priority int    `xml:"priority,attr"`
 		URL      string `xml:",chardata"`
@@ -225,6 +224,10 @@ func sendMetalink(w http.ResponseWriter, f *file, servers []string) {
 	}
 	about := &document.File
 	about.Name, about.Size = path.Base(f.Path), f.Size
+	if mayHaveChanged {
+		// aria2 asks for ranges even for a new download, so the servers can't refuse them. It keeps each content apart instead.
+		about.Name = f.Sum.String()[:12] + "/" + about.Name
+	}
 	about.Hash.Type, about.Hash.Value = "sha-256", f.Sum.String()
 	for i, server := range servers {
 		about.Links = append(about.Links, link{i + 1, f.urlOn(server)})

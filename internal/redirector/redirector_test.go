@@ -343,6 +343,20 @@ func TestAResumeIsRefusedIfAVersionCannotBeSearched(t *testing.T) {
 	})
 }
 
+func TestExpiredVersionsStopNoResumeWhileTheOriginIsDown(t *testing.T) {
+	simulate(t, func(s *site) {
+		for version := uint64(1); version < 80; version++ {
+			s.Publish(testrepo.Files{"other": fmt.Sprint(version)}, s.a, s.b)
+			s.a.Expire(version)
+			s.b.Expire(version)
+		}
+		s.start()
+		settle()
+		s.Origin.Break(refuse)
+		s.wantStatus(http.StatusFound, "/latest.iso", "Range", "bytes=1-")
+	})
+}
+
 func TestAVersionThatOnlyFarServersHaveIsOffered(t *testing.T) {
 	simulate(t, func(s *site) {
 		for _, far := range []*testrepo.Server{s.b, s.Origin} {

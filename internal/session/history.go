@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
@@ -19,6 +20,20 @@ const rootsAtOnce = 32
 // History yields the session's root and then the earlier ones that its servers
 // hold, newest first. It crosses the gaps that recoveries, holds and skips leave.
 func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
+	return history{Session: s}.all(ctx)
+}
+
+// Retained is History that needs no origin: if that is down, it takes a mirror's word that a version has expired.
+func (s *Session) Retained(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
+	return history{Session: s, believesMirrors: true}.all(ctx)
+}
+
+type history struct {
+	*Session
+	believesMirrors bool
+}
+
+func (s history) all(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		if !yield(s.root, nil) {
 			return
@@ -53,7 +68,7 @@ func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error
 
 // earlierRoots yields the roots of those versions that are held. It asks for them
 // together, and again one at a time for any that a busy server turned away.
-func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
+func (s history) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		replies := make([]hedge.Reply[trust.SignedRoot], len(versions))
 		var asking sync.WaitGroup
@@ -73,7 +88,7 @@ func (s *Session) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2
 }
 
 // earlierRoot returns a zero root for a version that the servers say they lack.
-func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
+func (s history) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
 	set := s.servers
 	if !set.Named() {
 		set.Mirrors = set.Mirrors[:min(len(set.Mirrors), 2)] // most of the range may be expired
@@ -82,6 +97,9 @@ func (s *Session) earlierRoot(ctx context.Context, version uint64) (trust.Signed
 	root, _, err := hedge.First(ctx, set.Waves(), s.reader.askRoot(version))
 	said, _ := errors.AsType[hedge.Refusals](err)
 	lacking := slices.ContainsFunc(said, func(r hedge.Reply[struct{}]) bool {
+		if s.believesMirrors && errors.Is(r.Err, fail.ErrExpired) {
+			return true
+		}
 		return hedge.LacksVersion(r.Err) && (set.Named() || (set.IsOrigin(r.From) && s.isGone(ctx, r, version)))
 	})
 	if lacking && (!set.Named() || !anyBusy(said)) {
@@ -135,10 +153,12 @@ func (all versionRanges) highestFrom(version uint64) (highest uint64) {
 }
 
 // versionRanges returns those of the named servers, or else of the origin.
-func (s *Session) versionRanges(ctx context.Context) (all versionRanges, _ error) {
-	servers := s.servers.Origins
+func (s history) versionRanges(ctx context.Context) (all versionRanges, _ error) {
+	waves := [][]*wire.Client{s.servers.Origins}
 	if s.servers.Named() {
-		servers = s.servers.Mirrors
+		waves[0] = s.servers.Mirrors
+	} else if s.believesMirrors {
+		waves = append(waves, s.servers.Mirrors)
 	}
 	ask := func(ctx context.Context, c *wire.Client) (h versionRange, _ error) {
 		status, err := c.Status(ctx)
@@ -147,7 +167,7 @@ func (s *Session) versionRanges(ctx context.Context) (all versionRanges, _ error
 		}
 		return versionRange{status.Oldest, c.Gaps(ctx)}, nil
 	}
-	replies := hedge.Ask(ctx, [][]*wire.Client{servers}, ask, hedge.AnyAnswer, hedge.Delay)
+	replies := hedge.Ask(ctx, waves, ask, hedge.AnyAnswer, hedge.Delay)
 	for _, r := range replies {
 		if r.Err == nil && r.Value.oldest > 0 {
 			all = append(all, r.Value)

@@ -28,6 +28,13 @@ type signingKey struct {
 	// armored has a block for each key, since older releases of rpm read no more from one.
 	armored      string
 	fingerprints []string
+	certificates [][]byte
+}
+
+// ReadCertificates returns each public key of a file, with the packets that follow it, in binary form.
+func ReadCertificates(path string) ([][]byte, error) {
+	key, err := loadKey(path)
+	return key.certificates, err
 }
 
 func loadKey(path string) (signingKey, error) {
@@ -83,6 +90,9 @@ func parseKey(data []byte) (signingKey, error) {
 	}
 	if len(certificates) == 0 {
 		return signingKey{}, errNoKey
+	}
+	for _, certificate := range certificates {
+		key.certificates = append(key.certificates, certificate.Bytes())
 	}
 	key.armored, err = enarmor(certificates)
 	return key, err

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
@@ -47,7 +46,7 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 
 	// dnf names its cache after the first URL as it is written, and a pinned one changes with each
 	// version. So the first is made of variables, which are the same for as long as the folder is.
-	variable := "slipway_" + object.Sum([]byte(name + "\n" + source.RepoID() + "\n" + source.Path)).String()[:16]
+	variable := "slipway_" + shortSum([]byte(name+"\n"+source.RepoID()+"\n"+source.Path))
 	steadyURL := "${" + variable + "_scheme}://${" + variable + "}"
 	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
 	folder, err := r.open(source, pinlist.Plain, proxy)
@@ -56,6 +55,11 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	}
 	defer folder.Close()
 	cache := dnfCache{dir: dnf.option("cachedir"), repo: name, source: variable}
+	if dnf.option(name+".repo_gpgcheck") == "1" {
+		if err := cache.trustKeys(steadyURL, dnf.option(name+".gpgkey")); err != nil {
+			r.warn(name, err) // dnf then asks
+		}
+	}
 	list, err := r.listForDnf(ctx, dnf, source, folder, cache)
 	if err != nil {
 		return err
