@@ -26,7 +26,7 @@ linters:
             - &delay github.com/harborline/slipway/internal/delay
             - &release github.com/harborline/slipway/internal/release
         formats:
-          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule,indexfile}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -40,6 +40,7 @@ linters:
               &checkpoint github.com/harborline/slipway/internal/checkpoint,
               &retention github.com/harborline/slipway/internal/retention,
               &schedule github.com/harborline/slipway/internal/schedule,
+              &indexfile github.com/harborline/slipway/internal/indexfile,
             ]
         parts:
           files: ["**/internal/{config,credential,pathlist,pinlist,symlinks,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
@@ -67,7 +68,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -81,7 +82,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -94,7 +95,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &recovery github.com/harborline/slipway/internal/recovery,
               &backup github.com/harborline/slipway/internal/backup,
@@ -102,7 +103,7 @@ linters:
               &localcluster github.com/harborline/slipway/internal/localcluster,
             ]
         decisions:
-          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule,fleet,origin/state,origin/commit,origin/standing,recovery/plan,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule,indexfile,fleet,origin/state,origin/commit,origin/standing,recovery/plan,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }

@@ -52,6 +52,7 @@ func (o *requestOptions) addRequestFlags(cmd *cobra.Command) {
 	flags.BoolVar(&r.Overwrite, "overwrite", false, "win conflicts, undoing other people's changes to those paths")
 	flags.BoolVar(&r.AllowMassDelete, "allow-mass-delete", false, "allow deleting over half of what the publish covers")
 	flags.BoolVar(&r.AllowUndo, "allow-undo", false, "allow undoing a publish or a revert where that looks like a mistake")
+	flags.BoolVar(&r.AllowMissing, "allow-missing", false, "let an index name files that have been deleted or replaced since it was made")
 	flags.BoolVar(&r.AllowOlderIndex, "allow-older-index", false, "let the date of an apt Release file go back, though apt will then ignore it")
 }
 

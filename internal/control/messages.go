@@ -110,6 +110,10 @@ type Request struct {
 	Folding *Folding `json:"folding,omitempty"`
 	// AllowOlderIndex lets an apt Release file's date go back.
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
+	// AllowMissing lets an index name a file that has been deleted or replaced since it was made.
+	AllowMissing bool `json:"allow_missing,omitempty"`
+	// Indexed, unless 0, is a version that had what the request's indexes name. Base says that too.
+	Indexed uint64 `json:"indexed,omitempty"`
 	// AllowUndo says that the user means to undo other publishes, where that may be a mistake.
 	AllowUndo bool `json:"allow_undo,omitempty"`
 	// TakesRebuilt says that the caller heeds [Outcome.Rebuilt]. Any other is refused instead.

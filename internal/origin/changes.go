@@ -28,7 +28,8 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 		return p.openRevert(ctx)
 	}
 	// A mirror may have kept it for longer, but the origin needs its content.
-	if _, err := p.acquire(ctx, p.Restores); err != nil {
+	restored, err := p.acquire(ctx, p.Restores)
+	if err != nil {
 		return fmt.Errorf("nothing can be restored: %w", err)
 	}
 	if p.FromStage.Name != "" {
@@ -54,6 +55,16 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 		return err
 	}
 	p.draft.judge = p.newJudge(base)
+	if p.Restores != 0 {
+		p.draft.judge.RestoredTree = &restored.Tree
+	}
+	if p.Indexed != 0 {
+		indexed, err := p.acquire(ctx, p.Indexed)
+		if err != nil {
+			return fmt.Errorf("the version that the indexes were compared with: %w", err)
+		}
+		p.draft.judge.IndexedTree = &indexed.Tree
+	}
 	return p.checkEmbargo(ctx)
 }
 
@@ -107,6 +118,7 @@ func (p *publication) openRevert(ctx context.Context) error {
 			return err
 		}
 	}
+	p.draft.judge.RestoredTree = &before.Tree
 	p.changes = func(ctx context.Context) changeSeq {
 		return commit.Undo(ctx, p.replica.store.Nodes(), p.grant, undone.Tree, before.Tree)
 	}

@@ -6,23 +6,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 
-func TestKnownARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
+func TestARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	u.mustTar("README=", "NEWS=", "index=pkg-1", "pkg-1=")
 	u.mustTar("index=pkg-2", "pkg-2=")
 	_, err := u.tar(makeTar(t), overwriting, func(p *Publisher) { p.Delete = []string{"pkg-1"} })
 	check(t, err)
-	var fault error
-	if _, err := u.revert(2); err == nil && u.head()["pkg-1"] == "" {
-		fault = errors.New("the index names pkg-1, which is gone")
+	if _, err := u.revert(2); !errors.Is(err, fail.ErrConflict) {
+		t.Errorf("got %v, though the index names pkg-1, which is gone", err)
 	}
-	testbug.Known(t, "limit-revert-breaks-set", fault)
 }
 
 func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {

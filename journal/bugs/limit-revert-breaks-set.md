@@ -1,19 +1,15 @@
-# A revert can restore an index whose package is gone
+# A revert restored an index whose package was gone
 
-State: open (no fix is possible)
+State: fixed, but for unknown formats that give no paths
 
-**Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
+**Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
-**How it showed** A later version had deleted the package, and `revert N` exited 0.
+**How it showed.** A later version had deleted the package, and `revert N` exited 0.
 
-**Cause** The revert undoes N's changes and no others, as it promises. Slipway doesn't read indexes.
+**Cause.** The revert undid N's changes and read no index. This page long argued that no fix was possible, since a changelog may name a deleted file too. That only shows that a refusal needs a way on.
 
-**Fix** None. Refusing whenever a later version has deleted or changed any other file, as `--overwrite` does, would stop nearly every revert in a shared tree, when
-it is most urgent. Nor can the bytes decide. A restored file that names the deleted package may be a changelog, and that revert must land, as 0.4.0's manual promises. One that
-doesn't may be an index that names it by hash, or in a database. Only a program that knows the format can tell. `--to` restores the whole set, and `--run` can check it.
+**Fix.** The origin [searches what a revert restores](../named-files.md) for the files that have gone since.
 
-**Test** `TestKnownARevertRestoresNoIndexWithoutItsPackage` shows it.
+**Test.** `TestARevertRestoresNoIndexWithoutItsPackage`, and the script `named_files`.
 
-**Cost** None.
-
-**For the changelog** Nothing.
+**Cost.** A restored file that merely mentions a deleted path needs `--allow-missing`.

@@ -34,6 +34,8 @@ type Request struct {
 	Unguarded control.Deletion
 	// BaseTree is the tree of version Base, or nil if there is none.
 	BaseTree *object.ID
+	// IndexedTree is that of version Indexed, and RestoredTree the one whose content a revert brings back. Either may be nil.
+	IndexedTree, RestoredTree *object.ID
 	// Changes starts from the first change at each call.
 	Changes func(context.Context) Changes
 	// Expansion, unless nil, has supplied some of them.
@@ -135,11 +137,14 @@ type Commit struct {
 	intent control.Intent // zero if the request has none
 	// deletes are the paths that the user named for deletion.
 	deletes pathSet
+	// These are what earlier transactions found, which holds on any head.
+	unnamed  map[unnamed]bool
+	linkless map[object.ID]bool // the folders with no symlink beneath them that has a Release's name
 }
 
 // New prepares a request.
 func New(store Store, request Request) *Commit {
-	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes())}
+	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes()), unnamed: map[unnamed]bool{}, linkless: map[object.ID]bool{}}
 	if request.Intent != nil {
 		c.intent = *request.Intent
 	}

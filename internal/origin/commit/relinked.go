@@ -13,13 +13,6 @@ import (
 // maxRelinked bounds the paths that one publish's symlinks are followed through.
 const maxRelinked = 16 << 20
 
-// Nothing lists the symlinks that lead to a file, and editing one may not cost a read of the whole tree. But apt's indexes lie
-// near the top, in small folders. So a publish searches this many entries for them, and this many in one folder.
-const (
-	maxSearched         = 10_000
-	maxSearchedInFolder = 500
-)
-
 // relinks reports whether a change may make other files appear at its path and beneath it.
 func relinks(c manifest.Change) bool {
 	isLink := c.Old.Kind == manifest.Symlink || c.New.Kind == manifest.Symlink
@@ -36,7 +29,12 @@ func (t *transaction) checkRelinkedDates(ctx context.Context) error {
 	if t.otherDateFell {
 		r.toSearch = append(r.toSearch, manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: t.after.Root}})
 	}
-	return r.search(ctx)
+	for _, dir := range r.toSearch {
+		if err := r.search(ctx, dir); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type relinked struct {
@@ -155,29 +153,30 @@ func (r *relinked) followIfDifferent(ctx context.Context, link string) error {
 	return r.follow(ctx, link)
 }
 
-// search goes through folders breadth first, and checks what the symlinks with an index's name lead to.
-func (r *relinked) search(ctx context.Context) error {
-	for next, left := 0, maxSearched; next < len(r.toSearch) && left > 0; next++ {
-		dir := r.toSearch[next]
-		stop := left - maxSearchedInFolder
-		for e, err := range r.after.List(ctx, dir.Entry, "") {
-			if err != nil {
-				return err
-			}
-			item := manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e}
-			if e.Kind == manifest.Dir {
-				r.toSearch = append(r.toSearch, item)
-			} else if e.Kind == manifest.Symlink && isRelease(e.Name) {
-				if err := r.checkReleasesIn(ctx, dir.Path); err != nil {
-					return err
-				}
-			}
-			left--
-			if left == stop {
-				break
-			}
+// search checks what each symlink with an index's name leads to, beneath a folder. Nothing lists those.
+func (r *relinked) search(ctx context.Context, dir manifest.Item) error {
+	if r.linkless[dir.Tree] {
+		return nil
+	}
+	linkless := true
+	for e, err := range r.after.List(ctx, dir.Entry, "") {
+		if err == nil {
+			err = r.count()
+		}
+		switch {
+		case err != nil:
+		case e.Kind == manifest.Dir:
+			err = r.search(ctx, manifest.Item{Path: manifest.Join(dir.Path, e.Name), Entry: e})
+			linkless = linkless && r.linkless[e.Tree]
+		case e.Kind == manifest.Symlink && isRelease(e.Name):
+			err = r.checkReleasesIn(ctx, dir.Path)
+			linkless = false
+		}
+		if err != nil {
+			return err
 		}
 	}
+	r.linkless[dir.Tree] = linkless
 	return nil
 }
 

@@ -18,6 +18,7 @@ var rules = []func(*transaction) rule{
 	deletionsTakeEffect,
 	symlinkedFoldersStay,
 	indexDatesAdvance,
+	namedFilesStay,
 	excludedPathsStay,
 	newlyExcludedPathsAreNamed,
 	noMassDelete,

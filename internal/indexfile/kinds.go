@@ -1,0 +1,28 @@
+// Package indexfile tells lists of packages and packages by their names, and finds out whether an index names a lost file.
+package indexfile
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// stem takes off a compressor's extension.
+func stem(name string) string {
+	if ext := path.Ext(name); slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, ext) {
+		return strings.TrimSuffix(name, ext)
+	}
+	return name
+}
+
+// IsList reports whether a path is that of apt's, dnf's or pacman's list of packages.
+func IsList(name string) bool {
+	name = stem(path.Base(name))
+	ext := path.Ext(strings.TrimSuffix(name, ".tar"))
+	return name == "Packages" || name == "Sources" || strings.HasSuffix(name, "primary.xml") || ext == ".db" || ext == ".files"
+}
+
+// IsPackage reports whether a path is of a kind that such a list names.
+func IsPackage(name string) bool {
+	return slices.Contains([]string{".deb", ".udeb", ".ddeb", ".dsc", ".diff", ".rpm", ".tar"}, path.Ext(stem(name))) && !IsList(name)
+}

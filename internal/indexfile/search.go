@@ -1,0 +1,152 @@
+package indexfile
+
+import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"errors"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+// The origin searches what any publisher sends, so one search has bounds. Past them a list counts as naming a lost package.
+const (
+	maxSearched = 64 << 20 // bytes, once decompressed
+	maxWindow   = 8 << 20
+	maxLost     = 100_000
+)
+
+var errUnsearchable = errors.New("it can't be searched")
+
+// Lost is the files that have gone or changed since some indexes were made. The zero value has none.
+type Lost struct {
+	paths    map[string]bool
+	packages map[string]string // a path for each last name
+	example  string            // of a package
+	overflow bool
+}
+
+// Add takes a file. Other bytes under one name matter only for a package, whose hash its list has.
+func (l *Lost) Add(name string, deleted bool) {
+	if l.paths == nil {
+		l.paths, l.packages = map[string]bool{}, map[string]string{}
+	}
+	switch isPackage := IsPackage(name); {
+	case isPackage && len(l.paths) >= 2*maxLost:
+		l.overflow = true
+	case isPackage:
+		name = strings.Clone(name)
+		l.paths[name], l.packages[path.Base(name)], l.example = true, name, name
+	case deleted && len(l.paths) < maxLost:
+		l.paths[strings.Clone(name)] = true
+	}
+}
+
+// Check returns a [fail.ErrConflict] that ends with the advice, if one of some files names a lost one.
+// It knows no format, but looks at each word: as a path from a folder above the file, or in apt's Sources as a package's last name.
+func (l *Lost) Check(files []string, open func(string) (io.ReadCloser, error), advice string) error {
+	left := int64(maxSearched)
+	searched := map[string]bool{} // by name without compression, since one form of an index speaks for all
+	var unsearched []string
+	for _, name := range files {
+		if len(l.paths) == 0 || searched[stem(name)] || (IsList(name) && l.example == "") {
+			continue
+		}
+		file, err := open(name)
+		if err != nil {
+			return err
+		}
+		found, err := l.search(name, file, &left)
+		_ = file.Close() // it was only read
+		switch {
+		case found != "":
+			return fail.As(fail.ErrConflict, "nothing was published: %q names %q, which has since been deleted or replaced; %s", name, found, advice)
+		case err == nil && !l.overflow:
+			searched[stem(name)] = true
+		case IsList(name):
+			unsearched = append(unsearched, name)
+		}
+	}
+	for _, name := range unsearched {
+		if !searched[stem(name)] {
+			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that has since been deleted or replaced, such as %q; %s", name, l.example, advice)
+		}
+	}
+	return nil
+}
+
+func (l *Lost) search(name string, content io.Reader, left *int64) (found string, _ error) {
+	if *left == 0 {
+		return "", errUnsearchable
+	}
+	plain, err := decompress(content)
+	if err != nil {
+		return "", err
+	}
+	limited := &io.LimitedReader{R: plain, N: *left}
+	defer func() { *left = limited.N }()
+	isList, isSources := IsList(name), stem(path.Base(name)) == "Sources"
+	words := bufio.NewScanner(limited)
+	words.Split(splitWords)
+	for found == "" && words.Scan() {
+		word := words.Bytes()
+		lost := l.packages[string(word[bytes.LastIndexByte(word, '/')+1:])]
+		switch {
+		case isList && (lost == "" || isSources):
+			found = lost
+		case len(word) > 0:
+			found = l.resolve(name, string(word))
+		}
+	}
+	if limited.N == 0 {
+		return found, errUnsearchable
+	}
+	return found, words.Err()
+}
+
+// resolve returns the lost file that a word leads to from some folder above a file, if any.
+func (l *Lost) resolve(name, word string) string {
+	for dir := name; dir != "."; {
+		dir = path.Dir(dir)
+		if named := path.Join(dir, word); l.paths[named] {
+			return named
+		}
+	}
+	return ""
+}
+
+func splitWords(data []byte, atEnd bool) (advance int, word []byte, _ error) {
+	for i, b := range data {
+		if b <= ' ' || b == '"' || b == '\'' || b == '<' || b == '>' || b == ',' {
+			return i + 1, data[:i], nil
+		}
+	}
+	if atEnd && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
+}
+
+func decompress(content io.Reader) (io.Reader, error) {
+	raw := bufio.NewReader(content)
+	start, err := raw.Peek(4)
+	switch magic := string(start); {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case strings.HasPrefix(magic, "\x1f\x8b"):
+		return gzip.NewReader(raw)
+	case strings.HasPrefix(magic, "BZh"):
+		return bzip2.NewReader(raw), nil
+	case magic == "\x28\xb5\x2f\xfd":
+		return zstd.NewReader(raw, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
+	case magic == "\xfd7zX": // whose decoder allocates whatever a file asks for, up to 4 GiB
+		return nil, errUnsearchable
+	}
+	return raw, nil
+}

@@ -1,0 +1,40 @@
+package commit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/fail"
+)
+
+func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
+	const base, send = "r/dists/s/Packages= r/pool/a.deb= r/pool/b.deb=", "r/dists/s/Packages=pool/a.deb"
+	run(t, []row{
+		{name: "deleted", base: base, meanwhile: "-r/pool/a.deb", send: send, flags: "base", refused: fail.ErrConflict, want: `names "r/pool/a.deb"`},
+		{name: "replaced", base: base, meanwhile: "r/pool/a.deb=2", send: send, flags: "base", refused: fail.ErrConflict, want: `names "r/pool/a.deb"`},
+		{name: "another", base: base, meanwhile: "-r/pool/b.deb", send: send, flags: "base", want: "~r/dists/s/Packages"},
+		{name: "sent again", base: base, meanwhile: "-r/pool/a.deb", send: send + " r/pool/a.deb=", flags: "base overwrite", want: "~r/dists/s/Packages +r/pool/a.deb"},
+		{name: "only xz", base: base, meanwhile: "-r/pool/b.deb", send: "r/Packages.xz=\xfd7zXZ", flags: "base", refused: fail.ErrConflict, want: "may name"},
+		{name: "xz too", base: base, meanwhile: "-r/pool/b.deb", send: "r/Packages= r/Packages.xz=\xfd7zXZ", flags: "base", want: "+r/Packages +r/Packages.xz"},
+	})
+}
+
+func TestASymlinkNamedReleaseIsFoundInAWideFolder(t *testing.T) {
+	var wide strings.Builder
+	for i := range 600 {
+		fmt.Fprintf(&wide, "d/%d= ", i)
+	}
+	m := newMemory(t)
+	dated := func(day string) Request {
+		r := m.request(Head{}, "", "overwrite")
+		changes := m.parse("index=")
+		changes[0].New = m.putFile("Date: " + day + " Jan 2027 10:00:00 UTC\n")
+		r.Changes = sequence(changes)
+		return r
+	}
+	first, err := New(m, dated("05")).Apply(t.Context(), m.force(Head{}, wide.String()+"d/Release>../index"), 10)
+	m.check(err)
+	_, err = New(m, dated("04")).Apply(t.Context(), first.Next(), 11)
+	wantRefusal(t, err, errOlderIndex, "d/Release")
+}

@@ -1,0 +1,48 @@
+package publish
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/harborline/slipway/internal/indexfile"
+	"github.com/harborline/slipway/internal/manifest"
+)
+
+// refuseMissing refuses a working copy's list of packages if it names one that somebody else has deleted or replaced.
+// The origin does that for a request that has a base, but only the record knows what a working copy has seen.
+func (s *copySource) refuseMissing(ctx context.Context, d *draft, version uint64) error {
+	if s.Request.AllowMissing || !s.outbox.Recorded() {
+		return nil
+	}
+	var lists []string
+	for c, err := range d.edits.Changes("") {
+		if err != nil {
+			return err
+		}
+		if c.New.Kind == manifest.File && indexfile.IsList(c.Path) {
+			lists = append(lists, c.Path)
+		}
+	}
+	if len(lists) == 0 {
+		return nil
+	}
+	drift, err := s.drift(ctx, s.outbox.Copy, version)
+	if err != nil {
+		return err
+	}
+	defer drift.Close()
+	var lost indexfile.Lost
+	for c, err := range drift.Without(d.edits) {
+		if err != nil {
+			return err
+		}
+		if c.Old.Kind == manifest.File || c.Old.Kind == manifest.Symlink {
+			lost.Add(c.Path, c.New.Kind == manifest.Absent)
+		}
+	}
+	d.request.Indexed = version
+	open := func(name string) (io.ReadCloser, error) { return os.Open(filepath.Join(s.tree.dir, name)) }
+	return lost.Check(lists, open, "run checkout and make the index again, or add --allow-missing")
+}
