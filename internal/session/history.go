@@ -20,20 +20,20 @@ const rootsAtOnce = 32
 // History yields the session's root and then the earlier ones that its servers
 // hold, newest first. It crosses the gaps that recoveries, holds and skips leave.
 func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
-	return history{Session: s}.all(ctx)
+	return historyWalk{Session: s}.all(ctx)
 }
 
 // Retained is History that needs no origin: if that is down, it takes a mirror's word that a version has expired.
 func (s *Session) Retained(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
-	return history{Session: s, believesMirrors: true}.all(ctx)
+	return historyWalk{Session: s, believesMirrors: true}.all(ctx)
 }
 
-type history struct {
+type historyWalk struct {
 	*Session
 	believesMirrors bool
 }
 
-func (s history) all(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
+func (s historyWalk) all(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		if !yield(s.root, nil) {
 			return
@@ -68,7 +68,7 @@ func (s history) all(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
 
 // earlierRoots yields the roots of those versions that are held. It asks for them
 // together, and again one at a time for any that a busy server turned away.
-func (s history) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
+func (s historyWalk) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
 		replies := make([]hedge.Reply[trust.SignedRoot], len(versions))
 		var asking sync.WaitGroup
@@ -88,7 +88,7 @@ func (s history) earlierRoots(ctx context.Context, versions []uint64) iter.Seq2[
 }
 
 // earlierRoot returns a zero root for a version that the servers say they lack.
-func (s history) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
+func (s historyWalk) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
 	set := s.servers
 	if !set.Named() {
 		set.Mirrors = set.Mirrors[:min(len(set.Mirrors), 2)] // most of the range may be expired
@@ -153,7 +153,7 @@ func (all versionRanges) highestFrom(version uint64) (highest uint64) {
 }
 
 // versionRanges returns those of the named servers, or else of the origin.
-func (s history) versionRanges(ctx context.Context) (all versionRanges, _ error) {
+func (s historyWalk) versionRanges(ctx context.Context) (all versionRanges, _ error) {
 	waves := [][]*wire.Client{s.servers.Origins}
 	if s.servers.Named() {
 		waves[0] = s.servers.Mirrors
