@@ -6,13 +6,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
 // refuseMissing refuses a working copy's list of packages if it names one that somebody else has deleted or replaced.
 // The origin does that for a request that has a base, but only the record knows what a working copy has seen.
-func (s *copySource) refuseMissing(ctx context.Context, d *draft, version uint64) error {
+func (s *copySource) refuseMissing(ctx context.Context, d *draft, ticket control.Ticket) error {
 	if s.Request.AllowMissing || !s.outbox.Recorded() {
 		return nil
 	}
@@ -28,7 +29,7 @@ func (s *copySource) refuseMissing(ctx context.Context, d *draft, version uint64
 	if len(lists) == 0 {
 		return nil
 	}
-	drift, err := s.drift(ctx, s.outbox.Copy, version)
+	drift, err := s.drift(ctx, s.outbox.Copy, ticket.Version)
 	if err != nil {
 		return err
 	}
@@ -42,7 +43,9 @@ func (s *copySource) refuseMissing(ctx context.Context, d *draft, version uint64
 			lost.Add(c.Path, c.New.Kind == manifest.Absent)
 		}
 	}
-	d.request.Indexed = version
+	if ticket.KeepsEmbargo { // 0.6.0 knows neither, and refuses an unknown field
+		d.request.Indexed = ticket.Version
+	}
 	open := func(name string) (io.ReadCloser, error) { return os.Open(filepath.Join(s.tree.dir, name)) }
 	return lost.Check(lists, open, "run checkout and make the index again, or add --allow-missing")
 }
