@@ -18,6 +18,18 @@ can still go back while the origin is down and no peer that answers knows better
 
 **Cost.** A mirror that is rebooted while it is hours behind gives 503 for unpinned URLs for those hours. One that can reach nobody needs `trust_own_disk`.
 
+## Peers no longer count
+
+That was 0.6.0, and [a model showed the hole](bugs/restored-mirror-believes-a-stale-peer.md).
+
+| Option | Outcome |
+|---|---|
+| Count no peer that is in doubt | It passes that case. But a peer that was only slow, or restarted, has a mark and is just as far behind. |
+| Ask most of the listed mirrors | The last version before an outage may have reached this mirror alone. |
+| **Take only the head that a quorum confirms** | Chosen. A mirror with `--source` needs all of its sources, each out of doubt, since any of them may have given it a version. |
+
+An empty mirror still takes any answer, or none could be added during an outage. **Cost:** a mirror that reboots while the origin is down withholds `/latest` and unpinned URLs until it is back, or the operator gives `--trust-own-disk`.
+
 ## An upgrade from 0.3.0
 
 0.3.0 wrote no mark, so its mirror starts in doubt when it is upgraded, whether it stopped or crashed. With the origin down and no peer known, it withholds `/latest`.

@@ -20,20 +20,19 @@ import (
 // and by the origin.
 //
 // A mirror that starts with no mark is in doubt: it may have offered any version that
-// exists. It writes a mark only once it has learnt which is the newest, and holds that.
+// exists. It writes a mark only once it has learnt which is the newest, and the doubt lasts until it holds that.
 type floor struct {
 	version atomic.Uint64
 	// unknown says that the mirror is in doubt, and has yet to learn the newest version.
 	unknown atomic.Bool
-	// possible is that version. Nothing says that it was offered, so it stays out of the mark.
+	// possible is that version. Nothing says that it was offered, so the mark has it apart, until the floor is as high.
 	possible atomic.Uint64
 	// asked is closed after the first attempt to learn it.
 	asked chan struct{}
 
-	log     *slog.Logger
-	mu      sync.Mutex // held while the floor rises
-	mark    string     // the file's path; empty if there can be none
-	settled bool       // any doubt is over, so the mark is kept
+	log  *slog.Logger
+	mu   sync.Mutex // held while the floor rises
+	mark string     // the file's path; empty if there can be none
 }
 
 // openFloor reads the mark of the copy of that repository in that folder.
@@ -51,11 +50,12 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q", rootKey, data))
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
-	version, err := strconv.ParseUint(string(text), 10, 64)
-	if err != nil {
+	var version, possible uint64
+	if read, _ := fmt.Sscan(string(text), &version, &possible); read == 0 {
 		return f
 	}
 	f.version.Store(version)
+	f.possible.Store(possible)
 	f.unknown.Store(false)
 	return f
 }
@@ -76,15 +76,18 @@ func (f *floor) raise(version uint64) {
 func (f *floor) noteHeld(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.settled = f.settled || f.whyInDoubt(version) == nil
 	f.save(version)
 }
 
 // save raises the floor and writes the mark. The caller holds mu.
 func (f *floor) save(version uint64) {
 	version = max(version, f.version.Load())
-	if f.settled && f.mark != "" {
-		if err := durable.WriteFile(f.mark, strconv.AppendUint(nil, version, 10), 0o600); err != nil {
+	if !f.unknown.Load() && f.mark != "" {
+		text := strconv.AppendUint(nil, version, 10)
+		if possible := f.possible.Load(); possible > version {
+			text = fmt.Append(text, " ", possible)
+		}
+		if err := durable.WriteFile(f.mark, text, 0o600); err != nil {
 			f.warn(err)
 			_ = os.Remove(f.mark) // an old one would vouch for an old disk
 			f.mark = ""
@@ -111,7 +114,7 @@ func (f *floor) admit(newest func() uint64) (uint64, error) {
 func (f *floor) whyInDoubt(version uint64) error {
 	const withheld = "this mirror can't tell a reboot from a restored disk, so it withholds /latest and unpinned URLs until %s, or it is started with --trust-own-disk"
 	if f.unknown.Load() {
-		return fail.As(fail.ErrUnavailable, withheld, "the origin or another mirror has answered")
+		return fail.As(fail.ErrUnavailable, withheld, "the origin has answered, or each --source")
 	}
 	if possible := f.possible.Load(); version < possible {
 		return fail.As(fail.ErrUnavailable, withheld, fmt.Sprint("it has version ", possible))
@@ -125,6 +128,12 @@ func (f *floor) bound(newest uint64) {
 		f.possible.Store(newest)
 		f.unknown.Store(false)
 	}
+}
+
+// trustDisk ends any doubt, on the operator's word.
+func (f *floor) trustDisk() {
+	f.possible.Store(0)
+	f.unknown.Store(false)
 }
 
 func (f *floor) warn(err error) {

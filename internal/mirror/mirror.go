@@ -77,7 +77,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	}
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	if c.TrustOwnDisk {
-		m.floor.bound(0)
+		m.floor.trustDisk()
 	}
 	m.sources = newSources(repo, c.DownloadLimit, log)
 	if c.relays() && !c.Once {

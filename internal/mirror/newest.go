@@ -19,8 +19,12 @@ var errKnowsNoVersion = errors.New("it knows of no version")
 func (m *Mirror) learnNewest(ctx context.Context) {
 	asked := sync.OnceFunc(func() { close(m.floor.asked) })
 	defer asked()
+	ask := m.askForBound
+	if m.version() == 0 { // so it is no snapshot, and a new mirror needs no origin
+		ask = m.askForNewest
+	}
 	for retry := (backoff{longest: 2 * time.Second}); m.floor.unknown.Load() && ctx.Err() == nil; retry.pause(ctx) {
-		newest, answered := m.askForNewest(ctx)
+		newest, answered := ask(ctx)
 		if answered && ctx.Err() == nil { // a stop may have cut off the best answer
 			m.boundFloor(newest)
 			return
@@ -47,6 +51,44 @@ func (n node) MayGoBack(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	return n.floor.whyInDoubt(max(root.Version, n.version()))
+}
+
+// askForBound returns a version above which the mirror can't have offered any: the origin's head, as a quorum
+// confirms it, or the newest that its fixed sources know of. A peer won't do, since it may be behind too.
+func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, startupWait)
+	defer cancel()
+	sources := m.sources.origins()
+	ask, needed := m.confirmedVersion, 1
+	if m.sources.fixed != nil {
+		ask, needed = m.undoubtedVersion, len(sources)
+	}
+	var mu sync.Mutex
+	var requests sync.WaitGroup
+	for _, source := range sources {
+		requests.Go(func() {
+			version, err := ask(ctx, source)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			bound = max(bound, version)
+			if needed--; needed == 0 {
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	return bound, needed <= 0
+}
+
+// undoubtedVersion is announcedVersion, unless the source withholds /latest, as one that may have gone back does.
+func (m *Mirror) undoubtedVersion(ctx context.Context, source *wire.Client) (uint64, error) {
+	if err := source.CheckLatest(ctx); err != nil {
+		return 0, err
+	}
+	return m.announcedVersion(ctx, source)
 }
 
 // askForNewest returns the origin's head, as a quorum confirms it. Failing that it returns the

@@ -56,7 +56,7 @@ func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 	})
 }
 
-func TestWithTheOriginDownARebootedMirrorGoesByItsBestInformedPeer(t *testing.T) {
+func TestWithTheOriginDownARebootedMirrorBelievesNoPeer(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		snapshot := snapshotAtOne(t, u)
 		informed := start(t, u.config())
@@ -78,6 +78,43 @@ func TestWithTheOriginDownARebootedMirrorGoesByItsBestInformedPeer(t *testing.T)
 			proxyTo(informed.url).ServeHTTP(w, r)
 		}))
 		start(t, snapshot, behind.url, distant.URL).expect("/latest", http.StatusServiceUnavailable, nil)
-		start(t, current, informed.url).expect("/latest", http.StatusOK, []byte("2\n"))
+		rebooted := start(t, current, informed.url)
+		rebooted.expect("/v/2/file", http.StatusOK, nil)
+		u.intercept.Store(nil)
+		time.Sleep(10 * time.Second)
+		rebooted.expect("/latest", http.StatusOK, []byte("2\n"))
 	})
+}
+
+func TestARestoredMirrorBelievesNoServerThatIsBehindToo(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		snapshot := snapshotAtOne(t, u)
+		u.refuse()
+		slow := copyOf(t, snapshot)
+		slow.TrustOwnDisk = true
+		peer := start(t, slow)
+		start(t, copyOf(t, snapshot), peer.url).expect("/latest", http.StatusServiceUnavailable, nil)
+
+		site := func(sources ...URL) *running {
+			c := copyOf(t, snapshot)
+			c.Source = sources
+			return start(t, c)
+		}
+		inDoubt := site(URL(peer.url), URL(u.URL))
+		inDoubt.expect("/latest", http.StatusServiceUnavailable, nil)
+		site(URL(inDoubt.url)).expect("/latest", http.StatusServiceUnavailable, nil)
+		site(URL(peer.url)).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestARestartInAFirstCopyIsNoReboot(t *testing.T) {
+	data := t.TempDir()
+	f := openFloor("key", data, logTo(t))
+	f.bound(2)
+	f.noteHeld(0)
+	f = openFloor("key", data, logTo(t))
+	f.bound(3)
+	if older, first := f.whyInDoubt(1), f.whyInDoubt(2); older == nil || first != nil {
+		t.Errorf("of the first copy it says %v, and of an older version %v", first, older)
+	}
 }

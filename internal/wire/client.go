@@ -60,6 +60,12 @@ func (c *Client) Head(ctx context.Context, fresh bool) (Head, error) {
 	return head, err
 }
 
+// CheckLatest fails unless the server offers a current version to readers that remember nothing.
+func (c *Client) CheckLatest(ctx context.Context) error {
+	_, err := c.document(ctx, "/latest")
+	return err
+}
+
 // Status returns what the server says of itself.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	var status Status

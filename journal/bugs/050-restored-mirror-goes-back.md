@@ -1,6 +1,6 @@
 # 50. A restored mirror offers an older version
 
-State: fixed, except while the origin is down and no peer that answers knows of a newer version
+State: fixed, with [a later fix](restored-mirror-believes-a-stale-peer.md) for an origin that is down
 
 **Found by** the project's own journal, and reproduced by a model.
 
