@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/progress"
@@ -122,7 +121,9 @@ func openPublisher(request control.Request) (_ *publish.Publisher, closeAll func
 	if p.Request.Stage != "" {
 		origin.InBackground()
 	}
-	p.Origin = publish.Fenced(origin, reader.Chain(), credential.Recovery(p.Repo.Authority))
+	chain := reader.Chain()
+	origin.Learn(chain.Note(chain.Seq()))
+	p.Origin = origin
 	p.Reader = reader
 	return p, func() { origin.Close(); reader.Close() }, nil
 }

@@ -119,7 +119,7 @@ func sendTag(ctx context.Context, t control.Tagging, ofHead bool) (version uint6
 	if ofHead {
 		t.Version = ticket.Version
 	}
-	return origin.Tag(ctx, ticket, t)
+	return origin.Tag(ctx, t)
 }
 
 // resolve returns the version that a number or a tag's name stands for.

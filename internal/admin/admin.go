@@ -44,7 +44,11 @@ func OpenFor(need control.Permission, repoFile, keyFile string, timeout time.Dur
 		return nil, fmt.Errorf("this needs %s: %w", AdminKeyFile, err)
 	}
 	client, err := control.Open(repo, keyFile, timeout)
-	return &Admin{repoFile: repoFile, keyFile: keyFile, repo: repo, key: key, origin: client}, err
+	if err != nil {
+		return nil, err
+	}
+	client.TrustJoining()
+	return &Admin{repoFile: repoFile, keyFile: keyFile, repo: repo, key: key, origin: client}, nil
 }
 
 // Close drops the connections to the origin.
@@ -53,7 +57,7 @@ func (a *Admin) Close() { a.origin.Close() }
 // saveAndRegister saves a secret and then tells the origin of it. The file stays
 // unless the origin is known not to have accepted it.
 func (a *Admin) saveAndRegister(ctx context.Context, file string, save func(string) error, tell func() error) error {
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return err // an unreachable origin fails here, before any file is written
 	}
 	if err := save(file); err != nil {

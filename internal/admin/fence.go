@@ -10,29 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// fenceOldCluster comes before any change. If the leader is one that a recovery
-// left behind, and this machine can find that out, it tells the leader, which
-// then sends the change on to the recovered origin.
-func (a *Admin) fenceOldCluster(ctx context.Context) error {
-	ticket, err := control.Begin.Do(ctx, a.origin, control.None{})
-	if errors.Is(err, fail.ErrUnavailable) {
-		return err
-	}
-	if a.notedEpoch() > trust.Epoch(ticket.Version) {
-		_, err = control.Fence.Do(ctx, a.origin, credential.Recovery(a.repo.Authority))
-		return err
-	}
-	if err := a.origin.RefuseLoneFounder(ticket); err != nil {
-		return err
-	}
-	keyList := a.origin.AskAbout(ctx, ticket.Doubt)
-	if keyList == nil { // also after a refusal: an origin that has stopped publishing still takes the admin's changes
-		return nil
-	}
-	_, err = control.Fence.Do(ctx, a.origin, keyList)
-	return err
-}
-
 // notedEpoch returns how many recoveries repo.toml can prove.
 func (a *Admin) notedEpoch() uint64 {
 	chain, err := a.repo.Chain()

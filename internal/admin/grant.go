@@ -88,7 +88,7 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if err := credential.CheckName(name); err != nil {
 		return err
 	}
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return err
 	}
 	suspended, inForce, err := a.allGrants(ctx)

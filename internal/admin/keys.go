@@ -30,7 +30,7 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if err != nil {
 		return trust.KeyList{}, err
 	}
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return trust.KeyList{}, err
 	}
 	var saved Saved
@@ -39,12 +39,6 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 			return trust.KeyList{}, fmt.Errorf("the state folder may have seen a version that the origin lacks: %w; mend it, or name another with --state", err)
 		}
 	}
-	// The new secret goes to the leader, so a removed node must not pass for that.
-	release, err := a.origin.ConfirmLeader(ctx)
-	if err != nil {
-		return trust.KeyList{}, err
-	}
-	defer release()
 	// A halted origin has been shown a version that the rotation would put beyond recovery.
 	if _, err := control.Begin.Do(ctx, a.origin, control.None{}); err != nil {
 		return trust.KeyList{}, err

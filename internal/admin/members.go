@@ -79,7 +79,7 @@ func (a *Admin) Vouch(ctx context.Context, address string) error {
 // readCluster returns the membership, having recorded any change that repo.toml
 // has missed, as it does when a command gets no reply.
 func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return control.Cluster{}, err
 	}
 	cluster, err := control.ReadCluster.Do(ctx, a.origin, control.None{})

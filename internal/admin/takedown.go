@@ -22,7 +22,7 @@ const (
 
 // TakeDown withdraws a file's bytes. Asked again about the same version or revision, it returns the same order.
 func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return trust.Order{}, err
 	}
 	// A call whose reply is lost is made again, and by then the path may have a mended file.
@@ -57,7 +57,7 @@ func (a *Admin) Lift(ctx context.Context, id uint64) error {
 	if id == 0 {
 		return fail.As(fail.ErrUsage, "takedowns are numbered from 1")
 	}
-	if err := a.fenceOldCluster(ctx); err != nil {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return err
 	}
 	_, err := control.LiftTakedown.Do(ctx, a.origin, id)

@@ -38,8 +38,9 @@ type attempt struct {
 	advanced     func()
 	quiet        func() // called in its own goroutine when most of replyTimeout has passed
 
+	// These tell of the last post.
 	answered, timedOut bool
-	doubt              *Doubt // of the last reply
+	doubt              *Doubt
 }
 
 // A streamedReply reads a successful reply of any length.
@@ -51,6 +52,7 @@ var errSilent = errors.New("the node stopped answering")
 func quietAfter(timeout time.Duration) time.Duration { return timeout * 3 / 4 }
 
 func (a *attempt) post(path string, body io.Reader, out any) error {
+	a.answered, a.timedOut, a.doubt = false, false, nil
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
 	silent := time.AfterFunc(a.replyTimeout, func() { cancel(errSilent) })

@@ -6,14 +6,14 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // A Client calls whichever origin node leads. It is safe for concurrent use.
@@ -29,14 +29,16 @@ type Client struct {
 	peer          bool                  // leader is one node for good, whether or not it leads
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
 	ids           sync.Map              // see idOf
-	leaderChecks  sync.Map              // by the id of a request that has begun
+	issuers       sync.Map              // the node that each open request began at, by id
 	wide          sync.Map              // of *wideUpload, likewise
 	distances     distances
 
-	keys         *trust.Chain // nil unless it was opened with a repo.toml
-	recovery     []byte       // the key list of the last that repo.toml can prove
-	cleared      atomic.Pointer[clearedDoubt]
-	onDoubt      atomic.Pointer[func(Doubt)]
+	news         inquirer
+	close        context.CancelFunc
+	vetting      *semaphore.Weighted
+	vetted       atomic.Pointer[vetting]
+	trustJoining atomic.Bool
+	publishes    atomic.Bool // whether it has begun any
 	askingOthers atomic.Bool // see askOthers
 
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
@@ -54,10 +56,10 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 		return nil, err
 	}
 	c := NewClient(repo.Origins, secure, timeout)
-	if c.keys, err = repo.Chain(); err != nil {
+	if c.news.keys, err = repo.Chain(); err != nil {
 		return nil, err
 	}
-	c.recovery = credential.Recovery(repo.Authority)
+	c.Learn(credential.Recovery(repo.Authority))
 	c.http.Proxy = http.ProxyFromEnvironment
 	c.foundingToken.Store(findFoundingToken(keyFile, key.Identity))
 	return c, nil
@@ -92,7 +94,9 @@ func newTransport(secure *tls.Config) *http.Transport {
 
 // NewClientWith returns a client that connects through transport.
 func NewClientWith(origins []string, transport *http.Transport, timeout time.Duration) *Client {
-	c := &Client{timeout: timeout, http: transport}
+	c := &Client{timeout: timeout, http: transport, vetting: semaphore.NewWeighted(1)}
+	c.news.running, c.close = context.WithCancel(context.Background())
+	c.news.questions = map[topic]*question{}
 	c.SetOrigins(origins)
 	if len(origins) == 1 {
 		c.leader.Store(&route{node: origins[0]})
@@ -103,11 +107,11 @@ func NewClientWith(origins []string, transport *http.Transport, timeout time.Dur
 // SetOrigins sets the nodes to ask when the leader next has to be found.
 func (c *Client) SetOrigins(origins []string) { c.origins.Store(&origins) }
 
-// OnDoubt sets a function that gets each [RetryError.Doubt] that the client meets. It must not block.
-func (c *Client) OnDoubt(f func(Doubt)) { c.onDoubt.Store(&f) }
-
-// Close drops the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+// Close drops the idle connections, and the questions that nobody waits for.
+func (c *Client) Close() {
+	c.close()
+	c.http.CloseIdleConnections()
+}
 
 // Do makes the call.
 func (c Call[In, Out]) Do(ctx context.Context, client *Client, in In) (out Out, err error) {
@@ -119,9 +123,7 @@ func (c Call[In, Out]) Do(ctx context.Context, client *Client, in In) (out Out, 
 }
 
 func (c *Client) do(ctx context.Context, path string, body func() io.Reader, out any) error {
-	post := (*attempt).post
-	if slices.Contains(trueOriginCalls, path) {
-		post = (&leaderCheck{client: c}).postToTrueOrigin
-	}
-	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return post(try, path, body(), out) })
+	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+		return c.guard(try, path, func() error { return try.post(path, body(), out) })
+	})
 }

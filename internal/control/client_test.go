@@ -52,12 +52,12 @@ func (f fixture) listen() (address string, l net.Listener) {
 // node starts a server that leads unless it has a leader to name.
 func (f fixture) node(leader string, publish publishFunc) string {
 	mux := http.NewServeMux()
-	Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) {
-		if leader != "" {
-			return Leadership{}, &RetryError{Reason: "follower", Leader: leader}
-		}
-		return Leadership{}, nil
-	})
+	var redirect error
+	if leader != "" {
+		redirect = &RetryError{Reason: "follower", Leader: leader}
+	}
+	Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) { return Leadership{}, redirect })
+	Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{}, redirect })
 	HandlePublish(mux, func(ctx context.Context, from Caller, r Request, body io.Reader) (Outcome, error) {
 		if _, err := io.Copy(io.Discard, body); err != nil {
 			return Outcome{}, err
@@ -67,7 +67,13 @@ func (f fixture) node(leader string, publish publishFunc) string {
 	return f.serve(mux)
 }
 
-func (f fixture) serve(mux *http.ServeMux) string { return f.serveAs("1", mux) }
+// serve starts a node that leads, unless mux says otherwise.
+func (f fixture) serve(mux *http.ServeMux) string {
+	others := http.NewServeMux()
+	Leads.Handle(others, func(context.Context, Caller, None) (Leadership, error) { return Leadership{}, nil })
+	mux.Handle("/v1/", others)
+	return f.serveAs("1", mux)
+}
 
 func (f fixture) serveAs(name string, mux *http.ServeMux) string {
 	return f.serveFollowing(name, "", mux)
@@ -108,7 +114,8 @@ func answers(errs ...error) publishFunc {
 
 func TestFindsALeaderThatIsNotListed(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
-		client := f.client(time.Minute, f.frozen(), f.node(f.node("", answers(nil)), nil))
+		leader := f.node("", answers(nil))
+		client := f.client(time.Minute, f.frozen(), f.node(leader, nil), f.node(leader, nil))
 		if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 7 {
 			t.Errorf("%+v, %v", outcome, err)
 		}
@@ -118,15 +125,16 @@ func TestFindsALeaderThatIsNotListed(t *testing.T) {
 func TestBeginFindsTheLeaderItself(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
 		var calls atomic.Int64
-		leader := func(err error) string {
+		client := func(err error) *Client {
 			mux := http.NewServeMux()
 			Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{Version: uint64(calls.Add(1))}, err })
-			return f.serve(mux)
+			leader := f.serve(mux)
+			return f.client(time.Minute, f.frozen(), leader, f.node(leader, nil))
 		}
-		if ticket, err := f.client(time.Minute, f.frozen(), leader(nil)).Begin(t.Context()); err != nil || ticket.Version != 1 {
+		if ticket, err := client(nil).Begin(t.Context()); err != nil || ticket.Version != 1 {
 			t.Errorf("%+v, %v", ticket, err)
 		}
-		if _, err := f.client(time.Minute, f.frozen(), leader(ErrDenied)).Begin(t.Context()); !errors.Is(err, ErrDenied) {
+		if _, err := client(ErrDenied).Begin(t.Context()); !errors.Is(err, ErrDenied) {
 			t.Errorf("a refusal came back as %v", err)
 		}
 	})

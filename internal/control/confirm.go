@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // A removed node keeps a credential that an old repo.toml accepts, and whoever has its disk can
@@ -14,66 +13,87 @@ import (
 
 // Leadership is the leader's reply to [Leads].
 type Leadership struct {
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Recovered says that a recovery has left this node as the only voter. The other
-	// nodes of a repo.toml from before that will never name it.
-	Recovered bool `json:"recovered,omitempty"`
+	// nodes of a repo.toml from before that will never name it. KeyList is the proof.
+	Recovered bool   `json:"recovered,omitempty"`
+	KeyList   []byte `json:"key_list,omitempty"`
+	// Joining counts the members that have no vote yet, and may never have been started.
+	Joining int `json:"joining,omitempty"`
 }
 
-// A confirmation is a leader that half of a client's origins name.
-type confirmation struct {
-	// They agree on its address, or its ID, or both. A client may know a node by another address than its peers do.
+// A vote is the leader that a node names, by its address, or its ID, or both. A
+// client may know a node by another address than its peers do.
+type vote struct {
 	address, id string
-	witnesses   []string
-	// recovered says that there was only the leader's own [Leadership.Recovered] to go by.
+	// These are a leader's own reasons why few others name it.
 	recovered bool
+	joining   int
+	// ownWord is set by count if under half name this leader.
+	ownWord bool
 }
 
-// votes are the leader that each node last named.
-type votes map[string]confirmation
+func (v vote) isBlank() bool { return v.address == "" && v.id == "" }
 
-// count returns the leader that half of the origins name, or nil.
-func (v votes) count(origins []string) *confirmation {
-	byAddress := map[string][]string{}
-	byID := map[string][]string{}
-	for _, node := range origins {
-		byAddress[v[node].address] = append(byAddress[v[node].address], node)
-		byID[v[node].id] = append(byID[v[node].id], node)
+func (v vote) agrees(other vote) bool {
+	if v.id != "" && other.id != "" { // a new member may have a removed one's address
+		return v.id == other.id
 	}
-	var leader confirmation
-	for address, nodes := range byAddress {
-		if address != "" && 2*len(nodes) >= len(origins) {
-			leader.address = address
-			leader.witnesses = nodes
-		}
-	}
-	for id, nodes := range byID {
-		if id != "" && 2*len(nodes) >= len(origins) {
-			leader.id = id
-			leader.witnesses = nodes
-		}
-	}
-	if leader.witnesses == nil {
-		return nil
-	}
-	return &leader
+	return v.address != "" && v.address == other.address
 }
 
-// ConfirmLeader waits until half of the client's origins name one leader. Until release is
-// called, the client then turns only to those nodes and to the leaders that they name. Two
-// confirmations must not overlap.
-func (c *Client) ConfirmLeader(ctx context.Context) (release func(), err error) {
-	origins := *c.origins.Load()
-	leader, err := c.poll(ctx, false, "")
+// votes are what each node last said. One that has had its time and named nobody has a blank one.
+type votes map[string]vote
+
+// count returns the leader that most of the listed nodes name, or nil. Fewer will do once all have had their time
+// and none has dissented: a recovered node alone, or half if the leader accounts for a node as still joining.
+func (v votes) count(listed int, trustJoining bool) *vote {
+	for _, leader := range v {
+		var ayes, noes int
+		for _, other := range v {
+			if leader.agrees(other) {
+				ayes++
+			} else if !other.isBlank() {
+				noes++
+			}
+		}
+		unopposed := len(v) == listed && noes == 0
+		restAreJoining := 2*ayes > listed-leader.joining && (trustJoining || 2*ayes == listed)
+		if 2*ayes > listed || (unopposed && (leader.recovered || restAreJoining)) {
+			leader.ownWord = 2*ayes < listed
+			return &leader
+		}
+	}
+	return nil
+}
+
+// TrustJoining has the client take an unopposed leader's word for how many nodes have yet to join. It is for the
+// admin, whose repo.toml is the newest, and who must be able to remove such nodes again.
+func (c *Client) TrustJoining() { c.trustJoining.Store(true) }
+
+// confirm returns a [RetryError] if the origins name another leader than the attempt's node. See poll for likely.
+func (c *Client) confirm(try *attempt, likely string) (*vote, error) {
+	if len(*c.origins.Load()) == 1 { // that node has named this one, or is it
+		return &vote{address: try.node}, nil
+	}
+	leader, err := c.poll(try.ctx, likely)
 	if err != nil {
 		return nil, err
 	}
+	if leader.agrees(vote{address: try.node, id: c.idOf(try.node)}) {
+		return leader, nil
+	}
 	c.turnTo(leader)
-	c.SetOrigins(leader.witnesses)
-	return func() { c.SetOrigins(origins) }, nil
+	return nil, &RetryError{Reason: "the other origin nodes name another leader"}
+}
+
+func (c *Client) unconfirmed(why error) error {
+	return fail.As(fail.ErrUnavailable, "no majority of the %d origin nodes in repo.toml names one leader (%v): "+
+		"start the others or, if the members have changed, use today's repo.toml", len(*c.origins.Load()), why)
 }
 
 // turnTo sends the client's next call to a leader, or has it look for one.
-func (c *Client) turnTo(leader *confirmation) {
+func (c *Client) turnTo(leader *vote) {
 	if leader.address == "" {
 		c.leader.Store(nil)
 		return
@@ -81,27 +101,24 @@ func (c *Client) turnTo(leader *confirmation) {
 	c.leader.Store(&route{node: leader.address})
 }
 
-// poll asks all the origins at once, and returns as soon as half of them agree. So a silent one costs nothing.
+// poll asks all the origins at once, and returns as soon as most of them agree. So a silent one costs nothing.
 // If a node is likely to lead, the others are first asked to endorse it.
-func (c *Client) poll(parent context.Context, believeRecovered bool, likely string) (*confirmation, error) {
+func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 	origins := *c.origins.Load()
 	ctx, done := context.WithTimeout(parent, c.scaled(c.timeout))
 	defer done()
 	search := c.newLeaderSearch(string(Leads))
 	var mu sync.Mutex
 	named := votes{}
-	var leader *confirmation
-	note := func(node string, vote confirmation) {
+	var leader *vote
+	note := func(node string, said vote) {
 		mu.Lock()
 		defer mu.Unlock()
 		if leader != nil {
 			return
 		}
-		named[node] = vote
-		leader = named.count(origins)
-		if leader == nil && vote.recovered && believeRecovered {
-			leader = &vote
-		}
+		named[node] = said
+		leader = named.count(len(origins), c.trustJoining.Load())
 		if leader != nil {
 			done()
 		}
@@ -117,11 +134,11 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, likely stri
 				hearOther()
 			}
 			for ; ctx.Err() == nil; search.pause(ctx, shortestPause) {
-				vote := search.askWhoLeads(search.attempt(ctx, route{node: node}))
-				note(node, vote)
+				said := search.askWhoLeads(search.attempt(ctx, route{node: node}))
+				note(node, said)
 				if node != likely {
 					hearOther()
-				} else if vote.address == node {
+				} else if said.address == node {
 					<-heardOther.Done()
 				}
 			}
@@ -132,25 +149,26 @@ func (c *Client) poll(parent context.Context, believeRecovered bool, likely stri
 		return nil, parent.Err()
 	}
 	if leader == nil {
-		return nil, fail.As(fail.ErrUnavailable, "fewer than half of the %d origin nodes in repo.toml name one leader (%v): "+
-			"start the others or, if the members have changed, use today's repo.toml", len(origins), search.reason)
+		return nil, c.unconfirmed(search.reason)
 	}
 	return leader, nil
 }
 
 // askWhoLeads returns a node's vote, which is empty if it gives none.
-func (s *leaderSearch) askWhoLeads(try *attempt) confirmation {
+func (s *leaderSearch) askWhoLeads(try *attempt) vote {
 	var reply Leadership
 	err := try.post(string(Leads), noFields(), &reply)
 	if err == nil {
-		return confirmation{address: try.node, id: s.client.idOf(try.node), recovered: reply.Recovered}
+		s.client.Learn(reply.KeyList)
+		proof, genuine := s.client.news.open(reply.KeyList)
+		return vote{address: try.node, id: s.client.idOf(try.node), recovered: genuine && proof.Epoch() > 0, joining: reply.Joining}
 	}
 	retry, elsewhere := errors.AsType[*RetryError](err)
 	if !elsewhere || try.ctx.Err() != nil {
-		return confirmation{}
+		return vote{}
 	}
 	s.noteFailure(try, err)
-	return confirmation{address: retry.Leader, id: retry.LeaderID}
+	return vote{address: retry.Leader, id: retry.LeaderID}
 }
 
 // idOf returns the name in the credential that last answered at an address, or "".
@@ -158,68 +176,4 @@ func (c *Client) idOf(node string) string {
 	id, _ := c.ids.Load(node)
 	name, _ := id.(string)
 	return name
-}
-
-// A leaderCheck keeps one publish from being decided by a leader that nobody has confirmed.
-type leaderCheck struct {
-	client *Client
-	issuer string             // of its ticket
-	early  chan *confirmation // nil unless an early poll's result has yet to be taken
-	leader *confirmation
-	// likely may be sent a request before it is confirmed. Its answer is believed only after.
-	likely *confirmation
-}
-
-// checkLeaderEarly polls in the background, so that the answer comes during the upload.
-func (c *Client) checkLeaderEarly(ctx context.Context, issuer string, ticket Ticket) *leaderCheck {
-	if len(*c.origins.Load()) == 1 {
-		return &leaderCheck{client: c, issuer: issuer}
-	}
-	early := make(chan *confirmation, 1)
-	go func() {
-		leader, _ := c.poll(ctx, true, issuer) // require polls again, and reports that
-		early <- leader
-	}()
-	return &leaderCheck{client: c, issuer: issuer, early: early, likely: c.predict(issuer, ticket)}
-}
-
-// require returns a [RetryError] if the confirmed leader is another node than the attempt's.
-func (l *leaderCheck) require(try *attempt) (err error) {
-	c := l.client
-	if len(*c.origins.Load()) == 1 { // that node has named this one, or is it
-		return nil
-	}
-	if l.early != nil {
-		select {
-		case l.leader = <-l.early:
-		case <-try.ctx.Done():
-		}
-		l.early = nil
-	}
-	if c.isAt(l.leader, try.node) {
-		return nil
-	}
-	if l.leader, err = c.poll(try.ctx, true, ""); err != nil {
-		return err
-	}
-	if c.isAt(l.leader, try.node) {
-		return nil
-	}
-	c.turnTo(l.leader)
-	return &RetryError{Reason: "the other origin nodes name another leader"}
-}
-
-func (c *Client) isAt(leader *confirmation, node string) bool {
-	if leader == nil {
-		return false
-	}
-	return node == leader.address || (leader.id != "" && leader.id == c.idOf(node))
-}
-
-// checkOutcome holds a leader that has spoken of a recovery to a number that only a recovery's key can sign.
-func (l *leaderCheck) checkOutcome(outcome Outcome) error {
-	if l.leader != nil && l.leader.recovered && !outcome.Repeated && trust.Epoch(outcome.Version) == 0 {
-		return fail.As(fail.ErrCorrupt, "%s says that it has been recovered, yet it gave version %d; use today's repo.toml", l.leader.address, outcome.Version)
-	}
-	return nil
 }

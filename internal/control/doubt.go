@@ -23,7 +23,7 @@ type doubtingWriter struct {
 func (w doubtingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w doubtingWriter) WriteHeader(status int) {
-	if status == http.StatusOK {
+	if status >= http.StatusOK {
 		if doubt := w.doubt(); doubt != nil {
 			text, _ := json.Marshal(doubt) // strings and numbers can't fail
 			w.Header().Set(doubtHeader, url.QueryEscape(string(text)))

@@ -34,7 +34,7 @@ func Endorsing(secure *tls.Config, followed func() string) *tls.Config {
 }
 
 // askIfFollows is [leaderSearch.askWhoLeads] on a new connection, whose handshake may endorse a leader.
-func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) confirmation {
+func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) vote {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var endorsed atomic.Bool
@@ -49,18 +49,9 @@ func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) 
 	try.http = transport
 	transport.TLSClientConfig.NextProtos = append([]string{followsProtocol + leaderID, "http/1.1"}, transport.TLSClientConfig.NextProtos...)
 	defer transport.CloseIdleConnections()
-	vote := s.askWhoLeads(try)
+	said := s.askWhoLeads(try)
 	if endorsed.Load() {
-		return confirmation{id: leaderID}
+		return vote{id: leaderID}
 	}
-	return vote
-}
-
-// predict returns the confirmation that a poll will give if a ticket is right about its issuer's followers, or nil.
-func (c *Client) predict(issuer string, ticket Ticket) *confirmation {
-	named := votes{}
-	for _, node := range append(ticket.Followers, issuer) {
-		named[node] = confirmation{id: c.idOf(issuer)}
-	}
-	return named.count(*c.origins.Load())
+	return said
 }

@@ -60,8 +60,6 @@ type Ticket struct {
 	Doubt     *Doubt `json:"doubt,omitempty"`
 	// Unconfirmed says that no quorum was asked, as it is far away. Version may then be behind.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// Followers are the addresses of the members that are in touch. It is only the leader's word.
-	Followers []string `json:"followers,omitempty"`
 	// Lanes is how many connections the request may open for [UploadPiece].
 	Lanes int `json:"lanes,omitempty"`
 	// Unfolds says that the origin takes a request's Folding.
@@ -133,7 +131,7 @@ type Request struct {
 	ListEffects bool    `json:"list_effects,omitempty"`
 	// Seen is the newest signed root that the publisher knows.
 	Seen []byte `json:"seen,omitempty"`
-	// KeyList is the newest signed key list that the publisher knows, unless that is the first.
+	// KeyList is the newest signed key list that the publisher knows, unless that is the first. [Client.Publish] sets it.
 	KeyList []byte `json:"key_list,omitempty"`
 	// OnNewLeader, if set, is given a moment before the request goes to another node than it began at, or last went to.
 	OnNewLeader func(context.Context) `json:"-"`
@@ -150,8 +148,6 @@ type Outcome struct {
 	Version uint64 `json:"version"`
 	Root    []byte `json:"root,omitempty"` // Version's signed note, unless it has expired
 	Made    bool   `json:"made"`           // whether the publish made a version
-	// Doubt is the leader's, as of its reply. [Client.Publish] sets it.
-	Doubt *Doubt `json:"-"`
 	// Staged is set for a publish to a stage. Made then says whether it made that revision, and Version was the head.
 	Staged *StageRevision `json:"staged,omitempty"`
 	// LandedIn is the version that has since taken that revision in, or 0.

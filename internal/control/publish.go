@@ -3,6 +3,7 @@ package control
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,12 +11,12 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -32,24 +33,17 @@ func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
 	return c.BeginWith(ctx, Opening{Name: name})
 }
 
-// BeginWith opens a publish. The other nodes are asked to confirm it while ctx lasts.
+// BeginWith opens a publish. It lasts while ctx does.
 func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error) {
+	c.publishes.Store(true)
 	ticket, leader, err := c.begin(ctx, opening)
 	if err != nil {
 		return Ticket{}, err
 	}
-	c.leaderChecks.Store(ticket.ID, c.checkLeaderEarly(ctx, leader, ticket))
-	context.AfterFunc(ctx, func() { c.leaderChecks.Delete(ticket.ID) })
+	c.issuers.Store(ticket.ID, leader)
+	context.AfterFunc(ctx, func() { c.issuers.Delete(ticket.ID) })
 	c.widen(ctx, leader, ticket)
 	return ticket, nil
-}
-
-// leaderCheck returns the check that began with a request, or else a new one.
-func (c *Client) leaderCheck(request string) *leaderCheck {
-	if check, begun := c.leaderChecks.LoadAndDelete(request); begun {
-		return check.(*leaderCheck)
-	}
-	return &leaderCheck{client: c}
 }
 
 // begin looks for the leader, if it must, with the call itself.
@@ -60,22 +54,39 @@ func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, lea
 	}
 	err = s.retry(ctx, func(try *attempt) error {
 		leader = try.node
-		if s.reply != nil {
-			return json.Unmarshal(s.reply, &ticket)
+		ticket, err = s.takeTicket(try)
+		if _, again := errors.AsType[*RetryError](err); again {
+			return err
 		}
-		return try.post(string(Begin), bytes.NewReader(s.fields), &ticket)
+		if err := c.refuseLoneFounder(ticket); err != nil {
+			return err
+		}
+		named, unconfirmed := c.confirm(try, try.node)
+		if err := cmp.Or(unconfirmed, err); err != nil { // a refusal too is believed only from the leader
+			return err
+		}
+		_, err = c.accept(try, named, trust.Epoch(ticket.Version), ticket.Doubt)
+		return err
 	})
-	if err == nil {
-		err = c.RefuseLoneFounder(ticket)
-	}
 	if err != nil {
 		return Ticket{}, "", err
 	}
 	return ticket, leader, nil
 }
 
-// RefuseLoneFounder fails if a ticket is from a node that has never had a peer, though the client knows of several.
-func (c *Client) RefuseLoneFounder(ticket Ticket) error {
+// takeTicket returns the ticket by which the search has just found the leader, or else asks for one.
+func (s *leaderSearch) takeTicket(try *attempt) (ticket Ticket, err error) {
+	if s.reply != nil && s.replier == try.route {
+		err = json.Unmarshal(s.reply, &ticket)
+	} else {
+		err = try.post(string(Begin), bytes.NewReader(s.fields), &ticket)
+	}
+	s.reply = nil
+	return ticket, err
+}
+
+// refuseLoneFounder fails if a ticket is from a node that has never had a peer, though the client knows of several.
+func (c *Client) refuseLoneFounder(ticket Ticket) error {
 	if listed := len(*c.origins.Load()); ticket.Alone && listed > 1 {
 		return fail.As(fail.ErrUnavailable, "repo.toml lists %d origin nodes, but the one that answered has never had a peer, so it may be "+
 			"on an old or empty disk: start it with its current config or, if it is the only node, correct repo.toml", listed)
@@ -86,31 +97,11 @@ func (c *Client) RefuseLoneFounder(ticket Ticket) error {
 // Settle decides a request for good: it returns the outcome if the request
 // landed, and otherwise makes sure that it never will.
 func (c *Client) Settle(ctx context.Context, request string) (Outcome, bool, error) {
-	return c.SettleWith(ctx, request, nil)
-}
-
-// SettleWith is Settle that first shows each node that it asks a key list, as [Request.KeyList] does. That may be nil.
-func (c *Client) SettleWith(ctx context.Context, request string, keyList []byte) (Outcome, bool, error) {
-	body, bodyErr := json.Marshal(request)
-	proof, proofErr := json.Marshal(keyList)
-	err := errors.Join(bodyErr, proofErr)
+	settled, err := Settle.Do(ctx, c, request)
 	if err != nil {
 		return Outcome{}, false, err
 	}
-	check := c.leaderCheck(request)
-	var settled Settlement
-	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
-		if err := check.require(try); err != nil {
-			return err
-		}
-		if keyList != nil {
-			if err := try.post(string(Fence), bytes.NewReader(proof), &None{}); err != nil {
-				return err
-			}
-		}
-		return try.post(string(Settle), bytes.NewReader(body), &settled)
-	})
-	return settled.Outcome, settled.Landed, err
+	return settled.Outcome, settled.Landed, nil
 }
 
 // Publish applies changes, in tree order, to the head. It ranges over them once
@@ -132,69 +123,72 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	if request.ListEffects {
 		reply = receiveChanges(&outcome, request.Effects)
 	}
-	check := c.leaderCheck(request.ID)
 	var last *attempt
-	leader := check.issuer
+	leader, _ := c.issuers.LoadAndDelete(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		last = try
-		var preparing sync.WaitGroup
-		defer preparing.Wait()
 		if try.node != leader && request.OnNewLeader != nil {
 			leader = try.node
 			moment, cancel := context.WithTimeout(try.ctx, try.replyTimeout)
 			defer cancel()
-			preparing.Go(func() { request.OnNewLeader(moment) })
+			request.OnNewLeader(moment)
 		}
-		if request.DryRun || !request.Sent.IsZero() || !c.isAt(check.likely, try.node) {
-			if err := check.require(try); err != nil {
+		var whole bool
+		send := func() (err error) {
+			outcome = Outcome{}
+			whole, err = c.sendRequest(try, request, intent, changes, reply)
+			return err
+		}
+		if request.DryRun { // whose reply is shown as it comes
+			if err := c.requireTrueOrigin(try); err != nil {
 				return err
 			}
+			return send()
 		}
-		preparing.Wait()
-		request.Sent = time.Now().UTC()
-		request.Nearest = c.idOf(c.distances.muchNearerThan(try.node))
-		line, err := json.Marshal(request)
-		if err != nil {
-			return err
-		}
-		r, w := io.Pipe()
-		written := make(chan error, 1)
-		go func() {
-			err := writeChanges(w, slices.Concat(line, []byte("\n"), intent), changes)
-			written <- err
-			w.CloseWithError(err)
-		}()
-		err = try.post(publishPath, r, reply)
-		r.Close()
-		writeErr := <-written
-		if source, ok := errors.AsType[sourceError](writeErr); ok {
-			return source.error
-		}
-		if retry, ok := errors.AsType[*RetryError](err); ok {
-			if writeErr == nil && retry.Proposed && !request.DryRun {
-				c.inDoubt.Store(request.ID, true)
-			}
-			return err
-		}
-		if unconfirmed := check.require(try); unconfirmed != nil {
-			outcome = Outcome{}
+		err := c.change(try, send)
+		if retry, again := errors.AsType[*RetryError](err); again && whole && retry.Proposed {
 			c.inDoubt.Store(request.ID, true)
-			return unconfirmed
 		}
-		outcome.Doubt = try.doubt
 		return err
 	})
+	if err != nil {
+		outcome = Outcome{}
+	}
 	_, decided := errors.AsType[Decided](err)
 	if _, doubt := c.inDoubt.Load(request.ID); doubt && err != nil && !decided && !errors.Is(err, ErrIncomplete) {
 		outcome, err = c.resolveDoubt(ctx, request.ID, last, err)
-	}
-	if err == nil {
-		err = check.checkOutcome(outcome)
 	}
 	if err == nil || decided {
 		c.inDoubt.Delete(request.ID)
 	}
 	return outcome, err
+}
+
+// sendRequest posts one copy of a request, and reports whether all of it was written.
+func (c *Client) sendRequest(try *attempt, request Request, intent []byte, changes iter.Seq2[manifest.Change, error], reply any) (whole bool, _ error) {
+	request.Sent = time.Now().UTC()
+	request.Nearest = c.idOf(c.distances.muchNearerThan(try.node))
+	if known := c.news.newest(); known != nil {
+		request.KeyList = known.note
+	}
+	line, err := json.Marshal(request)
+	if err != nil {
+		return false, err
+	}
+	r, w := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		err := writeChanges(w, slices.Concat(line, []byte("\n"), intent), changes)
+		written <- err
+		w.CloseWithError(err)
+	}()
+	err = try.post(publishPath, r, reply)
+	r.Close()
+	writeErr := <-written
+	if source, ok := errors.AsType[sourceError](writeErr); ok {
+		return false, source.error
+	}
+	return writeErr == nil, err
 }
 
 // resolveDoubt ends a request of which one copy went unanswered, and a later one has failed. If a node was there
@@ -241,27 +235,25 @@ func writeChanges(to io.Writer, header []byte, changes iter.Seq2[manifest.Change
 // HandlePublish serves [Client.Publish]. The function gets the rest of the body still
 // encoded, for [Request.ReadIntent] and then [manifest.ReadChange].
 func HandlePublish(mux *http.ServeMux, serve func(ctx context.Context, from Caller, request Request, body io.Reader) (Outcome, error)) {
-	for path, unmarshal := range map[string]func([]byte, any) error{
-		"/v1/publish": json.Unmarshal, "/v1/publish2": json.Unmarshal, "/v1/publish3": json.Unmarshal,
-		publishPath: unmarshalStrictly,
-	} {
-		handle(mux, path, func(r *http.Request, from Caller) (any, error) {
-			body := bufio.NewReaderSize(r.Body, maxRequest)
-			line, err := body.ReadSlice('\n')
-			if err != nil {
-				return nil, malformed(err)
-			}
-			var request Request
-			if err := unmarshal(line, &request); err != nil {
-				return nil, malformed(err)
-			}
-			if path != publishPath && (request.Overwrite || request.Sync) { // which its publisher has judged on a head that may have moved
-				return nil, fail.As(fail.ErrUsage, "nothing was published: --overwrite and --sync need a publisher on release 0.6.0 or later; upgrade slipway on this machine")
-			}
-			if request.ListEffects {
-				request.Effects = sendChanges[Outcome](from)
-			}
-			return serve(r.Context(), from, request, body)
+	handle(mux, publishPath, func(r *http.Request, from Caller) (any, error) {
+		body := bufio.NewReaderSize(r.Body, maxRequest)
+		line, err := body.ReadSlice('\n')
+		if err != nil {
+			return nil, malformed(err)
+		}
+		var request Request
+		if err := unmarshalStrictly(line, &request); err != nil {
+			return nil, malformed(err)
+		}
+		if request.ListEffects {
+			request.Effects = sendChanges[Outcome](from)
+		}
+		return serve(r.Context(), from, request, body)
+	})
+	// Such a publisher may overwrite what it never saw, and believe nodes that were left behind.
+	for _, path := range []string{"/v1/publish", "/v1/publish2", "/v1/publish3"} {
+		handle(mux, path, func(*http.Request, Caller) (any, error) {
+			return nil, fail.As(fail.ErrUsage, "this origin needs publishers of release 0.6.0 or later: upgrade slipway")
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -34,6 +35,8 @@ func TestAPublishGoesOnlyToAConfirmedLeader(t *testing.T) {
 		naming := func(address, id string) string {
 			return f.claimant(Leadership{}, &RetryError{Reason: "follower", Leader: address, LeaderID: id}, 0)
 		}
+		first, recovery := recoveredKeys()
+		down := f.network.NewAddress()
 		removed := f.claimant(Leadership{}, nil, 666)
 		for name, c := range map[string]struct {
 			origins []string // the client turns to the first
@@ -44,11 +47,13 @@ func TestAPublishGoesOnlyToAConfirmedLeader(t *testing.T) {
 			"past a removed node":        {[]string{removed, naming(leader, "2"), naming(leader, "2")}, 7},
 			"a removed node alone":       {[]string{removed, f.frozen(), f.frozen()}, 0},
 			"against one follower":       {[]string{removed, f.frozen(), naming(f.frozen(), "2")}, 0},
-			"a recovered node":           {[]string{f.claimant(Leadership{Recovered: true}, nil, afterRecovery), f.frozen(), f.frozen()}, afterRecovery},
-			"one that only says that is": {[]string{f.claimant(Leadership{Recovered: true}, nil, 666), f.frozen(), f.frozen()}, 0},
+			"a recovered node":           {[]string{f.claimant(Leadership{Epoch: 1, KeyList: recovery}, nil, afterRecovery), down, naming("", "")}, afterRecovery},
+			"one that is opposed":        {[]string{f.claimant(Leadership{Epoch: 1, KeyList: recovery}, nil, 666), down, naming(f.frozen(), "2")}, 0},
+			"one that only says that is": {[]string{f.claimant(Leadership{Recovered: true, KeyList: first.Note(1)}, nil, 666), f.frozen(), f.frozen()}, 0},
 		} {
 			client := f.client(time.Minute, c.origins...)
 			client.leader.Store(&route{node: c.origins[0]})
+			client.news.keys = first
 			began := time.Now()
 			outcome, err := client.Publish(t.Context(), Request{}, nil)
 			if c.want == 0 {
@@ -110,17 +115,6 @@ func TestAnUnknownConditionIsRefused(t *testing.T) {
 	})
 }
 
-func TestAnOldPublisherMayNeitherOverwriteNorSync(t *testing.T) {
-	simulate(t, func(t *testing.T, f fixture) {
-		client := f.client(time.Minute, f.node("", answers(nil)))
-		for line, want := range map[string]error{`{}`: nil, `{"overwrite":true}`: fail.ErrUsage, `{"sync":true}`: fail.ErrUsage} {
-			if err := client.do(t.Context(), "/v1/publish3", fromBytes([]byte(line+"\n")), new(Outcome)); !errors.Is(err, want) {
-				t.Errorf("%s gave %v", line, err)
-			}
-		}
-	})
-}
-
 func FuzzReadIntent(f *testing.F) {
 	sample := must((&Intent{Delete: []Path{"a\xff"}, Exclusions: &Exclusions{Files: []IgnoreFile{{"d", "# \xe9\n*.o"}}}}).encode())
 	for _, size := range []int{len(sample), len(sample) + 1, -1, MaxIntent + 1} {
@@ -140,4 +134,20 @@ func FuzzReadIntent(f *testing.F) {
 			t.Errorf("%s comes back as %+v, %v", encoded, second.Intent, err)
 		}
 	})
+}
+
+func TestAPublisherFromBefore060IsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		_, err := Call[Request, Outcome]("/v1/publish3").Do(t.Context(), f.client(time.Minute, f.node("", answers(nil))), Request{})
+		if !errors.Is(err, fail.ErrUsage) || !strings.Contains(err.Error(), "upgrade") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func recoveredKeys() (first *trust.Chain, recovery []byte) {
+	root := testrepo.NewSigner()
+	list := trust.FirstKeyList("test", testrepo.NewSigner().Public())
+	first = must(must(trust.NewChain("test", root.Public())).Extend(must(root.SignKeyList(list))))
+	return first, must(root.SignKeyList(list.Recover(testrepo.NewSigner().Public(), 1)))
 }

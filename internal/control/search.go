@@ -35,11 +35,12 @@ var errStalled = errors.New("no progress")
 
 // A leaderSearch holds the state of one call's retries, while it looks for the leader.
 type leaderSearch struct {
-	client *Client
-	began  time.Time
-	probe  string          // the call that finds the leader
-	fields []byte          // its request
-	reply  json.RawMessage // the leader's reply to the probe, if that succeeded
+	client  *Client
+	began   time.Time
+	probe   string          // the call that finds the leader
+	fields  []byte          // its request
+	reply   json.RawMessage // the leader's reply to the probe, if that succeeded
+	replier route
 
 	mu       sync.Mutex
 	timeouts int
@@ -133,7 +134,7 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 				// Only the leader gets as far as refusing a call, and it never refuses Leads.
 				if err == nil || (!elsewhere && s.probe != string(Leads)) {
 					if leader.CompareAndSwap(nil, &to) {
-						s.reply = reply
+						s.reply, s.replier = reply, to
 					}
 					found()
 					return
@@ -163,9 +164,9 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 }
 
 // askOthers asks the other nodes who leads, shortly before a quiet leader is given up on. The search
-// then starts with open connections, and with their doubt. Clients that heed no doubt are in no such hurry.
+// then starts with open connections, and with their doubt. Only publishers are in such a hurry.
 func (c *Client) askOthers(ctx context.Context, leader string) {
-	if c.onDoubt.Load() == nil || c.askingOthers.Swap(true) {
+	if !c.publishes.Load() || c.askingOthers.Swap(true) {
 		return
 	}
 	defer c.askingOthers.Store(false)
@@ -186,15 +187,10 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, route: to, replyTimeout: silence, advanced: func() {}, quiet: func() {}}
 }
 
-func (c *Client) reportDoubt(err error) {
-	retry, ok := errors.AsType[*RetryError](err)
-	if notify := c.onDoubt.Load(); ok && retry.Doubt != nil && notify != nil {
-		(*notify)(*retry.Doubt)
-	}
-}
-
 func (s *leaderSearch) noteFailure(try *attempt, err error) {
-	s.client.reportDoubt(err)
+	if retry, ok := errors.AsType[*RetryError](err); ok {
+		s.client.news.inquire(retry.Doubt) // so that a silent member's time passes during the election
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if try.timedOut {

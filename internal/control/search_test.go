@@ -6,12 +6,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // queued is a connection on a full link, where each turn to speak waits in the queue.
@@ -64,15 +64,14 @@ func TestAPublisherHasTheFollowersDoubtBeforeItGivesUpOnASilentLeader(t *testing
 	simulate(t, func(t *testing.T, f fixture) {
 		mux := http.NewServeMux()
 		Leads.Handle(mux, func(context.Context, Caller, None) (Leadership, error) {
-			return Leadership{}, &RetryError{Reason: "electing", Doubt: &Doubt{KeySeq: 7}}
+			return Leadership{}, &RetryError{Reason: "electing", Doubt: &Doubt{KeySeq: 7, Absent: []string{"http://no such name"}}}
 		})
 		leader := f.frozen()
 		client := f.client(firstReplyTimeout-time.Millisecond, leader, f.serve(mux))
 		client.leader.Store(&route{node: leader})
-		var keySeq atomic.Uint64
-		client.OnDoubt(func(d Doubt) { keySeq.Store(d.KeySeq) })
-		if _, err := client.Begin(t.Context()); !errors.Is(err, fail.ErrUnavailable) || keySeq.Load() != 7 {
-			t.Errorf("got %v, and a doubt about key list %d", err, keySeq.Load())
+		client.news.keys = new(trust.Chain)
+		if _, err := client.Begin(t.Context()); !errors.Is(err, fail.ErrUnavailable) || len(client.news.questions) != 1 {
+			t.Errorf("got %v, after %d questions", err, len(client.news.questions))
 		}
 	})
 }

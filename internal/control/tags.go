@@ -25,20 +25,18 @@ const (
 	Untagged Action = "untag"
 )
 
-// Tag makes that call to the leader that was confirmed for a ticket. After [fail.ErrUnknownOutcome] it is safe to repeat.
-func (c *Client) Tag(ctx context.Context, ticket Ticket, t Tagging) (version uint64, _ error) {
+// Tag makes that call. After [fail.ErrUnknownOutcome] it is safe to repeat.
+func (c *Client) Tag(ctx context.Context, t Tagging) (version uint64, _ error) {
 	body, err := json.Marshal(t)
 	if err != nil {
 		return 0, err
 	}
-	check := c.leaderCheck(ticket.ID)
 	sent := false
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
-		if err := check.require(try); err != nil {
-			return err
-		}
-		sent = true
-		return check.postToTrueOrigin(try, string(Tag), bytes.NewReader(body), &version)
+		return c.change(try, func() error {
+			sent = true
+			return try.post(string(Tag), bytes.NewReader(body), &version)
+		})
 	})
 	if _, decided := errors.AsType[Decided](err); sent && !decided && errors.Is(err, fail.ErrUnavailable) {
 		return 0, fail.As(fail.ErrUnknownOutcome, "the change to the tag may or may not have been saved: %v", err)

@@ -18,7 +18,7 @@ func TestATagThatIsRefusedHasAKnownOutcome(t *testing.T) {
 			Begin.Handle(mux, func(context.Context, Caller, None) (Ticket, error) { return Ticket{}, nil })
 			Tag.Handle(mux, func(context.Context, Caller, Tagging) (uint64, error) { return 0, answer })
 			client := f.client(time.Minute, f.serve(mux))
-			if _, err := client.Tag(t.Context(), must(client.Begin(t.Context())), Tagging{Name: "t"}); !errors.Is(err, want) {
+			if _, err := client.Tag(t.Context(), Tagging{Name: "t"}); !errors.Is(err, want) {
 				t.Errorf("%v gave %v", answer, err)
 			}
 		}

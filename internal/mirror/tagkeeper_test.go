@@ -14,7 +14,7 @@ func TestATagIsFetchedSoonAfterAPassingShortage(t *testing.T) {
 		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
 		tagged, admin := noise(1, 15e6), f.Client(f.AdminKey)
 		f.Publish(map[string]string{"iso": string(tagged)})
-		must(admin.Tag(t.Context(), must(admin.Begin(t.Context())), control.Tagging{Name: "old", Version: 1}))
+		must(admin.Tag(t.Context(), control.Tagging{Name: "old", Version: 1}))
 		f.Publish(map[string]string{"iso": string(noise(2, 30e6))})
 
 		m := f.keyed("mirror")
@@ -33,7 +33,7 @@ func TestATagIsFetchedSoonAfterTheOriginIsBack(t *testing.T) {
 		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
 		admin := f.Client(f.AdminKey)
 		f.Publish(map[string]string{"iso": "tagged"})
-		must(admin.Tag(t.Context(), must(admin.Begin(t.Context())), control.Tagging{Name: "old", Version: 1}))
+		must(admin.Tag(t.Context(), control.Tagging{Name: "old", Version: 1}))
 		f.Publish(map[string]string{"iso": "newer"})
 		m := &volunteer{settings: Config{Repo: f.repo, Data: t.TempDir()}}
 		m.start(t).await(2)

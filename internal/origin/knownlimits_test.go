@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -46,8 +45,7 @@ func TestAFileThatOnlyALostVersionReplacedGetsALaterTime(t *testing.T) {
 	})
 }
 
-func TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere(t *testing.T) {
-	// The client goes by credentials alone and shows no key list, like a publisher on 0.4.0.
+func TestMembersNewerThanTheBackupAcknowledgeNothingUnderTheNewRepoToml(t *testing.T) {
 	publishToNewerMembers := func(t *testing.T, c *cluster, configs string, named bool) error {
 		repo := recoverFromBeforeMembers(t, c, configs, named)
 		c.Nodes[0].Stop()
@@ -73,11 +71,7 @@ func TestKnownRecoveryVoidsNewerMembersWhoseConfigsAreElsewhere(t *testing.T) {
 	})
 	t.Run("elsewhere", func(t *testing.T) {
 		simulate(t, 1, func(t *testing.T, c *cluster) {
-			var fault error
-			if publishToNewerMembers(t, c, t.TempDir(), false) == nil {
-				fault = errors.New("they acknowledged a publish under the new repo.toml")
-			}
-			testbug.Known(t, "new-recover-leaves-newer-members-valid", fault)
+			wantError(t, publishToNewerMembers(t, c, t.TempDir(), false), fail.ErrUnavailable)
 		})
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -91,14 +90,11 @@ func TestAPublishersKeyListHaltsAnOriginThatLostTheRotation(t *testing.T) {
 		restore := backUp(t, node)
 		_, err := c.Admin.Rotate(ctx, c.RootKey)
 		check(t, err)
-		chain, err := c.Repo.Chain()
-		check(t, err)
 		note, err := node.Reader().KeyList(ctx, 2)
 		check(t, err)
-		chain, err = chain.Extend(note)
-		check(t, err)
 		publishNothing := func() error {
-			origin := publish.Fenced(c.Client(c.AdminKey), chain)
+			origin := c.Client(c.AdminKey)
+			origin.Learn(note)
 			ticket, err := origin.BeginNamed(ctx, "")
 			check(t, err)
 			_, err = origin.Publish(ctx, control.Request{ID: ticket.ID}, testcluster.Sequence(nil))

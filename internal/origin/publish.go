@@ -73,13 +73,17 @@ func (s *publishService) leads(ctx context.Context, _ control.Caller, _ control.
 	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(status.Leader).Address {
 		retry.LeaderID = strconv.FormatUint(status.Leader.ID, 10)
 	}
-	voters := 0
+	keys := s.replica.keys()
+	reply := control.Leadership{Epoch: keys.Latest().Epoch()}
 	for _, member := range status.Members {
-		if member.Voter {
-			voters++
+		if !member.Voter {
+			reply.Joining++
 		}
 	}
-	return control.Leadership{Recovered: voters == 1 && s.replica.keys().Latest().Epoch() > 0}, err
+	if soleVoter := len(status.Members)-reply.Joining == 1; soleVoter && reply.Epoch > 0 {
+		reply.Recovered, reply.KeyList = true, keys.Note(keys.Seq())
+	}
+	return reply, err
 }
 
 // begin serves [control.BeginNamed]. It gives the publisher a request ID and the head.
@@ -114,11 +118,6 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.Doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Lanes = s.lanesFor(opening)
 	ticket.KeepsEmbargo = true
-	for _, m := range s.members.Status().Members {
-		if m.ID != s.members.Self && m.Reachable {
-			ticket.Followers = append(ticket.Followers, peer.ToPublic(m.Member).Address)
-		}
-	}
 	s.replica.mu.RLock()
 	defer s.replica.mu.RUnlock()
 	current := s.replica.state

@@ -13,9 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/recovery"
-	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -72,10 +70,7 @@ func TestTheNewRepoTomlStopsMembersThatARecoveryNeverKnew(t *testing.T) {
 			client, err := control.Open(repo, c.AdminKey, 20*time.Second)
 			check(t, err)
 			defer client.Close()
-			first, err := repo.Chain()
-			check(t, err)
-			fenced := publish.Fenced(client, first, credential.Recovery(repo.Authority))
-			_, err = fenced.Publish(t.Context(), request{ID: begin(t, client)}, testcluster.Sequence(nil))
+			_, err = client.Begin(t.Context())
 			return err
 		},
 		"admin": func(t *testing.T, c *cluster, repo config.Repo) error {

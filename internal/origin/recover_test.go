@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/recovery"
 	"github.com/harborline/slipway/internal/recovery/plan"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
@@ -155,18 +154,15 @@ func TestAPublisherFencesOffNodesThatWereLeftBehind(t *testing.T) {
 		client, err := control.Open(repo, c.AdminKey, 20*time.Second)
 		check(t, err)
 		defer client.Close()
-		first, err := repo.Chain()
-		check(t, err)
-		origin := publish.Fenced(client, first)
-		ticket, err := origin.BeginNamed(ctx, "")
+		ticket, err := client.BeginNamed(ctx, "")
 		if err != nil || ticket.Version != 1 {
 			t.Fatalf("the old cluster gave %+v, %v", ticket, err)
 		}
 		client.SetOrigins(c.Repo.Origins)
 		// The recovered origin answers, and has the publisher begin again from its own head.
-		_, err = origin.Publish(ctx, request{ID: ticket.ID}, nil)
+		_, err = client.Publish(ctx, request{ID: ticket.ID}, nil)
 		wantError(t, err, control.ErrIncomplete)
-		outcome, err := origin.Publish(ctx, request{ID: begin(t, client)}, nil)
+		outcome, err := client.Publish(ctx, request{ID: begin(t, client)}, nil)
 		if err != nil || outcome.Version != trust.EpochSize+1 {
 			t.Errorf("got %+v, %v; want the recovered origin's answer", outcome, err)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -67,7 +68,7 @@ func TestARemovedNodeDoesNotPassForTheOriginUnderAnOldRepoToml(t *testing.T) {
 		check(t, err)
 		defer misled.Close()
 		_, err = misled.Rotate(ctx, c.RootKey)
-		wantRefusal(t, err, "fewer than half")
+		wantRefusal(t, err, "no majority")
 
 		c.Nodes[1].Start()
 		c.Nodes[2].Start()
@@ -85,9 +86,9 @@ func TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml(t *testin
 		_, err := change{Files: files{"g": "its own"}}.Send(t.Context(), thief)
 		check(t, err)
 		_, err = change{Files: files{"h": "lost"}}.Send(t.Context(), c.Client(c.AdminKey))
-		wantRefusal(t, err, "fewer than half")
+		wantRefusal(t, err, "no majority")
 		_, _, err = c.Client(c.AdminKey).Settle(t.Context(), "0.interrupted")
-		wantRefusal(t, err, "fewer than half")
+		wantRefusal(t, err, "no majority")
 	})
 }
 
@@ -127,6 +128,62 @@ func TestMemberRemoveWritesThroughASymlink(t *testing.T) {
 		check(t, c.Admin.RemoveMember(t.Context(), c.Nodes[2].Address))
 		if repo, err := config.LoadRepo(handedOut); err != nil || len(repo.Origins) != 2 {
 			t.Errorf("%v, %v", repo.Origins, err)
+		}
+	})
+}
+
+func TestARemovedNodeIsSentNoContent(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		_, thief := stealRemovedNode(t, c)
+		records, _, err := change{Files: files{"fix": "under embargo"}}.Build()
+		check(t, err)
+		wantRefusal(t, c.Client(c.AdminKey).Upload(t.Context(), begin(t, thief), records), "no majority")
+	})
+}
+
+func TestARemovedNodeThatIsHalfOfARepoTomlAcknowledgesNothing(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, c *cluster) {
+		_, thief := stealRemovedNode(t, c)
+		c.Nodes[0].Cut(c.Nodes[1])
+		c.Nodes[1].Start()
+		time.Sleep(5 * time.Second)
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"g": "lost"}), "no majority")
+
+		c.Nodes[1].Stop()
+		testrepo.Must(control.RemoveMember.Do(t.Context(), thief, control.Member{ID: 99, Address: "127.0.0.77:60000"}))
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"g": "lost"}), "no majority")
+	})
+}
+
+func TestASoleVoterGoesOnWhileNewMembersHaveYetToStart(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		second, third := testcluster.Network.NewAddress(), testcluster.Network.NewAddress()
+		afresh := func() *admin.Admin {
+			a := testrepo.Must(admin.Open(c.RepoFile, c.AdminKey, 20*time.Second))
+			t.Cleanup(a.Close)
+			return a
+		}
+		check(t, afresh().AddMember(t.Context(), second, filepath.Join(c.Dir, "second.toml")))
+		c.Repo = testrepo.Must(config.LoadRepo(c.RepoFile))
+		check(t, overwrite(t, c.Client(c.AdminKey), files{"f": "one"}))
+		check(t, afresh().AddMember(t.Context(), third, filepath.Join(c.Dir, "third.toml")))
+		check(t, afresh().RemoveMember(t.Context(), second))
+	})
+}
+
+func TestMemberAddKeepsARetentionThatWasRaisedOnTheNodes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		adminsCopy := node.ConfigFile
+		raised := testrepo.Must(origin.LoadConfig(adminsCopy))
+		raised.Retention *= 3
+		node.Stop()
+		node.ConfigFile = filepath.Join(t.TempDir(), "origin.toml")
+		check(t, raised.Save(node.ConfigFile))
+		node.Start()
+		check(t, c.Admin.AddMember(t.Context(), testcluster.Network.NewAddress(), filepath.Join(c.Dir, "second.toml")))
+		if got := testrepo.Must(origin.LoadConfig(adminsCopy)).Retention; got != raised.Retention {
+			t.Errorf("the config to hand out has %v", got)
 		}
 	})
 }

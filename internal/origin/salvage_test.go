@@ -308,28 +308,6 @@ func TestMemberAddMendsTheConfigsToHandOut(t *testing.T) {
 	})
 }
 
-func TestARecoveredOriginIsHeardOverADistantLink(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		node := c.Nodes[0]
-		stopAll(c, c.Publish(files{"f": "one"}))
-		_, err := recoveryOf(c, node).Run(t.Context())
-		check(t, err)
-		node.Start()
-		node.AwaitVersion(trust.EpochSize + 1)
-		distant := newStandIn(t, c, "m", node, func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				time.Sleep(1200 * time.Millisecond) // two round trips by satellite
-				next.ServeHTTP(w, r)
-			})
-		})
-		first, err := c.Repo.Chain()
-		check(t, err)
-		if (control.Doubt{KeySeq: 1, Absent: []string{distant.url}}).Ask(t.Context(), first) == nil {
-			t.Error("its silence was taken for no recovery")
-		}
-	})
-}
-
 func TestRecoveryGivesLaterTimesToTheFilesThatGetReplaced(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := c.Nodes[0]

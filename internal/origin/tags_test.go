@@ -45,7 +45,7 @@ func TestMovesAndTagsUnderLoadSurviveLeaders(t *testing.T) {
 		}
 		intent := copying(0, control.Copy{Source: "incoming", Dest: "done/" + name, Move: true})
 		moved, moveErr := client.Publish(ctx, control.Request{ID: ticket.ID, Intent: intent, Overwrite: true, AllowMassDelete: true}, nil)
-		version, err := client.Tag(ctx, ticket, control.Tagging{Name: tag, Version: max(moved.Version, outcome.Version)})
+		version, err := client.Tag(ctx, control.Tagging{Name: tag, Version: max(moved.Version, outcome.Version)})
 		if err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func TestANodeThatHasYetToShowATagDoesNotDenyIt(t *testing.T) {
 		diskOf(patient).onWrite(func() error { return syscall.ENOSPC })
 		defer diskOf(patient).mend()
 		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey)) // whose key list it must save before it shows the next checkpoint
-		testrepo.Must(client.Tag(t.Context(), testrepo.Must(client.Begin(t.Context())), control.Tagging{Name: "new", Version: 1}))
+		testrepo.Must(client.Tag(t.Context(), control.Tagging{Name: "new", Version: 1}))
 		if status, body := get(patient.URL + "/v/new/f"); status == http.StatusNotFound {
 			t.Errorf("it says: %s", body)
 		}

@@ -1,11 +1,8 @@
 package origin_test
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -16,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -30,21 +26,10 @@ func TestAPublisherHearsOfARecoveryOnAMemberThatWasSilentToTheLast(t *testing.T)
 		send := func(content string) error {
 			client := c.Client(c.AdminKey)
 			client.SetOrigins(c.Repo.Origins[1:])
-			return sendFenced(t, c, client, files{"f": content})
+			return overwrite(t, client, files{"f": content})
 		}
 		leaveBehind(t, c, survivor)
-		news := testrepo.Must(wire.NewClient("http://"+survivor.Address, http.DefaultClient).KeyList(t.Context(), 2))
-		survivor.Stop()
-		var replyAfter atomic.Int64
-		server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
-				_, _ = w.Write(news)
-			}
-		})}
-		defer server.Close()
-		go func() { _ = server.Serve(testcluster.Network.ListenAt(survivor.Address)) }()
-
-		replyAfter.Store(int64(time.Hour))
+		replyAfter := slowNews(t, survivor)
 		time.Sleep(10 * time.Second)
 		check(t, send("beside a silent member"))
 		replyAfter.Store(int64(1500 * time.Millisecond))
@@ -58,8 +43,8 @@ func TestOnlyAFarQuorumGoesUnaskedForATicket(t *testing.T) {
 		testrepo.Must(change{Request: request{Name: "used"}, Files: files{"f": "one"}}.Send(t.Context(), client))
 		want := func(unconfirmed bool, opening control.Opening) {
 			t.Helper()
-			if ticket := testrepo.Must(client.BeginWith(t.Context(), opening)); ticket.Unconfirmed != unconfirmed || len(ticket.Followers) != 2 {
-				t.Errorf("unconfirmed is %v, with %d followers", ticket.Unconfirmed, len(ticket.Followers))
+			if ticket := testrepo.Must(client.BeginWith(t.Context(), opening)); ticket.Unconfirmed != unconfirmed {
+				t.Errorf("unconfirmed is %v", ticket.Unconfirmed)
 			}
 		}
 		time.Sleep(time.Second)
@@ -80,7 +65,7 @@ func TestOnlyAFarQuorumGoesUnaskedForATicket(t *testing.T) {
 func TestAPublishThatOutlivesItsLeaderAsksAboutItMeanwhile(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		origin := c.Client(c.AdminKey)
 		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
 		records, changes, err := change{Files: files{"g": "second"}}.Build()
 		check(t, err)
@@ -105,7 +90,7 @@ func TestAPublishThatOutlivesItsLeaderAsksAboutItMeanwhile(t *testing.T) {
 func TestTheWaitForASilentLeaderPassesDuringTheElection(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		origin := c.Client(c.AdminKey)
 		testrepo.Must(origin.BeginNamed(t.Context(), ""))
 		leader, voter := c.Leader(), follower(c)
 		leader.Stop()
@@ -156,115 +141,60 @@ func TestPublishesWaitSideBySideForALostLeadersCopies(t *testing.T) {
 	})
 }
 
-func TestASilentMemberHoldsUpTheAcknowledgementButNotTheVersion(t *testing.T) {
+func TestLeftBehindNodesMakeNoVersionWhileAFarRecoveredOriginAnswers(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		version := c.Publish(files{"f": "first"})
-		leader, silent := c.Leader(), follower(c)
-		silent.Stop()
-		defer testcluster.Network.ListenAt(silent.Address).Close()
-		time.Sleep(5 * time.Second)
-		began := time.Now()
+		c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first"}))
+		leaveBehind(t, c, c.Nodes[0])
+		slowNews(t, c.Nodes[0]).Store(int64(1500 * time.Millisecond))
 		var publishing sync.WaitGroup
 		defer publishing.Wait()
-		publishing.Go(func() {
-			err := sendFenced(t, c, c.Client(c.AdminKey), files{"f": "second"})
-			if took := time.Since(began); err != nil || took < 2*time.Second {
-				t.Errorf("got %v after %v", err, took)
-			}
-		})
-		leader.AwaitVersion(version + 1)
-		if took := time.Since(began); took > time.Second {
-			t.Errorf("the version took %v", took)
-		}
-	})
-}
-
-func TestARequestThatLeftBehindNodesCommitGoesOnToAFarRecoveredOrigin(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
-		survivor := c.Nodes[0]
-		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
-		leaveBehind(t, c, survivor)
-		client := c.Client(c.AdminKey)
-		origin := besideFarRecovery(t, c, client)
-		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
-		_, err := origin.Publish(t.Context(), request{ID: id}, nil)
-		wantError(t, err, control.ErrIncomplete) // which has the publisher begin again
-		if ticket := testrepo.Must(client.Begin(t.Context())); trust.Epoch(ticket.Version) != 1 {
-			t.Errorf("it begins again on version %d", ticket.Version)
+		publishing.Go(func() { wantError(t, overwrite(t, c.Client(c.AdminKey), files{"f": "lost"}), nil) })
+		time.Sleep(1400 * time.Millisecond)
+		if status, _ := get(c.Nodes[1].URL + "/v/2/f"); status == http.StatusOK {
+			t.Error("they serve a version that will never be acknowledged")
 		}
 	})
 }
 
 func TestARerunDoesNotBelieveLeftBehindNodesThatItsRequestWasSaved(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		survivor := c.Nodes[0]
-		survivor.AwaitVersion(c.Publish(files{"f": "first"}))
-		leaveBehind(t, c, survivor)
+		c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first"}))
+		leaveBehind(t, c, c.Nodes[0])
+		replyAfter := slowNews(t, c.Nodes[0])
 		killed := c.Client(c.AdminKey) // before it could hear of the recovery
-		killed.SetOrigins(c.Repo.Origins[1:])
-		id := testrepo.Must(killed.Begin(t.Context())).ID
+		id := begin(t, killed)
 		testrepo.Must(killed.Publish(t.Context(), request{ID: id}, nil))
 
-		outcome, landed, err := besideFarRecovery(t, c, c.Client(c.AdminKey)).Settle(t.Context(), id)
-		if landed || (err != nil && !errors.Is(err, control.ErrForgotten)) {
-			t.Errorf("landed is %v, with version %d and %v", landed, outcome.Version, err)
+		replyAfter.Store(int64(800 * time.Millisecond))
+		if outcome, landed, _ := c.Client(c.AdminKey).Settle(t.Context(), id); landed {
+			t.Errorf("it is said to have landed as version %d", outcome.Version)
 		}
 	})
 }
 
-// besideFarRecovery has a client find the nodes that were left behind first, and hear from the recovered one after 0.8 s.
-func besideFarRecovery(t *testing.T, c *cluster, client *control.Client) publish.Origin {
-	client.SetOrigins(c.Repo.Origins[1:])
-	far := testcluster.Network.Listen()
+// slowNews replaces a recovered node by a server that gives its key list after a delay, which is at first an hour.
+func slowNews(t *testing.T, recovered *testcluster.Node) (replyAfter *atomic.Int64) {
+	news := testrepo.Must(wire.NewClient(recovered.URL, http.DefaultClient).KeyList(t.Context(), 2))
+	recovered.Stop()
+	replyAfter = new(atomic.Int64)
+	replyAfter.Store(int64(time.Hour))
 	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(800 * time.Millisecond)
-		client.SetOrigins(c.Repo.Origins)
-		status, body := get(c.Nodes[0].URL + r.URL.RequestURI())
-		w.WriteHeader(status)
-		_, _ = io.WriteString(w, body)
+		if delay.For(r.Context(), time.Duration(replyAfter.Load())) {
+			_, _ = w.Write(news)
+		}
 	})}
 	t.Cleanup(func() { server.Close() })
-	go func() { _ = server.Serve(far) }()
-	return publish.Fenced(farRecovery{client, "http://" + far.Addr().String()}, testrepo.Must(c.Repo.Chain()))
+	listener := testcluster.Network.ListenAt(recovered.Address)
+	go func() { _ = server.Serve(listener) }()
+	return replyAfter
 }
 
-// A farRecovery has the absent member asked at another URL.
-type farRecovery struct {
-	*control.Client
-	url string
-}
-
-func (o farRecovery) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
-	ticket, err := o.Client.BeginWith(ctx, opening)
-	if ticket.Doubt != nil {
-		ticket.Doubt.Absent, ticket.Doubt.Mirrors = []string{o.url}, nil
-	}
-	return ticket, err
-}
-
-func sendFenced(t *testing.T, c *cluster, client *control.Client, content files) error {
-	origin := publish.Fenced(client, testrepo.Must(c.Repo.Chain()))
-	id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
-	records, changes, err := change{Files: content}.Build()
-	if err := cmp.Or(err, origin.Upload(t.Context(), id, records)); err != nil {
-		return err
-	}
-	_, err = origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+func overwrite(t *testing.T, client *control.Client, content files) error {
+	_, err := change{Request: request{Overwrite: true}, Files: content}.Send(t.Context(), client)
 	return err
 }
 
-// lateTickets gives no ticket to a caller that will wait only a moment.
-type lateTickets struct{ *control.Client }
-
-func (o lateTickets) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
-	if _, hurried := ctx.Deadline(); hurried {
-		<-ctx.Done()
-		return control.Ticket{}, ctx.Err()
-	}
-	return o.Client.BeginWith(ctx, opening)
-}
-
-func TestANewLeaderThatIsLateWithItsDoubtIsNotBelievedWithoutIt(t *testing.T) {
+func TestANewLeaderIsNotBelievedWithoutItsDoubt(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		version := c.Publish(files{"f": "first", "g": "stays"})
 		for _, n := range c.Nodes {
@@ -273,14 +203,13 @@ func TestANewLeaderThatIsLateWithItsDoubtIsNotBelievedWithoutIt(t *testing.T) {
 		survivor := c.Leader()
 		c.Nodes = slices.Insert(otherNodes(c, survivor), 0, survivor)
 		client := c.Client(c.AdminKey)
-		origin := publish.Fenced(lateTickets{client}, testrepo.Must(c.Repo.Chain()))
-		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
+		id := begin(t, client)
 		leaveBehind(t, c, survivor)
 		client.SetOrigins([]string{c.Nodes[1].Address, c.Nodes[2].Address})
 
 		_, changes, err := change{Delete: []string{"f"}}.Build()
 		check(t, err)
-		outcome, err := origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+		outcome, err := client.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
 		if err == nil && trust.Epoch(outcome.Version) == 0 {
 			t.Errorf("nodes that were left behind acknowledged version %d", outcome.Version)
 		}
@@ -290,7 +219,7 @@ func TestANewLeaderThatIsLateWithItsDoubtIsNotBelievedWithoutIt(t *testing.T) {
 func TestAPublishThatOutlivesItsLeaderHeedsTheNextOnesDoubt(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
-		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		origin := c.Client(c.AdminKey)
 		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
 		leader := c.Leader()
 		leader.Stop()
@@ -326,7 +255,7 @@ func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *test
 			time.Sleep(4 * time.Second)
 			voter.Start()
 		})
-		origin := publish.Fenced(c.Client(c.AdminKey), testrepo.Must(c.Repo.Chain()))
+		origin := c.Client(c.AdminKey)
 		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
 		begun := time.Now()
 		testrepo.Must(origin.Publish(t.Context(), request{ID: id}, nil))

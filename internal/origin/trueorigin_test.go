@@ -4,13 +4,10 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -24,7 +21,7 @@ func calling[In, Out any](call control.Call[In, Out], in In) func(context.Contex
 func TestLeftBehindNodesAcknowledgeNoChangeOfACallerWhoReachesTheRecoveredOne(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *control.Client) error{
 		"tag": func(ctx context.Context, client *control.Client) error {
-			_, err := client.Tag(ctx, control.Ticket{}, control.Tagging{Name: "release", Version: 1})
+			_, err := client.Tag(ctx, control.Tagging{Name: "release", Version: 1})
 			return err
 		},
 		"spread": calling(control.SpreadStage, control.StageRevision{Name: "s", Revision: 1}),
@@ -48,28 +45,19 @@ func TestLeftBehindNodesAcknowledgeNoChangeOfACallerWhoReachesTheRecoveredOne(t 
 	}
 }
 
-// earlyTickets gives tickets as they were while every member was in touch.
-type earlyTickets struct{ *control.Client }
-
-func (o earlyTickets) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
-	ticket, err := o.Client.BeginWith(ctx, opening)
-	ticket.Doubt = nil
-	return ticket, err
-}
-
 func TestAPublishHeedsADoubtThatAroseDuringItsUpload(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first", "g": "stays"}))
-		leaveBehind(t, c, c.Nodes[0])
+		version := c.Publish(files{"f": "first", "g": "stays"})
+		survivor := follower(c)
+		survivor.AwaitVersion(version)
 		client := c.Client(c.AdminKey)
-		client.SetOrigins(slices.Clone(c.Repo.Origins[1:]))
-		origin := publish.Fenced(earlyTickets{client}, testrepo.Must(c.Repo.Chain()))
-		id := testrepo.Must(origin.BeginNamed(t.Context(), "")).ID
-		time.Sleep(12 * time.Second)
+		id := begin(t, client)
+		c.Nodes = slices.Insert(otherNodes(c, survivor), 0, survivor)
+		leaveBehind(t, c, survivor)
 
 		_, changes, err := change{Delete: []string{"f"}}.Build()
 		check(t, err)
-		outcome, err := origin.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
+		outcome, err := client.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes))
 		if err == nil && trust.Epoch(outcome.Version) == 0 {
 			t.Errorf("nodes that were left behind acknowledged version %d", outcome.Version)
 		}

@@ -55,12 +55,10 @@ type Origin interface {
 	BeginNamed(ctx context.Context, name string) (control.Ticket, error)
 	BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error)
 	KeepOpen(ctx context.Context, request string)
-	OnDoubt(func(control.Doubt))
 	Unpublished(ctx context.Context, ids []object.ID) ([]object.ID, error)
 	Publish(ctx context.Context, request control.Request, changes iter.Seq2[manifest.Change, error]) (control.Outcome, error)
 	Settle(ctx context.Context, request string) (outcome control.Outcome, landed bool, err error)
 	ReadStage(ctx context.Context, at control.StageRevision, take control.StageReader) error
-	SettleWith(ctx context.Context, request string, keyList []byte) (outcome control.Outcome, landed bool, err error)
 }
 
 // A Receiver is the part of an [Origin] that takes content. A dry run has an [estimate] in its place.

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// How long servers have to tell of a recovery. Only a silent one costs that much.
+const (
+	// AskTimeout is what a server gets to connect, and then again, beside the time of its link, to answer.
+	AskTimeout = firstReplyTimeout
+	// RecentAskTimeout is for a member that was in touch seconds ago, and so can't have been recovered before that.
+	RecentAskTimeout = 500 * time.Millisecond
+	// silenceLife is how long a server's silence counts, so that one call doesn't wait for it both before and after.
+	silenceLife = AskTimeout
+	// drawLife is how long the same mirrors are asked. One random draw is as good as another, and each may have a silent one.
+	drawLife = 10 * time.Second
+)
+
+// An inquirer looks into leaders' doubts, and keeps the newest key list that it has come across.
+type inquirer struct {
+	keys *trust.Chain // for the root key; with none it asks nobody
+
+	running context.Context // ends when the client is closed
+
+	mu        sync.Mutex
+	known     *signedKeyList
+	questions map[topic]*question
+	mirrors   []string
+	drawn     time.Time
+}
+
+type signedKeyList struct {
+	trust.KeyList
+	note []byte
+}
+
+// A topic is whether a server has a key list after keySeq.
+type topic struct {
+	server string
+	keySeq uint64
+}
+
+type question struct {
+	began    time.Time
+	ended    chan struct{}
+	gaveUpAt time.Time // zero if the server answered or refused; read it only once it has ended
+	// silentUntil is the gaveUpAt of the question before.
+	silentUntil time.Time
+}
+
+// renewed returns the question if it is open, and otherwise the next: the server may have been recovered since.
+func (q *question) renewed() (_ *question, isNew bool) {
+	next := &question{began: time.Now(), ended: make(chan struct{})}
+	if q == nil {
+		return next, true
+	}
+	select {
+	case <-q.ended:
+		next.silentUntil = q.gaveUpAt
+		return next, true
+	default:
+		return q, false
+	}
+}
+
+// Learn takes note of a signed key list. The newest goes with each publish, and stops nodes
+// that a recovery has replaced, or that have lost a rotation.
+func (c *Client) Learn(keyList []byte) { c.news.learn(keyList) }
+
+func (i *inquirer) learn(note []byte) {
+	list, genuine := i.open(note)
+	if !genuine || list.Seq == 1 || len(note) > MaxKeyList {
+		return
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.known == nil || cmp.Or(cmp.Compare(list.Epoch(), i.known.Epoch()), cmp.Compare(list.Seq, i.known.Seq)) > 0 {
+		i.known = &signedKeyList{list, note}
+	}
+}
+
+func (i *inquirer) open(note []byte) (_ trust.KeyList, genuine bool) {
+	if i.keys == nil {
+		return trust.KeyList{}, false
+	}
+	list, err := i.keys.OpenKeyList(note)
+	return list, err == nil
+}
+
+// newest is nil while that is the first.
+func (i *inquirer) newest() *signedKeyList {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.known
+}
+
+// await reports whether a doubt's servers have had their time before ctx ended. The doubt may be nil.
+func (i *inquirer) await(ctx context.Context, doubt *Doubt) bool {
+	for _, q := range i.inquire(doubt) {
+		if time.Since(q.silentUntil) < silenceLife {
+			continue
+		}
+		var enough <-chan time.Time
+		if doubt.Recent {
+			enough = time.After(RecentAskTimeout - time.Since(q.began))
+		}
+		select {
+		case <-q.ended:
+		case <-enough:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// inquire returns an open question for each of a doubt's servers. It doesn't block.
+func (i *inquirer) inquire(doubt *Doubt) (questions []*question) {
+	if doubt == nil || i.keys == nil {
+		return nil
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if time.Since(i.drawn) >= drawLife || len(doubt.Mirrors) > len(i.mirrors) {
+		i.mirrors, i.drawn = doubt.Mirrors, time.Now()
+	}
+	guard := wire.Guard{Origins: slices.Concat(doubt.Members, doubt.Absent), Trusted: doubt.Absent}
+	for _, server := range slices.Concat(doubt.Absent, i.mirrors) {
+		about := topic{server, doubt.KeySeq}
+		q, isNew := i.questions[about].renewed()
+		if isNew {
+			i.questions[about] = q
+			go i.ask(q, about, guard)
+		}
+		questions = append(questions, q)
+	}
+	return questions
+}
+
+// ask gives a server that takes the connection as long as its link needs.
+func (i *inquirer) ask(q *question, about topic, guard wire.Guard) {
+	defer close(q.ended)
+	ctx, cancel := context.WithCancelCause(i.running)
+	defer cancel(nil)
+	silent := time.AfterFunc(AskTimeout, func() { cancel(errSilent) })
+	defer silent.Stop()
+	const roundTrips = 3 // a handshake, the request, and one to spare
+	var connected sync.Once
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected.Do(func() { silent.Reset(AskTimeout + roundTrips*time.Since(q.began)) })
+	}})
+	client := guard.Client()
+	defer client.CloseIdleConnections()
+	i.learn(wire.NewClient(about.server, client).LastKeyList(ctx, i.keys, about.keySeq))
+	if errors.Is(context.Cause(ctx), errSilent) {
+		q.gaveUpAt = time.Now()
+	}
+}
