@@ -17,6 +17,19 @@ A leader on 0.6.0 drops the facts when it extends a stage, which then adds up as
 When a part of a stage lands, the rest has facts from before that version. So a step that rests on an earlier revision ignores them from then on, and takes the landing's stamp as its limit.
 It can miss a change and its revert that both precede the last such landing. After a recovery that knows of a landing only from a checkpoint, it compares content alone.
 
+## Conditions
+
+A sync, a check, an incremental tar, a copy and a working copy each rely on paths that they don't name. That must outlive the version on which they were staged.
+
+| Option | Verdict |
+|---|---|
+| Keep the old folder in the stage's tree | Exact, and no work at staging. But it keeps deleted files on disk for as long as the stage lasts, where no takedown can name them. |
+| List the folder's hashes in the revision | The work of staging one file from a working copy would follow the whole tree. |
+| **Keep the folder's node by its hash alone** | Chosen for checks, tars and working copies. Exact while the folder is unchanged or that node is retained. Otherwise the landing refuses. |
+| **Keep no node** | Chosen for a sync, which names all that may be there, and for copies, whose sources are listed. Those wait longest, and are exact however old. |
+
+A landing's `--overwrite` wins none of these. It would delete or promote files with no guard having seen them; staging again runs every rule.
+
 ## The model
 
 `TestAStageIsASlowPublish` has no rules of its own for a landing. It has the origin rehearse the direct publish of each staged path, and the landing must conflict just if one of those does.

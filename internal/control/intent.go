@@ -32,6 +32,12 @@ type Intent struct {
 	Dates map[object.ID]IndexDate `json:"dates,omitempty"`
 	// AllowStaged are paths at and beneath which the user means to end the embargo of any staged file.
 	AllowStaged []Path `json:"allow_staged,omitempty"`
+	// Listed, if set, narrows the request's Expect to the names that come or go within this folder.
+	Listed *Path `json:"listed,omitempty"`
+	// WholeSet says that the changes to a stage are a part of a working copy, whose other files they may name.
+	WholeSet bool `json:"whole_set,omitempty"`
+	// OverwriteStaged is the request's Overwrite for the changes of the stage that it lands, and not for its own.
+	OverwriteStaged bool `json:"overwrite_staged,omitempty"`
 	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
 	SpreadOnly bool `json:"spread_only,omitempty"`
 }

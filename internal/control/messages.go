@@ -66,7 +66,7 @@ type Ticket struct {
 	Unfolds bool `json:"unfolds,omitempty"`
 	// Judges says that the origin takes a request's Intent.
 	Judges bool `json:"judges,omitempty"`
-	// KeepsEmbargo says that the origin takes an Intent's AllowStaged.
+	// KeepsEmbargo says that the origin takes an Intent's AllowStaged, and all else that release 0.7.0 has added to a request.
 	KeepsEmbargo bool `json:"keeps_embargo,omitempty"`
 	// NameUsed says that the opening's name has landed, so that the request will change nothing.
 	NameUsed bool `json:"name_used,omitempty"`

@@ -47,7 +47,7 @@ type publication struct {
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing
-	staged  func(context.Context) changeSeq
+	staged  commit.Stage
 
 	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
 	histories folderHistories   // nil until NeverFilled needs them

@@ -249,7 +249,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	g.note(a.draft.unsentContent...)
 	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
 	if a.Intent == nil || !a.Intent.SpreadOnly {
-		effect.Asked = a.changes
+		effect.Asked = a.draft.judge
 	}
 	revision, err := g.stageObjects().Write(a.ctx, effect, w.Put)
 	if err := cmp.Or(w.Close(), err); err != nil {

@@ -145,7 +145,7 @@ func (p *publication) openLanding(ctx context.Context) error {
 	}
 	p.onClose(release)
 	p.landing = found.Landing()
-	p.staged = func(ctx context.Context) changeSeq { return p.stageObjects().Changes(ctx, found) }
+	p.staged = p.stageObjects().Landing(found)
 	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
 		return err
 	}

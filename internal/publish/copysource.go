@@ -43,6 +43,7 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 	}
 	if wc.Recorded() {
 		d.exclusionsChanged = s.changedExclusions()
+		d.request.Intent.WholeSet = s.Request.Stage != ""
 	}
 	if !copies.Found() {
 		return nil

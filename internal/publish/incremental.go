@@ -3,6 +3,7 @@ package publish
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,8 +28,9 @@ func hasListing(h *tar.Header) bool {
 }
 
 // refuseUnmetListings names the paths at which publishing an incremental tar's members would
-// give something other than restoring it does.
-func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, head manifest.Tree) error {
+// give something other than restoring it does. It has the origin refuse any name that comes or goes from now on, or in a stage.
+func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, d *draft, head manifest.Tree) error {
+	var top *string // the folder that has all the listings
 	listed := workcopy.NewEdits(p.StateDir)
 	defer listed.Close()
 	earlier := workcopy.NewEdits(p.StateDir)
@@ -46,10 +48,17 @@ func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, head ma
 		if err := addListing(listed, earlier, m.path, content); err != nil {
 			return err
 		}
+		top = cmp.Or(top, new(m.path))
+		for !manifest.Within(m.path, *top) {
+			*top = manifest.Parent(*top)
+		}
 		return addHeld(ctx, held, head, m.path)
 	})
 	if err != nil {
 		return err
+	}
+	if top != nil && !d.request.Sync {
+		d.request.Expect, d.request.Intent.Listed = &head.Root, new(d.inScope(*top))
 	}
 
 	filter := a.filter()

@@ -20,7 +20,7 @@ func (p *Publisher) overwriteSafely(ctx context.Context, first, second source, b
 	if !p.Request.Overwrite {
 		return p.run(ctx, first, box)
 	}
-	p.Request.Overwrite = false
+	p.Request.Overwrite, p.overwritesStaged = false, p.Request.FromStage.Name != ""
 	overHead := source{second.read, func(ctx context.Context, d *draft, ticket control.Ticket) error {
 		if ticket.Unconfirmed {
 			return errUnconfirmed

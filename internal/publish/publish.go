@@ -116,6 +116,8 @@ type Publisher struct {
 	revertKey string
 	reversal  *Reversal // nil unless this is a revert
 	treeName  string    // the real path of the source, if that is a folder
+	// overwritesStaged keeps the overwrite for a stage that lands, while [Publisher.overwriteSafely] withholds it.
+	overwritesStaged bool
 	// obeyed has the text of Exclude, and of the ignore files that have been read.
 	obeyed *pathlist.Transcript
 	// Of the attempt under way.
@@ -371,10 +373,13 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 			return err
 		}
 	}
-	if ticket.KeepsEmbargo {
-		for _, allowed := range p.AllowStaged {
-			d.request.Intent.AllowStaged = append(d.request.Intent.AllowStaged, d.inScope(allowed))
-		}
+	intent := d.request.Intent
+	for _, allowed := range p.AllowStaged {
+		intent.AllowStaged = append(intent.AllowStaged, d.inScope(allowed))
+	}
+	intent.OverwriteStaged = p.overwritesStaged
+	if !ticket.KeepsEmbargo { // a leader on 0.6.0 refuses a field that it doesn't know
+		intent.AllowStaged, intent.Listed, intent.WholeSet, intent.OverwriteStaged = nil, nil, false, false
 	}
 	return d.noteExclusions(p.obeyed)
 }

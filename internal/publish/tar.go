@@ -47,7 +47,7 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 		}
 		return p.check(ctx, ".")
 	}
-	compare := func(ctx context.Context, _ *draft, ticket control.Ticket) error {
+	compare := func(ctx context.Context, d *draft, ticket control.Ticket) error {
 		if !a.incremental {
 			return nil
 		}
@@ -55,7 +55,7 @@ func (p *Publisher) Tar(ctx context.Context, stream io.Reader) error {
 		if p.Request.Sync { // which keeps nothing that the tar lacks
 			kept = 0
 		}
-		return p.withScope(ctx, kept, func(scope manifest.Tree) error { return p.refuseUnmetListings(ctx, a, scope) })
+		return p.withScope(ctx, kept, func(scope manifest.Tree) error { return p.refuseUnmetListings(ctx, a, d, scope) })
 	}
 	return p.runOnce(ctx, source{read, compare})
 }

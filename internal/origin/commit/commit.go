@@ -40,8 +40,8 @@ type Request struct {
 	Changes func(context.Context) Changes
 	// Expansion, unless nil, has supplied some of them.
 	Expansion *Expansion
-	// Staged is the same for the changes of FromStage, or nil.
-	Staged func(context.Context) Changes
+	// Staged is FromStage, or nil.
+	Staged Stage
 }
 
 // A Head is what a request is applied to. It need not be a version.
@@ -177,6 +177,9 @@ type transaction struct {
 	exclusions    exclusions
 	result        Result
 
+	// overwrittenIn has the folders above each path at which a staged change has won a conflict.
+	overwrittenIn pathSet
+
 	reads     readSet
 	keptTimes []string // the folders whose entries have their source's times
 	// otherDateFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
@@ -194,6 +197,12 @@ func (c *Commit) try(ctx context.Context, head Head, stamp int64, rules []func(*
 }
 
 func (t *transaction) run(ctx context.Context) error {
+	staged, err := t.applyStaged(ctx)
+	if err != nil {
+		return err
+	}
+	t.withStaged = manifest.Tree{Nodes: t.nodes, Root: staged.Root.Tree}
+	t.stagedCount = staged.Root.Count
 	for _, r := range t.rules {
 		if r.first == nil {
 			continue
@@ -202,12 +211,6 @@ func (t *transaction) run(ctx context.Context) error {
 			return err
 		}
 	}
-	staged, err := t.applyStaged(ctx)
-	if err != nil {
-		return err
-	}
-	t.withStaged = manifest.Tree{Nodes: t.nodes, Root: staged.Root.Tree}
-	t.stagedCount = staged.Root.Count
 	if err := t.write(ctx, func(w Writer) error { return t.build(ctx, w) }); err != nil {
 		return err
 	}

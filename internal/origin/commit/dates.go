@@ -23,7 +23,10 @@ func indexDatesAdvance(t *transaction) rule {
 	return rule{
 		changed: func(ctx context.Context, c manifest.Change) error {
 			relinked = relinked || relinks(c)
-			return t.checkIndexDate(ctx, c)
+			if err := t.checkIndexDate(ctx, c); err != nil {
+				return err
+			}
+			return t.checkDatePastStage(ctx, c)
 		},
 		last: func(ctx context.Context) error {
 			if !relinked && !t.otherDateFell {
@@ -79,6 +82,18 @@ func (t *transaction) checkIndexDate(ctx context.Context, c manifest.Change) err
 	}
 	return refuse(errOlderIndex, "nothing was published: the date of %q would go back from %s to %s, so apt would ignore it and fail to install; "+
 		"sign the index again (in a revert, with --run COMMAND), or add --allow-older-index", c.Path, current, next)
+}
+
+// checkDatePastStage holds a landing's own file against the head's, which is the one that readers have, whatever the stage made of it.
+func (t *transaction) checkDatePastStage(ctx context.Context, c manifest.Change) error {
+	if stageIsIn := t.withStaged.Nodes != nil; t.Staged == nil || !stageIsIn || c.New.Kind != manifest.File {
+		return nil
+	}
+	published, err := asRead(ctx, t.before, c.Path)
+	if err != nil {
+		return err
+	}
+	return t.checkIndexDate(ctx, manifest.Change{Path: c.Path, Old: published, New: c.New})
 }
 
 // unreadIndex says what follows if a new file can't be read.

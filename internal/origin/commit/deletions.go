@@ -10,6 +10,7 @@ import (
 // deletionsTakeEffect keeps a user who meant to withdraw a file from being told that all went well while it stays.
 // A path that is simply not there gets only a note, since a job that is run again names what it has deleted.
 func deletionsTakeEffect(t *transaction) rule {
+	missed := t.refuseMissedDeletions(&t.withStaged)
 	return rule{first: t.refuseMisspelt, asked: func(ctx context.Context, c manifest.Change) error {
 		switch {
 		case c.DeletesUnseen() && !t.deletes.covers(manifest.Parent(c.Path)):
@@ -17,8 +18,41 @@ func deletionsTakeEffect(t *transaction) rule {
 		case isLeaf(c.New) && t.deletes[c.Path]:
 			return t.refusePutBack(ctx, c)
 		}
-		return nil
+		return missed(ctx, c)
 	}}
+}
+
+// refuseMissedDeletions returns a hook for changes in tree order. If a folder has been moved and a symlink left
+// in its place, a deletion in it finds nothing, and would pass as done while readers still get the file.
+func (t *transaction) refuseMissedDeletions(tree *manifest.Tree) hook[manifest.Change] {
+	replaced := "" // the changes themselves decide what becomes of any symlink here
+	return func(ctx context.Context, c manifest.Change) error {
+		if replaced != "" && manifest.Within(c.Path, replaced) {
+			return nil
+		}
+		if c.New.Kind != manifest.Dir {
+			replaced = c.Path
+		}
+		if c.New.Kind != manifest.Absent || c.Old.Kind == manifest.Absent {
+			return nil
+		}
+		link, err := descend(ctx, *tree, c.Path)
+		if err != nil {
+			return err
+		}
+		if link.Path == c.Path || link.Kind != manifest.Symlink {
+			return nil
+		}
+		served, _, err := t.resolveVisible(ctx, *tree, c.Path)
+		if err != nil {
+			return err
+		}
+		if served.Kind == manifest.Absent {
+			return nil
+		}
+		return refuse(fail.ErrConflict, "conflict: nothing was published, because %q has become a symlink, and %q would still be served through it; "+
+			"delete %q first, or give up that deletion", link.Path, c.Path, served.Path)
+	}
 }
 
 func (t *transaction) checkPresent(ctx context.Context, path string) error {

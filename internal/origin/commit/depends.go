@@ -17,49 +17,71 @@ func scopeAsExpected(t *transaction) rule {
 	if t.Expect == nil {
 		return rule{}
 	}
-	onMove := func(ctx context.Context, m move) error { return m.overlaps(ctx, t.inScope(t.mattersToSource)) }
+	onMove := func(ctx context.Context, m move) error { return m.overlaps(ctx, t.inScope(t.isUnexpected)) }
 	return rule{moved: onMove, first: func(ctx context.Context) error {
-		moved := func(path string) error {
-			return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
-		}
-		folder, err := t.before.Folder(ctx, string(t.Scope))
-		if err != nil {
+		scope := string(t.Scope)
+		folder, folderErr := t.before.Folder(ctx, scope)
+		staged, stagedErr := t.withStaged.Folder(ctx, scope)
+		if err := errors.Join(folderErr, stagedErr); err != nil {
 			return err
 		}
-		for c, err := range t.unexpected(ctx, folder) {
-			if errors.Is(err, errDamaged) { // the expected folder may have expired
-				return moved("/" + string(t.Scope))
-			}
-			if err != nil {
-				return err
-			}
-			matters, err := t.mattersToSource(ctx, c)
-			if err != nil {
-				return err
-			}
-			if matters {
-				return moved(c.Path)
-			}
+		path, err := t.firstUnexpected(ctx, t.diffIn(ctx, scope, *t.Expect, folder), t.Stage != "")
+		if errors.Is(err, errDamaged) { // the expected folder may have expired
+			path = "/" + scope
+		} else if err != nil {
+			return err
 		}
-		return nil
+		if path != "" {
+			return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
+		}
+		if staged == folder {
+			return nil
+		}
+		if path, err = t.firstUnexpected(ctx, t.diffIn(ctx, scope, folder, staged), true); path != "" {
+			return refuse(fail.ErrConflict, "conflict: nothing was published, because the stage changes %q, and the source was checked without that; land the stage by itself first", path)
+		}
+		return err
 	}}
 }
 
-// unexpected yields the changes from the folder that the publisher expects. In a stage it leaves out the paths that
-// the request names too, as they may be its own earlier revision's. If they hold anything else, that is a conflict.
-func (t *transaction) unexpected(ctx context.Context, folder object.ID) Changes {
-	moves := func(yield func(manifest.Change, error) bool) {
-		for c, err := range manifest.Diff(ctx, t.nodes, *t.Expect, folder) {
-			c.Path = manifest.Join(string(t.Scope), c.Path)
+// diffIn is [manifest.Diff] for two nodes of one folder.
+func (t *transaction) diffIn(ctx context.Context, folder string, from, to object.ID) Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		for c, err := range manifest.Diff(ctx, t.nodes, from, to) {
+			c.Path = manifest.Join(folder, c.Path)
 			if !yield(c, err) {
 				return
 			}
 		}
 	}
-	if t.Stage == "" {
-		return moves
+}
+
+// firstUnexpected returns the path of the first change that matters, or "". If some are a stage's, it leaves out the paths
+// that the request names too, as they may be its own earlier revision's. If they hold anything else, that is a conflict.
+func (t *transaction) firstUnexpected(ctx context.Context, changes Changes, staged bool) (string, error) {
+	if staged {
+		changes = manifest.ChangesWithout(changes, t.Changes(ctx))
 	}
-	return manifest.ChangesWithout(moves, t.Changes(ctx))
+	for c, err := range changes {
+		if err != nil {
+			return "", err
+		}
+		matters, err := t.isUnexpected(ctx, c)
+		if err != nil {
+			return "", err
+		}
+		if matters {
+			return c.Path, nil
+		}
+	}
+	return "", nil
+}
+
+func (t *transaction) isUnexpected(ctx context.Context, c manifest.Change) (bool, error) {
+	if folder := t.intent.Listed; folder != nil && (!manifest.Within(c.Path, string(*folder)) || !comesOrGoes(c)) {
+		return false, nil
+	}
+	return t.mattersToSource(ctx, c)
 }
 
 // mattersToSource reports whether someone else's change is to a path that the source speaks for.

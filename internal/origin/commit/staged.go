@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,11 +24,13 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		}
 		return r.changed
 	})
+	t.overwrittenIn = pathSet{}
+	missed := t.refuseMissedDeletions(&t.before)
 	changes := func(yield func(manifest.Change, error) bool) {
-		for c, err := range t.Staged(ctx) {
+		for c, err := range t.Staged.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++
-				err = t.checkStaged(c)
+				err = cmp.Or(t.checkStaged(c), missed(ctx, c))
 			}
 			if err == nil {
 				c.Old, err = t.expectedBy(ctx, c)
@@ -39,27 +42,37 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 	}
 	err = t.write(ctx, func(w Writer) (err error) {
 		result, err = t.before.Apply(ctx, changes, manifest.ApplyOptions{
-			Stamp: t.result.Stamp, KeepFilled: t.Overwrite, Put: w.Put, Admit: changed, Read: t.reads.add,
+			Stamp: t.result.Stamp, KeepFilled: t.overwritesStaged(), Put: w.Put, Admit: changed, Read: t.reads.add,
 		})
 		return err
 	})
 	return result, err
 }
 
+func (t *transaction) overwritesStaged() bool { return t.Overwrite || t.intent.OverwriteStaged }
+
 // expectedBy returns the entry that a staged change may replace.
 func (t *transaction) expectedBy(ctx context.Context, c manifest.Change) (manifest.Entry, error) {
-	if !t.Overwrite && (!isLeaf(c.Old) || c.Old.Stamp == 0) {
+	dated := isLeaf(c.Old) && c.Old.Stamp != 0
+	if !dated && !t.overwritesStaged() {
 		return c.Old, nil
 	}
 	held, err := t.before.Find(ctx, c.Path)
 	switch {
 	case err != nil:
 		return c.Old, err
-	case !t.Overwrite && held.Stamp > c.Old.Stamp: // it has changed, if only there and back
-		return manifest.Entry{}, nil
-	case !t.Overwrite:
+	case held.Same(c.New), held.Same(c.Old) && (!dated || held.Stamp <= c.Old.Stamp):
 		return c.Old, nil
-	case held.Kind == manifest.Symlink && c.Old.Kind != manifest.Symlink && c.New.Kind == manifest.Dir:
+	case !t.overwritesStaged() && held.Same(c.Old): // it has changed there and back, so expect anything else
+		return manifest.Entry{}, nil
+	case !t.overwritesStaged():
+		return c.Old, nil
+	}
+	for dir := c.Path; dir != ""; {
+		dir = manifest.Parent(dir)
+		t.overwrittenIn[dir] = true
+	}
+	if held.Kind == manifest.Symlink && c.Old.Kind != manifest.Symlink && c.New.Kind == manifest.Dir {
 		return held, t.refuseReplacing(ctx, t.before, manifest.Item{Path: c.Path, Entry: held})
 	}
 	return withoutChildren(held), nil

@@ -12,8 +12,8 @@ import (
 type Effect struct {
 	Head          commit.Head
 	Before, After object.ID
-	// Asked is nil for a request that asserts nothing.
-	Asked func(context.Context) commit.Changes
+	// Asked is nil for a request that is not meant to land, and so asserts nothing.
+	Asked *commit.Commit
 	// Base is the tree of the request's base, or nil.
 	Base *object.ID
 	// Preview is the one whose tree is Before. Writing the revision brings all but that tree up to date.
@@ -39,7 +39,7 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 		if e.Asked == nil {
 			return
 		}
-		for asked, err := range withoutFilledFolders(e.Asked(ctx)) {
+		for asked, err := range withoutFilledFolders(e.Asked.Changes(ctx)) {
 			var assertion manifest.Change
 			if err == nil {
 				assertion, err = e.assertion(ctx, nodes, asked, withAll)

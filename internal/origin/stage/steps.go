@@ -172,7 +172,7 @@ func (e Effect) rightlyExpected(ctx context.Context, nodes manifest.Loader) (map
 	if e.Base != nil || e.Asked == nil {
 		return right, nil
 	}
-	for c, err := range e.Asked(ctx) {
+	for c, err := range e.Asked.Changes(ctx) {
 		if err != nil {
 			return nil, err
 		}

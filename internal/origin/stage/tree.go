@@ -1,9 +1,11 @@
 // Package stage keeps a stage's revisions in a tree, so that the store, replication, takedowns,
 // backups and recovery treat them as they do any other. The tree has these folders:
 //
-//	changes/REVISION    a file: that revision's changes, as [manifest.AppendChange] writes them
-//	content/REVISION/N  each file that those changes bring, numbered in that order
-//	facts/REVISION      a file: how each of those changes stood to the head; release 0.6.0 wrote none
+//	changes/REVISION     a file: that revision's changes, as [manifest.AppendChange] writes them
+//	content/REVISION/N   each file that those changes bring, numbered in that order
+//	facts/REVISION       a file: how each of those changes stood to the head; release 0.6.0 wrote none
+//	conditions/REVISION  a file, if it has one: its [commit.Condition], in JSON
+//	copies/REVISION      likewise: each [commit.Copied]
 //
 // Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
 // of them count is up to the state. So landing or dropping some needs no new tree, and no room.
@@ -28,9 +30,11 @@ import (
 )
 
 const (
-	changesDir = "changes"
-	contentDir = "content"
-	factsDir   = "facts"
+	changesDir    = "changes"
+	contentDir    = "content"
+	factsDir      = "facts"
+	conditionsDir = "conditions"
+	copiesDir     = "copies"
 )
 
 // nameOf returns a name that sorts by its number.
@@ -48,6 +52,7 @@ func (o Objects) nodes() manifest.Loader { return commit.Retained(o.Store.Nodes(
 // A Revision is stored, and not yet part of a stage.
 type Revision struct {
 	changes, content, facts manifest.Entry
+	condition, copies       manifest.Entry
 	size                    uint64
 }
 
@@ -57,7 +62,9 @@ var parts = []struct {
 	of     func(Revision) manifest.Entry
 }{
 	{changesDir, func(r Revision) manifest.Entry { return r.changes }},
+	{conditionsDir, func(r Revision) manifest.Entry { return r.condition }},
 	{contentDir, func(r Revision) manifest.Entry { return r.content }},
+	{copiesDir, func(r Revision) manifest.Entry { return r.copies }},
 	{factsDir, func(r Revision) manifest.Entry { return r.facts }},
 }
 
@@ -99,6 +106,11 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 	r.changes, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, changes(true)) }, put)
 	if err != nil {
 		return r, err
+	}
+	if effect.Asked != nil {
+		if err := r.writeReliance(ctx, effect.Asked, effect.Head.Tree, put); err != nil {
+			return r, err
+		}
 	}
 	r.facts, err = buildFile(func(w io.Writer) error { return effect.writeFacts(ctx, o.nodes(), w) }, put)
 	return r, err

@@ -1,0 +1,214 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A request may rely on paths that it doesn't name. A stage keeps that with the revision, and its landing checks it again.
+
+// A Stage is what a request lands.
+type Stage interface {
+	// Changes starts from the first change at each call. Old's stamp is the latest that the head's entry may have, or 0 for any.
+	Changes(context.Context) Changes
+	// Conditions yields the revisions', newest first.
+	Conditions(context.Context) iter.Seq2[Condition, error]
+	// Copies yields the files and symlinks that revisions have copied from the head.
+	Copies(context.Context) iter.Seq2[Copied, error]
+	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
+	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
+}
+
+// A Condition is what a revision relies on in a folder, but for the paths that its stage names or its source excludes.
+type Condition struct {
+	Revision   uint64              `json:"-"`
+	Kind       ConditionKind       `json:"kind"`
+	Scope      control.Path        `json:"scope,omitempty"`
+	Exclusions *control.Exclusions `json:"exclusions,omitempty"`
+	// Seen is the node that the head had at Folder, which is at or beneath Scope. Nothing keeps it from expiring.
+	Folder control.Path `json:"folder,omitempty"`
+	Seen   object.ID    `json:"seen,omitzero"`
+}
+
+// A ConditionKind says which changes to the folder break a condition.
+type ConditionKind string
+
+const (
+	synced   ConditionKind = "synced"  // any file that the source lacks
+	checked  ConditionKind = "checked" // any change
+	listed   ConditionKind = "listed"  // any name that comes or goes
+	wholeSet ConditionKind = "set"     // anything that is taken away, if the landing overwrites in the folder
+)
+
+// ConditionOn returns the request's condition on the head's tree, or nil.
+func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition, err error) {
+	condition := &Condition{Scope: c.Scope, Folder: c.Scope, Exclusions: c.intent.Exclusions}
+	switch {
+	case c.Sync:
+		condition.Kind = synced
+	case c.Expect != nil && c.intent.Listed != nil:
+		condition.Kind, condition.Folder = listed, *c.intent.Listed
+	case c.Expect != nil:
+		condition.Kind = checked
+	case c.intent.WholeSet:
+		condition.Kind = wholeSet
+	default:
+		return nil, nil
+	}
+	condition.Seen, err = manifest.Tree{Nodes: c.nodes, Root: head}.Folder(ctx, string(condition.Folder))
+	return condition, err
+}
+
+// replaces reports whether a later condition speaks for all that an earlier one did.
+func (c Condition) replaces(earlier Condition) bool {
+	seesAll := c.Kind == synced || c.Kind == checked || (c.Kind == listed && earlier.Kind == listed)
+	return seesAll && manifest.Within(string(earlier.Folder), string(c.Folder))
+}
+
+func (c Condition) isBrokenBy(change manifest.Change) bool {
+	switch c.Kind {
+	case synced:
+		return isLeaf(change.New)
+	case listed:
+		return comesOrGoes(change)
+	case wholeSet:
+		return isLeaf(change.Old)
+	default:
+		return true
+	}
+}
+
+func comesOrGoes(c manifest.Change) bool {
+	return c.Old.Kind == manifest.Absent || c.New.Kind == manifest.Absent
+}
+
+func (c Condition) refusal(path string) error {
+	why := map[ConditionKind]string{
+		synced:   "its --sync lacks that; stage it again with the newest --base",
+		checked:  "its --check has not seen that; run checkout in its tree, and stage it again with --check",
+		listed:   "its incremental tar lists that otherwise; stage a plain tar with --sync",
+		wholeSet: "--overwrite would mix its working copy's changes with that; run checkout in that tree, stage it again, and land without --overwrite",
+	}
+	return refuse(fail.ErrConflict, "conflict: nothing was published, because a version has changed %q since revision %d was staged, and %s", path, c.Revision, why[c.Kind])
+}
+
+// stagedConditionsHold makes it a conflict if the head no longer has what a revision relied on. An overwrite
+// doesn't win those: the way on is to stage the change again, where all the rules see it.
+func stagedConditionsHold(t *transaction) rule {
+	if t.Staged == nil {
+		return rule{}
+	}
+	return rule{
+		first: func(ctx context.Context) error {
+			if err := t.checkStagedCopies(ctx); err != nil {
+				return err
+			}
+			return t.checkConditions(ctx, func(c Condition) Changes { return t.changesSince(ctx, c) })
+		},
+		moved: func(ctx context.Context, m move) error {
+			return t.checkConditions(ctx, func(Condition) Changes { return m.changes(ctx) })
+		},
+	}
+}
+
+func (t *transaction) checkConditions(ctx context.Context, changes func(Condition) Changes) error {
+	var later []Condition
+	for c, err := range t.Staged.Conditions(ctx) {
+		if err != nil {
+			return err
+		}
+		if (c.Kind == wholeSet && !t.overwrittenIn[string(c.Folder)]) || slices.ContainsFunc(later, func(l Condition) bool { return l.replaces(c) }) {
+			continue
+		}
+		if err := t.checkCondition(ctx, c, changes(c)); err != nil {
+			return err
+		}
+		later = append(later, Condition{Kind: c.Kind, Folder: c.Folder})
+	}
+	return nil
+}
+
+// changesSince yields what has happened to a condition's folder.
+func (t *transaction) changesSince(ctx context.Context, c Condition) Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		now, err := t.before.Folder(ctx, string(c.Folder))
+		if err != nil {
+			yield(manifest.Change{}, err)
+			return
+		}
+		then := c.Seen
+		if c.Kind == synced && now != then { // which names all that may be there, and so needs no old node
+			then = object.ID{}
+		}
+		for change, err := range t.diffIn(ctx, string(c.Folder), then, now) {
+			if errors.Is(err, errDamaged) && !then.IsZero() { // it may have expired
+				err = c.refusal("/" + string(c.Folder))
+			}
+			if !yield(change, err) {
+				return
+			}
+		}
+	}
+}
+
+func (t *transaction) checkCondition(ctx context.Context, c Condition, changes Changes) error {
+	source := &transaction{Commit: New(t.store, Request{Request: control.Request{Scope: c.Scope, Intent: &control.Intent{Exclusions: c.Exclusions}}})}
+	source.exclusions.transaction = source
+	for change, err := range changes {
+		if err != nil {
+			return err
+		}
+		if !manifest.Within(change.Path, string(c.Folder)) || !c.isBrokenBy(change) {
+			continue
+		}
+		matters, err := source.mattersToSource(ctx, change)
+		if err != nil {
+			return err
+		}
+		if !matters {
+			continue
+		}
+		last, held, err := t.Staged.Naming(ctx, change.Path)
+		if err != nil {
+			return err
+		}
+		if !held && last <= c.Revision {
+			return c.refusal(change.Path)
+		}
+	}
+	return nil
+}
+
+// checkStagedCopies refuses to land a copy whose source has changed or gone, unless a later revision or the head has dealt with its destination.
+func (t *transaction) checkStagedCopies(ctx context.Context) error {
+	for copied, err := range t.Staged.Copies(ctx) {
+		if err != nil {
+			return err
+		}
+		t.reads.add(copied.Source.Path, false)
+		source, sourceErr := t.before.Find(ctx, copied.Source.Path)
+		dest, destErr := t.before.Find(ctx, copied.Dest)
+		if err := errors.Join(sourceErr, destErr); err != nil {
+			return err
+		}
+		if source.Same(copied.Source.Entry) || dest.Same(copied.Source.Entry) {
+			continue
+		}
+		last, _, err := t.Staged.Naming(ctx, copied.Dest)
+		if err != nil {
+			return err
+		}
+		if last == copied.Revision {
+			return refuse(fail.ErrConflict, "conflict: nothing was published, because a version has changed or deleted %q since revision %d copied it; "+
+				"copy it again or --delete %q, with publish --stage %s --overwrite", copied.Source.Path, last, copied.Dest, t.FromStage.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package stage
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/state"
+)
+
+// writeReliance stores what a request relies on beyond its own paths. Either file may be absent.
+func (r *Revision) writeReliance(ctx context.Context, request *commit.Commit, head object.ID, put func(object.Object) error) error {
+	condition, err := request.ConditionOn(ctx, head)
+	if err != nil {
+		return err
+	}
+	if condition != nil {
+		r.condition, err = buildFile(func(w io.Writer) error { return json.NewEncoder(w).Encode(condition) }, put)
+		if err != nil {
+			return err
+		}
+	}
+	if request.Expansion == nil {
+		return nil
+	}
+	r.copies, err = buildFile(func(w io.Writer) error {
+		out := bufio.NewWriter(w)
+		err := request.EachCopied(ctx, func(c commit.Copied) error {
+			_, err := out.Write(appendCopied(out.AvailableBuffer(), c))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return out.Flush()
+	}, put)
+	return err
+}
+
+func appendCopied(dst []byte, c commit.Copied) []byte {
+	dst = manifest.AppendChange(dst, manifest.Change{Path: c.Source.Path, Old: c.Source.Entry})
+	return manifest.AppendChange(dst, manifest.Change{Path: c.Dest})
+}
+
+func readCopied(in *bufio.Reader) (commit.Copied, error) {
+	source, err := manifest.ReadChange(in)
+	if err != nil {
+		return commit.Copied{}, err
+	}
+	dest, err := manifest.ReadChange(in)
+	return commit.Copied{Source: manifest.Item{Path: source.Path, Entry: source.Old}, Dest: dest.Path}, err
+}
+
+// Landing returns a stage as the rules read it. That is not safe for concurrent use.
+func (o Objects) Landing(stage state.Stage) commit.Stage { return &landing{objects: o, stage: stage} }
+
+type landing struct {
+	objects Objects
+	stage   state.Stage
+	// named takes about 40 bytes a path, and is nil until the head has moved within a condition's folder.
+	named map[pathHash]naming
+}
+
+type naming struct {
+	last uint64
+	held bool
+}
+
+func (l *landing) Changes(ctx context.Context) commit.Changes { return l.objects.Changes(ctx, l.stage) }
+
+func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, error] {
+	return readEach(ctx, l, conditionsDir, func(in *bufio.Reader, revision uint64) (commit.Condition, error) {
+		c := commit.Condition{Revision: revision}
+		line, err := in.ReadBytes('\n')
+		if err != nil {
+			return c, err
+		}
+		err = json.Unmarshal(line, &c)
+		return c, err
+	})
+}
+
+func (l *landing) Copies(ctx context.Context) iter.Seq2[commit.Copied, error] {
+	return readEach(ctx, l, copiesDir, func(in *bufio.Reader, revision uint64) (commit.Copied, error) {
+		c, err := readCopied(in)
+		c.Revision = revision
+		return c, err
+	})
+}
+
+// readEach yields the records of the revisions' files in one folder, from the newest revision back.
+func readEach[T any](ctx context.Context, l *landing, folder string, read func(*bufio.Reader, uint64) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		readFile := func(revision uint64) (more bool) {
+			file, err := l.objects.find(ctx, l.stage.Tree, folder, revision)
+			if err != nil {
+				return yield(*new(T), err)
+			}
+			if file.Size == 0 {
+				return true
+			}
+			in, stop := l.objects.open(ctx, file)
+			defer stop()
+			for record, err := range control.Stream(in, func(in *bufio.Reader) (T, error) { return read(in, revision) }) {
+				if !yield(record, err) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, r := range slices.Backward(l.stage.Revisions) {
+			if !readFile(r.Number) {
+				return
+			}
+		}
+	}
+}
+
+func (l *landing) Naming(ctx context.Context, path string) (last uint64, held bool, _ error) {
+	if l.named == nil {
+		named := map[pathHash]naming{}
+		for h, err := range l.objects.histories(ctx, l.stage) {
+			if err != nil {
+				return 0, false, err
+			}
+			named[hashOf(h.Path)] = naming{h.last, h.held}
+		}
+		l.named = named
+	}
+	found := l.named[hashOf(path)]
+	return found.last, found.held, nil
+}
