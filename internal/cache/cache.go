@@ -50,6 +50,9 @@ const (
 	nodeMemory    = 32 << 20
 	// informedWithin is how long readers wait at a start, while the sources are asked for takedowns.
 	informedWithin = 5 * time.Second
+	objectsDir     = "objects"
+	stateDir       = "state"
+	documentsDir   = "documents"
 	// ownerFile marks a folder as a cache's, names its repository, and is locked while it runs.
 	ownerFile = "slipway-cache"
 )
@@ -72,6 +75,7 @@ type Config struct {
 // Cache is an open data folder.
 type Cache struct {
 	config   Config
+	retaking sync.Mutex // guards lock while the cache runs
 	lock     *flock.Flock
 	reader   *session.Reader
 	objects  *objects
@@ -118,6 +122,10 @@ func takeFolder(dir string, repo config.Repo) (*flock.Flock, error) {
 	if len(files) > 0 && !slices.ContainsFunc(files, func(file os.DirEntry) bool { return file.Name() == ownerFile }) {
 		return nil, fail.As(fail.ErrUsage, "%s holds other files, such as %q: give the cache an empty --data folder", dir, files[0].Name())
 	}
+	return lockFolder(dir, repo)
+}
+
+func lockFolder(dir string, repo config.Repo) (*flock.Flock, error) {
 	lock := flock.New(filepath.Join(dir, ownerFile))
 	locked, err := lock.TryLock()
 	if err != nil {
@@ -139,15 +147,36 @@ func takeFolder(dir string, repo config.Repo) (*flock.Flock, error) {
 	return lock, nil
 }
 
-func (c *Cache) load() (err error) {
-	dir, size := c.config.Data, int64(c.config.Size)
-	if c.objects, err = openObjects(filepath.Join(dir, "objects"), size-documentBytes-size/documentShare); err != nil {
+// retakeFolder makes the data folder again if it has been emptied, as anything in /var/cache may be.
+func (c *Cache) retakeFolder() error {
+	c.retaking.Lock()
+	defer c.retaking.Unlock()
+	for _, dir := range []string{objectsDir, stateDir, documentsDir} {
+		if err := os.MkdirAll(filepath.Join(c.config.Data, dir), 0o700); err != nil {
+			return err
+		}
+	}
+	if _, err := os.Stat(c.lock.Path()); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	lock, err := lockFolder(c.config.Data, c.config.Repo)
+	if err != nil {
+		return err
+	}
+	c.lock, lock = lock, c.lock
+	return lock.Close()
+}
+
+func (c *Cache) load() (err error) {
+	dir, size := c.config.Data, int64(c.config.Size)
+	if c.objects, err = openObjects(filepath.Join(dir, objectsDir), size-documentBytes-size/documentShare); err != nil {
+		return err
+	}
+	c.objects.remake = c.retakeFolder
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
 	client.Transport = upToDate{client.Transport, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{
-		Repo: c.config.Repo, StateDir: filepath.Join(dir, "state"), Mirrors: c.config.Sources,
+		Repo: c.config.Repo, StateDir: filepath.Join(dir, stateDir), Mirrors: c.config.Sources,
 		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true,
 	})
 	if err != nil {
@@ -161,7 +190,7 @@ func (c *Cache) load() (err error) {
 	if err := c.reopenLatest(); err != nil {
 		return err
 	}
-	return c.loadDocuments(filepath.Join(dir, "documents"))
+	return c.loadDocuments(filepath.Join(dir, documentsDir))
 }
 
 func (c *Cache) reopenLatest() error {

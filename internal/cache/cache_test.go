@@ -510,6 +510,25 @@ func TestAnObjectOnItsWayDuringATakedownIsNotKept(t *testing.T) {
 	}
 }
 
+func TestACacheThatIsEmptiedWhileItRunsKeepsFilesAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		s.Publish(testrepo.Files{"a": "one"})
+		s.start()
+		s.wantFile("/v/1/a", "one")
+		for _, file := range must(os.ReadDir(s.config.Data)) {
+			must(file, os.RemoveAll(s.config.Data+"/"+file.Name()))
+		}
+		s.Publish(testrepo.Files{"a": "two"})
+		time.Sleep(time.Minute)
+		s.wantFile("/v/2/a", "two")
+		if _, err := os.Stat(s.config.Data + "/objects/" + object.Sum([]byte("two")).String()); err != nil {
+			t.Error(err)
+		}
+		s.start()
+		s.wantFile("/v/2/a", "two")
+	})
+}
+
 func TestHitsKeepAVersionHeldAndAnIdleOneExpires(t *testing.T) {
 	simulate(t, func(t *testing.T, s *site) {
 		s.Retention = 10 * time.Minute

@@ -30,6 +30,7 @@ const (
 func (c *Cache) follow(ctx context.Context, informed func()) {
 	var news wire.Announcement
 	for ctx.Err() == nil {
+		_ = c.retakeFolder() // the next write reports it
 		c.objects.yieldRoom()
 		source, err := c.refresh(ctx)
 		informed()

@@ -44,9 +44,10 @@ var errDiskFull = errors.New("the disk is full")
 // Nothing is synced, because every read checks the hash. A file that a kill, a power cut
 // or a bad disk has spoiled is dropped when it is read, and costs a miss.
 type objects struct {
-	dir   string
-	limit int64
-	free  func() int64 // bytes on the disk
+	dir    string
+	limit  int64
+	free   func() int64 // bytes on the disk
+	remake func() error // is called if dir has gone
 	// failure is why the last object wasn't saved, or nil.
 	failure atomic.Pointer[error]
 
@@ -69,7 +70,8 @@ func costOf(length int64) int64 { return (length+blockSize-1)/blockSize*blockSiz
 func openObjects(dir string, limit int64) (*objects, error) {
 	o := &objects{dir: dir, limit: limit, policy: newPolicy(), free: func() int64 { return freeBytes(dir) }}
 	o.unsaved, _ = simplelru.NewLRU(1<<31-1, func(_ object.ID, dropped object.Object) { o.unsavedSize -= memoryCost(dropped) })
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	o.remake = func() error { return os.MkdirAll(dir, 0o700) }
+	if err := o.remake(); err != nil {
 		return nil, err
 	}
 	type dated struct {
@@ -301,6 +303,11 @@ func (o *objects) write(e *entry, data []byte, generation uint64) error {
 		return errDiskFull
 	}
 	err := os.WriteFile(o.path(e), data, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = o.remake(); err == nil {
+			err = os.WriteFile(o.path(e), data, 0o600)
+		}
+	}
 	if err != nil {
 		_ = os.Remove(o.path(e))
 	}
