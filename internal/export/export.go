@@ -11,7 +11,7 @@
 // It keeps these invariants:
 //
 //   - A tree is durable before current names it.
-//   - Takedowns aside, only the one work tree is changed. No tree becomes that
+//   - Takedowns and repairs aside, only the one work tree is changed. No tree becomes that
 //     until it has been out of service for the grace period, and no reader holds it.
 //   - Trees share files, so no file is ever written twice: a change is a new file.
 //   - A change is in the log before any tree has it. So the log finds a taken-down
@@ -97,6 +97,8 @@ type Export struct {
 	trees []tree // lowest first
 	sweep *sweep // nil if none is under way
 	scrub *scrub // the last, if any
+	// renewed has the folders of the work or spare tree that no reader can be in.
+	renewed map[string]bool
 
 	placed atomic.Uint64 // paths, in this update
 	// settled, if set, is called once the tree in service may have changed.
@@ -118,7 +120,7 @@ func Open(o Options) (_ *Export, err error) {
 	if o.uptime == nil {
 		o.uptime = uptime
 	}
-	e := &Export{opts: o, logger: cmp.Or(o.Session.Logger, slog.New(slog.DiscardHandler))}
+	e := &Export{opts: o, renewed: map[string]bool{}, logger: cmp.Or(o.Session.Logger, slog.New(slog.DiscardHandler))}
 	if e.rules, err = pathlist.NewRules(o.Exclude); err != nil {
 		return nil, err
 	}
@@ -247,6 +249,9 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 	if err := e.load(); err != nil {
 		return nil, result, err
 	}
+	if err := errors.Join(e.finishRenewal(ctx), os.RemoveAll(e.path(privateName, mendingName))); err != nil {
+		return nil, result, err
+	}
 	s, pinErr := e.pin(ctx)
 	// Orders come first, since obeying them needs no version, no free tree and no space.
 	orders := e.reader.Takedowns(ctx)
@@ -255,7 +260,7 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 	}
 	err = e.comply(ctx, orders)
 	if err == nil {
-		err = e.removeDamaged()
+		err = e.closeDamaged()
 	}
 	e.startSweep()
 	if err != nil {
@@ -279,7 +284,7 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 		if e.settled != nil {
 			e.settled()
 		}
-		return e.tidy(ctx, s, following)
+		return errors.Join(e.mendDamaged(ctx, s), e.tidy(ctx, s, following))
 	})
 	result.Version = e.state.Served.Version
 	if !e.upToDate() {

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,15 +46,58 @@ func TestAFlippedBitInTheStateIsNoticed(t *testing.T) {
 }
 
 func TestAFollowerMendsARottenFile(t *testing.T) {
-	simulate(t, func(t *testing.T, s *site) {
+	simulate(t, func(_ *testing.T, s *site) {
 		write(s.release(files{"a": "good"}), files{"a": "rot!"})
 		check(os.Chtimes(s.current()+"/a", time.Time{}, time.Unix(s.Head.Stamp, 0)))
-		e := must(Open(s.Options))
-		defer e.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-		defer cancel()
-		check(e.Follow(ctx, func(uint64) {}))
+		s.followFor(5 * time.Minute)
 		s.wantTree(s.current(), s.published())
+	})
+}
+
+func (s *site) followFor(span time.Duration) {
+	e := must(Open(s.Options))
+	defer e.Close()
+	ctx, cancel := context.WithTimeout(s.t.Context(), span)
+	defer cancel()
+	check(e.Follow(ctx, func(uint64) {}))
+}
+
+func TestARottenFileIsNeverAbsentAndIsMendedWithNoFreeTree(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		s.Trees = 2
+		first, wantFirst := s.release(files{"d/a": "good"}), s.published()
+		write(s.release(files{"b": ""}), files{"d/a": "rot!"})
+		s.withhold("good", func(*http.Request) {})
+		s.followFor(5 * time.Minute)
+		if info, err := os.Stat(s.current() + "/d/a"); err != nil || info.Mode() != 0 {
+			t.Errorf("while no server gives it, it should be there and unreadable: %v, %v", info, err)
+		}
+		s.Origin.Break(nil)
+		s.followFor(5 * time.Minute)
+		s.wantTree(s.current(), s.published())
+		s.wantTree(first, wantFirst)
+	})
+}
+
+func TestAStopWhileFoldersAreRenewedKeepsTheWorkTree(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		s.release(files{"d/a": "1", "d/b": "1"})
+		s.release(files{"d/a": "2"})
+		time.Sleep(2 * s.Grace)
+		e := must(Open(s.Options))
+		work := must(e.newWorkTree())
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		_ = e.renewFolders(stopped, work)
+		check(e.Close())
+
+		// A kill leaves a folder's entries in two places.
+		draft := e.path(treesName, renewingName, draftOf(work.name()+"/d"))
+		check(os.MkdirAll(draft, 0o755))
+		if err := os.Rename(e.pathOf(work)+"/d/b", draft+"/b"); err != nil {
+			t.Fatal(err)
+		}
+		s.wantTree(s.release(files{"d/a": "3"}), s.published())
 	})
 }
 

@@ -3,7 +3,8 @@ package export
 import (
 	"context"
 	"errors"
-	"slices"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/session/download"
 )
 
 const (
@@ -18,6 +21,8 @@ const (
 	scrubEvery = 7 * 24 * time.Hour
 	// A scrub rests for scrubRest times as long as it reads, and so takes a tenth of the disk's time.
 	scrubRest = 9
+	// mendingName is the private folder that a damaged file is fetched into.
+	mendingName = "mending"
 )
 
 // A scrub reads every file in service, beside the updates, and reports those that lack the right bytes.
@@ -26,6 +31,7 @@ type scrub struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	suspects chan suspect
+	damaged  []suspect // that are yet to be mended
 }
 
 type suspect struct {
@@ -99,7 +105,8 @@ func (s *scrub) check(ctx context.Context, current string, file manifest.Item) e
 		return nil
 	}
 	sum, err := here.sum(ctx)
-	if sum == file.Sum || (err != nil && !errors.Is(err, unix.EIO)) {
+	closed := here.stat.Mode&0o777 == 0 // by an earlier run
+	if !closed && (sum == file.Sum || (err != nil && !errors.Is(err, unix.EIO))) {
 		return err
 	}
 	select {
@@ -109,8 +116,8 @@ func (s *scrub) check(ctx context.Context, current string, file manifest.Item) e
 	return nil
 }
 
-// removeDamaged takes what the scrub has found out of every tree, and has the log list it anew.
-func (e *Export) removeDamaged() error {
+// closeDamaged makes what the scrub has found unreadable. If it were absent, rsync --delete would remove good copies downstream.
+func (e *Export) closeDamaged() error {
 	if e.scrub == nil || len(e.scrub.suspects) == 0 {
 		return nil
 	}
@@ -134,30 +141,79 @@ func (e *Export) removeDamaged() error {
 			continue
 		}
 		e.logger.Warn("a file in service is damaged, and is fetched again", "path", path)
-		if err := e.change(func(s *state) { s.Orders.Restore = append(slices.Clone(s.Orders.Restore), file.Sum) }); err != nil {
+		e.scrub.damaged = append(e.scrub.damaged, file)
+		err := e.eachLinkOf(file, func(here *place) error { return here.failure("close", unix.Fchmodat(here.dirfd, here.name, 0, 0)) })
+		if err != nil {
 			return err
-		}
-		for _, t := range e.trees {
-			if err := file.removeFrom(e.pathOf(t)); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-func (s suspect) removeFrom(dir string) error {
-	tree, err := openCursor(dir)
+// mendDamaged fetches each damaged file, and puts it in every tree that has the damaged one. That needs no free tree.
+func (e *Export) mendDamaged(ctx context.Context, s *session.Session) error {
+	for e.scrub != nil && len(e.scrub.damaged) > 0 {
+		file := e.scrub.damaged[0]
+		now, err := s.Tree().Find(ctx, manifest.Join(string(e.state.Prefix), file.Path))
+		if err != nil {
+			return err
+		}
+		if now.Sum == file.Sum && !e.state.Orders.withholds(file.Entry) {
+			if err := e.mend(ctx, s, file); err != nil {
+				return err
+			}
+		}
+		e.scrub.damaged = e.scrub.damaged[1:]
+	}
+	return nil
+}
+
+func (e *Export) mend(ctx context.Context, s *session.Session, file suspect) error {
+	dir := e.path(privateName, mendingName)
+	fetched, link := filepath.Join(dir, "file"), filepath.Join(dir, "link")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	one := func(yield func(manifest.Item, error) bool) {
+		yield(manifest.Item{Path: "file", Entry: file.Entry}, nil)
+	}
+	if err := s.Download(ctx, dir, one, download.Hooks{}); err != nil {
+		return err
+	}
+	good, err := os.Open(fetched)
 	if err != nil {
 		return err
 	}
-	defer tree.close()
-	here, err := tree.at(s.Path)
+	if err := errors.Join(good.Sync(), good.Close()); err != nil {
+		return err
+	}
+	return e.eachLinkOf(file, func(here *place) error {
+		var folder unix.Stat_t
+		if err := errors.Join(unix.Fstat(here.dirfd, &folder), os.Link(fetched, link)); err != nil {
+			return err
+		}
+		if err := unix.Renameat(unix.AT_FDCWD, link, here.dirfd, here.name); err != nil {
+			return here.failure("mend", err)
+		}
+		return errors.Join(unix.UtimesNanoAt(here.dirfd, ".", []unix.Timespec{folder.Atim, folder.Mtim}, 0), unix.Fsync(here.dirfd))
+	})
+}
+
+func (e *Export) eachLinkOf(file suspect, use func(*place) error) error {
+	trees, err := openCursor(e.path(treesName))
 	if err != nil {
 		return err
 	}
-	if here.inode() != s.inode {
-		return nil
+	defer trees.close()
+	for _, t := range e.trees {
+		here, err := trees.at(manifest.Join(t.name(), file.Path))
+		if err == nil && here.inode() == file.inode {
+			err = use(here)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return here.clear()
+	return nil
 }

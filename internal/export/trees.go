@@ -156,6 +156,7 @@ func (e *Export) newWorkTree() (tree, error) {
 		next := tree{role: work, seq: t.seq}
 		return next, e.rename(t, next.name())
 	}
+	clear(e.renewed)
 	for _, t := range e.trees {
 		next := tree{role: work, seq: t.seq}
 		taken, err := e.takeIfFree(t, next.name())
