@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/filefinder"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
@@ -52,6 +53,9 @@ func (g *gateway) restoreIfRepublished(ctx context.Context, orders trust.Takedow
 				lacking[id] = true
 			}
 		}
+	}
+	if len(lacking) >= filefinder.MaxListed { // its entries may need others too
+		return nil
 	}
 	latest, _ := orders.Latest(file)
 	roots := view(g.replica, (*state.State).Roots)

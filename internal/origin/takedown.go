@@ -180,7 +180,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 	}
 	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version}
 	for _, order := range orders.Orders {
-		if !order.Lifted && (len(order.Objects) == 0 || s.replica.store.Contained(order.File)) {
+		if !order.Lifted && (len(order.Objects) == 0 || s.staysWhole(order)) {
 			report.Contained = append(report.Contained, order.ID)
 		}
 	}
@@ -202,4 +202,10 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		report.Servers = append(report.Servers, control.ServerCompliance{Name: name, Role: "mirror", State: cmp.Or(states[name], control.Silent)})
 	}
 	return report, nil
+}
+
+// staysWhole reports whether another file contains all of an order's, and not just the bytes of its chunk list.
+func (s *adminService) staysWhole(order trust.Order) bool {
+	objects := s.replica.store
+	return objects.Contained(order.File) && (objects.Needed(order.File) || slices.ContainsFunc(order.Objects, objects.Sealed))
 }

@@ -49,6 +49,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 		minPack: s.minPack,
 	}
 	pieces := loadPieces(reservedCatalog{s.catalog, reserve})
+	s.entryTable.pieces = pieces
 	s.withholder = &withholder{
 		pieces: pieces, expired: &expiredObjects{entries: s.entryTable, reader: s.objectReader, pieces: pieces, index: s.index, refs: s.refs},
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, options: s.options, index: s.index, refs: s.refs,

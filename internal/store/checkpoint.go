@@ -37,6 +37,7 @@ type checkpointState struct {
 	Carriers    []object.ID  `json:",omitempty"`
 	Overcounted []object.ID  `json:",omitempty"`
 	Unrecounted []object.ID  `json:"Uncensused,omitempty"`
+	StrayPieces []object.ID  `json:",omitempty"`
 	ListMissed  bool         `json:",omitempty"`
 	CutShort    bool         `json:",omitempty"`
 	// Packs and Counted are saved as rows. Releases up to 0.5.0 have them here.
@@ -136,6 +137,7 @@ func (cp *checkpointer) freeze() snapshot {
 		MarksOrphans: true,
 		Carriers:     slices.Collect(maps.Keys(cp.entries.aboveWithheld)),
 		Erasing:      slices.Collect(maps.Keys(cp.entries.erasure.files)),
+		StrayPieces:  slices.Collect(maps.Keys(cp.entries.strayPieces)),
 		ListMissed:   cp.entries.erasure.listMissed,
 		CutShort:     cp.entries.erasure.cutShort,
 	}

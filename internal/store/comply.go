@@ -75,7 +75,7 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 
 // awaitsSuspects reports whether a chunk list is missed, and the erasure has yet to say which packs are suspect. It needs mu.
 func (wh *withholder) awaitsSuspects() bool {
-	if _, hasVersion := wh.refs.Newest(); !hasVersion { // as in searchDeadSpace
+	if !wh.refs.HasHadTree() { // as in searchDeadSpace
 		return false
 	}
 	for file := range wh.entries.remnants.unlisted {
@@ -97,7 +97,7 @@ func (wh *withholder) Complied() bool {
 	if !wh.entries.remnants.orders.InForce() {
 		return true
 	}
-	if wh.gate.rebuilding.Load() || len(wh.entries.overcounted) > 0 || wh.entries.erasure.cutShort {
+	if wh.gate.rebuilding.Load() || len(wh.entries.overcounted) > 0 || wh.entries.erasure.cutShort || len(wh.entries.strayPieces) > 0 {
 		return false
 	}
 	for file := range wh.entries.erasure.files {

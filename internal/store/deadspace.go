@@ -27,9 +27,8 @@ func (er *eraser) searchDeadSpace(ctx context.Context) error {
 		return nil
 	}
 	parts := er.entries.erasure.parts
-	// A patch may rebuild a file's chunks ahead of its list, but only from a version that the store has.
-	_, hasVersion := er.refs.Newest()
-	er.entries.erasure.listMissed = er.entries.erasure.listMissed || (er.entries.erasure.partsUnknown && hasVersion)
+	// A patch may rebuild a file's chunks ahead of its list, and a tree may lose the list alone. A first copy does neither.
+	er.entries.erasure.listMissed = er.entries.erasure.listMissed || (er.entries.erasure.partsUnknown && er.refs.HasHadTree())
 	sizes := map[uint32]int64{}
 	for _, p := range er.entries.packs.all() {
 		p.Suspect = p.Loose > 0

@@ -43,13 +43,16 @@ type entryTable struct {
 	// aboveWithheld are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.
 	aboveWithheld map[object.ID]bool
-	remnants      remnants
-	erasure       erasure
-	recovering    bool
-	damage        damage
-	spares        spares
-	arrivals      map[object.ID]*arrival
-	withdrawn     atomic.Pointer[takedown.Set] // may be read without mu
+	pieces        *pieceSet
+	// strayPieces are those that a recount or a restart has left with no reference. Their chunk list may be lost.
+	strayPieces map[object.ID]bool
+	remnants    remnants
+	erasure     erasure
+	recovering  bool
+	damage      damage
+	spares      spares
+	arrivals    map[object.ID]*arrival
+	withdrawn   atomic.Pointer[takedown.Set] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
 }
@@ -69,6 +72,7 @@ func (t *entryTable) set(old index.Item, e index.Entry) {
 	t.packs.account(e, +1)
 	t.damage.account(old, e)
 	t.remnants.account(old, e)
+	t.accountStray(old.ID, e)
 	t.spares.account(&t.packs, old, e)
 }
 

@@ -29,6 +29,8 @@ import (
 type erasure struct {
 	// files are those not yet searched for. Each is true once it has been purged.
 	files map[object.ID]bool
+	// lists are their chunk lists that no order names, until those are purged.
+	lists []object.ID
 	// parts are the objects of the purged ones.
 	parts map[object.ID]struct{}
 	// partsUnknown says that a chunk list could not be read, so any dead frame may be a part.
@@ -263,9 +265,11 @@ func (er *eraser) settleCounts(ctx context.Context) error {
 func (er *eraser) purgeWithdrawn(ctx context.Context) error {
 	er.entries.mu.Lock()
 	begun := maps.Clone(er.entries.erasure.files)
+	lists := er.entries.erasure.lists
 	er.entries.mu.Unlock()
 	counted := len(er.entries.uncounted()) == 0
-	var roots, fresh []manifest.Ref
+	var roots []manifest.Ref
+	fresh := asNodes(lists)
 	for file, w := range er.entries.withdrawals() {
 		purged, pending := begun[file]
 		switch {
@@ -286,6 +290,7 @@ func (er *eraser) purgeWithdrawn(ctx context.Context) error {
 	}
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
+	er.entries.erasure.lists = nil
 	for file := range begun {
 		er.entries.erasure.files[file] = true
 	}
@@ -325,8 +330,12 @@ func (er *eraser) purge(ctx context.Context, roots []manifest.Ref, why purgeReas
 	defer er.checkpoints.checkpointing.Unlock()
 	doomed := map[object.ID]bool{}
 	banned := er.entries.withdrawals().Contents()
+	isRoot := map[manifest.Ref]bool{}
+	for _, root := range roots {
+		isRoot[root] = true
+	}
 	_, err := er.reader.walk(ctx, roots, func(c child) bool {
-		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && slices.Contains(roots, c.ref)
+		shared := c.Refs > 0 && (c.Sealed || !c.ref.Node) && isRoot[c.ref]
 		if c.Exists() && !shared {
 			er.entries.mu.Lock()
 			doomed[c.ID] = why == forTakedown || (!er.entries.isSpared(c.Item) && !banned[c.ID])

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
 )
 
@@ -92,4 +93,14 @@ func (p *pieceSet) save() error {
 	defer p.mu.Unlock()
 	p.unsaved = slices.Clone(p.unsaved[len(unsaved):])
 	return nil
+}
+
+// accountStray follows a change of an index entry. The caller holds mu.
+func (t *entryTable) accountStray(id object.ID, e index.Entry) {
+	switch {
+	case e.Refs > 0 || !e.Exists():
+		delete(t.strayPieces, id)
+	case (t.miscounted || t.recovering) && t.pieces.has(id):
+		t.strayPieces[id] = true
+	}
 }

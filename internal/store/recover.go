@@ -155,6 +155,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) erro
 	rv.entries.unrecounted = setOf(state.Unrecounted)
 	rv.entries.unreadableNode = nil
 	rv.entries.aboveWithheld = setOf(state.Carriers)
+	rv.entries.strayPieces = setOf(state.StrayPieces)
 	indexLost := indexEmpty && len(names) > 0
 	rv.entries.erasure = erasure{listMissed: state.ListMissed, cutShort: (state.CutShort || indexLost) && !rv.eraser.wasErased(withdrawn)}
 	for _, file := range state.Erasing {

@@ -23,7 +23,11 @@ import (
 type partialRecount struct {
 	files   map[object.ID]int                // the withdrawals that it is for, from [entryTable.overcounted]
 	parents map[object.ID]map[object.ID]bool // by object, the nodes that count it
-	asNode  map[object.ID]bool               // the objects that any of those needs sealed
+	asNode  map[object.ID]map[object.ID]bool // those of them that need it sealed
+	// lists are the chunk lists that the withdrawn entries point to, which an order need not name.
+	lists map[object.ID]object.ID // each with its file
+	// listNodes are those, and the nodes beneath them, as far as they can be read.
+	listNodes map[object.ID]*manifest.Node
 	// grew says that more objects, or nodes above them, have come to light, so the nodes must be read again.
 	grew bool
 }
@@ -31,7 +35,15 @@ type partialRecount struct {
 func (c *partialRecount) add(id object.ID) {
 	if c.parents[id] == nil {
 		c.parents[id] = map[object.ID]bool{}
+		c.asNode[id] = map[object.ID]bool{}
 		c.grew = true
+	}
+}
+
+func (c *partialRecount) addContent(file object.ID, ref manifest.Ref) {
+	c.add(ref.ID)
+	if ref.Node {
+		c.lists[ref.ID] = file
 	}
 }
 
@@ -45,7 +57,7 @@ func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 	for ref := range node.Refs() {
 		if withdrawn.Covers(ref) {
 			if c != nil && c.files[ref.File] > 0 {
-				c.add(ref.ID) // an order need not name every chunk list
+				c.addContent(ref.File, ref)
 			}
 			continue
 		}
@@ -58,7 +70,9 @@ func (t *entryTable) observe(id object.ID, node *manifest.Node) {
 		}
 		if c != nil && c.parents[ref.ID] != nil {
 			c.parents[ref.ID][id] = true
-			c.asNode[ref.ID] = c.asNode[ref.ID] || ref.Node
+		}
+		if c != nil && ref.Node && c.asNode[ref.ID] != nil {
+			c.asNode[ref.ID][id] = true
 		}
 	}
 }
@@ -69,7 +83,7 @@ func (er *eraser) concernsPartialRecount(node *manifest.Node) bool {
 	defer er.entries.mu.Unlock()
 	withdrawn := er.entries.withdrawals()
 	for ref := range node.Refs() {
-		if _, ordered := withdrawn[ref.File]; ordered || er.entries.aboveWithheld[ref.ID] || er.entries.partialRecount.parents[ref.ID] != nil {
+		if _, ordered := withdrawn[ref.File]; ordered || er.entries.aboveWithheld[ref.ID] || er.entries.partialRecount.asNode[ref.ID] != nil {
 			return true
 		}
 	}
@@ -94,15 +108,19 @@ func (er *eraser) applyWithdrawals(ctx context.Context) error {
 func (er *eraser) partialRecountIfNeeded(ctx context.Context) error {
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()
-	c := &partialRecount{files: maps.Clone(er.entries.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]bool{}}
+	c := &partialRecount{
+		files: maps.Clone(er.entries.overcounted), parents: map[object.ID]map[object.ID]bool{}, asNode: map[object.ID]map[object.ID]bool{},
+		lists: map[object.ID]object.ID{}, listNodes: map[object.ID]*manifest.Node{},
+	}
 	for file := range c.files {
 		for _, ref := range er.entries.withdrawals()[file].Content(file) {
-			c.add(ref.ID)
+			c.addContent(file, ref)
 		}
 	}
 	er.entries.partialRecount = c
 	defer func() { er.entries.partialRecount = nil }()
 	for c.grew {
+		er.readLists(ctx, c)
 		c.grew = false
 		er.entries.mu.Unlock()
 		err := er.reader.eachSealed(ctx, er.concernsPartialRecount, func(item index.Item) error { return er.observeStored(ctx, item) })
@@ -121,11 +139,19 @@ func (er *eraser) partialRecountIfNeeded(ctx context.Context) error {
 		if er.entries.counted.has(id) {
 			e.Refs++
 		}
-		if e.Refs > 0 && (!e.Exists() || (c.asNode[id] && !e.Sealed)) {
+		if e.Refs > 0 && (!e.Exists() || (len(c.asNode[id]) > 0 && !e.Sealed)) {
 			er.entries.noteUndercount() // release 0.4.0 has freed it from under a seal
 		} else if e.Exists() {
 			er.entries.set(found.Item, e)
 			er.entries.garbage = append(er.entries.garbage, id)
+		}
+	}
+	if err := er.unsealWithdrawnLists(c); err != nil {
+		return err
+	}
+	for list, file := range c.lists {
+		if withdrawn := er.entries.withdrawals(); withdrawn.Forbids(file) && !slices.Contains(withdrawn[file].Lists, list) {
+			er.entries.erasure.lists = append(er.entries.erasure.lists, list)
 		}
 	}
 	er.entries.remnants.invalidate()

@@ -12,12 +12,17 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 )
 
 // repairWait is how long a search waits in all for damaged nodes to be fetched again.
 const repairWait = 5 * time.Second
+
+// MaxListed is how many of a file's chunk lists, and of its versions, an order names. A publisher can
+// make any number of either. Stores find the other lists themselves, and only the last version matters.
+const MaxListed = 16
 
 // A Finder finds where a store's refs have a file. It reads each of their folders'
 // nodes once, and remembers about 60 bytes of each: 50 MB for 2M files.
@@ -52,7 +57,7 @@ func (f *Finder) Search(ctx context.Context, retained []trust.SignedRoot) (last 
 		return 0, err
 	}
 	for _, ref := range f.store.Refs() {
-		if !ref.Kind.HasFiles() {
+		if !ref.Kind.HasFiles() || ref.Kind == refs.Entry { // an entry's hashes may not have been checked yet
 			continue
 		}
 		release, ok := f.store.AcquireRef(ref)
@@ -142,7 +147,7 @@ func (f *Finder) load(ctx context.Context, id object.ID) (*manifest.Node, error)
 }
 
 func (f *Finder) note(entry manifest.Ref, version uint64) {
-	if !slices.Contains(f.objects, entry.ID) {
+	if len(f.objects) < MaxListed && !slices.Contains(f.objects, entry.ID) {
 		f.objects = append(f.objects, entry.ID)
 	}
 	if placed := (placedEntry{f.path, entry.Stamp}); !f.entries[placed] {
@@ -156,7 +161,7 @@ func (f *Finder) Path() string { return f.path }
 
 // Order draws up the order. It lists the head too, so that it covers all the patches so far.
 func (f *Finder) Order(reason string, head uint64) trust.Order {
-	versions := slices.DeleteFunc(slices.Concat(f.versions, []uint64{head}), func(version uint64) bool { return version == 0 })
+	versions := slices.DeleteFunc(slices.Concat(f.versions[:min(len(f.versions), MaxListed-1)], []uint64{head}), func(version uint64) bool { return version == 0 })
 	order := trust.Order{File: f.file, Reason: reason, Objects: f.objects, Versions: slices.Compact(versions)}
 	if len(order.Objects) == 0 { // no ref has the file
 		order.Objects = []object.ID{f.file}

@@ -305,3 +305,11 @@ func (l *List) BeginFreeing() (done func()) {
 		l.freeing = slices.Delete(l.freeing, 0, covered)
 	}
 }
+
+// HasHadTree reports whether the list has a ref, or has seen a version expire.
+func (l *List) HasHadTree() bool {
+	l.mu.Lock()
+	expired := l.expired
+	l.mu.Unlock()
+	return expired > 0 || l.HeldCount() > 0
+}
