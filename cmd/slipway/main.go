@@ -23,7 +23,7 @@ Try it with "slipway up".
 Exit codes: 0 done, 1 other failure, 2 usage, 3 conflict, 4 no such path or
 version, 5 version expired, 6 no server can give it now, 7 failed verification,
 8 a publish whose outcome is unknown (running it again is safe),
-9 taken down.`
+9 taken down, 10 an --id that has landed with other content.`
 
 // commands holds a constructor for each command; each command's file adds its own.
 var commands []func() *cobra.Command

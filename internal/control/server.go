@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -89,6 +91,8 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 		endWatch := WatchPermission(from.checkAllowed, cancel)
 		defer endWatch() //nolint:errcheck // only in case of a panic
 		stop := sync.OnceFunc(startKeepAlives(w, from))
+		defer stop() // or after a panic they would write to a finished reply
+		defer logPanic(path)
 		started := false
 		from.startReply = func() io.Writer {
 			stop()
@@ -113,6 +117,18 @@ func handle(mux *http.ServeMux, path string, serve func(*http.Request, Caller) (
 		}
 		Reply(w, reply, err)
 	})
+}
+
+// logPanic is deferred. The server's own log is mostly strangers' failed handshakes, and isn't shown.
+func logPanic(path string) {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if cause != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
+		slog.Error("a call has failed on a bug", "call", path, "panic", cause, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
 }
 
 // Reply ends a call with its result, or with err if that is not nil.

@@ -19,9 +19,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/decompress"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -294,7 +294,7 @@ func (c *checker) compare(file *os.File, want expectation) error {
 }
 
 func matchDecompressed(content io.Reader, want expectation) error {
-	plain, err := publish.Decompress(content)
+	plain, err := decompress.Reader(content)
 	if err == nil {
 		err = matchSums(io.LimitReader(plain, want.size+1), want)
 	}

@@ -17,9 +17,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harborline/slipway/internal/decompress"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/publish"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -169,7 +169,7 @@ func (c *checker) read(index string, parse func(*stanzaLimiter) error) error {
 		return err
 	}
 	defer file.Close()
-	plain, err := publish.Decompress(interruptible{c.ctx, file})
+	plain, err := decompress.Reader(interruptible{c.ctx, file})
 	if err != nil {
 		return err
 	}

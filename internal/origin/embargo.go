@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/decompress"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
@@ -142,7 +143,7 @@ func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if ref, _ := c.New.Ref(); !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || p.replica.store.IsPublic(ref.ID) {
+		if ref, _ := c.New.Ref(); !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || p.replica.store.IsPublic(ref.ID) || p.holdsNothing(ctx, c.New) {
 			continue
 		}
 		if suspects[c.New.Sum] = c.Path; len(suspects) == maxComparedEmbargoed {
@@ -153,6 +154,21 @@ func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
 		}
 	}
 	return p.refuseStaged(ctx, found, suspects)
+}
+
+// maxEmptyStream is more than any compressor makes of an empty file, with its name.
+const maxEmptyStream = 256
+
+// holdsNothing reports whether a file is an empty one, compressed. Every suite's unused indexes are, so it discloses nothing.
+func (p *publication) holdsNothing(ctx context.Context, file manifest.Entry) bool {
+	if file.Size > maxEmptyStream {
+		return false
+	}
+	stored, err := p.replica.store.Get(ctx, file.Sum)
+	if err != nil {
+		return false
+	}
+	return decompress.IsEmpty(stored.Plain)
 }
 
 func (p *publication) allowsStaged(path string) bool {
@@ -186,7 +202,7 @@ func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspe
 		fmt.Fprintf(&listed, "\n  and %d more", more)
 	}
 	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
-		"or land them with --from-stage, or to publish them now give --allow-staged PATH:%s", found.Name, &listed)
+		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, &listed)
 }
 
 // stagedAmong leaves out the files that are taken down, which the rules refuse.

@@ -16,6 +16,7 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/decompress"
 )
 
 // A small archive or compressed file may be a folder of keys, so it is searched inside. Whatever its format,
@@ -45,10 +46,10 @@ const zipMagic = "PK\x03\x04"
 
 var streamFormats = []streamFormat{
 	{zipMagic, smallArchive, (*decoders).zipMember},
-	{gzipMagic, smallArchive, (*decoders).gzip},
-	{zstdMagic, smallArchive, (*decoders).zstd},
-	{xzMagic, tinyArchive, (*decoders).xz},
-	{bzip2Magic, tinyArchive, (*decoders).bzip2},
+	{decompress.GzipMagic, smallArchive, (*decoders).gzip},
+	{decompress.ZstdMagic, smallArchive, (*decoders).zstd},
+	{decompress.XzMagic, tinyArchive, (*decoders).xz},
+	{decompress.Bzip2Magic, tinyArchive, (*decoders).bzip2},
 }
 
 // archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive, a tar and a zip say what
@@ -68,7 +69,7 @@ func isSmallArchive(head []byte) bool {
 			return true
 		}
 	}
-	_, compressed := codecOf(head)
+	_, compressed := decompress.CodecOf(head)
 	return compressed
 }
 

@@ -29,6 +29,8 @@ type Recover struct {
 	// Content is the version whose tree the fresh range begins with, under Stamp.
 	Content trust.SignedRoot
 	Stamp   int64
+	// Pruned says that the tree is that version's less what nobody had of it.
+	Pruned bool `json:",omitempty"`
 	// Certain is the last of the log's versions that may keep its number.
 	Certain uint64
 	// Adopted are the later versions of the content's history that others had, oldest first.

@@ -27,7 +27,7 @@ func (r Recover) describe(entry *Entry, logHead uint64) {
 	if r.Descent.Of(logHead) != Dropped {
 		entry.From = r.Content.Tree
 	}
-	if r.Recorded.Head > max(logHead, r.Content.Version) { // it gives up versions whose trees are not at hand
+	if r.Pruned || r.Recorded.Head > max(logHead, r.Content.Version) { // it gives up trees that are not at hand
 		entry.From = entry.To
 		entry.PathsUnknown = true
 	}

@@ -14,6 +14,9 @@ import (
 func (d *decision) mergeIDs() {
 	p := &d.plan
 	p.Descent = d.descentFrom(d.log.wholeHistory())
+	if p.Pruned { // any request may have lost a file
+		p.Descent.Through = 0
+	}
 	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
 	knownOrAged := slices.Clone(known) // a checkpoint lets go of old ids, which no better mirror would have either
 	ids := idSet{}
@@ -27,7 +30,7 @@ func (d *decision) mergeIDs() {
 		knownOrAged = append(knownOrAged, listed)
 		for _, id := range w.IDs {
 			fate := descent.Of(id.Version)
-			id.Doubtful = id.Doubtful || fate == state.Unknown || !w.believed // a false one would pass for a publish that has landed
+			id.Doubtful = id.Doubtful || p.Pruned || fate == state.Unknown || !w.believed // a false one would pass for a publish that has landed
 			if other, met := ids[id.Name]; fate != state.Dropped && (!met || other.Doubtful || !id.Doubtful) {
 				ids[id.Name] = id
 			}

@@ -196,3 +196,17 @@ func TestARecoveryEndsNoKeyByAStamp(t *testing.T) {
 		t.Errorf("%d keys can be resumed, want 1", len(left))
 	}
 }
+
+func TestNoIDCountsAsSavedOnceARecoveryHasLeftFilesOut(t *testing.T) {
+	o := newOrigin(true).publish()
+	for _, s := range []*scene{onBackup(o.empty()).withBackup(o), onBackup(o)} {
+		s.Incomplete[o.Head().Tree] = plan.Damage{Err: errors.New("missing"), Paths: []string{"f"}}
+		after := s.with("--without", plan.DamagedFiles).recovered(t)
+		if fate := after.fateOf(o.Head().Message); fate != state.Unknown {
+			t.Errorf("the job's fate is %v, want unknown", fate)
+		}
+		if !slices.ContainsFunc(after.Record.Pending, func(e state.Entry) bool { return e.Version == after.Head().Version && e.PathsUnknown }) {
+			t.Error("the record says that the recovery changed no path")
+		}
+	}
+}

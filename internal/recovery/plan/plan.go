@@ -49,8 +49,6 @@ type Plan struct {
 	Forked, Withdrawn uint64
 	// Damaged says that the content is kept though it isn't whole.
 	Damaged bool
-	// Pruned says that the new head is to be the content less what nobody has of it.
-	Pruned bool
 	// Unreadable are the versions before the content that would have been kept, had they been whole.
 	Unreadable []uint64
 	// FoundOrders are the takedowns that the log lacked.

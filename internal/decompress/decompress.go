@@ -1,0 +1,84 @@
+// Package decompress reads the formats in which archives and indexes are compressed.
+package decompress
+
+import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
+)
+
+// maxWindow is the most that the zstd command decodes without being told to.
+const maxWindow = 128 << 20
+
+// How each format's streams begin.
+const (
+	GzipMagic  = "\x1f\x8b\x08"
+	Bzip2Magic = "BZh"
+	XzMagic    = "\xfd7zXZ\x00"
+	ZstdMagic  = "\x28\xb5\x2f\xfd"
+)
+
+// A Codec is a compressor that tar programs run by an option.
+type Codec struct {
+	Name, magic string
+	Open        func(io.Reader) (io.Reader, error)
+	// NoStream is the decoder's error for bytes that follow a whole stream but begin no other.
+	NoStream error
+}
+
+var codecs = []Codec{
+	{"gzip", GzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
+	{"bzip2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
+	{"xz", XzMagic, func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
+	{"zstd", ZstdMagic, openZstd, zstd.ErrMagicMismatch},
+	{"zstd", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
+}
+
+func openZstd(r io.Reader) (io.Reader, error) {
+	return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
+}
+
+// CodecOf recognises a compressed stream by its start.
+func CodecOf(start []byte) (Codec, bool) {
+	for _, c := range codecs {
+		if bytes.HasPrefix(start, []byte(c.magic)) {
+			return c, true
+		}
+	}
+	return Codec{}, false
+}
+
+// Reader returns a stream's plain bytes, whether or not it is compressed.
+func Reader(stream io.Reader) (io.Reader, error) {
+	raw := bufio.NewReader(stream)
+	start, _ := raw.Peek(len(XzMagic)) // the first read meets any error again
+	c, compressed := CodecOf(start)
+	switch {
+	case !compressed:
+		return raw, nil
+	case c.magic == XzMagic: // whose decoder takes a cut between blocks for the end. A whole stream may have padding.
+		return c.Open(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
+	}
+	return c.Open(raw)
+}
+
+// emptyXzSize is that of a stream with no block.
+const emptyXzSize = 32
+
+// IsEmpty reports whether a file holds no plain byte.
+func IsEmpty(file []byte) bool {
+	if bytes.HasPrefix(file, []byte(XzMagic)) { // whose decoder takes as much memory as a block asks for
+		return len(file) == emptyXzSize
+	}
+	plain, err := Reader(bytes.NewReader(file))
+	if err != nil {
+		return false
+	}
+	n, err := io.Copy(io.Discard, io.LimitReader(plain, 1))
+	return n == 0 && err == nil
+}
