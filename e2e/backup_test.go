@@ -35,5 +35,5 @@ func TestTheWholeOriginComesBackFromABackupAlone(t *testing.T) {
 		t.Errorf("a backup over the one from before the recovery gave %v: %s", err, out)
 	}
 	d.sh("slipway grant resume builder")
-	d.wantPublishing()
+	d.wantPublishing(10)
 }

@@ -104,5 +104,5 @@ func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
 	go pass(client, daemon)
 	must(copying, copying.Wait())
 	s.sh("diff -r --no-dereference first copy; test -x copy/repo/index")
-	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r --no-dereference tree copy", addr)
+	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r -x .slipway-copy --no-dereference tree copy", addr)
 }

@@ -98,12 +98,12 @@ func (d *drill) wantAllBack() {
 	}
 }
 
-// wantPublishing checks what must hold once the publishers have been resumed.
-func (d *drill) wantPublishing() {
+// wantPublishing checks what must hold once the publishers have been resumed. The job that had
+// landed builds another list the second time, so it must end with that status, and name its version.
+func (d *drill) wantPublishing(rerunStatus int) {
 	d.t.Helper()
-	if got := d.sh(drillJob + " 2>/dev/null; slipway cat list --version $(slipway pin --origin)"); got != "2\nstart\nline" {
-		d.t.Errorf("the job that had landed printed, and left, %q", got)
-	}
+	d.wantExit(rerunStatus, "version 2", drillJob)
+	d.want("start\nline", "slipway cat list --version $(slipway pin --origin)")
 	const publish = `mkdir -p new; echo text >new/file; slipway publish new --state "$(mktemp -dp .)" --key `
 	if out, err := d.try(publish + "leaked.key"); err == nil || !strings.Contains(out, "revoked") {
 		d.t.Errorf("the revoked key got %v: %s", err, out)
@@ -134,7 +134,7 @@ func TestTheWholeOriginComesBackFromOneMirror(t *testing.T) {
 		t.Errorf("resuming all gave %v: %s", err, out)
 	}
 	d.sh("slipway grant resume builder")
-	d.wantPublishing()
+	d.wantPublishing(1) // the mirror skipped its version, so its paths are unknown
 }
 
 func TestPublishersAreResumedTogetherIfEveryMirrorWasHeard(t *testing.T) {
@@ -143,7 +143,7 @@ func TestPublishersAreResumedTogetherIfEveryMirrorWasHeard(t *testing.T) {
 	t.Log(d.recover("--mirror http://" + d.mirrors[0]))
 	d.wantAllBack()
 	d.sh("slipway grant resume --all")
-	d.wantPublishing()
+	d.wantPublishing(10)
 }
 
 func TestRevokeSaysWhetherAMirrorHasHeard(t *testing.T) {

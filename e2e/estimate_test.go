@@ -36,7 +36,7 @@ func TestADryRunSaysWhatMirrorsWouldFetch(t *testing.T) {
 	// The origin has what is staged, but mirrors don't.
 	s.sh("mkdir next; head -c %d /dev/urandom > next/iso; slipway publish next --prefix next --base 2 --stage s", size)
 	s.sh("cp -r next same")
-	wantBetween(size, size+slack, "publish same --prefix next --base 2")
+	wantBetween(size, size+slack, "publish same --prefix next --base 2 --allow-staged iso")
 	wantBetween(size, size+slack, "publish --from-stage s")
 	s.sh("slipway stage spread s")
 	wantBetween(0, 0, "publish --from-stage s")

@@ -149,7 +149,7 @@ func TestAnRsyncTransferHoldsItsTree(t *testing.T) {
 
 	release(2)
 	s.want(`{"version":2}`, export)
-	s.sh("rsync -a rsync://%s/harborline/ second; diff -r tree second", addr)
+	s.sh("rsync -a rsync://%s/harborline/ second; diff -r -x .slipway-copy tree second", addr)
 	s.fill(3)
 	s.publish()
 	s.want(`{"version":2,"skipped":3}`, export)
@@ -159,7 +159,7 @@ func TestAnRsyncTransferHoldsItsTree(t *testing.T) {
 	must(copying, copying.Wait())
 	s.sh("diff -r first copy")
 	s.awaitOutput(`{"version":3}`, "%s", export)
-	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r tree copy", addr)
+	s.sh("rsync -a --delete rsync://%s/harborline/ copy; diff -r -x .slipway-copy tree copy", addr)
 	s.sh("%s", s.user("%s", blocksOf("export.md")[1]))
 }
 
@@ -184,7 +184,7 @@ func TestAnExportOnAFullDisk(t *testing.T) {
 	s.sh("cp -a tree second")
 	release(3)
 	s.wantExit(1, "no space left", export("1h"))
-	s.sh("diff -r second srv/export/current")
+	s.sh("diff -r -x .slipway-copy second srv/export/current")
 
 	s.sh("cat /dev/zero >srv/filler 2>/dev/null || true; slipway takedown bad --reason test")
 	_, _ = s.try("%s", export("1h")) // whatever else it can't do
@@ -193,7 +193,7 @@ func TestAnExportOnAFullDisk(t *testing.T) {
 	// Once the first tree is free, its space is used.
 	s.sh("rm srv/filler")
 	s.want("3", export("0s"))
-	s.sh("diff -r -x bad tree srv/export/current")
+	s.sh("diff -r -x .slipway-copy -x bad tree srv/export/current")
 }
 
 // The disk is a file, and a copy of that is what a power cut would leave.
@@ -208,7 +208,7 @@ func TestAnExportAfterAPowerCut(t *testing.T) {
 			s.write(fmt.Sprintf("tree/%d/%d", i%10, i), fmt.Sprint(version, " ", i))
 		}
 		s.publish()
-		s.sh("slipway export srv/export --grace 0s; cp disk cut; mount -o loop cut after; diff -r tree after/export/current")
+		s.sh("slipway export srv/export --grace 0s; cp disk cut; mount -o loop cut after; diff -r -x .slipway-copy tree after/export/current")
 		s.want(fmt.Sprint(version+1), "slipway export after/export; umount after")
 	}
 }

@@ -67,8 +67,8 @@ func TestClientsReadThroughNginxUnderAPrefix(t *testing.T) {
 	s.fill(2)
 	s.publish()
 	s.origin.Nodes[0].Stop()
-	s.sh("slipway get --mirror %s -o got; diff -r tree got", url)
-	s.sh("wget -q -r -l inf -np -nH --cut-dirs=3 -R 'index.html*' -e robots=off --restrict-file-names=nocontrol -P walked %s/v/2/; diff -r tree walked", url)
+	s.sh("slipway get --mirror %s -o got; diff -r -x .slipway-copy tree got", url)
+	s.sh("wget -q -r -l inf -np -nH --cut-dirs=3 -R 'index.html*' -e robots=off --restrict-file-names=nocontrol -P walked %s/v/2/; diff -r -x .slipway-copy tree walked", url)
 	s.sh("head -c 1000 tree/repo/big.iso >big.iso; curl -fsS -C - -O %s/v/2/repo/big.iso; cmp big.iso tree/repo/big.iso", url)
 	for _, path := range []string{"/latest/repo/", "/latest/repo", "/v/2/repo"} {
 		if got := s.sh("curl -fsSL -H 'Accept: text/html' -o /dev/null -w '%%{url_effective}' %s%s", url, path); got != url+"/v/2/repo/" {
@@ -117,5 +117,5 @@ func TestAMirrorRelaysThroughNginxUnderAPrefix(t *testing.T) {
 	s.origin.Nodes[0].Stop() // so the relay is the only source
 	s.serve(leaf, addr)
 	s.awaitLatest(addr, 2)
-	s.sh("slipway get --mirror http://%s -o got; diff -r tree got", addr)
+	s.sh("slipway get --mirror http://%s -o got; diff -r -x .slipway-copy tree got", addr)
 }

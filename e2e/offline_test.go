@@ -53,7 +53,7 @@ func TestACarriedDiskUpdatesASiteAgainAndAgain(t *testing.T) {
 	s.want("3", page[1])
 	trip(3)
 	s.want("451", fmt.Sprintf("curl -s -o /dev/null -w '%%{http_code}' http://%s/v/1/bad", addr))
-	s.sh(inside+"slipway get --state reader --mirror http://%s -o got; diff -r tree got", addr)
+	s.sh(inside+"slipway get --state reader --mirror http://%s -o got; diff -r -x .slipway-copy tree got", addr)
 
 	// The site's own run may be one with --once, and takes the newest of its sources.
 	s.fill(4)

@@ -203,7 +203,7 @@ func newFork(t *testing.T) *disaster {
 // wantDropped checks the files in the tar that a recovery has left.
 func (d *disaster) wantDropped(want string) {
 	d.t.Helper()
-	got := d.sh(`mkdir dropped; cd dropped; tar -xf %s/dropped-*.tar; echo $(for f in *; do echo "$f=$(cat $f)"; done)`, d.origin.Nodes[0].Dir)
+	got := d.sh(`mkdir dropped; cd dropped; tar -xmf %s/dropped-*.tar; echo $(for f in *; do echo "$f=$(cat $f)"; done)`, d.origin.Nodes[0].Dir)
 	if got != want {
 		d.t.Errorf("the tar has %q, want %q", got, want)
 	}

@@ -35,7 +35,7 @@ func TestAMirrorTellsLandedAdditionsFromLostOnes(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "content of version 4", "--mirror http://"+d.mirror)
 	d.wantServed("404", "4/undone")
-	d.wantExit(2, "was used for s@2", namedJob+"undone undone --stage s")
+	d.want("2", namedJob+"undone undone --stage s")
 	d.wantJob("1000000002", "open open --stage s")
 	d.want("A open", "slipway stage show s")
 }

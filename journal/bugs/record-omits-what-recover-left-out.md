@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The act says that its paths are unknown, so a search for any path shows it. The damaged tree isn't kept, so the record can't list them.
 
-**Test.** `TestNoIDCountsAsSavedOnceARecoveryHasLeftFilesOut`.
+**Test.** `TestARecoveryThatLeftFilesOutDoesNotSayThatItChangedNothing`.
 
 **Cost.** None.

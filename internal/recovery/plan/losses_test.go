@@ -205,8 +205,5 @@ func TestNoIDCountsAsSavedOnceARecoveryHasLeftFilesOut(t *testing.T) {
 		if fate := after.fateOf(o.Head().Message); fate != state.Unknown {
 			t.Errorf("the job's fate is %v, want unknown", fate)
 		}
-		if !slices.ContainsFunc(after.Record.Pending, func(e state.Entry) bool { return e.Version == after.Head().Version && e.PathsUnknown }) {
-			t.Error("the record says that the recovery changed no path")
-		}
 	}
 }
