@@ -14,13 +14,14 @@ linters:
       # those below. One that is not listed here can be imported only by programs.
       rules:
         base:
-          files: ["**/internal/{fail,redact,delay,release,durable,units,progress,spill}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{fail,redact,delay,release,durable,decompress,units,progress,spill}/**", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: &upward [{ pkg: github.com/harborline/slipway, desc: "imports point down the layers" }]
           allow:
             - &fail github.com/harborline/slipway/internal/fail
             - &durable github.com/harborline/slipway/internal/durable
             - &units github.com/harborline/slipway/internal/units
+            - &decompress github.com/harborline/slipway/internal/decompress
             - &progress github.com/harborline/slipway/internal/progress
             - &spill github.com/harborline/slipway/internal/spill
             - &delay github.com/harborline/slipway/internal/delay
@@ -31,7 +32,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release,
+              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release,
               &object github.com/harborline/slipway/internal/object,
               &manifest github.com/harborline/slipway/internal/manifest,
               &delta github.com/harborline/slipway/internal/delta,
@@ -48,7 +49,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule,
+              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule,
               github.com/harborline/slipway/internal/redact,
               &config github.com/harborline/slipway/internal/config,
               &credential github.com/harborline/slipway/internal/credential,
@@ -68,7 +69,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
               &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
@@ -82,7 +83,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
@@ -95,7 +96,7 @@ linters:
           deny: *upward
           allow:
             [
-              *fail, *durable, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
+              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
               &admin github.com/harborline/slipway/internal/admin,
               &recovery github.com/harborline/slipway/internal/recovery,
               &backup github.com/harborline/slipway/internal/backup,
