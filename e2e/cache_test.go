@@ -32,6 +32,16 @@ func (s *site) addMirrorBehindCache() string {
 	return url
 }
 
+func TestLastModifiedIsNotAfterDateThroughTheCache(t *testing.T) {
+	need(t, "nginx", "curl")
+	s := newLoneSite(t, time.Hour)
+	url := s.addMirrorBehindCache()
+	s.sh("for n in $(seq 8); do echo change $n >tree/index; slipway publish tree; done")
+	s.awaitOutput("change 8", "curl -fs %s/v/8/index", url)
+	s.sh(`curl -fsI %s/v/8/index >headers; cat headers; test $(grep -c ^Date: headers) = 1
+at() { date +%%s -d "$(sed -n "s/^$1: //p" headers)"; }; test $(at Last-Modified) -le $(at Date)`, url)
+}
+
 func TestACacheFetchesAnUnchangedPackageOnce(t *testing.T) {
 	t.Parallel()
 	for name, download := range map[string]string{

@@ -24,8 +24,9 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 	s.publish()
 	s.awaitOutput("/v/2/", "curl -sI $LINK/daily.iso")
 
+	s.sh("wget -q --trust-server-names $LINK/daily.iso; cmp daily.iso tree/iso/daily.iso")
 	const aria2 = "aria2c --no-conf -q -c -x4 -k1M "
-	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", "wget -qc --content-disposition $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
+	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", "wget -qc --trust-server-names $LINK/$F", "wget -qc --content-disposition $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
 		saved := "$F"
 		if strings.HasSuffix(download, "?metalink") {
 			saved = "$(find . -name $F ! -path './tree/*' -size +1024k)"

@@ -78,7 +78,7 @@ func (e *Export) dated(changes iter.Seq2[manifest.Change, error], before, after 
 	raise := func(entry *manifest.Entry, path string, times symlinks.Times) {
 		// A withheld file with a later time would pass for one that was published anew.
 		if entry.Kind == manifest.File && !e.state.Orders.withholds(*entry) {
-			entry.Stamp = max(entry.Stamp, times.At(path))
+			entry.Stamp = symlinks.FileTime(manifest.Item{Path: path, Entry: *entry}, times, 0) // see [Export.risingTimes] for recoveries
 		}
 	}
 	return func(yield func(manifest.Change, error) bool) {

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/symlinks"
 )
 
 // Inodes in slot 0.
@@ -45,15 +46,16 @@ const (
 // under way, and after a kill nobody would answer those.
 type fileSystem struct {
 	fuse.RawFileSystem
-	ctx      context.Context
-	versions *versions
-	copiers  *copiers // nil unless latest is a symlink
-	links    *linkIndex
-	contents *contents
-	warmer   *warmer
-	lister   *lister
-	log      *slog.Logger
-	owner    fuse.Owner
+	ctx        context.Context
+	versions   *versions
+	copiers    *copiers // nil unless latest is a symlink
+	links      *linkIndex
+	recoveries recoveries
+	contents   *contents
+	warmer     *warmer
+	lister     *lister
+	log        *slog.Logger
+	owner      fuse.Owner
 }
 
 func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log *slog.Logger) *fileSystem {
@@ -203,7 +205,7 @@ func (f *fileSystem) entryOf(n inode) (manifest.Entry, error) {
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	n.Stamp = max(n.Stamp, times.At(n.path))
+	n.Stamp = symlinks.FileTime(manifest.Item{Path: n.path, Entry: n.Entry}, times, f.recoveries.before(f.ctx, n.session))
 	return n.Entry, nil
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,5 +41,43 @@ func TestAFilesTimeFollowsItsVersionsSymlinks(t *testing.T) {
 		k.links.links.Add("gone", manifest.Entry{Target: "r2", Stamp: repointed})
 		k.links.tree[0]++ // no server has it, as if it had expired
 		expect("5", own)
+	})
+}
+
+func (k *kernel) timeOf(version uint64, names ...string) int64 {
+	node, _ := k.lookup(versionsInode, fmt.Sprint(version))
+	for _, name := range names {
+		node, _ = k.lookup(node, name)
+	}
+	return must(k.entry(node)).Stamp
+}
+
+func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		kept := repo.Publish(testrepo.Files{"index": "1"})
+		repo.Publish(testrepo.Files{"index": "lost"})
+		recovered := repo.Recover(kept)
+		later := repo.Publish(testrepo.Files{"news": ""})
+		k := newKernel(t, repo)
+		for version, want := range map[uint64]int64{1: kept.Stamp, recovered.Version: recovered.Stamp, later.Version: recovered.Stamp} {
+			if got := k.timeOf(version, "index"); got != want {
+				t.Errorf("version %d gives the time %d, want %d", version, got, want)
+			}
+		}
+	})
+}
+
+func TestASymlinkThatIsPutBackDatesItsFiles(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(testrepo.Files{"r1/index": "1", "r2/index": "2", "current": "-> r1"})
+		k := newKernel(t, repo)
+		k.timeOf(1, "r1", "index")
+		repo.Publish(testrepo.Files{"current": "-> r2"})
+		want := repo.Publish(testrepo.Files{"current": "-> r1"}).Stamp
+		if got := k.timeOf(3, "r1", "index"); got != want {
+			t.Errorf("got the time %d, want %d", got, want)
+		}
 	})
 }

@@ -141,6 +141,10 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 	if err != nil {
 		return err
 	}
+	// wget resumes at the mirror only after a HEAD, and with --trust-server-names it would save the query in the file's name.
+	if request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/1.") {
+		query = ""
+	}
 	h := w.Header()
 	h.Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
 	h["Location"] = []string{f.urlOn(t.choose(client)) + query}

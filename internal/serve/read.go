@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/serve/pages"
+	"github.com/harborline/slipway/internal/symlinks"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -153,7 +154,7 @@ func (f *fileHandler) close(c *content) {
 }
 
 func (f *fileHandler) modified(root trust.SignedRoot, file manifest.Entry) int64 {
-	return max(file.Stamp, f.board.State().Checkpoint.RecoveredAt(root.Version))
+	return symlinks.FileTime(manifest.Item{Entry: file}, nil, f.board.State().Checkpoint.RecoveredAt(root.Version))
 }
 
 // pinned marks a response as part of a version, which never changes.

@@ -101,9 +101,40 @@ func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) e
 	if err := u.checkResume(r, root, newest.Version, path); err != nil {
 		return err
 	}
+	if err := u.checkLostRelease(r, root, path); err != nil {
+		return err
+	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
 	w.Header().Set("Cache-Control", "no-cache")
 	return u.files.sendPath(w, r, root, path)
+}
+
+var errLostRelease = refusal{http.StatusConflict, "your index is of a version that a recovery lost, and apt would keep it: delete this source's files in /var/lib/apt/lists"}
+
+// checkLostRelease refuses an apt that holds a Release which a recovery has lost. It would ignore one with an earlier Date, and report success.
+// It gives itself away by the time of its copy: later than the file's own, and before the recovery.
+func (u *unpinnedHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, path string) error {
+	if _, name := manifest.Split(path); name != "InRelease" && name != "Release" {
+		return nil
+	}
+	since, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // long ago, if there is none
+	held, recoveries := since.Unix(), u.files.board.State().Checkpoint
+	if held <= 0 || held >= recoveries.RecoveredAt(root.Version) {
+		return nil
+	}
+	for epoch := range trust.Epoch(root.Version) {
+		if held == recoveries.RecoveredAt(epoch*trust.EpochSize+1) { // this same file had that time
+			return nil
+		}
+	}
+	file, err := u.reader.find(r.Context(), root, path)
+	if err != nil {
+		return err
+	}
+	if file.Kind == manifest.File && held > file.Stamp {
+		return errLostRelease
+	}
+	return nil
 }
 
 // entryIn returns what a path leads to in a version, which is absent if the

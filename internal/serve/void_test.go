@@ -31,8 +31,8 @@ func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 
 // A client may have any file from a version that the recovery lost, and keeps it unless the server's is newer.
 func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
-	s := newSite(t)
-	kept := s.publish(files{"a": "kept"})
+	s := newSite(t, withAliases("/debian=apt"))
+	kept := s.publish(files{"a": "kept", "apt/InRelease": "kept"})
 	s.signer = newSigner()
 	check(s.board.PostKeyList(must(s.root.SignKeyList(s.board.Chain().Latest().Recover(s.signer.Public(), kept.Version)))))
 	s.head.Version = trust.EpochSize
@@ -49,4 +49,9 @@ func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
 	s.want(s.do("/v/1000000001/a", "If-Modified-Since: "+at), 304)
 	s.wantBody(s.do("/v/1000000001/a", "Range: bytes=2-", "If-Range: "+at), 206, "pt")
 	s.want(s.do("/v/1/a"), 200, "Last-Modified: "+date(1))
+
+	// apt would keep a lost version's Release, and report success.
+	for since, status := range map[string]int{date(1): 200, date(2): 409, at: 304} {
+		s.want(s.fresh("/debian/InRelease", "If-Modified-Since: "+since), status)
+	}
 }

@@ -1,6 +1,6 @@
 # 44. After `recover`, stock tools keep the index of a lost version
 
-State: fixed, but for apt's `Date` with a plain URL, which no server can change
+State: fixed; apt with a plain URL [now gets an error](plain-apt-keeps-a-lost-release.md)
 
 **Found by** a model's independent test of 0.4.0.
 

@@ -9,7 +9,7 @@ it resolves `latest` twice.
 
 **Cause** Nothing in such a request tells one reader's second request from another's first.
 
-**Fix** The mount's `latest` is now a file that holds the number, so no default gives a file without a version. The symlink needs `mount --unpinned`.
+**Fix** The mount's `latest` is now a file that holds the number, so no default gives a file without a version. The symlink needs `mount --unpinned`. The packaged service still gave that flag in 0.6.0, and now takes it only from `MOUNT_FLAGS`.
 The guess by a process's name stays for that flag alone: without it, `cp -r` and an rsync daemon that can't chroot would mix versions again.
 
 For those who opt in there is no fix. Keeping a version for each address would hold a whole NAT on an old one, and keeping one for every process would do so to a web server.

@@ -1,6 +1,6 @@
 # Behind nginx, `Last-Modified` can be after `Date`
 
-State: fixed, for the usual block
+State: fixed
 
 **Found by** a model, with [the outside recorder](../promises.md#060) behind nginx, seed 920001.
 
@@ -12,4 +12,4 @@ State: fixed, for the usual block
 
 **Test** `TestLastModifiedIsNotAfterDateThroughNginx`, seen to fail without the fix. That seed then passed.
 
-**What remains** The packaged nginx cache has no such line, and was not tried.
+**After 0.6.0** The packaged nginx cache had the fault too, and now has the line. A hit has the `Date` of the response that was cached. `TestLastModifiedIsNotAfterDateThroughTheCache` failed without it.
