@@ -9,6 +9,9 @@ import (
 func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
 	t.Run("at once", func(t *testing.T) { aptLeavesALostRelease(t, "true") })
 	t.Run("after a download", func(t *testing.T) { aptLeavesALostRelease(t, "! apt-get download demo") })
+	t.Run("with its indexes, in an update that fails", func(t *testing.T) {
+		aptLeavesALostRelease(t, "apt-get update --error-on=any -o Acquire::ForceIPv6=1 && exit 1; apt-cache show demo && exit 1")
+	})
 }
 
 // aptLeavesALostRelease runs a command between the recovery and the next update.

@@ -21,7 +21,13 @@ const (
 	Dnf    Tool = "dnf"
 	Pacman Tool = "pacman"
 	Plain  Tool = "urls"
+	// PacmanWrapper is pacman, for the pins that its wrapper moves.
+	PacmanWrapper Tool = "pacman's wrapper"
 )
+
+// WrapperSuffix ends each URL of a PacmanWrapper list, and doesn't change its meaning. In a config
+// that pacman-conf has flattened, nothing else tells such a pin from a version that the user has chosen.
+const WrapperSuffix = "/."
 
 // ParseTool returns the tool of that name.
 func ParseTool(name string) (Tool, error) {
@@ -38,7 +44,7 @@ func (t Tool) UpdateCommand() string {
 		return "apt-get update"
 	case Dnf:
 		return "dnf makecache --refresh"
-	case Pacman:
+	case Pacman, PacmanWrapper:
 		return "pacman -Syu"
 	}
 	return "slipway pin"
@@ -47,7 +53,7 @@ func (t Tool) UpdateCommand() string {
 // FixedPart returns dir up to the first name that holds one of the tool's
 // variables, such as pacman's $repo.
 func (t Tool) FixedPart(dir string) string {
-	if before, _, variable := strings.Cut(dir, "$"); variable && (t == Dnf || t == Pacman) {
+	if before, _, variable := strings.Cut(dir, "$"); variable && (t == Dnf || t == Pacman || t == PacmanWrapper) {
 		return before[:max(0, strings.LastIndexByte(before, '/'))]
 	}
 	return dir
@@ -86,6 +92,8 @@ func (t Tool) Format(urls []string) string {
 			fmt.Fprintf(&text, "%s\tpriority:%d\n", u, i+1)
 		case Pacman:
 			fmt.Fprintf(&text, "Server = %s\n", strings.TrimSuffix(u, "/"))
+		case PacmanWrapper:
+			fmt.Fprintf(&text, "Server = %s\n", strings.TrimSuffix(u, "/")+WrapperSuffix)
 		default:
 			fmt.Fprintln(&text, u)
 		}

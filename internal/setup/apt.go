@@ -199,6 +199,6 @@ func aptEntry(r *Request, suite, keyFile string) string {
 func (apt) remove(p *plan, name string) error {
 	files := aptFilesOf(name)
 	p.remove(files.sources, files.conf, files.method, files.key)
-	p.removeGenerated(path.Join("/var/lib/apt/lists", AptPinDir, pinName(name, "*")+"*"))
+	p.removeGenerated(path.Join("/var/lib/apt/lists", AptPinDir, PinFiles(name)))
 	return nil
 }

@@ -118,7 +118,7 @@ func (pacman) remove(p *plan, name string) error {
 		return err
 	}
 	p.remove(section, path.Join(dir, keyFile))
-	p.removeGenerated(path.Join(conf.PinDir("", ""), pinName(name, "*")))
+	p.removeGenerated(path.Join(conf.PinDir("", ""), PinFiles(name)))
 	sections := p.glob(path.Join(sourceDir(pinlist.Pacman, "*"), sectionFile))
 	if !slices.ContainsFunc(sections, func(other string) bool { return other != section }) {
 		p.remove(pacmanWrapper)

@@ -28,6 +28,8 @@ const (
 type PacmanConfig struct {
 	// Pins are where it includes the pin of a source.
 	Pins []PacmanPin
+	// Architecture is the setting of that name: some words, or none.
+	Architecture string
 
 	root            string
 	lines           []string
@@ -64,7 +66,7 @@ func (c *PacmanConfig) read(file string, depth int) error {
 		switch {
 		case depth == 0 && strings.HasPrefix(key, "["):
 			flattened = c.sourceNamed(strings.Trim(key, "[]"))
-		case key == "Server" && flattened != "" && pinlist.NamesVersion(value):
+		case key == "Server" && flattened != "" && pinlist.NamesVersion(value) && strings.HasSuffix(value, pinlist.WrapperSuffix):
 			if len(c.Pins) > 0 && c.Pins[len(c.Pins)-1].SourceDir == flattened {
 				continue
 			}
@@ -78,6 +80,8 @@ func (c *PacmanConfig) read(file string, depth int) error {
 			continue
 		case key == "DBPath":
 			c.dbPath = cmp.Or(c.dbPath, value) // the first counts
+		case key == "Architecture":
+			c.Architecture = cmp.Or(c.Architecture, value)
 		case key == "RootDir":
 			c.rootDir = cmp.Or(c.rootDir, value)
 		}
@@ -154,8 +158,8 @@ func (c *PacmanConfig) PinDir(dbPath, rootDir string) string {
 	return path.Clean(cmp.Or(dbPath, c.dbPath, fallback))
 }
 
-// Repoint makes the config include another file in a pin's place.
-func (c *PacmanConfig) Repoint(pin PacmanPin, file string) { c.lines[pin.line] = "Include = " + file }
+// Replace puts some lines in a pin's place.
+func (c *PacmanConfig) Replace(pin PacmanPin, lines string) { c.lines[pin.line] = lines }
 
 // String returns the config as one file, which includes only the pins.
 func (c *PacmanConfig) String() string { return strings.Join(c.lines, "\n") + "\n" }

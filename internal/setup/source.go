@@ -75,6 +75,9 @@ func (s Source) RepoID() string {
 // from. A source that is set up again for another repository doesn't inherit the old one's.
 func (s Source) PinName() string { return pinName(s.Name, s.RepoID()) }
 
+// PinFiles is a pattern for the names of a source's pins, of any repository, and of the files that go with them.
+func PinFiles(source string) string { return pinName(source, "*") + "*" }
+
 func pinName(source, repoID string) string { return fmt.Sprintf("slipway-%s.%s.list", source, repoID) }
 
 // ReaderOptions returns the options that the source's settings decide.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. `setup` turns off apt's pause between retries, for all sources.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAptsUpdateEndsWhileItRetriesADeadSource`, seen to fail on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. `setup` requires the index's signature if the tree has one, or with `--offline`, and never lowers pacman's level for databases.
 
-**Test** `TestSetupAsksForAllThatTheTreeOffers`, which fails on 0.6.0.
+**Test** `TestForgedIndex` and `TestSetupAsksForAllThatTheTreeOffers`, which fail on 0.6.0.

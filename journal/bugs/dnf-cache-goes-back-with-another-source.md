@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. The descriptor's number comes from the source's name. One pair of names in 800 still collides.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestDnfKeepsASourcesCacheWhenAnotherComesAndGoes`, seen to fail on 0.6.0.

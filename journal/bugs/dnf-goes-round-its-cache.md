@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. With `--mirror`, dnf 4's plugin allows at most three downloads at once.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestDnfTakesEveryPackageFromTheFirstNamedServer`, seen to fail on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. With `-C`, dnf gets the saved pin of its cached index.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestDnf5GetsTheVersionOfItsCachedIndex`, seen to fail on 0.6.0. It plays dnf 5's side of the plugin's protocol; the script that found the bug passes with the real one.

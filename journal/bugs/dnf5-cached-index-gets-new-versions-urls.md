@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. Pins are kept in dnf's cache under the hash of their index. That costs a lookup in each command.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestDnf5GetsTheVersionOfItsCachedIndex`, seen to fail on 0.6.0. It plays dnf 5's side of the plugin's protocol; the script that found the bug passes with the real one.

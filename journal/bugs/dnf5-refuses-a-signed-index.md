@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The hook writes the source's local keys into that cache's keyring, and removes any others. Turning the check off and verifying the index in the hook was weighed, but a mirror could give dnf other bytes than the hook.
 
-**Test.** `TestSigningKey/dnf5`, which now signs the index. It ran with Debian's dnf 5.4, which uses GnuPG. The files for librepo's other checker, which Fedora uses, follow its source and are untested.
+**Test.** `TestDnf5HasTheKey`, which needs no dnf 5, and `TestSigningKey/dnf5`, which now signs the index. It ran with Debian's dnf 5.4, which uses GnuPG. The files for librepo's other checker, which Fedora uses, follow its source and are untested.
 
 **Cost.** It depends on how dnf names its cache. If that changes, dnf asks again.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. The hook sets `metadata_expire` to 0 in dnf's process.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestDnf5ChecksItsIndexWhateverTheMachinesExpiry`, seen to fail on 0.6.0. It plays dnf 5's side of the plugin's protocol; the script that found the bug passes with the real one.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A file that no kept pin has gets an error that asks for an update.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAptAsksNoOtherVersionForAnExpiredPackage`, seen to fail on 0.6.0.

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause** internal/setup/pacmanconf.go, PacmanConfig.read knows a source only by the Include of its section.conf. pacman-conf turns that into plain "Server = .../v/1/..." lines, so hook.pinForPacman finds no pin to move. Unlike known wrong-15, this call does go through the wrapper.
 
-**Fix** By a model. Pinned `Server` lines under a source's name in the top config count as its pin. So lines that were pinned there on purpose move too.
+**Fix** By a model. Pinned `Server` lines under a source's name in the top config count as its pin, if they [end as the wrapper's own do](pacman-config-for-a-fixed-version-gets-the-newest.md).
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestPacmanTellsAFlattenedPinFromAChosenVersion`, seen to fail on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. `setup` records the keys that the keyring had, and leaves those. A source from 0.6.0 has no such record.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestPriorKeyStays`, seen to fail on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. apt's login is escaped, and for dnf `NO_PROXY` and ranges count.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAptsProxyLoginMayHaveAnyCharacter` and `TestDnfsProxyHasCurlsExemptions`, seen to fail on 0.6.0.

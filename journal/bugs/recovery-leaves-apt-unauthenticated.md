@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A lost Release's indexes are dropped before it.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp`, seen to fail on 0.6.0.

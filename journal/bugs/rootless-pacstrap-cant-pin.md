@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. Root's state folder is used only if it can be written.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestPacmanPinsWhereRootsStateIsOutOfReach`, seen to fail on 0.6.0.

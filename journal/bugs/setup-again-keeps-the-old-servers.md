@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A renewal drops the servers that `--mirror` or `--https-only` no longer allow.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestANewMirrorCountsBeforeTheNextUpdate`, seen to fail on 0.6.0.

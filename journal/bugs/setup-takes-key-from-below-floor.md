@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. `setup` pins with the tool's own state folder.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestSetupsFloor`, seen to fail on 0.6.0.

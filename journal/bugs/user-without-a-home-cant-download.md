@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. Such a user's state goes under `/var/tmp`, or in dnf 4's cache.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAUserWithNoHomeCanPin`, seen to fail on 0.6.0.

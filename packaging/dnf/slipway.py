@@ -9,7 +9,7 @@ Such a repository has these settings:
 Only the first is required. Without this plugin it has no URL that works, so dnf
 reports an error instead of reading an old version.
 
-"slipway setup dnf" installs a copy for each repository. The first serves them all.
+"slipway setup dnf" installs a copy for each repository. The newest serves them all.
 """
 
 import fcntl
@@ -37,6 +37,12 @@ DESCRIPTORS = range(200, 1000)
 
 # dnf turns to the next server once it has this many connections to one.
 CONNECTIONS_PER_SERVER = 3
+
+# Copies may come from several releases. Raise this with each release that changes the plugin.
+REVISION = 2
+dnf.repo.Repo.slipway_revision = max(REVISION, getattr(dnf.repo.Repo, "slipway_revision", 0))
+# The copy of 0.6.0 has no revision, and passes over a repository that has this attribute.
+dnf.repo.Repo.slipway_pins = True
 
 
 class LocalKeyImport(dnf.callback.KeyImport):
@@ -78,10 +84,12 @@ class Slipway(dnf.Plugin):
     name = "slipway"
 
     def config(self):
+        if REVISION < dnf.repo.Repo.slipway_revision:
+            return
         self.versions = {}  # by root key, so that one command sees one version
         for repo in sorted(self.base.repos.values()):
-            if self.setting(repo, "slipway_repo") and not hasattr(repo, "slipway_pins"):
-                repo.slipway_pins = True
+            if self.setting(repo, "slipway_repo") and not hasattr(repo, "slipway_served"):
+                repo.slipway_served = True
                 self.pin_on_load(repo)
 
     def setting(self, repo, name):

@@ -31,7 +31,7 @@ type aptPin struct {
 	// folder is open until apt hangs up.
 	folder *pin.Folder
 	// install is nil while apt is fetching indexes.
-	install *aptInstall
+	install *pinSearch
 }
 
 // Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request to
@@ -87,6 +87,10 @@ func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 	if pinned.install != nil {
 		pinned.List, pinned.err = pinned.install.listFor(ctx, unescape(file), request.field("Expected-SHA256"))
 	}
+	if errors.Is(pinned.err, errInNoPin) {
+		pinned.err = fail.As(fail.ErrExpired, "version %d lacks this file as the package index has it, so the index has expired or is wrong; run: %s",
+			pinned.Version, pinlist.Apt.UpdateCommand())
+	}
 	if pinned.err != nil {
 		fields := []aptField{{"URI", uri}, {"Message", strings.ReplaceAll(pinned.err.Error(), "\n", "; ")}}
 		if errors.Is(pinned.err, fail.ErrUnavailable) { // apt warns and keeps its old index, as for any dead source
@@ -130,7 +134,7 @@ func (m *aptMethod) pin(ctx context.Context, name string, updating bool) aptPin 
 	if err != nil {
 		return aptPin{err: err, folder: folder}
 	}
-	install, err := newAptInstall(folder, source.Path, file, list)
+	install, err := newPinSearch(folder, source.Path, file, list)
 	return aptPin{err: err, folder: folder, install: install}
 }
 
@@ -152,15 +156,7 @@ func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin
 	if err := dropLostReleases(ctx, folder.Reader, source, m.config.listsDir(), old.Version, list.Version); err != nil {
 		return pin.List{}, err
 	}
-	if err := pinlist.MakeFolder(file); err != nil {
-		return pin.List{}, err
-	}
-	if old.Version != 0 && old.Version < list.Version {
-		if err := addEarlierPin(file, old.Version); err != nil {
-			return pin.List{}, err
-		}
-	}
-	return list, folder.Save(file, list)
+	return list, movePin(source, folder, file, list)
 }
 
 // renew gives the list as it is if no server answers in time, since apt is more patient.
@@ -170,10 +166,10 @@ func (m *aptMethod) renew(ctx context.Context, source setup.Source, folder *pin.
 		return pin.List{}, err
 	}
 	list, changed, err := folder.Renewal(ctx, file, pin.Newest, m.notices)
-	// Only an update moves the file past a recovery, since that is its sign to drop lost Releases.
-	sameEpoch := trust.Epoch(list.Version) == trust.Epoch(old.Version)
+	// Only an update moves the file past a recovery or to another folder, since those are its signs to drop lists.
+	sameHistory := trust.Epoch(list.Version) == trust.Epoch(old.Version) && folder.IsListedIn(file)
 	writable := unix.Access(filepath.Dir(file), unix.W_OK) == nil // any user may run "apt-get download"
-	if err == nil && changed && sameEpoch && writable {
+	if err == nil && changed && sameHistory && writable {
 		err = folder.Save(file, list)
 	}
 	if err == nil {

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
@@ -16,8 +18,7 @@ import (
 
 // Pacman moves or renews the pins for a pacman command, and then becomes that command.
 func (r *Run) Pacman(ctx context.Context, args []string) error {
-	// Another system has its own settings, and its own wrapper.
-	if parsed := parsePacmanArgs(args); parsed.downloads() && parsed.sysroot == "" {
+	if parsed := parsePacmanArgs(args); parsed.downloads() {
 		config, err := r.pinForPacman(ctx, parsed)
 		if err != nil {
 			return err
@@ -35,18 +36,18 @@ func (r *Run) Pacman(ctx context.Context, args []string) error {
 // pinForPacman returns the config to run pacman with. Other databases than the system's, such
 // as those of checkupdates and pacstrap, need one that includes their own pins.
 func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile string, err error) {
-	info, err := os.Stat(args.config)
+	info, err := os.Stat(args.local(args.config))
 	if err != nil {
 		return "", err
 	}
-	config, err := setup.ReadPacmanConfig("/", args.config)
+	config, err := setup.ReadPacmanConfig(args.local("/"), args.local(args.config))
 	if err != nil {
 		return "", err
 	}
 	usable := info.Mode().IsRegular() // a pipe is empty by now
 	dir := config.PinDir(args.dbPath, args.root)
 	pins := config.Pins
-	if unix.Access(dir, unix.W_OK) != nil { // then pacman can neither refresh nor install
+	if unix.Access(args.local(dir), unix.W_OK) != nil { // then pacman can neither refresh nor install
 		pins = nil
 	}
 	for _, included := range pins {
@@ -54,40 +55,49 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 		if err != nil {
 			return "", err
 		}
-		file := filepath.Join(dir, source.PinName())
-		if err := r.movePacmanPin(ctx, source, file, args.refreshes()); err != nil {
+		db := pacmanDB{source: source, dir: args.local(dir), architecture: cmp.Or(args.arch, config.Architecture)}
+		list, err := r.listForPacman(ctx, db, args.refreshes())
+		if err != nil {
 			if args.refreshes() {
 				return "", fmt.Errorf("%s: %w", source.Name, err)
 			}
 			r.warn(source.Name, err) // a search, or a local package, needs no server
 		}
-		if unix.Access(file, unix.F_OK) != nil {
-			file = os.DevNull
-		}
-		config.Repoint(included, file)
-		usable = usable && file == included.File
+		servers := pinlist.PacmanWrapper.Format(list.URLs)
+		config.Replace(included, servers)
+		usable = usable && args.local(included.File) == db.pinFile() && holds(db.pinFile(), servers)
 	}
-	if usable {
+	switch {
+	case usable:
 		return args.config, nil
+	case args.sysroot == "":
+		return inheritedFile(config.String())
 	}
-	return inheritedFile(config.String())
+	configFile = filepath.Join(dir, "slipway.conf") // pacman reads none from outside that system
+	return configFile, durable.WriteFile(args.local(configFile), []byte(config.String()), 0o600)
 }
 
-func (r *Run) movePacmanPin(ctx context.Context, source setup.Source, file string, refreshing bool) error {
-	folder, err := r.open(source, pinlist.Pacman, pin.EnvironmentProxy)
+func holds(file, text string) bool {
+	content, err := os.ReadFile(file)
+	return err == nil && string(content) == text
+}
+
+// listForPacman returns the best list that it has, even with an error.
+func (r *Run) listForPacman(ctx context.Context, db pacmanDB, refreshing bool) (pin.List, error) {
+	folder, err := r.open(db.source, pinlist.PacmanWrapper, pin.EnvironmentProxy)
 	if err != nil {
-		return err
+		version, servers, _ := pinlist.Read(db.pinFile()) // none, if it can't be read
+		return pin.List{Version: version, URLs: pinlist.PacmanWrapper.URLs(servers, version, db.source.Path)}, err
 	}
 	defer folder.Close()
 	if !refreshing {
-		_, err := folder.Renew(ctx, file, pin.Newest, r.notices)
-		return err
+		return db.renew(ctx, folder, r.notices)
 	}
-	list, err := r.newest(ctx, source, folder)
+	list, err := r.newest(ctx, db.source, folder)
 	if err != nil {
-		return err
+		return pin.List{}, err
 	}
-	return folder.Save(file, list)
+	return list, db.moveTo(folder, list)
 }
 
 // inheritedFile returns a path at which the program that this one becomes can read some text.

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"path/filepath"
 	"strings"
 
 	"github.com/harborline/slipway/internal/setup"
@@ -9,8 +10,8 @@ import (
 // pacmanArgs is what a pin depends on in pacman's command line.
 type pacmanArgs struct {
 	// letters has the short form of each operation and switch.
-	letters                       string
-	config, dbPath, root, sysroot string
+	letters                             string
+	config, dbPath, root, sysroot, arch string
 	// end is the index of "--", or the number of arguments.
 	end int
 }
@@ -48,6 +49,7 @@ func (a *pacmanArgs) addLong(arg string) (awaited *string) {
 		{name: "--files", shortest: "--files", letter: "F"},
 		{name: "--refresh", shortest: "--ref", letter: "y"},
 		{name: "--help", shortest: "--he", letter: "h"},
+		{name: "--arch", shortest: "--ar", value: &a.arch},
 		{name: "--config", shortest: "--config", value: &a.config},
 		{name: "--dbpath", shortest: "--dbp", value: &a.dbPath},
 		{name: "--root", shortest: "--ro", value: &a.root},
@@ -81,6 +83,14 @@ func (a *pacmanArgs) addShort(letters string) (awaited *string) {
 	}
 	*option = letters[i+1:]
 	return nil
+}
+
+// local returns where one of pacman's paths is on this machine.
+func (a pacmanArgs) local(path string) string {
+	if a.sysroot == "" {
+		return path
+	}
+	return filepath.Join(a.sysroot, path)
 }
 
 func (a pacmanArgs) has(letter string) bool { return strings.Contains(a.letters, letter) }

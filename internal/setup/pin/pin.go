@@ -245,5 +245,5 @@ func (f *Folder) allowed(listed []string) (servers []string) {
 func (f *Folder) IsListedIn(file string) bool {
 	text, errText := os.ReadFile(file)
 	list, errList := f.Read(file)
-	return errors.Join(errText, errList) == nil && string(text) == f.tool.Format(list.URLs)
+	return errors.Join(errText, errList) == nil && list.Version != 0 && string(text) == f.tool.Format(list.URLs)
 }

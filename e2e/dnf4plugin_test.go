@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestDnfKeepsASourcesCacheWhenAnotherComesAndGoes(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	m.publishTwice(s, 1)
+	s.sh("%s", m.update)
+	s.setup("dnf extra --path extra --unsigned")
+	m.publishTwice(s, 2)
+	s.sh("%s; slipway setup dnf extra --remove --root root", m.update)
+	if out := s.sh("%s", dnf+"-C repoquery demo"); !strings.Contains(out, "demo-0:2-1") {
+		t.Errorf("dnf went back to an older index:\n%s", out)
+	}
+}
+
+func TestDnfTakesEveryPackageFromTheFirstNamedServer(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	spec := "Name: demo\nVersion: 1\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n%description\n"
+	for _, name := range strings.Split("abcdefgh", "") {
+		spec += strings.ReplaceAll("%package NAME\nSummary: demo\n%description NAME\n%files NAME\n", "NAME", name)
+	}
+	s.write("demo.spec", spec)
+	s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
+	s.publish()
+	first, asked := s.countRequests(s.mirrors[0], m.extension)
+	s.setup("dnf harborline --path repo --unsigned --mirror %s --mirror %s", first, s.mirrors[1])
+	s.sh("%s", dnf+"--setopt max_parallel_downloads=10 -y install --downloadonly 'demo-*'")
+	if asked.Load() != 8 {
+		t.Errorf("the first server was asked for %d of 8 packages", asked.Load())
+	}
+}
+
+// The test's name is short because gpg's sockets are in its folder.
+func TestNewestPlugin(t *testing.T) {
+	m := managers["dnf"]
+	m.programs = append([]string{"gpg", "gpg-agent"}, m.programs...)
+	s := m.site(t, time.Hour)
+	s.newKeys("ours")
+	m.publish(s, 1)
+	s.sh("gpg -a --detach-sign tree/repo/repodata/repomd.xml")
+	s.publish()
+	s.setup("dnf harborline --path repo --signing-key ours.gpg")
+	s.sh("install -Dt old %s", must(filepath.Abs("testdata/setup-0.6.0/slipway.py")))
+	for _, order := range []string{"$W/old,$W/plugins", "$W/plugins,$W/old"} {
+		s.sh("rm -rf root/var/cache; %s -q repoquery demo | grep demo", strings.Replace(dnf, "$W/plugins", order, 1))
+	}
+}

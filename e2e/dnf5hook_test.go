@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+)
+
+// These tests play dnf 5's side of libdnf5-actions(8), and so run where that isn't installed.
+
+type dnfOptions map[string]string
+
+// runDnf5Action runs the source's action with some options changed, and returns the options that it leaves.
+func (s *site) runDnf5Action(changed dnfOptions) dnfOptions {
+	options := dnfOptions{"harborline.enabled": "1", "cacheonly": "none", "cachedir": s.dir + "/cache", "system_cachedir": s.dir + "/cache"}
+	for line := range strings.Lines(s.sh("grep = root/etc/yum.repos.d/slipway-harborline.repo")) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+		options["harborline."+name] = value
+	}
+	maps.Copy(options, changed)
+
+	cmd := s.command(s.t.Context(), "exec $W/root/etc/slipway/dnf/harborline/action")
+	cmd.Stderr = s.t.Output()
+	requests, replies := json.NewDecoder(must(cmd.StdoutPipe())), json.NewEncoder(must(cmd.StdinPipe()))
+	must(cmd, cmd.Start())
+	for requests.More() {
+		var request struct {
+			Op, Domain string
+			Args       struct{ Key, Value string }
+		}
+		must(0, requests.Decode(&request))
+		result := map[string]any{}
+		if request.Domain == "conf" {
+			if request.Op == "set" {
+				options[request.Args.Key] = request.Args.Value
+			}
+			result["keys_val"] = []dnfOptions{{"key": request.Args.Key, "value": options[request.Args.Key]}}
+		}
+		must(0, replies.Encode(map[string]any{"op": "reply", "status": "OK", "return": result}))
+	}
+	return must(options, cmd.Wait())
+}
+
+// cacheFolder is where dnf keeps the source's index.
+func (o dnfOptions) cacheFolder() string {
+	sum := sha256.Sum256([]byte(strings.Fields(o["harborline.baseurl"])[0]))
+	return fmt.Sprintf("%s/harborline-%x", o["cachedir"], sum[:8])
+}
+
+func (s *site) publishRepomd(text string) {
+	s.write("tree/repo/repodata/repomd.xml", text)
+	s.publish()
+}
+
+func TestDnf5GetsTheVersionOfItsCachedIndex(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.publishRepomd("1")
+	s.setup("dnf harborline --path repo --unsigned")
+	s.sh("install -Dt %s/repodata tree/repo/repodata/*", s.runDnf5Action(nil).cacheFolder())
+	s.publishRepomd("2")
+	for _, c := range []struct {
+		options dnfOptions
+		want    string
+	}{
+		{nil, "/v/2/repo/"}, // as for a command that then fetches no index
+		{dnfOptions{"cacheonly": "metadata"}, "/v/1/repo/"},
+		{dnfOptions{"cacheonly": "all"}, "/v/1/repo/"},
+		{dnfOptions{"cacheonly": "all", "cachedir": s.dir + "/users-cache"}, "/v/1/repo/"},
+	} {
+		if got := s.runDnf5Action(c.options)["harborline.baseurl"]; !strings.HasSuffix(got, c.want) {
+			t.Errorf("with %v the URLs are %s", c.options, got)
+		}
+	}
+}
+
+func TestDnf5ChecksItsIndexWhateverTheMachinesExpiry(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.publishRepomd("1")
+	s.setup("dnf harborline --path repo --unsigned")
+	const expiry = "harborline.metadata_expire"
+	if got := s.runDnf5Action(dnfOptions{expiry: "604800"})[expiry]; got != "0" {
+		t.Errorf("an index lasts %s seconds", got)
+	}
+}
+
+// The test's name is short because gpg's sockets are in its folder.
+func TestDnf5HasTheKey(t *testing.T) {
+	need(t, "gpg", "gpg-agent")
+	s := newLoneSite(t, time.Hour)
+	s.newKeys("ours", "other")
+	s.publishRepomd("1")
+	s.sh("gpg -u ours@ -a --detach-sign tree/repo/repodata/repomd.xml")
+	s.publish()
+	for _, key := range []string{"ours", "other"} {
+		s.setup("dnf harborline --path repo --signing-key %s.gpg", key)
+		keyring := s.runDnf5Action(nil).cacheFolder() + "/pubring"
+		out, err := s.try("gpg --homedir %s --no-autostart --verify tree/repo/repodata/repomd.xml.asc", keyring)
+		if (err == nil) != (key == "ours") {
+			t.Errorf("with the key %q: %v\n%s", key, err, out)
+		}
+		if got := s.sh("cat %s/*.pub | gpg --show-keys | grep -o '[a-z]*@'", keyring); got != key+"@" {
+			t.Errorf("a librepo that is built with rpm would have the keys %q", got)
+		}
+	}
+}

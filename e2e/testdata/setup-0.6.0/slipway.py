@@ -1,0 +1,124 @@
+"""Pins a version each time dnf 4 loads a repository that Slipway publishes.
+
+Such a repository has these settings:
+
+    slipway_repo=/etc/slipway/repo.toml
+    slipway_path=fedora/$releasever/$basearch
+    slipway_flags=--https-only
+
+Only the first is required. Without this plugin it has no URL that works, so dnf
+reports an error instead of reading an old version.
+
+"slipway setup dnf" installs a copy for each repository. The first serves them all.
+"""
+
+import fcntl
+import hashlib
+import json
+import os
+import shlex
+import subprocess
+import tempfile
+from urllib.parse import quote
+
+import dnf
+import dnf.exceptions
+import dnf.repo
+import libdnf.conf
+
+# dnf reads its mirror list again when it downloads packages, so no other dnf may
+# rewrite that list meanwhile. It also names its cache after the list's URL, so
+# that should stay the same from run to run. An unnamed file, open under a fixed
+# descriptor, is both private and constant.
+FIRST_DESCRIPTOR = 200
+
+
+def write_list(path, urls):
+    with open(path, "w") as out:
+        out.writelines(url + "\n" for url in urls)
+
+
+def root_key(repo_file):
+    """Returns the line that all copies of one repo.toml have in common."""
+    with open(repo_file, "rb") as lines:
+        return next((line.strip() for line in lines if line.lstrip().startswith(b"root_key")), repo_file)
+
+
+def environment(repo):
+    """Returns the environment for "slipway pin", with a repository's proxy."""
+    path = os.environ.get("PATH", os.defpath) + ":/usr/local/bin:/usr/bin"  # cron cuts it short
+    if not repo.proxy or repo.proxy == "_none_":
+        return dict(os.environ, PATH=path)
+    scheme, _, address = repo.proxy.rpartition("://")
+    if repo.proxy_username:
+        login = quote(repo.proxy_username, safe="") + ":" + quote(repo.proxy_password or "", safe="")
+        address = login + "@" + address.rpartition("@")[2]
+    return dict(os.environ, PATH=path, SLIPWAY_TOOL_PROXY="%s://%s" % (scheme or "http", address))
+
+
+class Slipway(dnf.Plugin):
+    name = "slipway"
+
+    def config(self):
+        self.versions = {}  # by root key, so that one command sees one version
+        for repo in sorted(self.base.repos.values()):
+            if self.setting(repo, "slipway_repo") and not hasattr(repo, "slipway_pins"):
+                repo.slipway_pins = True
+                self.pin_on_load(repo)
+
+    def setting(self, repo, name):
+        """Returns a repository's setting, with dnf's variables filled in."""
+        parser = getattr(repo, "cfg", None)  # one from --repofrompath has none
+        if parser is None:
+            return ""
+        substitutions = self.base.conf.substitutions
+        for section in parser.getData():
+            is_repo = libdnf.conf.ConfigParser.substitute(section, substitutions) == repo.id
+            if is_repo and parser.hasOption(section, name):
+                return libdnf.conf.ConfigParser.substitute(parser.getValue(section, name), substitutions)
+        return ""
+
+    def pin_on_load(self, repo):
+        """Defers the pin, so that commands such as "dnf remove" need no network."""
+        with tempfile.TemporaryFile() as unnamed:
+            descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, FIRST_DESCRIPTOR)
+        mirrorlist = "/proc/self/fd/%d" % descriptor
+        # The fragment gives each folder a cache of its own, as for another $releasever.
+        source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path")])
+        repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
+        repo.baseurl = []  # "slipway setup" gives it one, for dnf 5
+        load = repo.load
+
+        def pin_and_load():
+            if not self.base.conf.cacheonly:
+                urls = self.pin(repo)
+                write_list(mirrorlist, urls)
+                # With its cached index, dnf takes its mirrors from the copy beside that.
+                cached = os.path.join(repo._repo.getCachedir(), "mirrorlist")
+                if os.path.exists(cached):
+                    write_list(cached, urls)
+                # The cached index is kept only if this version has the same one, also
+                # by commands such as "dnf search", which would take an expired one.
+                repo._repo.setSyncStrategy(dnf.repo.SYNC_TRY_CACHE)
+                repo._repo.expire()
+            return load()
+
+        repo.load = pin_and_load
+
+    def pin(self, repo):
+        """Returns the URLs of a repository's folder in the pinned version."""
+        repo_file = self.setting(repo, "slipway_repo")
+        command = ["slipway", "pin", "--json", "--for", "urls", "--repo", repo_file]
+        command += ["--path", self.setting(repo, "slipway_path") or "."]
+        if os.geteuid() == 0:
+            command += ["--state", os.path.join(self.base.conf.persistdir, "slipway")]
+        command += shlex.split(self.setting(repo, "slipway_flags"))
+        try:
+            key = root_key(repo_file)
+            if key in self.versions:
+                command += ["--version", str(self.versions[key])]
+            pinned = json.loads(subprocess.check_output(command, env=environment(repo)))
+        except (OSError, subprocess.CalledProcessError) as error:
+            raise dnf.exceptions.RepoError("Failed to pin a version for repo '%s': %s" % (repo.id, error))
+        self.versions[key] = pinned["version"]
+        return pinned["urls"]

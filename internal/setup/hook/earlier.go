@@ -1,0 +1,152 @@
+package hook
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/pinlist"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/setup"
+	"github.com/harborline/slipway/internal/setup/pin"
+	"github.com/harborline/slipway/internal/trust"
+)
+
+// maxEarlierPins covers 48 hours of an update every three minutes.
+const maxEarlierPins = 1000
+
+var errInNoPin = errors.New("no pinned version has the file")
+
+// earlierPins returns the versions that a pin's file has named before, newest first.
+func earlierPins(file string) (versions []uint64, _ error) {
+	err := durable.ReadJSON(file+setup.EarlierPinsSuffix, &versions)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("delete %s, which can't be read: %w", file+setup.EarlierPinsSuffix, err)
+	}
+	return versions, nil
+}
+
+func addEarlierPin(file string, version uint64) error {
+	versions, err := earlierPins(file)
+	if err != nil {
+		return err
+	}
+	versions = slices.Compact(slices.Insert(versions, 0, version))
+	text, err := json.Marshal(versions[:min(len(versions), maxEarlierPins)])
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(file+setup.EarlierPinsSuffix, text, 0o644)
+}
+
+// movePin saves the list of an update, and remembers the version that the file named.
+func movePin(source setup.Source, folder *pin.Folder, file string, list pin.List) error {
+	old, err := folder.Read(file)
+	if err != nil {
+		return err
+	}
+	if err := pinlist.MakeFolder(file); err != nil {
+		return err
+	}
+	// If the source had another repository before, that one's indexes are about to be replaced.
+	dir, own := filepath.Split(file)
+	names, _ := fs.Glob(os.DirFS(filepath.Clean(dir)), setup.PinFiles(source.Name)) // fails only for a bad pattern
+	for _, name := range names {
+		if strings.HasPrefix(name, own) {
+			continue
+		}
+		if err := os.RemoveAll(dir + name); err != nil {
+			return err
+		}
+	}
+	if old.Version != 0 && old.Version < list.Version {
+		if err := addEarlierPin(file, old.Version); err != nil {
+			return err
+		}
+	}
+	return folder.Save(file, list)
+}
+
+// A pinSearch finds the version of the index that a tool is installing from. That is older than the pin if an update
+// has failed, or has run since the tool read the index. A hash gives it away: of apt's package, or of pacman's database.
+type pinSearch struct {
+	folder *pin.Folder
+	path   string
+	// list is of the pin that had the last file, and earlier has the others.
+	list    pin.List
+	earlier []uint64
+	// sessions are by version.
+	sessions map[uint64]*session.Session
+	// unanswered means that a lookup has failed. The tool is then left to try, since it is more patient.
+	unanswered bool
+}
+
+func newPinSearch(folder *pin.Folder, path, file string, list pin.List) (*pinSearch, error) {
+	earlier, err := earlierPins(file)
+	if err != nil {
+		return nil, err
+	}
+	earlier = slices.DeleteFunc(earlier, func(version uint64) bool { return trust.Epoch(version) != trust.Epoch(list.Version) })
+	return &pinSearch{folder: folder, path: path, list: list, earlier: earlier, sessions: map[uint64]*session.Session{}}, nil
+}
+
+func (p *pinSearch) close() {
+	for _, s := range p.sessions {
+		_ = s.Close()
+	}
+}
+
+// listFor returns the list to fetch a file from. The hash is empty if the index has no SHA-256.
+func (p *pinSearch) listFor(ctx context.Context, name, sha256 string) (pin.List, error) {
+	if p.unanswered {
+		return p.list, nil
+	}
+	found, err := p.has(ctx, p.list.Version, name, sha256)
+	p.unanswered = errors.Is(err, fail.ErrUnavailable)
+	if lacks := err == nil && !found; !lacks {
+		return p.list, nil
+	}
+	for i, version := range p.earlier {
+		found, err := p.has(ctx, version, name, sha256)
+		if errors.Is(err, fail.ErrExpired) {
+			break
+		}
+		if err != nil {
+			return pin.List{}, err
+		}
+		if found {
+			list, err := p.folder.List(ctx, pin.At(version))
+			if err == nil {
+				p.list, p.earlier = list, slices.Concat(p.earlier[:i], []uint64{p.list.Version}, p.earlier[i+1:])
+			}
+			return list, err
+		}
+	}
+	return p.list, errInNoPin
+}
+
+func (p *pinSearch) has(ctx context.Context, version uint64, name, sha256 string) (bool, error) {
+	name = path.Join(p.path, name)
+	if p.sessions[version] == nil {
+		s, err := p.folder.Reader.At(ctx, version, name)
+		if err != nil {
+			return false, err
+		}
+		p.sessions[version] = s
+	}
+	item, err := p.sessions[version].Resolve(ctx, name)
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+		return false, nil
+	}
+	return sha256 == "" || item.Sum.String() == sha256, err
+}
