@@ -84,14 +84,11 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 	})
 }
 
-// One of these fields tells an index outside dists from some other text of the same name.
-var (
-	releaseField = regexp.MustCompile(`(?im)^(md5sum|sha1|sha256|sha512):`)
-	packageField = regexp.MustCompile(`(?im)^package:`)
-)
+// namesAFile matches the lines that tell an index from some other text of the same name.
+var namesAFile = regexp.MustCompile(`(?i)^(filename:|\s+[[:xdigit:]]{32,}\s+\d+\s)\s*\S`)
 
-// requireField returns errNoIndex for a file outside dists that has no such field anywhere.
-func (c *checker) requireField(index string, field *regexp.Regexp) error {
+// requireIndex returns errNoIndex for a text outside dists that names no file anywhere.
+func (c *checker) requireIndex(index string) error {
 	if _, inDists := archiveRoot(index); inDists {
 		return nil
 	}
@@ -100,7 +97,7 @@ func (c *checker) requireField(index string, field *regexp.Regexp) error {
 		for blank := true; ; {
 			line, _, err := lines.ReadLine()
 			switch {
-			case field.Match(line), errors.Is(err, io.EOF) && blank:
+			case namesAFile.Match(line), errors.Is(err, io.EOF) && blank:
 				return nil
 			case errors.Is(err, io.EOF):
 				return errNoIndex
@@ -129,7 +126,7 @@ func isRelease(name string) bool {
 // readRelease checks the indexes that a Release or InRelease lists. Archives list forms of an index
 // that they don't ship, such as the uncompressed one, so one form of each is enough.
 func readRelease(c *checker, index string) error {
-	if err := c.requireField(index, releaseField); err != nil {
+	if err := c.requireIndex(index); err != nil {
 		return err
 	}
 	var expectations []expectation
@@ -190,7 +187,7 @@ func readRelease(c *checker, index string) error {
 
 // readAptList checks the files that a Packages or Sources names.
 func readAptList(c *checker, index string) error {
-	if err := c.requireField(index, packageField); err != nil {
+	if err := c.requireIndex(index); err != nil {
 		return err
 	}
 	root, rootKnown := archiveRoot(index)

@@ -75,6 +75,7 @@ func TestRealLayoutsPass(t *testing.T) {
 		link, target string
 	}{
 		"apt-ftparchive": {map[string]string{"dists/s/Release": release + " 00 38 Release\n", "dists/s/InRelease": release + " 00 38 Release\n"}, "dists/stable", "s"},
+		"notes":          {map[string]string{"a/Release": "Notes\n\nSHA256: 00\n", "a/Packages": "Notes\nPackage: a\n"}, "b", "a"},
 		"aptly":          {map[string]string{"dists/s/Release": release, "dists/s/main/by-hash/SHA256/00": ""}, "dists/s/main/by-hash/SHA256/Packages", "/aptly/00"},
 		"Debian":         {map[string]string{"zzz-dists/s/InRelease": release}, "dists/s/InRelease", "../../zzz-dists/s/InRelease"},
 	} {

@@ -26,3 +26,13 @@ func IsList(name string) bool {
 func IsPackage(name string) bool {
 	return slices.Contains([]string{".deb", ".udeb", ".ddeb", ".dsc", ".diff", ".rpm", ".tar"}, path.Ext(stem(name))) && !IsList(name)
 }
+
+// archiveOf returns the folder beneath which a list's packages lie: the one that holds its dists or repodata, or else its own.
+func archiveOf(list string) string {
+	for dir := path.Dir(list); dir != "."; dir = path.Dir(dir) {
+		if name := path.Base(dir); name == "dists" || name == "repodata" {
+			return path.Dir(dir)
+		}
+	}
+	return path.Dir(list)
+}

@@ -26,23 +26,30 @@ var errUnsearchable = errors.New("it can't be searched")
 
 // Lost is the files that have gone or changed since some indexes were made. The zero value has none.
 type Lost struct {
-	paths    map[string]bool
-	packages map[string]string // a path for each last name
-	example  string            // of a package
-	overflow bool
+	paths     map[string]bool
+	lastNames map[string]bool  // of the packages
+	beneath   map[place]string // one of the packages
+	overflow  bool
 }
+
+// A place is a folder, and the last name of something beneath it or "" for any.
+type place struct{ dir, lastName string }
 
 // Add takes a file. Other bytes under one name matter only for a package, whose hash its list has.
 func (l *Lost) Add(name string, deleted bool) {
 	if l.paths == nil {
-		l.paths, l.packages = map[string]bool{}, map[string]string{}
+		l.paths, l.lastNames, l.beneath = map[string]bool{}, map[string]bool{}, map[place]string{}
 	}
 	switch isPackage := IsPackage(name); {
-	case isPackage && len(l.paths) >= 2*maxLost:
+	case isPackage && len(l.beneath) >= 4*maxLost:
 		l.overflow = true
 	case isPackage:
 		name = strings.Clone(name)
-		l.paths[name], l.packages[path.Base(name)], l.example = true, name, name
+		l.paths[name], l.lastNames[path.Base(name)] = true, true
+		for dir := name; dir != "."; {
+			dir = path.Dir(dir)
+			l.beneath[place{dir, ""}], l.beneath[place{dir, path.Base(name)}] = name, name
+		}
 	case deleted && len(l.paths) < maxLost:
 		l.paths[strings.Clone(name)] = true
 	}
@@ -55,7 +62,7 @@ func (l *Lost) Check(files []string, open func(string) (io.ReadCloser, error), a
 	searched := map[string]bool{} // by name without compression, since one form of an index speaks for all
 	var unsearched []string
 	for _, name := range files {
-		if len(l.paths) == 0 || searched[stem(name)] || (IsList(name) && l.example == "") {
+		if len(l.paths) == 0 || searched[stem(name)] || (IsList(name) && len(l.lastNames) == 0) {
 			continue
 		}
 		file, err := open(name)
@@ -74,8 +81,8 @@ func (l *Lost) Check(files []string, open func(string) (io.ReadCloser, error), a
 		}
 	}
 	for _, name := range unsearched {
-		if !searched[stem(name)] {
-			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that has since been deleted or replaced, such as %q; %s", name, l.example, advice)
+		if example := l.beneath[place{archiveOf(name), ""}]; example != "" && !searched[stem(name)] {
+			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that has since been deleted or replaced, such as %q; %s", name, example, advice)
 		}
 	}
 	return nil
@@ -96,10 +103,10 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 	words.Split(splitWords)
 	for found == "" && words.Scan() {
 		word := words.Bytes()
-		lost := l.packages[string(word[bytes.LastIndexByte(word, '/')+1:])]
 		switch {
-		case isList && (lost == "" || isSources):
-			found = lost
+		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
+		case isSources:
+			found = l.beneath[place{archiveOf(name), string(word)}]
 		case len(word) > 0:
 			found = l.resolve(name, string(word))
 		}
@@ -110,12 +117,15 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 	return found, words.Err()
 }
 
-// resolve returns the lost file that a word leads to from some folder above a file, if any.
+// resolve returns the lost file that a word leads to from some folder above a file, if any. A bare name must be beside the file.
 func (l *Lost) resolve(name, word string) string {
 	for dir := name; dir != "."; {
 		dir = path.Dir(dir)
 		if named := path.Join(dir, word); l.paths[named] {
 			return named
+		}
+		if !strings.Contains(word, "/") {
+			break
 		}
 	}
 	return ""

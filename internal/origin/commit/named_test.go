@@ -15,7 +15,8 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "replaced", base: base, meanwhile: "r/pool/a.deb=2", send: send, flags: "base", refused: fail.ErrConflict, want: `names "r/pool/a.deb"`},
 		{name: "another", base: base, meanwhile: "-r/pool/b.deb", send: send, flags: "base", want: "~r/dists/s/Packages"},
 		{name: "sent again", base: base, meanwhile: "-r/pool/a.deb", send: send + " r/pool/a.deb=", flags: "base overwrite", want: "~r/dists/s/Packages +r/pool/a.deb"},
-		{name: "only xz", base: base, meanwhile: "-r/pool/b.deb", send: "r/Packages.xz=\xfd7zXZ", flags: "base", refused: fail.ErrConflict, want: "may name"},
+		{name: "only xz", base: base, meanwhile: "-r/pool/b.deb", send: "r/dists/s/Packages.xz=\xfd7zXZ", flags: "base", refused: fail.ErrConflict, want: "may name"},
+		{name: "xz in another archive", base: base, meanwhile: "-r/pool/b.deb", send: "q/Packages.xz=\xfd7zXZ q/Sources=b.deb", flags: "base", want: "+q +q/Packages.xz +q/Sources"},
 		{name: "xz too", base: base, meanwhile: "-r/pool/b.deb", send: "r/Packages= r/Packages.xz=\xfd7zXZ", flags: "base", want: "+r/Packages +r/Packages.xz"},
 	})
 }
