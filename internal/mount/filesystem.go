@@ -35,6 +35,9 @@ const (
 	// second whether the version itself is still there.
 	immutable  = 365 * 24 * time.Hour
 	revalidate = time.Second
+	// It asks for a file's attributes again before a read, once they are this old. That is the only chance
+	// to refuse an open file whose content it has cached.
+	fileAttrTimeout = time.Minute
 	// dots is how many offsets of a listing "." and ".." take.
 	dots = 2
 )
@@ -79,15 +82,24 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 		return fuse.OK
 	}
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
-	f.versions.listen(f.ctx, f.versions.number(in.NodeId>>rankBits))
-	file, err := f.inode(in.NodeId)
+	file, err := f.readable(in.NodeId)
 	if err != nil {
 		return f.status(err)
 	}
 	if !isAhead(in.Flags) {
 		f.warmer.noteOpen(f.ctx, file)
 	}
-	return f.status(file.session.CheckOrders(f.ctx, file.Entry))
+	return fuse.OK
+}
+
+// readable returns a file, unless it is taken down or its version has gone.
+func (f *fileSystem) readable(number uint64) (inode, error) {
+	f.versions.listen(f.ctx, f.versions.number(number>>rankBits))
+	file, err := f.inode(number)
+	if err != nil {
+		return file, err
+	}
+	return file, file.session.CheckOrders(f.ctx, file.Entry)
 }
 
 func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
@@ -181,10 +193,17 @@ func (f *fileSystem) attr(number uint64, e manifest.Entry) fuse.Attr {
 	}
 }
 
+func attrTimeout(e manifest.Entry) time.Duration {
+	if e.Kind == manifest.File {
+		return fileAttrTimeout
+	}
+	return immutable
+}
+
 func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entry) fuse.Status {
 	out.NodeId = number
 	out.Attr = f.attr(number, e)
-	out.SetAttrTimeout(immutable)
+	out.SetAttrTimeout(attrTimeout(e))
 	out.SetEntryTimeout(immutable)
 	if number&rankMask == 0 {
 		out.SetEntryTimeout(revalidate)
@@ -267,12 +286,17 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if forRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0; forRead && in.NodeId>>rankBits != 0 {
+		if _, err := f.readable(in.NodeId); err != nil {
+			return f.status(err)
+		}
+	}
 	e, err := f.entry(in.NodeId)
 	if err != nil {
 		return f.status(err)
 	}
 	out.Attr = f.attr(in.NodeId, e)
-	out.SetTimeout(immutable)
+	out.SetTimeout(attrTimeout(e))
 	if in.NodeId == versionsInode { // a new time makes the kernel list it afresh
 		now := time.Now()
 		out.SetTimes(nil, &now, &now)

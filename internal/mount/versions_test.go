@@ -42,9 +42,16 @@ func TestACachedVersionGoesStaleOnceARecoveryGivesItUp(t *testing.T) {
 		k.lookup(versionsInode, "1")
 		top, _ := k.lookup(versionsInode, "2")
 		file, _ := k.lookup(top, "f")
+		var attr fuse.AttrOut
+		ofOpenFile := &fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: file}, Flags_: fuse.FUSE_GETATTR_FH}
+		k.GetAttr(nil, ofOpenFile, &attr)
 
 		repo.GiveUpAfter(1)
 		time.Sleep(9 * time.Second)
+		// Before a read from its cache, the kernel asks for attributes that have timed out.
+		if read := k.GetAttr(nil, ofOpenFile, new(fuse.AttrOut)); read != fuse.Status(syscall.ESTALE) || attr.Timeout() > time.Minute {
+			t.Errorf("an open file gives %v after %v", read, attr.Timeout())
+		}
 		_, entered := k.lookup(versionsInode, "2")
 		opened := k.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: file}}, new(fuse.OpenOut))
 		_, kept := k.lookup(versionsInode, "1")

@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -355,6 +356,21 @@ func TestExpiredVersionsStopNoResumeWhileTheOriginIsDown(t *testing.T) {
 		s.Origin.Break(refuse)
 		s.wantStatus(http.StatusFound, "/latest.iso", "Range", "bytes=1-")
 	})
+}
+
+func TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"iso/x.iso": "two"}, s.a, s.b)
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Expire(1)
+		}
+		s.start()
+		if status, _, _ := s.get("/latest.iso", "Range", "bytes=1-"); status != http.StatusPreconditionFailed {
+			fault = fmt.Errorf("the resume gets %d", status)
+		}
+	})
+	testbug.Known(t, "new-redirector-misses-an-old-change", fault)
 }
 
 func TestAVersionThatOnlyFarServersHaveIsOffered(t *testing.T) {

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. Adoption refuses while a daemon's settings have a module above the copy, until `--leave-outer-modules` is given. It can't see rsync over ssh, or another machine's daemon.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAdoptionRefusesACopyInsideALargerModule`, which fails on 0.6.0.

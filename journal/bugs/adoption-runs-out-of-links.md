@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A file that can take no more links is copied.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAdoptionCopiesAFileThatCanTakeNoMoreLinks`, which fails on 0.6.0.

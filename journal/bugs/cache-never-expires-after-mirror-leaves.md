@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. The origin's word stands once the session's mirror has been down for a further retention.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAVersionExpiresThoughTheMirrorThatGaveItHasLeft`, which fails on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. What a recovery puts back is dated as the new version. Keeping later times in every comparison failed `TestRandomHistories`, so that applies only after a recovery.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestWhatARecoveryPutsBackGetsALaterTime`, which fails on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A file of the copy that can't be read is downloaded.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAdoptionFetchesAFileThatItCannotRead`, which fails on 0.6.0. A file with no permissions stands for the bad sector.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A resumed build syncs a file and drops its cached pages before it hashes it.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAnExportKeepsNoFileWhoseSyncFailed`, which fails on 0.6.0.

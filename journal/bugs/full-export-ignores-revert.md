@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. On a full disk, the work tree of a superseded version is deleted.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAnExportThatAVersionHasFilledTakesItsRevert`, which fails on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A resumed build sets the mode of each file that it keeps.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAResumedBuildSetsTheModeOfWhatItKeeps`, which fails on 0.6.0.

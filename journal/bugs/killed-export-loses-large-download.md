@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A partial file of 8 MiB or more is kept, and its chunks are checked and reused.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAnExportResumesALargeFile`, which fails on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. Such a symlink is left out, with a warning.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAnExportLeavesOutASymlinkThatXFSCannotHold`, which fails on 0.6.0.

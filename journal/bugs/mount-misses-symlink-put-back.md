@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. The index of symlinks compares stamps too.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestASymlinkThatIsPutBackDatesItsFiles`, which fails on 0.6.0.

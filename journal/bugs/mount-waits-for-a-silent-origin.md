@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. The diff is given up at the first refusal, and the version's folders are read instead.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestASilentOriginHoldsUpNoVersionThatAMirrorHas`, which fails on 0.6.0.

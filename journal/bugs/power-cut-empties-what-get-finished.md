@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. `get` syncs each file before it renames it. The cost was not measured.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestWhatGetHasFinishedOutlastsAPowerCut`, which fails on 0.6.0.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** By a model. A folder that a symlink enters by name and leaves by `..` raises the time.
 
-**Test** No Go test shows it yet. The script that found it now passes.
+**Test** `TestAFolderThatASymlinkPassesThroughDatesItsFile`, which fails on 0.6.0.

@@ -1,0 +1,30 @@
+package cache
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestAVersionExpiresThoughTheMirrorThatGaveItHasLeft(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		mirror, other := s.NewMirror(), s.NewMirror()
+		s.Retention, s.config.Repo.Mirrors = 10*time.Minute, []string{mirror.URL, other.URL}
+		s.Publish(testrepo.Files{"a": "one"}, mirror)
+		s.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusBadGateway) })
+		s.start()
+		s.wantFile("/v/1/a", "one")
+		mirror.Stop()
+		s.Origin.Break(nil)
+		s.Publish(testrepo.Files{"a": "two"}, other)
+		time.Sleep(s.Retention)
+		s.Origin.Expire(1)
+		for range 25 {
+			time.Sleep(time.Minute)
+			s.get("/v/1/a")
+		}
+		s.wantStatus("/v/1/a", http.StatusGone)
+	})
+}
