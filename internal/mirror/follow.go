@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -207,12 +205,9 @@ func (f *follower) switched(job *syncJob) {
 func (f *follower) afterFailure(ctx context.Context, cause error) {
 	job := f.job
 	full := errors.Is(cause, store.ErrFull)
-	if full {
-		f.health.report(cleanUp, f.patches.SweepBelow(math.MaxUint64))
-	}
 	if full && f.stager.holdsAny() {
 		f.health.report(cleanUp, f.makeRoom(ctx)) // first, since the target may be a stage that has landed
-		f.stager.evict(ctx)
+		f.freeSpares(ctx)
 		f.retry.pause(ctx)
 		return
 	}
@@ -221,10 +216,16 @@ func (f *follower) afterFailure(ctx context.Context, cause error) {
 	stalled.SecondsLeft = 0
 	f.health.setProgress(stalled)
 	f.retry.longest = 2 * time.Second
-	if full { // only an expiry can make room
-		f.retry.longest = max(time.Second, retention.TickEvery(job.target.Retention))
+	if full {
+		f.freeSpares(ctx)
+		f.retry.longest = max(time.Second, retention.TickEvery(job.target.Retention)) // only an expiry can make more room
 	}
-	f.retry.pause(ctx)
+	select {
+	case <-time.After(f.retry.next()):
+	case <-f.repairStarved:
+		f.yieldToRepair(ctx)
+	case <-ctx.Done():
+	}
 	f.reviewSources()
 
 	if next := f.nextTarget(ctx, cause); next.Version != job.target.Version {
@@ -304,22 +305,6 @@ type fullState struct {
 
 func (f *follower) stuckAt() fullState {
 	return fullState{f.job.target.Version, f.expirer.expiries.Load(), f.store.Stats().Objects}
-}
-
-// makeRoom lets the collector have whatever the lease holds that the target doesn't need.
-func (f *follower) makeRoom(ctx context.Context) error {
-	if f.lease.keepingAll() {
-		if err := f.lease.keepAllFor(0); err != nil {
-			return err
-		}
-	}
-	// A scan would stop at the first node that doesn't fit, which for a new target is the top one.
-	return f.lease.renew(func() error {
-		return f.walk(ctx, f.job.target.Tree, func(ref manifest.Ref) bool {
-			whole, _ := f.store.Whole(ref.ID) // which puts any object under the lease, even if a checkpoint then fails
-			return !whole
-		})
-	})
 }
 
 // holdAtOrigin asks the origin to hold a version. It asks every node, since the first to answer may be cut off

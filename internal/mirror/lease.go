@@ -44,6 +44,13 @@ func (l *lease) keepAllFor(d time.Duration) error {
 	return saveMeta(l.store, keepAllKey, l.keepAll)
 }
 
+func (l *lease) endKeepAll() error {
+	if !l.keepingAll() {
+		return nil
+	}
+	return l.keepAllFor(0)
+}
+
 func (l *lease) keepingAll() bool { return time.Since(l.keepAll.From).Abs() < l.keepAll.For }
 
 // take opens the lease, unless it is open.

@@ -57,6 +57,8 @@ type Mirror struct {
 
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
+	// repairStarved tells the follower that a repair has found no room.
+	repairStarved chan struct{}
 
 	checkpoints  *checkpointFetcher
 	listOffers   chan listOffer
@@ -71,6 +73,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	}
 	m := &Mirror{config: c, log: log, health: &health{log: log}, listOffers: make(chan listOffer, 1)}
 	m.informed = make(chan struct{})
+	m.repairStarved = make(chan struct{}, 1)
 	m.reloads = make(chan Config)
 	if m.tuning, err = c.tuning(); err != nil {
 		return nil, err
@@ -203,7 +206,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.newTagKeeper().run,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
-		func(ctx context.Context) { transfer.Repair(ctx, m.store, m.sources.pool, m.log) },
+		func(ctx context.Context) { transfer.Repair(ctx, m.store, repairSource{m}, m.log) },
 	}
 	if m.fleet != nil {
 		tasks = append(tasks, m.timeNodes)

@@ -49,7 +49,9 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		// Only an expiry may make room, so a run that fails counts too.
 		return Synced{}, errors.Join(m.explainFull(err), m.expirer.advanceUnserved(time.Since(started)), m.board.Save())
 	}
-	unrepaired := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log)
+	m.stager.dropUnfinished()
+	m.health.report(cleanUp, m.lease.release()) // a run may have been killed just after its switch
+	unrepaired := transfer.RepairAll(ctx, m.store, repairSource{m}, m.log)
 	tagErr := m.newTagKeeper().fetchAll(ctx)
 	cleanUpBegan := time.Now()
 	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
@@ -179,6 +181,9 @@ func (m *Mirror) syncTo(ctx context.Context, version uint64, timeout time.Durati
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case full && madeRoom, time.Since(moved) > timeout:
+			if full {
+				f.yieldToRepair(ctx)
+			}
 			return fmt.Errorf("version %d: %w", t.target.Version, err)
 		}
 		f.afterFailure(ctx, err)

@@ -85,6 +85,10 @@ func (m *Mirror) demandOf(ctx context.Context, tree object.ID, shared []uint64) 
 // walk visits a tree's objects, and those beneath a node if visit returns true. Unlike a scan
 // it works on a full disk: the nodes that the store lacks are fetched, and not kept.
 func (m *Mirror) walk(ctx context.Context, tree object.ID, visit func(manifest.Ref) bool) error {
+	return m.walkWith(ctx, m.sources.pool.Fetch, tree, visit)
+}
+
+func (m *Mirror) walkWith(ctx context.Context, fetch func(context.Context, []object.ID, func(object.Object) error) error, tree object.ID, visit func(manifest.Ref) bool) error {
 	var next []object.ID
 	if !tree.IsZero() && visit(manifest.Ref{ID: tree, Node: true}) {
 		next = append(next, tree)
@@ -112,7 +116,7 @@ func (m *Mirror) walk(ctx context.Context, tree object.ID, visit func(manifest.R
 				return err
 			}
 		}
-		if err := m.sources.pool.Fetch(ctx, remote, expand); err != nil {
+		if err := fetch(ctx, remote, expand); err != nil {
 			return err
 		}
 	}

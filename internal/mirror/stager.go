@@ -54,8 +54,9 @@ type stager struct {
 
 // A stageJob fetches some stages in turn. While it runs, the stager's lease is its own.
 type stageJob struct {
-	stop  context.CancelFunc
-	ended chan error
+	stop   context.CancelFunc
+	ended  chan error
+	stages []checkpoint.Stage
 }
 
 func newStager(m *Mirror) *stager {
@@ -69,6 +70,7 @@ func newStager(m *Mirror) *stager {
 	for _, ref := range m.store.Refs(refs.Stage) {
 		s.ended[ref.Tree] = head
 	}
+	s.noteHolding()
 	return s
 }
 
@@ -107,7 +109,8 @@ func (s *stager) run(ctx context.Context) {
 	}
 }
 
-// follow takes the stages from a checkpoint. A job goes on through a stage's growth, but not past its end.
+// follow takes the stages from a checkpoint. A job goes on through a stage's growth, but not past its end,
+// nor once there is another stage to fetch, which may be smaller.
 func (s *stager) follow(signed *checkpoint.Checkpoint) {
 	wanted, _ := signed.Stages() // no origin signs a list that can't be read
 	if slices.Equal(wanted, s.wanted) {
@@ -118,7 +121,7 @@ func (s *stager) follow(signed *checkpoint.Checkpoint) {
 	}
 	for _, stage := range s.wanted {
 		s.ended[stage.Content] = signed.Signed().Version
-		if !slices.ContainsFunc(wanted, func(other checkpoint.Stage) bool { return other.Name == stage.Name }) {
+		if !hasStage(wanted, stage.Name) {
 			s.stopJob()
 			s.mu.Lock()
 			delete(s.progress, stage.Name)
@@ -127,8 +130,24 @@ func (s *stager) follow(signed *checkpoint.Checkpoint) {
 	}
 	for _, stage := range wanted {
 		delete(s.ended, stage.Content)
+		if s.job != nil && !slices.Contains(s.wanted, stage) && !hasStage(s.job.stages, stage.Name) {
+			s.stopJob()
+		}
 	}
 	s.wanted = wanted
+}
+
+func hasStage(stages []checkpoint.Stage, name string) bool {
+	return slices.ContainsFunc(stages, func(stage checkpoint.Stage) bool { return stage.Name == name })
+}
+
+// dropUnfinished is for a run with --once, which fetches no stage. It keeps only those that are whole and still spreading.
+func (s *stager) dropUnfinished() {
+	wanted, _ := s.board.State().Checkpoint.Stages() // no origin signs a list that can't be read
+	s.removeRefs(slices.DeleteFunc(s.store.Refs(refs.Stage), func(ref refs.Ref) bool {
+		return slices.ContainsFunc(wanted, func(stage checkpoint.Stage) bool { return stage.Content == ref.Tree })
+	}))
+	s.warnIf(s.lease.release())
 }
 
 // start lets go of what has served its purpose, and begins a job if a stage is lacking.
@@ -162,7 +181,7 @@ func (s *stager) start(ctx context.Context, state *bulletin.State) {
 	}
 	// A lease also keeps what expires meanwhile, so a long job starts again now and then, with a new one.
 	ctx, stop := context.WithTimeout(ctx, max(time.Minute, state.Newest.Retention/16))
-	job := &stageJob{stop: stop, ended: make(chan error, 1)}
+	job := &stageJob{stop: stop, ended: make(chan error, 1), stages: lacking}
 	s.job = job
 	renew := len(s.ended) == 0
 	go func() {
@@ -195,34 +214,57 @@ func (s *stager) afterJob(err error) {
 func (s *stager) fetchAll(ctx context.Context, stages []checkpoint.Stage, spent []refs.Ref, renew bool) error {
 	ctx, end := s.board.BeginTransfer(ctx)
 	defer end()
-	left := make([]uint64, len(stages))
+	left := map[string]uint64{}
+	var contents []object.ID
+	for _, stage := range stages {
+		contents = append(contents, stage.Content)
+	}
 	scan := func() (err error) {
-		for i, stage := range stages {
-			if left[i], err = transfer.ScanStage(ctx, s.store, s.sources.pool, stage.Content); err != nil {
+		for _, stage := range stages {
+			if left[stage.Name], err = transfer.ScanStage(ctx, s.store, s.sources.pool, stage.Content); err != nil {
 				return err
 			}
-			s.update(stage.Name, func(p *fleet.StageProgress) { *p = fleet.StageProgress{Held: p.Held, Left: left[i], Rate: p.Rate} })
+			s.update(stage.Name, func(p *fleet.StageProgress) {
+				*p = fleet.StageProgress{Held: p.Held, Left: left[stage.Name], Rate: p.Rate}
+			})
 		}
 		return nil
 	}
 	var err error
 	if renew {
-		err = s.lease.renew(scan)
+		err = s.renewAround(ctx, scan, contents)
 	} else if err = s.lease.take(); err == nil {
 		err = scan()
 	}
 	if err == nil || errors.Is(err, store.ErrFull) {
 		s.removeRefs(spent)
 	}
-	var tooLarge error
-	for i := 0; err == nil && i < len(stages); i++ {
-		if left[i] > uint64(max(0, s.store.Room())) {
-			tooLarge = store.ErrFull
-			continue
-		}
-		err = s.fetch(ctx, stages[i], left[i])
+	if err != nil {
+		return err
 	}
-	return cmp.Or(err, tooLarge)
+	nearestFirst := func(a, b checkpoint.Stage) int { return cmp.Compare(left[a.Name], left[b.Name]) }
+	for _, stage := range slices.SortedStableFunc(slices.Values(stages), nearestFirst) {
+		if left[stage.Name] > uint64(max(0, s.store.Room())) {
+			return store.ErrFull
+		}
+		if err := s.fetch(ctx, stage, left[stage.Name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renewAround renews the lease over a scan of some trees, and returns the scan's error. If that fails, the new
+// lease covers what the store has of them. The old one would keep all that expires while the work is stuck.
+func (s *stager) renewAround(ctx context.Context, scan func() error, trees []object.ID) error {
+	var unscanned error
+	err := s.lease.renew(func() error {
+		if unscanned = scan(); unscanned != nil {
+			return s.protectHeld(ctx, trees)
+		}
+		return nil
+	})
+	return cmp.Or(unscanned, err)
 }
 
 func (s *stager) fetch(ctx context.Context, stage checkpoint.Stage, left uint64) error {
@@ -270,6 +312,11 @@ func (s *stager) noteHolding() {
 
 // evict frees all that only stages need.
 func (s *stager) evict(ctx context.Context) {
+	if s.config.Once { // so nothing runs
+		s.giveUp(ctx, s.store.Refs(refs.Stage))
+		s.noteHolding()
+		return
+	}
 	done := make(chan struct{})
 	select {
 	case s.evicting <- done:

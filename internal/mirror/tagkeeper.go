@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
@@ -35,10 +35,12 @@ type tagKeeper struct {
 	*Mirror
 	lease *lease
 	pool  *fetch.Pool
+	// begun has the trees of the versions whose transfer has started, by number.
+	begun map[uint64]object.ID
 }
 
 func (m *Mirror) newTagKeeper() *tagKeeper {
-	return &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit})}
+	return &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit}), map[uint64]object.ID{}}
 }
 
 // keepsTagged reports whether a tag keeps a version from expiring here.
@@ -58,7 +60,7 @@ func (k *tagKeeper) run(ctx context.Context) {
 		switch {
 		case errors.Is(err, store.ErrFull):
 			shortageWait = min(max(time.Second, 2*shortageWait, shortageFactor*time.Since(began)), longestShortageWait)
-			delay.For(ctx, shortageWait)
+			k.awaitOtherTags(ctx, shortageWait)
 		case err != nil:
 			retry.pause(ctx)
 		default:
@@ -69,24 +71,46 @@ func (k *tagKeeper) run(ctx context.Context) {
 	}
 }
 
-// fetchAll keeps what it has of an unfinished version, unless the disk is full.
+// awaitOtherTags waits that long, unless the tags that are lacking change.
+func (k *tagKeeper) awaitOtherTags(ctx context.Context, longest time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	tried := k.lacking(k.board.State())
+	_, _ = k.board.Wait(ctx, func(state *bulletin.State) bool { return !slices.Equal(k.lacking(state), tried) })
+}
+
+// fetchAll tries each tag that is lacking. It keeps what it has of unfinished ones, unless the disk is full.
 func (k *tagKeeper) fetchAll(ctx context.Context) (failures error) {
 	for _, tag := range slices.Backward(k.lacking(k.board.State())) {
 		err := k.fetch(ctx, tag)
-		if err != nil {
-			failures = fmt.Errorf("tag %s: %w", tag.Name, err)
-		}
 		if errors.Is(err, store.ErrFull) {
-			return errors.Join(failures, k.lease.release(), k.store.Collect(ctx))
+			clear(k.begun)
+			err = errors.Join(err, k.lease.release(), k.store.Collect(ctx))
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("tag %s: %w", tag.Name, err))
+		}
 	}
-	if failures != nil {
-		return failures
+	if len(k.unfinished()) == 0 || k.health.status().DiskFull {
+		return errors.Join(failures, k.lease.release())
 	}
-	return k.lease.release()
+	return errors.Join(failures, k.renewLease(ctx))
+}
+
+func (k *tagKeeper) unfinished() (trees []object.ID) {
+	for _, tag := range k.lacking(k.board.State()) {
+		if tree, ok := k.begun[tag.Number]; ok {
+			trees = append(trees, tree)
+		}
+	}
+	return trees
+}
+
+func (k *tagKeeper) renewLease(ctx context.Context) error {
+	return k.lease.renew(func() error { return k.protectHeld(ctx, k.unfinished()) })
 }
 
 func (k *tagKeeper) lacking(state *bulletin.State) (tags []checkpoint.Tag) {
@@ -107,6 +131,7 @@ func (k *tagKeeper) fetch(ctx context.Context, tag checkpoint.Tag) error {
 	if err != nil {
 		return err
 	}
+	k.begun[root.Version] = root.Tree
 	for err = errNewPlan; errors.Is(err, errNewPlan); {
 		err = k.sync(ctx, root)
 	}
@@ -146,9 +171,7 @@ func (k *tagKeeper) sync(ctx context.Context, root trust.SignedRoot) error {
 	beside.Go(func() { stop(k.giveWay(ctx, root)) })
 
 	k.pool.Use(fetch.Sources{Peers: asSources(k.sources.relays()), LastResorts: asSources(k.sources.origins())})
-	err := k.lease.renew(func() error {
-		return transfer.ScanMissing(ctx, k.store, k.pool, trust.Root{Tree: root.Tree}, func(manifest.Ref) {})
-	})
+	err := k.renewLease(ctx)
 	if err == nil {
 		err = transfer.Sync(ctx, k.store, k.pool, root.Tree, transfer.SyncOptions{})
 	}
