@@ -118,6 +118,9 @@ type Request struct {
 	TakesRebuilt bool `json:"takes_rebuilt,omitempty"`
 	// Undoes marks a revert that the publisher worked out, for the record: "of 7" or "to 7".
 	Undoes string `json:"undoes,omitempty"`
+	// UndoesIn is the folder to which that revert is held, and Amended the command that edited its result.
+	UndoesIn Path `json:"undoes_in,omitempty"`
+	Amended  Path `json:"amended,omitempty"`
 	// Restores, unless 0, is the version whose content such a revert names.
 	Restores uint64 `json:"restores,omitempty"`
 	// Revert, unless 0, has the origin work out the changes that undo that version.

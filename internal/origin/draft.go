@@ -82,7 +82,7 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	if !d.makesVersion() {
 		return nil
 	}
-	if err := d.checkNew(stamp); err != nil {
+	if err := d.checkNew(ctx, stamp); err != nil {
 		d.result = commit.Result{}
 		d.refusal = describeRefusal(err)
 	}
@@ -183,7 +183,7 @@ func (d *draft) store(ctx context.Context) error {
 
 // item returns the verdict for the log.
 func (d *draft) item() sequencer.Item {
-	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Digest: d.digest, Undoes: d.Undoes, Landing: d.landing, Refusal: d.refusal}}
+	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Digest: d.digest, Undoes: d.Undoes, UndoesIn: d.undoneFolders(), Landing: d.landing, Refusal: d.refusal}}
 	if !d.makesVersion() {
 		return sequencer.Item{Verdict: verdict}
 	}

@@ -19,16 +19,38 @@ import (
 // This file is for a request that may repeat an earlier one.
 
 // checkNew says why a request with no outcome yet may not change anything at Unix time now: its job may have landed before.
-func (p *publication) checkNew(now int64) error {
+func (p *publication) checkNew(ctx context.Context, now int64) error {
 	// The digest of a revert or a landing doesn't say what it changes.
 	knownByDigest := p.Name == "" && p.digest != "" && p.Undoes == "" && p.FromStage.Name == ""
 	onlySpreads := p.Intent != nil && p.Intent.SpreadOnly
-	return view(p.replica, func(s *state.State) error {
-		if knownByDigest && !onlySpreads && !p.AllowUndo {
-			return s.CheckNotReverted(p.digest)
+	if !knownByDigest || onlySpreads || p.AllowUndo {
+		return view(p.replica, func(s *state.State) error { return s.CheckNewName(p.Name, now) })
+	}
+	reverted := view(p.replica, func(s *state.State) state.Reverted { return s.FindReverted(p.digest) })
+	if len(reverted.Folders) == 0 {
+		return nil
+	}
+	for c, err := range p.changes(ctx) {
+		if err != nil {
+			return err
 		}
-		return s.CheckNewName(p.Name, now)
-	})
+		if reverted.Covers(c) {
+			return fmt.Errorf("nothing was published, because this key published these very changes as version %d, which was reverted; "+
+				"to publish them anew, give a new --id or --allow-undo", reverted.Version)
+		}
+	}
+	return nil
+}
+
+// undoneFolders returns those to which a revert is held, or none for the whole tree.
+func (p *publication) undoneFolders() []control.Path {
+	switch {
+	case p.Undoes == "" || p.digest == "":
+		return nil
+	case p.UndoesIn != "":
+		return []control.Path{p.UndoesIn}
+	}
+	return p.grant.Prefixes
 }
 
 // recall looks in the permanent record for a named request that the state has forgotten.
@@ -71,10 +93,10 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	}
 	hash := sha256.New()
 	fmt.Fprintf(hash, "%q %v %q %q %q\n", p.Scope, p.Sync, p.Stage, p.FromStage, p.Undoes)
-	if p.Undoes == "" { // a revert's changes depend on the head
-		if err := p.writeAsked(ctx, hash); err != nil {
-			return err
-		}
+	if p.Undoes != "" { // a revert's changes depend on the head
+		fmt.Fprintf(hash, "%q %q\n", p.UndoesIn, p.Amended)
+	} else if err := p.writeAsked(ctx, hash); err != nil {
+		return err
 	}
 	p.digest = state.RequestDigest(p.by.Name, hash.Sum(nil))
 	return nil
@@ -191,7 +213,7 @@ func (p *publication) compareWithEarlier(ctx context.Context, result state.Resul
 		return false, err
 	}
 	if p.Undoes != "" {
-		saved = known
+		saved = known && result.Digest == ""
 	} else if saved, err = judge.HeldBy(ctx, earlier.Tree); err != nil {
 		return false, err
 	}

@@ -233,7 +233,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	}
 	verdict.Digest = a.digest
 	if result.Root.Tree != on.Tree {
-		if err := a.checkNew(a.now()); err != nil {
+		if err := a.checkNew(a.ctx, a.now()); err != nil {
 			return commit.Refusal{Err: err}
 		}
 	}

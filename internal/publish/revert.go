@@ -50,6 +50,7 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 	if p.Prefix != nil {
 		prefix = *p.Prefix
 	}
+	p.Request.UndoesIn, p.Request.Amended = control.Path(prefix), control.Path(r.AmendText)
 	if r.Since || prefix != "" {
 		p.revertKey += fmt.Sprintf(" %v %q", r.Since, prefix)
 	}

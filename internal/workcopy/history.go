@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -51,18 +52,17 @@ func (c *Copy) GuardUndo(edits *Edits) error {
 	}
 	defer rec.close()
 	history := rec.cursor()
+	deletes := func(e manifest.Change) bool { return e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent }
+	returns := func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) == byCheckout }
 	if stale == unproven {
-		undoes := func(e manifest.Change) bool {
-			deletes := e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent
-			return deletes || history.departureOf(e.Path, e.New) != neverLeft
-		}
-		err = Refuse(edits.Changes(""), undoes,
+		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return deletes(e) || history.departureOf(e.Path, e.New) != neverLeft },
 			"nothing was published, because %q may be a new or restored folder (it has no current token in %s), and would delete these paths or take them back to older content; "+
 				"to delete nothing give --base N, to take the repository's run checkout --discard ., or if you mean it give --allow-undo", c.options.Tree, pathlist.TokenDir)
-	} else {
-		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) == byCheckout },
-			"nothing was published, because these paths are back to what a checkout replaced, and may have been copied from an older tree; "+
-				"to take the repository's run checkout --discard PATH, or if you mean it give --allow-undo")
+	} else if err = Refuse(edits.Changes(""), returns, ""); errors.Is(err, ErrRefused) {
+		// To discard an index and keep a deletion would break a set.
+		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return returns(e) || deletes(e) },
+			"nothing was published, because these paths are back to what a checkout replaced, or are deleted with those, and may have been copied from an older tree; "+
+				"if you mean it give --allow-undo, or to take the repository's run checkout with --discard PATH for each")
 	}
 	return cmp.Or(history.close(), err)
 }

@@ -19,7 +19,7 @@ import (
 // edited. So a checkout, or any publish but the first, leaves a token in the tree, which the record's label has too, and which is renewed
 // before each change to the record. A refill brings along its source's token, or takes this one away.
 //
-// A token is the name of a file in [pathlist.TokenDir]: SCOPE.RANDOM. As content it could be skipped by a
+// A token is the name of a file or an empty folder in [pathlist.TokenDir]: SCOPE.RANDOM. As content it could be skipped by a
 // tool that compares sizes and times, as rsync does. The scope lets one tree stand for several prefixes.
 
 const tokenText = "This file's name ties a Slipway working copy to its record. It is never published.\n"
@@ -95,7 +95,7 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 	if next == "" {
 		return nil
 	}
-	err = c.replaceTokens(found, next)
+	err = c.replaceTokens(found, next, s)
 	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || full && s == publishing { // such a tree can be published
 		return c.relabel(func(l *label) { l.OldToken = len(found) > 0 })
@@ -111,8 +111,11 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 }
 
 // replaceTokens leaves the tree with one token, durably. It is atomic unless there were several.
-func (c *Copy) replaceTokens(old tokens, next string) error {
+func (c *Copy) replaceTokens(old tokens, next string, s stage) error {
 	dir := c.tokenDir()
+	if len(old) == 0 && s == publishing { // its jobs know nothing of tokens, and would list a file in their indexes
+		return durable.MkdirAll(filepath.Join(dir, next), 0o777)
+	}
 	if len(old) == 0 {
 		if err := durable.MkdirAll(dir, 0o777); err != nil {
 			return err

@@ -29,7 +29,7 @@ func TestACrashDuringARenewalIsNoRefill(t *testing.T) {
 		next := c.scope() + ".next"
 		check(t, c.relabel(func(l *label) { l.NextToken = next }))
 		if renamed {
-			check(t, c.replaceTokens(old, next))
+			check(t, c.replaceTokens(old, next, writing))
 		}
 		write(t, "b")
 		commit(t, c, nil, "+b")
@@ -37,7 +37,7 @@ func TestACrashDuringARenewalIsNoRefill(t *testing.T) {
 		// A backup from that moment may have either token, and lacks b.
 		for _, outdated := range []string{old[0], next} {
 			current, err := c.readTokens()
-			check(t, errors.Join(err, c.replaceTokens(current, outdated)))
+			check(t, errors.Join(err, c.replaceTokens(current, outdated, writing)))
 			if _, err := scan(t, c, Scan{}); !errors.Is(err, ErrRefused) {
 				t.Errorf("renamed %v, then restored with %s: %v", renamed, outdated, err)
 			}

@@ -1,6 +1,6 @@
 # A publisher on 0.6.0 is told to give the flag that it gave
 
-State: fixed
+State: the advice is mended, and the refusal stays
 
 **Found by** a model that tested the operator's tools, in changes made since 0.6.0.
 

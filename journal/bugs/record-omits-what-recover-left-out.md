@@ -1,6 +1,6 @@
 # The record says that a recovery which left files out changed nothing
 
-State: fixed
+State: the record no longer misleads, but still lacks the paths
 
 **Found by** a model that tested the operator's tools, in changes made since 0.6.0.
 

@@ -99,6 +99,8 @@ type Publish struct {
 	Digest string `json:"digest,omitempty"`
 	// Undoes is as in [control.Request].
 	Undoes string `json:"undoes,omitempty"`
+	// UndoesIn are the folders to which it was held, if any.
+	UndoesIn []control.Path `json:"undoes_in,omitempty"`
 	// Landing, if set, names the staged revisions that end with it. It needs [Version6].
 	Landing *Landing `json:"landing,omitempty"`
 	// Refusal, if set, is why the request does not land.

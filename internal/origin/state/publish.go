@@ -75,7 +75,7 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	}
 	landed := decision{Version: s.Head().Version, Made: p.Next != nil, Counts: p.Counts, Digest: p.Digest}
 	if landed.Made && p.Digest != "" {
-		s.Requests.noteRevert(p.Undoes)
+		s.Requests.noteRevert(p.Undoes, p.UndoesIn)
 	}
 	if p.Landing != nil {
 		s.land(*p.Landing)

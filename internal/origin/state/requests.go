@@ -51,7 +51,7 @@ type decision struct {
 	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
 	// Digest is the [RequestDigest] of one that landed, from [Version7] on.
 	Digest   string           `json:"digest,omitempty"`
-	Reverted bool             `json:"reverted,omitempty"`
+	Reverted []control.Path   `json:"reverted_in,omitempty"`
 	Version  uint64           `json:"v,omitempty"`
 	Made     bool             `json:"made,omitempty"`
 	Counts   Counts           `json:"n,omitzero"`

@@ -1,25 +1,31 @@
 package state
 
 import (
-	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/manifest"
 )
 
 // A job that has lost its state folder, and has no name, is known only by the digest of what it asks for.
 // To run it again does no harm, unless its version has been reverted since.
 
 // noteRevert marks the requests that a revert has undone. Undoes is as in [control.Request].
-func (q *requests) noteRevert(undoes string) {
+func (q *requests) noteRevert(undoes string, folders []control.Path) {
 	how, number, _ := strings.Cut(undoes, " ")
 	version, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return
 	}
+	if len(folders) == 0 {
+		folders = []control.Path{""}
+	}
 	for _, r := range q.Decisions {
 		made := r.madeVersion()
 		if r.Digest != "" && made != 0 && (how == "of" && made == version || how == "to" && made > version) {
-			r.Reverted = true
+			r.Reverted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Reverted, folders))))
 		}
 	}
 }
@@ -35,25 +41,25 @@ func (r *decision) madeVersion() uint64 {
 	return r.Version
 }
 
-// findReverted returns a reverted request with a digest, unless that has been made again since.
-func (q *requests) findReverted(digest string) (found *decision) {
-	for _, r := range q.Decisions {
-		if r.Made && r.Digest == digest {
-			found = r
-		}
-	}
-	if found == nil || !found.Reverted {
-		return nil
-	}
-	return found
+// Reverted says in which folders, if any, a version has been undone.
+type Reverted struct {
+	Version uint64
+	Folders []control.Path
 }
 
-// CheckNotReverted refuses a request that asks for just what a reverted one did.
-func (s *State) CheckNotReverted(digest string) error {
-	r := s.Requests.findReverted(digest)
-	if r == nil {
-		return nil
+// Covers reports whether a change may touch one of the folders.
+func (r Reverted) Covers(c manifest.Change) bool {
+	return slices.ContainsFunc(r.Folders, func(folder control.Path) bool {
+		return manifest.Within(c.Path, string(folder)) || (c.New.Kind != manifest.Dir && manifest.Within(string(folder), c.Path))
+	})
+}
+
+// FindReverted tells of the last request with a digest that made a version.
+func (s *State) FindReverted(digest string) Reverted {
+	for _, r := range slices.Backward(s.Requests.Decisions) {
+		if r.Made && r.Digest == digest {
+			return Reverted{r.madeVersion(), r.Reverted}
+		}
 	}
-	return fmt.Errorf("nothing was published, because this key published these very changes as version %d, which was reverted; "+
-		"to publish them anew, give a new --id or --allow-undo", r.madeVersion())
+	return Reverted{}
 }
