@@ -86,7 +86,7 @@ func TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode(t *testing.T)
 	s.sh("echo 2 >tree/f; test $(slipway publish tree) = 2")
 }
 
-func TestAOneNodeOriginGoesOnAfterARebootOnlyIfItsMirrorHasNoMore(t *testing.T) {
+func TestAMirrorCanOnlySpeakAgainstARebootedOneNodeOrigin(t *testing.T) {
 	for name, lost := range map[string]string{
 		"nothing":      "",
 		"a version":    "echo 2 >tree/f; slipway publish tree",
@@ -122,7 +122,11 @@ func TestAOneNodeOriginGoesOnAfterARebootOnlyIfItsMirrorHasNoMore(t *testing.T) 
 
 			startMirror()
 			if lost == "" {
-				s.sh("echo 2 >tree/f; test $(slipway publish tree) = 2")
+				s.awaitOutput("1", "curl -s http://%s/v/1/f", mirror)
+				for range 3 {
+					s.wantPublishRefused("slipway member vouch", "")
+				}
+				s.sh("slipway member vouch %s; echo 2 >tree/f; test $(slipway publish tree) = 2", node.Address)
 				return
 			}
 			s.awaitOutput("slipway recover", "curl -s %s/status", node.URL)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -156,15 +157,22 @@ func (l *logFile) read(logger *slog.Logger) (logContents, error) {
 		_ = os.Remove(filepath.Join(dir, name))
 	}
 	data, err := os.ReadFile(l.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return logContents{}, err
+	return l.salvage(data, err, logger)
+}
+
+// salvage parses what a read of the file gave. A bad sector ends the log as a damaged record does.
+func (l *logFile) salvage(data []byte, readErr error, logger *slog.Logger) (logContents, error) {
+	badSector := errors.Is(readErr, syscall.EIO)
+	if readErr != nil && !badSector && !errors.Is(readErr, fs.ErrNotExist) {
+		return logContents{}, readErr
 	}
 	contents, err := parseLog(data)
-	if err == nil && len(bytes.Trim(data[len(data)-contents.unread:], "\x00")) > 0 {
+	contents.damaged = contents.damaged || badSector
+	if err == nil && (badSector || len(bytes.Trim(data[len(data)-contents.unread:], "\x00")) > 0) {
 		// The first write replaces the file, so keep the evidence.
 		kept := l.path + ".damaged"
 		logger.Warn("the log ends in a torn or damaged record; starting from what precedes it",
-			"unread_bytes", contents.unread, "copy", kept, "copy_error", durable.WriteFile(kept, data, 0o600))
+			"unread_bytes", contents.unread, "bad_sector", badSector, "copy", kept, "copy_error", durable.WriteFile(kept, data, 0o600))
 	}
 	return contents, err
 }

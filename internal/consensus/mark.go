@@ -33,7 +33,9 @@ const (
 type markFile struct {
 	path  string
 	place place
-	lock  *flock.Flock
+	// sealDir is in memory, even if the mark is not.
+	sealDir string
+	lock    *flock.Flock
 
 	mu      sync.Mutex
 	current *replica.Mark // the mark that was set last, if any
@@ -78,15 +80,16 @@ func (s storedMark) lapsed(at instant) bool {
 
 // A seal tells a mark from a copy that was put back in its place. It is an empty file
 // that lasts only until the mark is next set, and whose change time no copy keeps.
+// It is in memory, since a volume's snapshot would keep that too.
 type seal struct {
-	Name    string `json:"name"`
+	Name    string `json:"name"`    // beside the mark, unless it is a whole path
 	Changed int64  `json:"changed"` // in Unix nanoseconds
 }
 
 func readSeal(path string) (seal, error) {
 	var info unix.Stat_t
 	err := unix.Lstat(path, &info)
-	return seal{Name: filepath.Base(path), Changed: info.Ctim.Nano()}, err
+	return seal{Name: path, Changed: info.Ctim.Nano()}, err
 }
 
 // openMark finds and locks a node's mark.
@@ -101,7 +104,11 @@ func openMark(cfg Config) (*markFile, error) {
 	}
 	cluster := sha256.Sum256([]byte(cfg.Cluster))
 	path := filepath.Join(dir, fmt.Sprintf("node%d.%x.mark", cfg.ID, cluster[:12]))
-	m := &markFile{path: path, place: here, lock: flock.New(path + ".lock")}
+	sealDir := here.MarkDir
+	if !durable.InMemory(dir) {
+		sealDir = durable.DefaultMarkDir()
+	}
+	m := &markFile{path: path, place: here, sealDir: sealDir, lock: flock.New(path + ".lock")}
 	locked, err := m.lock.TryLock()
 	if err != nil {
 		return nil, err
@@ -137,7 +144,7 @@ func (m *markFile) read() (mark replica.Mark, found bool) {
 		return mark, false
 	}
 	actual, _ := readSeal(m.beside(stored.Seal.Name)) // one that is missing has no time
-	stored.Void = stored.Void || actual != stored.Seal || stored.lapsed(now())
+	stored.Void = stored.Void || actual.Changed != stored.Seal.Changed || stored.lapsed(now())
 	return stored.Mark, true
 }
 
@@ -174,11 +181,13 @@ func (m *markFile) store() error {
 
 // write keeps no file open, since the mark or its directory may be deleted at any time.
 func (m *markFile) write(mark replica.Mark) error {
-	dir, err := durable.MarkDir(filepath.Dir(m.path))
-	if err != nil {
-		return err
+	for _, dir := range []string{filepath.Dir(m.path), m.sealDir} {
+		if _, err := durable.MarkDir(dir); err != nil {
+			return err
+		}
 	}
-	empty, err := os.CreateTemp(dir, m.sealPattern())
+	mark.Void = mark.Void || !durable.InMemory(m.sealDir)
+	empty, err := os.CreateTemp(m.sealDir, m.sealPattern())
 	if err != nil {
 		return err
 	}
@@ -206,22 +215,28 @@ func (m *markFile) erase() error {
 	return removeIfPresent(m.path)
 }
 
-// removeStraySeals removes all but the current mark's, such as a crash leaves.
+// removeStraySeals removes all of this mark's but the current one, such as a crash leaves, and any that are of marks long lapsed.
 func (m *markFile) removeStraySeals() {
-	for _, name := range m.namesLike(m.sealPattern()) {
-		if name != m.seal.Name {
-			_ = os.Remove(m.beside(name)) // no mark that is in place names it
+	names, _ := fs.Glob(os.DirFS(m.sealDir), "node*.seal*") // only a bad pattern fails
+	for _, name := range names {
+		found, _ := readSeal(filepath.Join(m.sealDir, name))
+		own, _ := filepath.Match(m.sealPattern(), name)
+		if found.Name != m.seal.Name && (own || time.Duration(m.seal.Changed-found.Changed) > 10*replica.MarkLifetime) {
+			_ = os.Remove(found.Name) // no valid mark names it
 		}
 	}
 }
 
-func (m *markFile) sealPattern() string { return filepath.Base(m.path) + ".seal*" }
+func (m *markFile) sealPattern() string {
+	folder := sha256.Sum256([]byte(m.place.MarkDir))
+	return fmt.Sprintf("%s.seal%x.*", filepath.Base(m.path), folder[:8])
+}
 
-func (m *markFile) beside(name string) string { return filepath.Join(filepath.Dir(m.path), name) }
-
-func (m *markFile) namesLike(pattern string) []string {
-	names, _ := fs.Glob(os.DirFS(filepath.Dir(m.path)), pattern) // only a bad pattern fails
-	return names
+func (m *markFile) beside(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(filepath.Dir(m.path), name)
 }
 
 func (m *markFile) close() error { return m.lock.Unlock() }

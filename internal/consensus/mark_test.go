@@ -4,11 +4,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus/replica"
+	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -114,7 +118,7 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 		must(t, err)
 		must(t, marks.set(markOf(markedDisk)))
 		copies := map[string][]byte{}
-		for _, name := range marks.namesLike(restored) {
+		for _, name := range map[string][]string{"*": {marks.path, marks.seal.Name}, "*.mark": {marks.path}}[restored] {
 			copies[name], err = os.ReadFile(marks.beside(name))
 			must(t, err)
 		}
@@ -126,7 +130,7 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 			must(t, os.WriteFile(marks.beside(name), data, 0o600))
 		}
 		wantMarked(t, cfg, "a copy of "+restored, false)
-		if left := marks.namesLike(marks.sealPattern()); len(left) > 1 { // the void mark has one
+		if left, _ := filepath.Glob(filepath.Join(marks.sealDir, marks.sealPattern())); len(left) > 1 { // the void mark has one
 			t.Errorf("%q are left", left)
 		}
 	}
@@ -146,5 +150,30 @@ func TestDamageBeforeTheLastRecordIsToldFromATornWrite(t *testing.T) {
 	damaged, err := parseLog(log)
 	if err != nil || !damaged.damaged {
 		t.Errorf("a damaged log read as %+v, %v", damaged, err)
+	}
+}
+
+// A rename keeps the files' change times, as a volume's snapshot does.
+func TestAMarkOnARolledBackDiskProvesNothing(t *testing.T) {
+	cfg := markConfig(t)
+	if durable.InMemory(cfg.MarkDir) {
+		t.Skip("the temporary folder is on no disk")
+	}
+	marks, err := openMark(cfg)
+	must(t, err)
+	must(t, marks.set(markOf(markedDisk)))
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	must(t, os.Rename(cfg.MarkDir, snapshot))
+	must(t, errors.Join(marks.set(markOf(replica.Image{Entries: entries(1, 2, 2)})), marks.close()))
+	must(t, errors.Join(os.RemoveAll(cfg.MarkDir), os.Rename(snapshot, cfg.MarkDir)))
+	wantMarked(t, cfg, "a mark from a snapshot", false)
+}
+
+func TestALogIsReadUpToABadSector(t *testing.T) {
+	data := appendRecord(appendText(appendText(nil, logFormat), "owner"), replica.Image{HardState: replica.HardState{Term: 1}}.Append)
+	log := &logFile{path: filepath.Join(t.TempDir(), "log")}
+	contents, err := log.salvage(data, &os.PathError{Op: "read", Err: syscall.EIO}, slog.New(slog.DiscardHandler))
+	if err != nil || !contents.damaged || contents.image.Term != 1 {
+		t.Errorf("it read as %+v, %v", contents, err)
 	}
 }

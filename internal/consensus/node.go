@@ -119,10 +119,7 @@ func (n *Node) Vouch() error {
 	return err
 }
 
-// Corroborate tells a sole voter that its mirrors have seen nothing that its state machine lacks.
-func (n *Node) Corroborate() { n.do((*replica.Replica).Corroborate) }
-
-// Dispute tells a sole voter that a mirror has. Corroborate does nothing from then on.
+// Dispute tells a sole voter that a mirror has something that its state machine lacks.
 func (n *Node) Dispute() { n.do((*replica.Replica).Dispute) }
 
 // Close stops the node. The mark stays, so that a Start within its lifetime can trust the log.

@@ -11,7 +11,7 @@ import (
 // but not a boot, and so can't be rolled back with a disk. It is dir if that is
 // not empty, and is made if need be.
 func MarkDir(dir string) (string, error) {
-	dir = cmp.Or(dir, os.Getenv("SLIPWAY_MARK_DIR"), fmt.Sprintf("/dev/shm/slipway-%d", os.Getuid()))
+	dir = cmp.Or(dir, os.Getenv("SLIPWAY_MARK_DIR"), DefaultMarkDir())
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", fmt.Errorf("%w (set SLIPWAY_MARK_DIR to a memory-backed directory)", err)
 	}
@@ -25,3 +25,6 @@ func MarkDir(dir string) (string, error) {
 	}
 	return dir, nil
 }
+
+// DefaultMarkDir is in memory on Linux.
+func DefaultMarkDir() string { return fmt.Sprintf("/dev/shm/slipway-%d", os.Getuid()) }

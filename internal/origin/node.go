@@ -155,7 +155,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	})
 	loops := []func(context.Context){
 		n.leadership.run,
-		n.leadership.corroborate,
+		n.leadership.disputeOldDisk,
 		n.leadership.syncWithLeader,
 		reportedTable.saver(n.registrar),
 		relayTable.saver(n.registrar),

@@ -33,8 +33,8 @@ type proof struct {
 	superseded bool
 	// copied, moved and trusted are the start's [Evidence].
 	copied, moved, trusted bool
-	// founding and corroborated are outsiders' words: see vouch.go.
-	founding, corroborated bool
+	// founding is the admin's word: see vouch.go.
+	founding bool
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
 

@@ -27,7 +27,7 @@ type Status struct {
 	// Vouchable lists the voters that are up but not proven, if the cluster waits
 	// for a missing node only because of that. See [Replica.Vouch].
 	Vouchable []Member
-	// AwaitsMirrors says that this node would go on after [Replica.Corroborate].
+	// AwaitsMirrors says that this sole voter awaits a vouch, and that [Replica.Dispute] would warn the admin.
 	AwaitsMirrors bool
 	// LastLoss says in words why the last leader stopped being this node's.
 	LastLoss string
@@ -166,6 +166,8 @@ func (r *Replica) missingQuorum(members []MemberStatus) string {
 			missing = append(missing, describe(m.Member))
 		case p != nil && p.last.DiskFailing:
 			missing = append(missing, describe(m.Member)+", which can't write its log")
+		case p != nil && p.last.FetchFailing:
+			missing = append(missing, describe(m.Member)+", which can't fetch the leader's objects")
 		case m.Proven:
 			able++
 		default:
@@ -207,7 +209,7 @@ func (r *Replica) vouchable(members []MemberStatus) []Member {
 			knownOld = h.Commit == 0 || p.unvouchable || p.superseded || p.forked
 		}
 		// Fetching a snapshot's objects can take hours.
-		if !m.Reachable || h.DiskFailing || h.Snapshot != 0 {
+		if !m.Reachable || h.DiskFailing || h.FetchFailing || h.Snapshot != 0 {
 			continue
 		}
 		prompt++

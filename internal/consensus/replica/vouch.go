@@ -14,7 +14,8 @@ import (
 //
 //   - Found: the admin's, that the cluster has never run.
 //   - Vouch: the admin's, that this disk is current.
-//   - Corroborate: the mirrors', that they have seen nothing that a sole voter lacks.
+//
+// Mirrors can speak only against a disk, since any of them may have missed the last publish.
 
 const (
 	ticksPerSecond = 10
@@ -72,17 +73,8 @@ func (r *Replica) mayHaveMarkElsewhere() bool {
 	return (p.moved || p.copied) && !p.logCurrent && r.now < moveTicks
 }
 
-// Corroborate takes the mirrors' word that they have seen nothing that the applied state lacks.
-// It does nothing unless [Status.AwaitsMirrors].
-func (r *Replica) Corroborate() {
-	if r.awaitsMirrors() {
-		r.proof.corroborated = true
-		r.advance()
-	}
-}
-
-// Dispute takes a mirror's proof that the applied state lacks something. No other mirrors' word
-// counts from then on, in this boot or a later one. It does nothing unless [Status.AwaitsMirrors].
+// Dispute takes a mirror's proof that the applied state lacks something, which then stands in
+// this boot and later ones. It does nothing unless [Status.AwaitsMirrors].
 func (r *Replica) Dispute() {
 	if r.awaitsMirrors() {
 		r.proof.taint.Disputed = true
@@ -106,7 +98,7 @@ func (r *Replica) awaitsWord() bool {
 	case p.logCurrent, p.founding:
 		return false
 	case r.alone():
-		return p.suspect() || (!p.trusted && !p.corroborated)
+		return p.suspect() || !p.trusted
 	}
 	return r.lastIndex() == 0
 }
@@ -142,7 +134,7 @@ func (r *Replica) missingWord() string {
 			"start it on its current disk, or run slipway recover"
 	}
 	return "this one-node origin has rebooted, or was stopped for over a minute, and can't tell its disk from an old snapshot: " +
-		"it goes on once its mirrors, if it has any, have answered and none has more"
+		"if it was restored from one, run slipway recover"
 }
 
 func waitingForNonVoters(nodes []string) string {

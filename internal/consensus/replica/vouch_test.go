@@ -15,13 +15,13 @@ func (n *node) vouchPatiently() {
 	}
 }
 
-// askMirrors does what a sole voter's host does. The mirrors have seen all that was ever applied.
+// askMirrors does what a sole voter's host and its admin do. The mirrors have seen all that was ever applied.
 func (n *node) askMirrors() {
 	n.call(n.replica, func() {
 		if n.replica.machine.applied < n.newestApplied {
 			n.replica.Dispute()
-		} else {
-			n.replica.Corroborate()
+		} else if n.replica.awaitsMirrors() {
+			_ = n.replica.Vouch()
 		}
 	})
 }
@@ -83,7 +83,6 @@ func TestEmptyDisksFoundNothingAndLockNobodyOut(t *testing.T) {
 				}
 				for _, n := range nodes {
 					n.start()
-					n.replica.Corroborate()
 				}
 				w.expectUnproven(nodes[0])
 				w.expectWaiting(nodes[0], "disks are empty")
@@ -116,9 +115,8 @@ func TestASoleVoterDoesNotLeadFromASnapshotOfItsVolumeAfterAReboot(t *testing.T)
 		n.restoreLastBackup()
 		w.expectUnproven(n)
 		n.askMirrors()
-		for range 2 { // mirrors that missed the later entry don't overrule that one, even after a reboot
+		for range 2 { // the warning outlasts a reboot
 			w.wait(second)
-			n.replica.Corroborate()
 			w.expectUnproven(n)
 			w.expectWaiting(n, "slipway recover")
 			n.reboot()
