@@ -55,6 +55,7 @@ type Contents struct {
 	Takedowns  trust.SignedTakedowns
 	Recoveries []Recovery // oldest first
 	Tags       []Tag      // the deleted too
+	Dates      []Date     // in no order; [Draft.Add] leaves them out
 	Stages     []Stage    // that are spreading
 	// Endings are the latest, oldest first. None is missing from version EndingsFrom on.
 	Endings     []Ending
@@ -255,6 +256,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	for r := range table.changedAfter(0) {
 		in := &reader{data: []byte(r.value)}
 		switch section(r.key[0]) {
+		case dates:
+			all.Dates = append(all.Dates, parseDate(r.value))
 		case idsFrom:
 			all.IDsFrom = in.number()
 		case endingsFrom:

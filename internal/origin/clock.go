@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +14,8 @@ import (
 const (
 	// clockCall asks a member what its clock shows.
 	clockCall control.Call[control.None, time.Time] = "/v1/peer/clock"
-	// clockTolerance is how far the leader's clock may be from the others' and still be believed.
-	clockTolerance = time.Minute
+	// clockTolerance is how far two clocks may differ and still agree.
+	clockTolerance = time.Second
 	// readingLife is the age by which a reading is replaced.
 	readingLife = 5 * time.Second
 )
@@ -44,12 +43,15 @@ func (c *clock) serve(context.Context, control.Caller, control.None) (time.Time,
 
 // run keeps the readings fresh until ctx ends. Followers do so too, so that a new leader need not wait for any.
 func (c *clock) run(ctx context.Context) {
-	delay.Every(ctx, time.Second, func() { c.readOthers(ctx, readingLife-2*time.Second) })
+	delay.Every(ctx, time.Second, func() { c.read(ctx, readingLife-2*time.Second, len(c.otherVoters())) })
 }
 
 // readOthers returns once a majority of the members have been read within maxAge, or have failed to answer.
 func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
-	needed := c.succession.Members.Majority() - 1
+	c.read(ctx, maxAge, c.succession.Members.Majority()-1)
+}
+
+func (c *clock) read(ctx context.Context, maxAge time.Duration, needed int) {
 	fresh := slices.DeleteFunc(c.readings(), func(r reading) bool { return time.Since(r.at) >= maxAge })
 	if len(fresh) >= needed {
 		return
@@ -57,13 +59,17 @@ func (c *clock) readOthers(ctx context.Context, maxAge time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, succession.ReviewTimeout) // a later answer still counts
 	defer cancel()
 	c.succession.Poll(ctx, readingLife, needed, func(ctx context.Context, member *control.Client) bool {
+		asked := time.Now()
 		showed, err := clockCall.Do(ctx, member, control.None{})
 		if err != nil {
 			return false
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.others[member] = reading{showed, time.Now()}
+		took := time.Since(asked)
+		if last := c.others[member]; took < clockTolerance || time.Since(last.at) > time.Minute { // a slow answer says little
+			c.others[member] = reading{showed, asked.Add(took / 2)}
+		}
 		return true
 	})
 }
@@ -73,30 +79,55 @@ func (c *clock) isUnchecked() bool {
 	return c.succession.Members.Majority() > 1 && len(c.readings()) == 0
 }
 
-func (c *clock) readings() []reading {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Collect(maps.Values(c.others))
+func (c *clock) otherVoters() (voters []*control.Client) {
+	members := c.succession.Members
+	for _, m := range members.Status().Members {
+		if m.Voter && m.ID != members.Self {
+			voters = append(voters, c.succession.Peers.Control(m.Member))
+		}
+	}
+	return voters
 }
 
-// now returns this machine's time, unless that is far from the median of the members'. Those
-// that have not been read count as early, since a stamp that is too early does no lasting harm.
+func (c *clock) readings() (readings []reading) {
+	voters := c.otherVoters()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, voter := range voters {
+		if r, read := c.others[voter]; read {
+			readings = append(readings, r)
+		}
+	}
+	return readings
+}
+
+// now returns the earliest that the time may be, since a stamp that is too early does no lasting harm.
 // The caller's clock, if it gave one, counts only where no member's does.
 func (c *clock) now(caller reading) time.Time {
-	readings := c.readings()
-	if len(readings) == 0 && !caller.showed.IsZero() {
-		readings = append(readings, caller)
+	const callerTolerance = time.Minute // its request may have been long on the way
+	earliest, _ := c.span()
+	if !caller.showed.IsZero() && len(c.readings()) == 0 && earliest.Sub(caller.now()) > callerTolerance {
+		return caller.now()
 	}
+	return earliest
+}
+
+// span returns the time that a majority's clocks have reached and, unless a majority agree, how much later it may be.
+func (c *clock) span() (earliest time.Time, slack time.Duration) {
+	readings := c.readings()
 	own := c.own().Round(0)
 	times := []time.Time{own}
 	for _, r := range readings {
 		times = append(times, r.now())
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	median := (len(times) - 1) / 2
-	reachedByMajority := max(0, len(times)-c.succession.Members.Majority())
-	if agreed := times[min(median, reachedByMajority)]; agreed.Sub(own).Abs() > clockTolerance {
-		return agreed
+	majority := min(len(times), max(1, c.succession.Members.Majority()))
+	earliest, latest := times[len(times)-majority], times[majority-1]
+	if earliest.Sub(own).Abs() <= clockTolerance {
+		earliest = own
 	}
-	return own
+	if latest.Sub(earliest) <= clockTolerance {
+		return earliest, 0
+	}
+	return earliest, latest.Sub(earliest).Truncate(time.Second) + time.Second
 }

@@ -180,7 +180,11 @@ func (g *gateway) encode(command state.Command) ([]byte, error) {
 	if err := g.checkConfirmed(g.running, actionOf(command)); err != nil {
 		return nil, err
 	}
-	command.Time = g.clock.now(reading{}).UTC().Truncate(time.Second)
+	if g.clock.isUnchecked() && g.hasDueKeys() { // the entry's date would end them for good
+		return nil, &control.RetryError{Reason: "the leader has yet to check its clock against another member's"}
+	}
+	now, slack := g.clock.span()
+	command.Time, command.Slack = now.UTC().Truncate(time.Second), slack
 	return command.Encode()
 }
 

@@ -2,24 +2,11 @@ package origin
 
 import (
 	"context"
-	"time"
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 )
-
-// secondClockWait allows for members that have yet to be proven after a reboot, and for slow handshakes.
-const secondClockWait = 10 * time.Second
-
-// awaitSecondClock holds a new leader back while its own clock alone would end a key, as any entry's date does for good.
-func (g *gateway) awaitSecondClock(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, secondClockWait)
-	defer cancel()
-	for g.clock.isUnchecked() && g.hasDueKeys() && delay.For(ctx, 100*time.Millisecond) {
-		g.clock.readOthers(ctx, readingLife)
-	}
-}
 
 func (g *gateway) hasDueKeys() bool {
 	now := g.clock.now(reading{})

@@ -98,6 +98,8 @@ func (l *leadership) run(ctx context.Context) {
 func (l *leadership) lead(ctx context.Context) {
 	var duties, opening sync.WaitGroup
 	defer duties.Wait()
+	elected := time.Now()
+	duties.Go(func() { l.gateway.keepCorrectingDates(ctx, elected) })
 	// Each of these three may take some round trips, and the first publish needs them all.
 	duties.Go(func() { l.push(ctx) })
 	opening.Go(func() { l.gateway.clock.readOthers(ctx, readingLife) })
@@ -107,7 +109,6 @@ func (l *leadership) lead(ctx context.Context) {
 		return
 	}
 	l.gateway.clock.readOthers(ctx, readingLife) // if no other member was proven until now
-	l.gateway.awaitSecondClock(ctx)
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,

@@ -140,6 +140,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 	noteIfRestored(objects, raft)
+	r.commits.take() // those were only replayed
 
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, c, host, r, raft)

@@ -193,6 +193,7 @@ func (p *publication) prepareLarge(ctx context.Context) error {
 		})
 	}
 	local.Go(func() error {
+		_ = p.gateway.sequencer.AwaitTip(localCtx) // its base may be a version that another node has applied first
 		if err := d.decide(localCtx, p.gateway.sequencer.Committed(), p.now()); err != nil {
 			return err
 		}

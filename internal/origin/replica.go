@@ -68,6 +68,8 @@ type replica struct {
 	expiredThrough atomic.Uint64
 	expiries       chan struct{} // signalled when expiredThrough rises
 
+	commits commitTimes // see dates.go
+
 	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
 
 	peerOrders       atomic.Pointer[trust.SignedTakedowns] // see lostorders.go
@@ -162,7 +164,9 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 	r.change(index, func() {
 		before := len(r.state.Roots())
 		segments := r.state.Record.Segments
+		head := r.state.Head().Version
 		result = r.state.ApplyAt(index, command)
+		r.commits.note(command, head, r.state.Head().Version)
 		if command.Staging != nil && command.Trees() != nil {
 			r.noteStaging(index, command.Staging.To.Tree)
 		}

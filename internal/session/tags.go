@@ -90,12 +90,17 @@ func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ er
 		if err != nil {
 			return 0, err
 		}
-		if signed.PublishedAt(root.Root) > at.Unix() {
+		date, known := signed.DateOf(root.Root)
+		if !known || (date.Unix <= at.Unix() && at.Unix() < date.Unix+date.Slack) {
+			return 0, fail.As(fail.ErrUnavailable, "the origin can't tell whether version %d was published before or after %s; name a version by its number", root.Version, when)
+		}
+		if date.Unix > at.Unix() {
 			next = root
 			continue
 		}
 		lasted := func(t checkpoint.Tag) bool { return t.Until > at.Unix() }
-		if next.Version == 0 || next.Parent == root.ID() || slices.ContainsFunc(signed.TagsOf(root.Version), lasted) {
+		successor, _ := signed.Date(root.Version + 1)
+		if next.Version == 0 || successor.Unix > at.Unix() || next.Parent == root.ID() || slices.ContainsFunc(signed.TagsOf(root.Version), lasted) {
 			return root.Version, nil
 		}
 		return 0, fail.As(fail.ErrExpired, "the version of %s has expired; the nearest that are kept are %d before it and %d after it", when, root.Version, next.Version)

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/trust"
@@ -24,6 +23,8 @@ func (s *State) Contents() (checkpoint.Contents, error) {
 type Restart struct {
 	// Versions are earlier ones that led to the head, oldest first. The retained ones are added.
 	Versions []checkpoint.Version `json:"versions,omitempty"`
+	// Dates are those of the versions that are kept.
+	Dates []checkpoint.Date `json:"dates,omitempty"`
 	// IDsFrom is the version from which no id has been lost.
 	IDsFrom uint64 `json:"ids_from,omitempty"`
 	// LostIDs is this recovery's [checkpoint.Recovery.LostIDs]. See lostids.go.
@@ -50,7 +51,7 @@ func (s *State) beforeCheckpoints() Restart {
 func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
-	s.Late.KeySeq, s.Late.Since = r.HeedsFrom, s.Head().Stamp
+	s.Late.KeySeq, s.Late.Since, s.Late.Running = r.HeedsFrom, s.Head().Stamp, false
 	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs})
 	s.LostIDs = lastToLoseIDs(r.Recoveries)
 	return s.signFirst(r)
@@ -60,6 +61,9 @@ func (s *State) signFirst(r Restart) error {
 	s.checkpoint = nil
 	draft := s.checkpoint.Next()
 	draft.Add(s.firstContents(r))
+	for _, date := range r.Dates {
+		draft.SetOldDate(date)
+	}
 	return s.sign(draft)
 }
 
@@ -104,7 +108,7 @@ type unsigned struct {
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
-func (s *State) signChanges(now time.Time) error {
+func (s *State) signChanges(c Command) error {
 	changed := s.unsigned
 	if s.ClusterVersion() < Version6 || !s.Founded() {
 		return nil
@@ -116,8 +120,9 @@ func (s *State) signChanges(now time.Time) error {
 	first, _ := s.findRoot(s.checkpoint.Signed().Version + 1)
 	for _, root := range s.roots[first:] {
 		draft.AddVersion(checkpoint.Version{Number: root.Version, Root: root.ID()})
-		s.noteDate(draft, root.Root, now)
+		s.noteDate(draft, root.Root, c)
 	}
+	s.redate(draft, c.Redate)
 	if changed.tag != nil {
 		draft.SetTag(*changed.tag)
 	}

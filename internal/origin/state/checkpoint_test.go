@@ -60,7 +60,9 @@ func TestTheCheckpointFollowsTheState(t *testing.T) {
 			other = other.restored()
 			other.do(command)
 
-			if got, want := f.contents(), f.firstContents(Restart{}); !reflect.DeepEqual(got, want) {
+			got, want := f.contents(), f.firstContents(Restart{})
+			got.Dates = nil // which only the checkpoint has
+			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("the checkpoint has %+v, and the state %+v", got, want)
 			}
 			if signed := f.Checkpoint().Signed(); signed.Version != f.Head().Version || signed.KeySeq != f.chain.Seq() {

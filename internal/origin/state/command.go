@@ -20,6 +20,8 @@ type Command struct {
 
 	// Time is when, by the leader's clock. It is for the record, and for the keys that expire.
 	Time time.Time `json:"time,omitzero"`
+	// Slack is how much later it may be, while no majority of clocks agrees. It counts from [Version7].
+	Slack time.Duration `json:"slack,omitempty"`
 
 	Found   string            `json:"found,omitempty"` // the first online key's secret
 	Tick    *Tick             `json:"tick,omitempty"`
@@ -51,6 +53,9 @@ type Command struct {
 	Renew       string                 `json:"renew,omitempty"` // a request id
 	// DateList asks for the date of a mirror list that is made at this time.
 	DateList time.Time `json:"date_list,omitzero"`
+
+	// Redate corrects the dates of versions. It needs [Version7].
+	Redate []checkpoint.Date `json:"redate,omitempty"`
 
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`

@@ -28,12 +28,20 @@ const lateWindow = 7 * 24 * time.Hour
 // late is the state's part in that.
 type late struct {
 	// KeySeq is the first key list whose checkpoints still count, or 0.
-	KeySeq uint64 `json:"keys,omitempty"`
-	Since  int64  `json:"since,omitempty"` // the recovery's stamp
+	KeySeq  uint64 `json:"keys,omitempty"`
+	Since   int64  `json:"since,omitempty"` // the recovery's stamp, or when the origin first ran after it
+	Running bool   `json:"running,omitempty"`
 	// Orders have been given again with a new stamp. Once lifted, they must not come back.
 	Orders []LateOrder `json:"orders,omitempty"`
 	// Names are those that the admin has revoked since the recovery. No late grant revives one.
 	Names []string `json:"names,omitempty"`
+}
+
+// noteRunning starts the week. The recovery's stamp may be far too early, since it follows the slowest server's clock.
+func (l *late) noteRunning(now time.Time) {
+	if l.KeySeq != 0 && !l.Running {
+		l.Since, l.Running = max(l.Since, now.Unix()), true
+	}
 }
 
 func (l *late) noteRevoked(name string) {

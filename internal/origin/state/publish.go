@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/trust"
 )
+
+// maxStampLead is how many seconds a stamp may be beyond both the clock and the head's. Stamps never fall.
+const maxStampLead = 3600
 
 // NextStamp returns a stamp of its own for a version made at Unix time now.
 func NextStamp(head trust.Root, now int64) int64 { return max(now, head.Stamp+1) }
@@ -52,7 +56,7 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 // publish applies the leader's verdict on a request. It checks again what may have
 // changed since the leader looked: whether the request is decided, the head, and the
 // publisher's grant. Every outcome but [ErrStale] is recorded, so a retry gets the same one.
-func (s *State) publish(by credential.Identity, p Publish) Result {
+func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result {
 	if result, known := s.decision(by, p.ID, p.Name); known {
 		return result
 	}
@@ -66,6 +70,8 @@ func (s *State) publish(by credential.Identity, p Publish) Result {
 	case err != nil:
 	case p.Refusal != nil:
 		err = p.Refusal.Err()
+	case p.Next != nil && s.AtVersion7() && !now.IsZero() && p.Next.Stamp > max(now.Unix(), head.Stamp)+maxStampLead:
+		err = fail.As(fail.ErrUnavailable, "nothing was published, because the origin's clock was set back meanwhile: run this again")
 	case p.Next != nil:
 		err = s.addVersion(by.Name, *p.Next)
 	}

@@ -81,6 +81,9 @@ func (s *State) apply(index uint64, c Command, execute func(Command) Result) (re
 	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
 	s.grantsChanged = false
 	s.Record.add(index, s.expireKeys(c.Time)...)
+	if s.AtVersion7() {
+		s.Late.noteRunning(c.Time)
+	}
 	if c.Group == nil {
 		result = execute(c)
 	}
@@ -90,7 +93,7 @@ func (s *State) apply(index uint64, c Command, execute func(Command) Result) (re
 	if c.Recover != nil && result.Err == nil {
 		return Result{Err: s.restartCheckpoints(c.Recover.Checkpoint)}
 	}
-	if err := s.signChanges(c.Time); err != nil {
+	if err := s.signChanges(c); err != nil {
 		return Result{Err: err}
 	}
 	return result
@@ -104,7 +107,7 @@ func (s *State) execute(c Command) Result {
 	case c.LateGrant != nil:
 		s.takeLateGrant(*c.LateGrant, s.Late.Names, c.Time)
 	case c.Publish != nil:
-		return s.publish(c.By, *c.Publish)
+		return s.publish(c.By, *c.Publish, c.Time)
 	case c.Staging != nil:
 		return s.stage(*c.Staging, c.Time)
 	case c.ResumeStage != nil:
@@ -126,7 +129,7 @@ func (s *State) execute(c Command) Result {
 	case c.Found != "":
 		err = s.found(c.Found)
 	case c.Grant != nil:
-		err = s.grant(c.By, *c.Grant, s.checkpoint.Signed().Size, c.Time)
+		err = s.grant(c.By, *c.Grant, s.checkpoint.Signed().Size, c.Time.Add(c.Slack)) // its countdown keeps a late end from lengthening its life
 	case c.Revoke != "":
 		if err = s.revoke(c.By, c.Revoke); err == nil {
 			s.Late.noteRevoked(c.Revoke)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -59,6 +60,8 @@ func (s *State) addTag(name string, version uint64) error {
 	}
 	if i, _ := s.findRoot(version + 1); i < len(s.roots) && s.roots[i].Parent == root.ID() {
 		s.unsigned.tag.Until = s.checkpoint.PublishedAt(s.roots[i].Root)
+	} else if next, found := s.checkpoint.Date(version + 1); found && s.AtVersion7() {
+		s.unsigned.tag.Until = next.Unix
 	}
 	return nil
 }
@@ -99,14 +102,32 @@ func (s *State) takeLateTag(t checkpoint.Tag) {
 }
 
 // noteDate puts the time of a new version into the checkpoint, and into the tags of the one before.
-func (s *State) noteDate(draft *checkpoint.Draft, root trust.Root, now time.Time) {
+func (s *State) noteDate(draft *checkpoint.Draft, root trust.Root, c Command) {
 	unix := root.Stamp
-	if now.Unix() > 0 {
-		unix = now.Unix()
+	if c.Time.Unix() > 0 {
+		unix = c.Time.Unix()
 	}
-	draft.SetPublishedAt(root, unix)
+	if unix != root.Stamp || s.AtVersion7() { // it ends the time of the version before, which may outlive this root
+		draft.SetDate(checkpoint.Date{Version: root.Version, Unix: unix, Slack: int64(c.Slack / time.Second)})
+	}
 	for _, t := range s.checkpoint.TagsOf(root.Version - 1) {
 		t.Until = unix
+		draft.SetTag(t)
+	}
+}
+
+// redate corrects the dates of versions, also in the tags that have copied them.
+func (s *State) redate(draft *checkpoint.Draft, dates []checkpoint.Date) {
+	if len(dates) == 0 {
+		return
+	}
+	unix := map[uint64]int64{}
+	for _, date := range dates {
+		draft.SetDate(date)
+		unix[date.Version] = date.Unix
+	}
+	for _, t := range s.checkpoint.Tags() {
+		t.Since, t.Until = cmp.Or(unix[t.Number], t.Since), cmp.Or(unix[t.Number+1], t.Until)
 		draft.SetTag(t)
 	}
 }

@@ -24,15 +24,34 @@ func (d *decision) describeFirstCheckpoint() {
 	first.Recoveries = slices.Clone(d.log.Recoveries)
 	// What was turned down here must not come back with the same checkpoint later.
 	doubted := d.Stolen || len(d.DropOrders) > 0
+	dates := map[uint64]checkpoint.Date{}
+	d.noteDates(dates, d.log.Contents)
 	for _, w := range d.witnesses() {
 		if w.believed {
 			first.Recoveries = append(first.Recoveries, w.Recoveries...)
+			d.noteDates(dates, w.Contents)
 		} else if d.keyIsSound(w.Account) && w.After(d.log.Position) && len(d.KeepOrders) == 0 {
 			doubted = true
 		}
 	}
+	for _, number := range slices.Sorted(maps.Keys(dates)) {
+		first.Dates = append(first.Dates, dates[number])
+	}
 	if !doubted {
 		first.HeedsFrom = d.firstHeeded(first.Recoveries)
+	}
+}
+
+// noteDates adds a checkpoint's dates of the new head's ancestors. A later date is a correction.
+func (d *decision) noteDates(dates map[uint64]checkpoint.Date, from checkpoint.Contents) {
+	isAncestor := map[uint64]bool{}
+	for _, v := range from.Versions {
+		isAncestor[v.Number] = d.ancestors[v.Number] == v.Root
+	}
+	for _, date := range from.Dates {
+		if isAncestor[date.Version] && date.Unix > dates[date.Version].Unix {
+			dates[date.Version] = date
+		}
 	}
 }
 

@@ -1,0 +1,118 @@
+package origin_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func headAt(t *testing.T, c *cluster, at time.Time) (uint64, error) {
+	reader := testrepo.Must(session.Open(session.Options{Repo: c.Repo, StateDir: t.TempDir(), Timeout: time.Minute}))
+	defer reader.Close()
+	return reader.HeadAt(t.Context(), at)
+}
+
+func wantHeadAt(t *testing.T, c *cluster, at time.Time, want uint64) {
+	t.Helper()
+	if got, err := headAt(t, c, at); err != nil || got != want {
+		t.Errorf("got version %d and %v, want %d", got, err, want)
+	}
+}
+
+// publishTwice returns the first version, and a time at which it was the head.
+func publishTwice(c *cluster) (version uint64, at time.Time) {
+	version = c.Publish(files{"f": "two"})
+	time.Sleep(3 * time.Second)
+	at = time.Now()
+	time.Sleep(3 * time.Second)
+	c.Publish(files{"f": "three"})
+	return version, at
+}
+
+func TestOneSlowClockDatesNoVersionAndEndsNoKey(t *testing.T) {
+	for name, slowDown := range map[string]func(*testing.T, *cluster) (mend func()){
+		"a slightly slow leader": func(_ *testing.T, c *cluster) func() {
+			c.Leader().ClockError.Store(int64(-50 * time.Second))
+			return func() {}
+		},
+		"beside a dead node": func(_ *testing.T, c *cluster) func() {
+			others := otherNodes(c, c.Leader())
+			for _, n := range c.Nodes {
+				n.Stop()
+			}
+			others[0].ClockError.Store(int64(-2 * time.Hour))
+			for _, n := range otherNodes(c, others[1]) {
+				n.Start()
+			}
+			return others[1].Start
+		},
+		"of a removed node": func(t *testing.T, c *cluster) func() {
+			leader := c.Leader()
+			for _, n := range otherNodes(c, leader) {
+				n.ClockError.Store(int64(-2 * time.Hour))
+				time.Sleep(10 * time.Second)
+				check(t, c.Admin.RemoveMember(t.Context(), n.Address))
+			}
+			c.Repo.Origins = []string{leader.Address}
+			c.Admin = testrepo.Must(admin.Open(c.RepoFile, c.AdminKey, time.Minute))
+			t.Cleanup(c.Admin.Close)
+			return func() { leader.Stop(); leader.Start() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "one"})
+				time.Sleep(2 * time.Second)
+				mend := slowDown(t, c)
+				time.Sleep(10 * time.Second)
+				version, at := publishTwice(c)
+				key := c.GrantWith(credential.Publisher, "job", admin.Limits{TTL: new(time.Hour)})
+				mend()
+				time.Sleep(10 * time.Second)
+				wantHeadAt(t, c, at, version)
+				begin(t, c.Client(key))
+			})
+		})
+	}
+}
+
+func TestAVersionIsNotDatedBeforeTheOutageThatHeldItUp(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		first := c.Publish(files{"f": "one", "g": "one"})
+		time.Sleep(2 * time.Second)
+		client, others := c.Client(c.AdminKey), otherNodes(c, c.Leader())
+		id := begin(t, client)
+		_, changes, err := change{Delete: []string{"f"}}.Build()
+		check(t, err)
+		others[0].Stop()
+		others[1].Stop()
+		time.AfterFunc(8*time.Second, others[0].Start)
+		at := time.Now().Add(4 * time.Second)
+		testrepo.Must(client.Publish(t.Context(), request{ID: id, Overwrite: true}, testcluster.Sequence(changes)))
+		time.Sleep(3 * time.Second)
+		if got, err := headAt(t, c, at); err == nil && got != first {
+			t.Errorf("got version %d", got)
+		}
+	})
+}
+
+func TestDatesOutlastARecovery(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		const burst = 20
+		for i := range burst {
+			c.Publish(files{"f": fmt.Sprint(i)})
+		}
+		at := time.Now().Add(time.Second)
+		time.Sleep(3 * time.Second)
+		c.Nodes[0].Stop()
+		testrepo.Must(recoveryOf(c, c.Nodes[0]).Run(t.Context()))
+		c.Nodes[0].Start()
+		wantHeadAt(t, c, at, burst)
+	})
+}
