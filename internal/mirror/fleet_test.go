@@ -129,6 +129,7 @@ func TestMirrorsFollowTheOriginToNewMembers(t *testing.T) {
 			v.stop()
 		}
 		check(t, f.Admin.RemoveMember(t.Context(), old.Address))
+		f.Repo.Origins = []string{added.Address} // for the publisher
 		old.Stop()
 		f.publish()
 		for _, v := range f.relays {
