@@ -166,3 +166,11 @@ func TestATagOnTheFirstVersionHidesNoHistory(t *testing.T) {
 	s.sh("mkdir -p old/gone; touch -d 2001-01-01 old/gone/file; slipway publish old --base 82 --keep-times")
 	s.want("1", "curl -fsI "+s.origin.Nodes[0].URL+"/v/83/gone/file | grep Modified | grep -vc 2001")
 }
+
+func TestADryRunCountsWhatOnlyATagKeeps(t *testing.T) {
+	s := newTaggedSite(t, 1)
+	s.sh("mkdir again; slipway cat --version first iso >again/old")
+	for _, command := range []string{"revert --to first", "cp --version first iso old", "publish again --base 80"} {
+		s.sh("slipway %s --dry-run 2>&1 | grep 'would fetch up to .* MB'", command)
+	}
+}

@@ -71,6 +71,7 @@ func (o *copyOptions) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	copies := new(control.Copies)
+	copies.Folders = list.Folders()
 	if copies.List, err = list.Finish(); err != nil {
 		return err
 	}

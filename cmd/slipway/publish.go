@@ -242,8 +242,15 @@ func (o *publishOptions) spreadFirst(work publishing) publishing {
 	}
 	return func(ctx context.Context, p *publish.Publisher) error {
 		return withStages(func(s stages) error {
-			p.Origin = &publish.WhenSpread{Origin: p.Origin, Stages: spreader{s, o.whenSpread, &p.Progress}, Logger: p.Logger}
-			return work(ctx, p)
+			spreading := &publish.WhenSpread{Origin: p.Origin, Stages: spreader{s, o.whenSpread, &p.Progress}, Publisher: p}
+			p.Origin = spreading
+			if err := work(ctx, p); err != nil {
+				return err
+			}
+			if !o.request.DryRun {
+				spreading.DropStages(ctx)
+			}
+			return nil
 		})
 	}
 }

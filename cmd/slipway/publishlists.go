@@ -77,6 +77,7 @@ func (o *publishOptions) readCopies(cmd *cobra.Command, prefix *string) (_ *cont
 		}
 	}
 	copies := new(control.Copies)
+	copies.Folders = list.Folders()
 	copies.List, err = list.Finish()
 	return copies, err
 }

@@ -269,6 +269,11 @@ func (s spreader) start(ctx context.Context, at control.StageRevision) error {
 	return err
 }
 
+func (s spreader) Find(ctx context.Context, name string) (control.StageRevision, error) {
+	stage, err := s.origin.FindStage(ctx, name)
+	return stage.StageRevision, err
+}
+
 func (s spreader) Drop(ctx context.Context, at control.StageRevision) error {
 	_, err := control.DropStage.Do(ctx, s.origin, control.StageDrop{Name: at.Name, Through: at.Revision})
 	return err

@@ -20,6 +20,8 @@ type Copies struct {
 	Version uint64 `json:"version,omitempty"`
 	// List is what a [CopyWriter] made.
 	List []byte `json:"list"`
+	// Folders has a bit for each copy, lowest first, which is its [Copy.Folder].
+	Folders []byte `json:"folders,omitempty"`
 }
 
 // Digest tells one request's copies from another's. It is empty for none.
@@ -33,6 +35,8 @@ func (c *Copies) Digest() string {
 // A Copy gives Dest what is at and beneath Source. Both are from the repository's root.
 type Copy struct {
 	Source, Dest string
+	// Folder says that Source must be one.
+	Folder bool
 	// Into says that Dest is a folder, in which a file or symlink keeps its name.
 	Into bool
 	// Move also deletes Source.
@@ -53,9 +57,10 @@ const (
 // A CopyWriter makes a list of copies: in gzip, for each a byte of flags and three texts that end in NUL.
 // Those are how the source starts, how the destination starts, and how both end.
 type CopyWriter struct {
-	list  bytes.Buffer
-	zip   *gzip.Writer
-	count int
+	list    bytes.Buffer
+	zip     *gzip.Writer
+	count   int
+	folders []byte
 }
 
 // NewCopyWriter starts an empty list.
@@ -70,6 +75,10 @@ func (w *CopyWriter) Add(c Copy) error {
 	w.count++
 	if w.count > maxCopies {
 		return errTooManyCopies
+	}
+	if at := w.count - 1; c.Folder {
+		w.folders = append(w.folders, make([]byte, at/8+1-len(w.folders))...)
+		w.folders[at/8] |= 1 << (at % 8)
 	}
 	var flags byte
 	if c.Into {
@@ -94,6 +103,9 @@ func (w *CopyWriter) Finish() ([]byte, error) {
 	return w.list.Bytes(), err
 }
 
+// Folders returns [Copies.Folders].
+func (w *CopyWriter) Folders() []byte { return w.folders }
+
 // All yields the copies, with their paths checked, in little memory.
 func (c *Copies) All() iter.Seq2[Copy, error] {
 	return func(yield func(Copy, error) bool) {
@@ -104,6 +116,7 @@ func (c *Copies) All() iter.Seq2[Copy, error] {
 		}
 		count := 0
 		for next, err := range Stream(bufio.NewReaderSize(zip, 4*manifest.MaxPath), readCopy) {
+			next.Folder = count/8 < len(c.Folders) && c.Folders[count/8]&(1<<(count%8)) != 0
 			count++
 			if count > maxCopies {
 				err = errTooManyCopies

@@ -27,6 +27,9 @@ type Act struct {
 	// file. A search gives the first few that match, and counts them all.
 	Paths     []Path `json:"paths,omitempty"`
 	PathCount int    `json:"path_count,omitempty"`
+	// Staged are the paths that an addition to a stage changed, which a search gives as Paths. One that ends
+	// in a slash stands for some in that folder.
+	Staged []Path `json:"staged,omitempty"`
 	// PathsUnknown says that the version's changes could not be recorded before it expired.
 	PathsUnknown bool `json:"paths_unknown,omitempty"`
 }

@@ -42,6 +42,7 @@ type publishService struct {
 	checker      *filecheck.Checker
 	stageChecker *stageChecker
 	stagedSums   stagedSums
+	tagOnly      tagOnlyContent
 	possession   *possession.Tracker
 	compressors  *sync.Pool // of *object.Compressor
 	calls        perPublisher
@@ -207,8 +208,14 @@ func (s *publishService) arePublic(ctx context.Context, from control.Caller, rea
 	}
 	defer endCall()
 	ids, err := read()
+	if err != nil {
+		return nil, err
+	}
+	defer s.activity.reportTo(from)()
+	defer s.activity.begin()()
+	tagOnly, err := s.tagOnly.get(ctx, s.replica)
 	for _, id := range ids {
-		public = append(public, s.replica.store.IsPublic(id))
+		public = append(public, s.replica.store.IsPublic(id) && !tagOnly.has(id))
 	}
 	return public, err
 }

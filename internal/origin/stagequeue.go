@@ -13,9 +13,11 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/keylock"
+	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 )
@@ -261,6 +263,9 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err := a.draft.sealTree(a.ctx, revision.Content()); err != nil {
 		return err
 	}
+	if verdict.Paths, err = record.Staged(manifest.Diff(a.ctx, commit.Retained(g.replica.store.Nodes()), on.Tree, result.Root.Tree)); err != nil {
+		return err
+	}
 	verdict.Made = true
 	verdict.Size = revision.Size()
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
@@ -292,6 +297,12 @@ func (g *stageGroup) nextTrees(ctx context.Context, current state.Stage, put fun
 func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
 	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts}
+	if len(g.verdicts) == 0 {
+		var err error
+		if staging.Sizes, err = g.stageObjects().Sizes(ctx, current); err != nil {
+			return state.Result{Err: err}
+		}
+	}
 	if len(g.revisions) > 0 || len(g.verdicts) == 0 {
 		w := g.newWriter(ctx, func(object.Object) error { return nil })
 		to, err := g.nextTrees(ctx, current, w.Put)

@@ -256,10 +256,12 @@ func (s *publishService) dropStage(ctx context.Context, from control.Caller, dro
 		if err := s.gateway.propose(state.Command{By: from.Identity, Drop: &drop}).Err; err != nil {
 			return err
 		}
-		if !s.replica.stages().Find(drop.Name).Spreading {
+		rest := s.replica.stages().Find(drop.Name)
+		if len(rest.Revisions) == 0 {
 			return nil
 		}
-		if err := (&stageGroup{publishService: s, leader: leader, name: drop.Name}).prune(); err != nil {
+		// Under embargo that only counts its size again.
+		if err := (&stageGroup{publishService: s, leader: leader, name: drop.Name}).prune(); err != nil && rest.Spreading {
 			return fmt.Errorf("the changes are dropped, but mirrors still get their files, so run this again: %w", err)
 		}
 		return nil

@@ -437,6 +437,31 @@ func TestStagingAFileAgainAddsNothingToTheSize(t *testing.T) {
 	})
 }
 
+func TestAStagesSizeIsCountedAgainAfterADrop(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stageFiles(t, c.Client(c.Grant(credential.Publisher, "leaked")), "s", files{"f": "12345", "bad": "backdoor"})
+		at := stageFiles(t, client, "s", files{"f": "12345", "g": "67"})
+		check(t, c.Admin.Revoke(t.Context(), "leaked"))
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision, OnlyRevoked: true}))
+		if size := testrepo.Must(client.FindStage(t.Context(), "s")).Size; size != 7 {
+			t.Errorf("the stage has %d bytes", size)
+		}
+	})
+}
+
+func TestTheRecordNamesTheKeyThatStagedAFile(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stageFiles(t, c.Client(c.Grant(credential.Publisher, "leaked")), "s", files{"pool/xz": "backdoor"})
+		testrepo.Must(landStage(t, client, stageFiles(t, c.Client(c.Grant(credential.Publisher, "good")), "s", files{"pool/zlib": "zlib"})))
+		acts := testrepo.Must(control.SearchRecord.Do(t.Context(), client, control.RecordQuery{Path: "pool/xz"})).Acts
+		if len(acts) != 2 || acts[1].By != "leaked" || acts[1].PathCount != 1 {
+			t.Errorf("the record has %+v", acts)
+		}
+	})
+}
+
 func TestASuspendedKeysChangesDoNotLand(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})

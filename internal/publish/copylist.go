@@ -37,8 +37,12 @@ func NewCopy(prefix, source, dest string) (c control.Copy, err error) {
 	if c.Dest, err = fromRoot(prefix, dest); err != nil {
 		return c, fail.As(fail.ErrUsage, "DEST: %w", err)
 	}
-	c.Into = strings.HasSuffix(dest, "/") || strings.HasSuffix("/"+dest, "/.")
+	c.Folder, c.Into = namesFolder(source), namesFolder(dest)
 	return c, nil
+}
+
+func namesFolder(path string) bool {
+	return strings.HasSuffix(path, "/") || strings.HasSuffix("/"+path, "/.")
 }
 
 func fromRoot(prefix, path string) (string, error) {

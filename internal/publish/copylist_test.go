@@ -10,7 +10,7 @@ import (
 func TestParseCopy(t *testing.T) {
 	for text, want := range map[string]control.Copy{
 		"a=b":        {Source: "p/a", Dest: "p/b"},
-		"/a/=./b/":   {Source: "a", Dest: "p/b", Into: true},
+		"/a/=./b/":   {Source: "a", Dest: "p/b", Folder: true, Into: true},
 		"a=1\tb=2":   {Source: "p/a=1", Dest: "p/b=2"},
 		"a=.":        {Source: "p/a", Dest: "p", Into: true},
 		"a=b=c":      {},

@@ -29,7 +29,7 @@ func (p *Publisher) dryRun(ctx context.Context, ticket control.Ticket, d *draft)
 		err := p.Report(control.Outcome{Version: outcome.Version, Repeated: true, Rebuilt: outcome.Rebuilt, FetchBytes: new(uint64)})
 		return cmp.Or(err, p.refuseRebuilt(*outcome))
 	}
-	if d.request.FromStage.Name != "" {
+	if d.request.FromStage.Name != "" || p.reversal != nil || p.Copies != nil {
 		if err := d.estimate.addUnread(ctx, effects.Changes("")); err != nil {
 			return err
 		}

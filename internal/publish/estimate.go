@@ -72,7 +72,7 @@ func (e *estimate) Rebuild(context.Context, control.RebuildOrder) error { return
 
 func (e *estimate) HintLeaves(context.Context, string, []control.Leaf) error { return nil }
 
-// addUnread adds the plain size of the files that come from a stage, unless mirrors have been given them.
+// addUnread adds the plain size of the files that come from a stage or a version, unless mirrors have them.
 func (e *estimate) addUnread(ctx context.Context, effects changes) error {
 	sizes := map[object.ID]uint64{}
 	var ids []object.ID

@@ -380,6 +380,9 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 	intent.OverwriteStaged = p.overwritesStaged
 	if !ticket.KeepsEmbargo { // a leader on 0.6.0 refuses a field that it doesn't know
 		intent.AllowStaged, intent.Listed, intent.WholeSet, intent.OverwriteStaged = nil, nil, false, false
+		if intent.Copies != nil {
+			intent.Copies = &control.Copies{Version: intent.Copies.Version, List: intent.Copies.List}
+		}
 	}
 	return d.noteExclusions(p.obeyed)
 }
@@ -390,7 +393,8 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	p.reserveRoom()
 	request := d.request
 	request.ID = ticket.ID
-	request.TakesRebuilt = true
+	request.AllowUndo = request.AllowUndo && ticket.KeepsEmbargo
+	request.TakesRebuilt = ticket.KeepsEmbargo
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+
+	"github.com/gofrs/flock"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
 )
 
 // slowPublishBytes take 80 s on a link of 100 Mbit/s, and several minutes on many mirrors' links.
@@ -30,6 +32,7 @@ var ErrStageEnded = fail.As(fail.ErrConflict, "the stage has ended")
 type Stages interface {
 	// Spread returns once enough mirrors hold the stage, or fails with [ErrStageEnded].
 	Spread(context.Context, control.StageRevision) error
+	Find(ctx context.Context, name string) (control.StageRevision, error)
 	Drop(context.Context, control.StageRevision) error
 }
 
@@ -40,14 +43,18 @@ type Stages interface {
 type WhenSpread struct {
 	Origin
 	Stages Stages
-	Logger *slog.Logger
+	// Publisher is the one that this serves.
+	Publisher *Publisher
+
+	note *flock.Flock // see leftovers.go
 }
 
-// Publish leaves the stage in place if it fails, so that the next run finds the mirrors' progress.
+// Publish leaves the stage in place, so that after a failure the next run finds the mirrors' progress.
 func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all changes) (control.Outcome, error) {
 	if request.DryRun {
 		return w.Origin.Publish(ctx, request, all)
 	}
+	defer w.unlockNote()
 	stage, err := w.stage(ctx, request, all)
 	if err != nil {
 		return control.Outcome{}, err
@@ -63,8 +70,8 @@ func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all c
 		return control.Outcome{}, fmt.Errorf("nothing was published yet, and stage %s remains; run this again to go on: %w", stage.Name, err)
 	}
 	outcome, err := w.Origin.Publish(ctx, request, all)
-	if err != nil || w.Stages.Drop(ctx, *stage) != nil {
-		w.Logger.Warn("a stage may remain; if it is of no more use, run slipway stage drop", "stage", stage.Name)
+	if err != nil {
+		w.warnOfStage(stage.Name)
 	}
 	return outcome, err
 }
@@ -82,17 +89,36 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	if err != nil {
 		return nil, err
 	}
-	intent := *request.Intent
-	if intent.Copies != nil {
-		// An earlier run may have staged the sources' deletion, or copies of what they held then. So only the head can judge it.
-		request.ID = ticket.ID
-		if ticket, err = w.rehearse(ctx, request, all); err != nil {
+	name := "when-spread-" + digest.String()[:16]
+	if err := w.noteStage(name); err != nil {
+		return nil, err
+	}
+	if request.Intent.Copies == nil {
+		staged, err := w.send(ctx, name, ticket, request, all)
+		if _, conflicted := errors.AsType[*manifest.ConflictError](err); !conflicted {
+			return staged, err
+		}
+		if ticket, err = w.BeginNamed(ctx, ""); err != nil {
 			return nil, err
 		}
-		intent.Copies = &control.Copies{Version: cmp.Or(intent.Copies.Version, request.Base, ticket.Version), List: intent.Copies.List}
-		request.Overwrite = true
 	}
-	request.ID, request.Name, request.Stage = ticket.ID, "", "when-spread-"+digest.String()[:16]
+	// An earlier run may have staged a folder's replacement, a source's deletion, or copies of what that held then. So only the head can judge it.
+	request.ID = ticket.ID
+	if ticket, err = w.rehearse(ctx, request, all); err != nil {
+		return nil, err
+	}
+	request.Overwrite = true
+	return w.send(ctx, name, ticket, request, all)
+}
+
+func (w *WhenSpread) send(ctx context.Context, stage string, ticket control.Ticket, request control.Request, all changes) (*control.StageRevision, error) {
+	intent := *request.Intent
+	if intent.Copies != nil {
+		copies := *intent.Copies
+		copies.Version = cmp.Or(copies.Version, request.Base, ticket.Version)
+		intent.Copies = &copies
+	}
+	request.ID, request.Name, request.Stage = ticket.ID, "", stage
 	// These count when the request itself is sent.
 	request.Expect, request.Intact, request.KeepTimes = nil, false, false
 	intent.Depends = nil

@@ -14,4 +14,6 @@ State: fixed
 
 **Test** `TestAMoveWithWhenSpreadCanBeRunAgain` and `TestStagingAFileAgainAddsNothingToTheSize`, each seen to fail without its fix.
 
-**Cost** That dry run. After `stage drop --revoked`, the size leaves out a file that the revoked key staged first and another key again.
+**Cost** That dry run.
+
+**Later** After `stage drop --revoked`, the size left out a file that the revoked key had staged first and another key again. From cluster version 5 the leader counts it again after such a drop, and when it prunes a stage to spread it. `TestAStagesSizeIsCountedAgainAfterADrop` shows that.

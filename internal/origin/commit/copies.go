@@ -70,10 +70,12 @@ func (x *Expansion) expand(ctx context.Context, c control.Copy) error {
 	switch {
 	case err != nil:
 		return err
-	case source.Path != c.Source && source.Kind == manifest.Symlink:
+	case (source.Path != c.Source || c.Folder) && source.Kind == manifest.Symlink:
 		return refuseThroughSymlink(c.Source, source)
 	case source.Path != c.Source || source.Kind == manifest.Absent:
 		return refuse(fail.ErrNotFound, "nothing was published: there is no %q to copy or move", c.Source)
+	case c.Folder && source.Kind != manifest.Dir:
+		return refuse(fail.ErrUsage, "nothing was published: %q is not a folder", c.Source)
 	}
 	c.Dest = destinationOf(c, source.Entry)
 	if c.Move {

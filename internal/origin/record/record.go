@@ -209,6 +209,7 @@ func searchSegment(q control.RecordQuery, limit uint64, room int, produce func(i
 		if err := json.Unmarshal(lines.Bytes(), &act); err != nil {
 			return found, err
 		}
+		noteStaged(&act, q)
 		found.scanned++
 		if matches(act, q) {
 			kept = append(kept, match{act, found.scanned})

@@ -41,6 +41,21 @@ func (o Objects) Prune(ctx context.Context, stage state.Stage, put func(object.O
 	return o.extend(ctx, stage, nil, spread, put)
 }
 
+// Sizes returns those of the files that would land now, each under the last revision that names it.
+func (o Objects) Sizes(ctx context.Context, stage state.Stage) (map[uint64]uint64, error) {
+	sizes := map[uint64]uint64{}
+	for h, err := range o.histories(ctx, stage) {
+		if err != nil {
+			return nil, err
+		}
+		if h.Old.Same(h.New) {
+			h.New.Size = 0
+		}
+		sizes[h.last] += h.New.Size
+	}
+	return sizes, nil
+}
+
 // keepOnly returns a revision's content without the files whose SHA-256 isn't in a set.
 func (o Objects) keepOnly(ctx context.Context, content manifest.Entry, sums map[object.ID]struct{}, put func(object.Object) error) (manifest.Entry, error) {
 	var removals []manifest.Change

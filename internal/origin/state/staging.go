@@ -21,6 +21,8 @@ type Staging struct {
 	// To has the new revisions too, and none that has ended. It is zero if the tree stays.
 	To        StageTrees `json:"to,omitzero"`
 	Additions []Addition `json:"additions"`
+	// Sizes are those of earlier revisions that the leader has counted again, by number.
+	Sizes map[uint64]uint64 `json:"sizes,omitempty"`
 }
 
 // An Addition is the verdict on one of those publishes.
@@ -35,6 +37,8 @@ type Addition struct {
 	Made   bool   `json:"made,omitempty"`
 	Size   uint64 `json:"size,omitempty"`
 	Counts Counts `json:"counts,omitzero"`
+	// Paths are its act's [control.Act.Staged].
+	Paths []control.Path `json:"paths,omitempty"`
 }
 
 // stage applies all of a group's verdicts, or none. Each was reached on the result of those before it.
@@ -50,6 +54,12 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 	}
 
+	if len(g.Sizes) > 0 && s.AtVersion7() {
+		stage.Revisions = slices.Clone(stage.Revisions)
+		for i, r := range stage.Revisions {
+			stage.Revisions[i].Size = g.Sizes[r.Number]
+		}
+	}
 	stage.Revisions = slices.Clip(stage.Revisions)
 	for _, a := range g.Additions {
 		if a.Refusal != nil {
@@ -103,7 +113,11 @@ func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 		for _, a := range c.Staging.Additions {
 			if a.Made {
 				at.Revision++
-				acts = append(acts, control.Act{Time: c.Time, By: a.By.Name, Action: control.Staged, Subject: at.String(), Message: control.Path(a.Message)})
+				act = control.Act{Time: c.Time, By: a.By.Name, Action: control.Staged, Subject: at.String(), Message: control.Path(a.Message)}
+				if s.AtVersion7() {
+					act.Staged = a.Paths
+				}
+				acts = append(acts, act)
 			}
 		}
 	}
