@@ -16,6 +16,7 @@ A leader on 0.6.0 drops the facts when it extends a stage, which then adds up as
 
 When a part of a stage lands, the rest has facts from before that version. So a step that rests on an earlier revision ignores them from then on, and takes the landing's stamp as its limit.
 It can miss a change and its revert that both precede the last such landing. After a recovery that knows of a landing only from a checkpoint, it compares content alone.
+The first version trusted that stamp to mark every such step. But a landing can overtake a revision on its way to the log, and a staged deletion was then lost. So a step that saw the very entry from before the landing settles nothing either.
 
 ## Conditions
 

@@ -79,7 +79,7 @@ type edit struct {
 
 func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 	sum = map[string]edit{}
-	named := map[string]bool{}
+	named, wasAbsent := map[string]bool{}, map[string]bool{}
 	for _, r := range s.revisions {
 		if r.number > revision {
 			break
@@ -87,9 +87,11 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 		count++
 		for path, e := range r.edits {
 			onLanded := e.onStage && r.follows > 0
+			wasAbsent[path] = wasAbsent[path] || (!named[path] && onLanded && e.published == "")
+			outdated := onLanded || (wasAbsent[path] && e.published == "")
 			total, held := sum[path]
 			switch {
-			case held && !onLanded && (e.published == e.from || e.published == e.to || e.published == ""):
+			case held && !outdated && (e.published == e.from || e.published == e.to || e.published == ""):
 				total.from, total.asOf = e.published, e.asOf
 			case held:
 			case onLanded:

@@ -14,6 +14,9 @@ type history struct {
 	// isNew says that no publisher has meant to replace anything of the head's. A deletion then only takes the path out of the stage.
 	isNew    bool
 	takenOut bool
+	// overtaken, unless nil, is what the head had before earlier revisions landed. A step that saw the same
+	// may precede that landing too, though its revision was never told of it.
+	overtaken *manifest.Entry
 }
 
 func (h *history) add(s step, r state.Revision, stage state.Stage) {
@@ -25,12 +28,16 @@ func (h *history) add(s step, r state.Revision, stage state.Stage) {
 		h.held = !h.takenOut
 		return
 	}
+	if h.last == 0 && s.has(restsOnStage) && (r.Follows != 0 || r.Number > stage.ValidFrom) {
+		h.overtaken = new(s.published)
+	}
+	outdated := s.restsOnLanded(r) || (h.overtaken != nil && h.overtaken.Same(s.published) && h.overtaken.Stamp == s.published.Stamp)
 	asserts := s.Old.Same(s.New)
 	switch {
 	case !h.held:
 		h.Path, h.Old = s.Path, s.expected(r, stage, h.last == 0)
 		h.isNew = asserts && s.Old.Stamp == 0 && !s.restsOnLanded(r)
-	case !s.restsOnLanded(r) && s.acceptsHead(h.Old):
+	case !outdated && s.acceptsHead(h.Old):
 		h.Old = s.published
 	}
 	h.last, h.New = r.Number, s.New
