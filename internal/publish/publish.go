@@ -326,7 +326,7 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 }
 
 // errOldLeader may pass, since the lead moves while the origin is upgraded.
-var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; "+
+var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.7.0, which can't judge this request; "+
 	"finish upgrading the origin, or publish with its release")
 
 // begin asks for a ticket, and returns a function that waits for it while ctx lasts. The call
@@ -347,7 +347,7 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 		if err := cmp.Or(err, failure); err != nil {
 			return control.Ticket{}, err
 		}
-		if !ticket.Judges {
+		if !ticket.KeepsEmbargo {
 			return control.Ticket{}, errOldLeader
 		}
 		return ticket, nil
@@ -378,12 +378,6 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 		intent.AllowStaged = append(intent.AllowStaged, d.inScope(allowed))
 	}
 	intent.OverwriteStaged = p.overwritesStaged
-	if !ticket.KeepsEmbargo { // a leader on 0.6.0 refuses a field that it doesn't know
-		intent.AllowStaged, intent.Listed, intent.WholeSet, intent.OverwriteStaged = nil, nil, false, false
-		if intent.Copies != nil {
-			intent.Copies = &control.Copies{Version: intent.Copies.Version, List: intent.Copies.List}
-		}
-	}
 	return d.noteExclusions(p.obeyed)
 }
 
@@ -393,8 +387,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	p.reserveRoom()
 	request := d.request
 	request.ID = ticket.ID
-	request.AllowUndo = request.AllowUndo && ticket.KeepsEmbargo
-	request.TakesRebuilt = ticket.KeepsEmbargo
+	request.TakesRebuilt = true
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))

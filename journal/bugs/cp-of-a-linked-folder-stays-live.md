@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The final slash was dropped before the origin saw the source.
 
-**Fix.** The request marks such sources, and the origin refuses any that is no folder. The marks are beside the list, so that its digest stays and they can be left out for a leader on 0.6.0.
+**Fix.** The request marks such sources, and the origin refuses any that is no folder. The marks are beside the list, so that a rerun is known by the same digest after an upgrade.
 
 **Test.** `cp_linked_folder.txt`.
 

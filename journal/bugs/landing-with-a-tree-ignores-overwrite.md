@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestAWorkingCopyLandsAStageWithOverwrite`.
 
-**Cost.** A field, which is left out for a leader on 0.6.0.
+**Cost.** A field of the request.
