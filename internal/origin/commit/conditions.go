@@ -45,6 +45,7 @@ const (
 	checked  ConditionKind = "checked" // any change
 	listed   ConditionKind = "listed"  // any name that comes or goes
 	wholeSet ConditionKind = "set"     // anything that is taken away, if the landing overwrites in the folder
+	indexed  ConditionKind = "indexed" // only what [namedFilesStay] finds, which also goes by a wholeSet
 )
 
 // ConditionOn returns the request's condition on the head's tree, or nil.
@@ -59,6 +60,8 @@ func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition,
 		condition.Kind = checked
 	case c.intent.WholeSet:
 		condition.Kind = wholeSet
+	case c.changesList:
+		condition.Kind, condition.Folder = indexed, ""
 	default:
 		return nil, nil
 	}
@@ -124,7 +127,7 @@ func (t *transaction) checkConditions(ctx context.Context, changes func(Conditio
 		if err != nil {
 			return err
 		}
-		if (c.Kind == wholeSet && !t.overwrittenIn[string(c.Folder)]) || slices.ContainsFunc(later, func(l Condition) bool { return l.replaces(c) }) {
+		if c.Kind == indexed || (c.Kind == wholeSet && !t.overwrittenIn[string(c.Folder)]) || slices.ContainsFunc(later, func(l Condition) bool { return l.replaces(c) }) {
 			continue
 		}
 		if err := t.checkCondition(ctx, c, changes(c)); err != nil {

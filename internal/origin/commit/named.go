@@ -8,19 +8,21 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 )
 
 // maxIndexes bounds the lists, and the other files, that are searched for one request.
 const maxIndexes = 10_000
 
 // namedFilesStay refuses an index that names a file which has gone or changed since the index was made: since the base,
-// or the version that a revert restores. A publisher can give --depends for an index of an unknown kind, but a revert
+// the staging, or the version that a revert restores. A publisher can give --depends for an index of an unknown kind, but a revert
 // can't, so any file that it replaces counts as one. No index is read unless something has gone.
 func namedFilesStay(t *transaction) rule {
-	if t.AllowMissing || cmp.Or(t.RestoredTree, t.BaseTree, t.IndexedTree) == nil {
+	if t.AllowMissing {
 		return rule{}
 	}
 	var lists, others []string
@@ -35,7 +37,7 @@ func namedFilesStay(t *transaction) rule {
 			switch {
 			case c.New.Kind != manifest.File:
 			case indexfile.IsList(c.Path) && len(lists) < maxIndexes:
-				lists = append(lists, c.Path)
+				lists, t.changesList = append(lists, c.Path), true
 			case t.RestoredTree != nil && c.Old.Kind == manifest.File && len(others) < maxIndexes && !indexfile.IsPackage(c.Path):
 				others = append(others, c.Path)
 			}
@@ -46,30 +48,69 @@ func namedFilesStay(t *transaction) rule {
 	}
 }
 
+// changesSinceIndexed yields what others have done since the request's indexes were made. A publish answers for its own deletions.
+func (t *transaction) changesSinceIndexed(ctx context.Context, head, after manifest.Tree) Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		since := func(folder string, then object.ID, now manifest.Tree) (more bool) {
+			top, err := now.Folder(ctx, folder)
+			if err != nil {
+				return yield(manifest.Change{}, err)
+			}
+			for c, err := range manifest.Diff(ctx, t.nodes, then, top) {
+				if err == nil && c.Old.Kind == manifest.Symlink {
+					var target manifest.Item
+					target, err = resolve(ctx, manifest.Tree{Nodes: t.nodes, Root: then}, c.Path)
+					c.Old = target.Entry
+				}
+				if t.Staged != nil && errors.Is(err, errDamaged) { // what a revision saw may have expired
+					break
+				}
+				if c.Path = manifest.Join(folder, c.Path); !yield(c, err) {
+					return false
+				}
+			}
+			return true
+		}
+		if t.RestoredTree != nil {
+			since("", *t.RestoredTree, after)
+			return
+		}
+		if source := cmp.Or(t.BaseTree, t.IndexedTree); (source != nil && !since("", *source, head)) || t.Staged == nil {
+			return
+		}
+		compared := map[control.Path]bool{}
+		for c, err := range t.Staged.Conditions(ctx) {
+			if err != nil {
+				yield(manifest.Change{}, err)
+				return
+			}
+			if (c.Kind == indexed || c.Kind == wholeSet) && !compared[c.Scope] && !since(string(c.Folder), c.Seen, head) {
+				return
+			}
+			compared[c.Scope] = true
+		}
+	}
+}
+
 func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, after manifest.Tree) error {
-	// A publish answers for its own deletions.
-	source, later, advice := cmp.Or(t.BaseTree, t.IndexedTree), head, "make the index again from the head, or add --allow-missing"
+	advice := "make the index again from the head, or add --allow-missing"
 	if t.RestoredTree != nil {
-		source, later, advice = t.RestoredTree, after, "undo that too with --to, make the index again with --run, or add --allow-missing"
+		advice = "undo that too with --to, make the index again with --run, or add --allow-missing"
 	}
 	var lost indexfile.Lost
 	var fresh []string
-	for c, err := range manifest.Diff(ctx, t.nodes, *source, later.Root) {
+	for c, err := range t.changesSinceIndexed(ctx, head, after) {
 		if err != nil {
 			return err
 		}
-		if !isLeaf(c.Old) || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, len(indexes)}] {
+		if c.Old.Kind != manifest.File || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, len(indexes)}] {
 			continue
-		}
-		then, err := resolve(ctx, manifest.Tree{Nodes: t.nodes, Root: *source}, c.Path)
-		if err != nil {
-			return err
 		}
 		now, _, err := t.resolveVisible(ctx, after, c.Path)
 		if err != nil {
 			return err
 		}
-		if then.Kind == manifest.File && !then.Same(now.Entry) {
+		if !c.Old.Same(now.Entry) {
 			lost.Add(c.Path, now.Kind == manifest.Absent)
 			fresh = append(fresh[:min(len(fresh), maxIndexes)], c.Path)
 		}
