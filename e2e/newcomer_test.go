@@ -1,6 +1,11 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +45,20 @@ func TestAMirrorsDryRunSaysThatNothingIsPublished(t *testing.T) {
 	need(t)
 	s := newLoneSite(t, time.Hour)
 	s.wantExit(6, "nothing is published yet", "slipway mirror --dry-run --timeout 5s")
+
+	origin := must(url.Parse(s.origin.Repo.OriginURLs()[0]))
+	var asked atomic.Bool
+	silentAtFirst := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !asked.Swap(true) {
+			<-r.Context().Done()
+			return
+		}
+		httputil.NewSingleHostReverseProxy(origin).ServeHTTP(w, r)
+	}))
+	defer silentAtFirst.Close()
+	s.sh("grep -q %s $SLIPWAY_REPO; sed s/%[1]s/%s/ $SLIPWAY_REPO >slow.toml", origin.Host, silentAtFirst.Listener.Addr())
+	s.wantExit(6, "nothing is published yet", "slipway mirror --dry-run --timeout 1s --repo slow.toml")
+
 	s.want("Version 1", "echo x >tree/f; slipway publish tree >made; slipway mirror --dry-run | cut -c-9")
 }
 

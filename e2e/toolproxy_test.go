@@ -7,9 +7,11 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -61,4 +63,28 @@ func TestAPinGoesPastACacheThatTakesOnlyPackages(t *testing.T) {
 	s.sh("%s", m.update)
 	m.wantInstall(s, 1)
 	s.sh("find cache -name demo_1_all.deb | grep .")
+}
+
+func TestAPinGoesPastACacheThatIsSlowToSayWhatItIs(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo 1 >tree/index; slipway publish tree")
+	// It answers the probe only once the pin has stopped waiting for that.
+	tried := make(chan struct{})
+	refuse := sync.OnceFunc(func() { close(tried) })
+	cache := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.RequestURI != "/" {
+			refuse()
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		<-tried
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			defer conn.Close()
+			_, _ = conn.Write([]byte("HTTP/1.1 406 Usage Information\r\n\r\n"))
+		}
+	}))
+	defer cache.Close()
+	defer refuse()
+	s.sh("SLIPWAY_TOOL_PROXY=%s slipway pin --for urls --state new --timeout %v | grep /v/1/", cache.URL, testcluster.Timeout)
 }

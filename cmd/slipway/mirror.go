@@ -189,11 +189,15 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 		return err
 	}
 	defer m.Close()
+	empty := fail.As(fail.ErrUnavailable, "nothing is published yet, so there is no copy to measure; run this again after the first publish")
 	if m.NothingPublished(cmd.Context()) {
-		return fail.As(fail.ErrUnavailable, "nothing is published yet, so there is no copy to measure; run this again after the first publish")
+		return empty
 	}
 	head, err := m.Head(cmd.Context(), timeout())
 	if err != nil {
+		if m.NothingPublished(cmd.Context()) { // its first answer may have been late
+			return empty
+		}
 		return err
 	}
 	needed := mirror.DiskNeeded(head.Root)

@@ -8,12 +8,25 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/wire"
 )
 
-const probeTimeout = 2 * time.Second
+const (
+	// probeWait is how long requests wait for a proxy to say what it is. Some proxies never do.
+	probeWait = 2 * time.Second
+	// probeTimeout is how long a late answer still counts, for the requests after it.
+	probeTimeout = 5 * time.Minute
+)
+
+// A route returns the proxy for a server's next request, or nil to connect directly.
+type route func() (*url.URL, error)
+
+func fixed(proxy *url.URL, err error) route {
+	return func() (*url.URL, error) { return proxy, err }
+}
 
 // A Proxy returns the URL of the proxy through which a tool reaches a server, or "" for none.
 type Proxy func(server *url.URL) (string, error)
@@ -23,31 +36,37 @@ func (p Proxy) Client() *http.Client {
 	var routes sync.Map // by scheme and host, since finding one may run a program or ask the proxy
 	return wire.NewProxiedHTTPClient(func(r *http.Request) (*url.URL, error) {
 		server := url.URL{Scheme: r.URL.Scheme, Host: r.URL.Host, Path: "/"}
-		route, _ := routes.LoadOrStore(server, sync.OnceValues(func() (*url.URL, error) { return p.route(&server) }))
-		return route.(func() (*url.URL, error))()
+		find, _ := routes.LoadOrStore(server, sync.OnceValue(func() route { return p.routeTo(&server) }))
+		next := find.(func() route)()
+		return next()
 	})
 }
 
-// route returns the proxy to use for a server, or nil to connect directly.
-func (p Proxy) route(server *url.URL) (*url.URL, error) {
+func (p Proxy) routeTo(server *url.URL) route {
 	if inDomains(server.Hostname(), os.Getenv("no_proxy")) { // which apt and dnf put above their own settings
-		return nil, nil
+		return fixed(nil, nil)
 	}
 	setting, err := p(server)
-	if err != nil {
-		return nil, err
-	}
-	if setting == "" {
-		return nil, nil
+	if err != nil || setting == "" {
+		return fixed(nil, err)
 	}
 	proxy, err := url.Parse(setting)
 	if err != nil {
-		return nil, errors.New("the proxy's address is not a URL") // err would show its password
+		return fixed(nil, errors.New("the proxy's address is not a URL")) // err would show its password
 	}
-	if isPackageCache(proxy) {
-		return nil, nil
+	var bypass atomic.Bool
+	waiting, answered := context.WithTimeout(context.Background(), probeWait)
+	go func() {
+		defer answered()
+		bypass.Store(isPackageCache(proxy))
+	}()
+	<-waiting.Done()
+	return func() (*url.URL, error) {
+		if bypass.Load() {
+			return nil, nil
+		}
+		return proxy, nil
 	}
-	return proxy, nil
 }
 
 // inDomains reports whether a host is in, or beneath, any of a list of domains.
