@@ -14,8 +14,9 @@ func (t *trial) judgeDrill() {
 		return
 	}
 	t.versions.first = t.Publishes[0].Version
-	t.verdict.Versions = len(t.distinctRoots())
-	t.checkLedger()
+	roots := t.distinctRoots()
+	t.verdict.Versions = len(roots)
+	t.checkLedger(roots)
 	t.checkClients()
 	t.checkServers()
 	t.checkStages()
@@ -25,11 +26,14 @@ func (t *trial) judgeDrill() {
 }
 
 // checkLedger holds each version that was read to every acknowledgement up to its number.
-func (t *trial) checkLedger() {
+func (t *trial) checkLedger(roots map[uint64]history.Root) {
 	sent := history.Files{}
 	deletions := map[string][]history.Publish{} // the attempts, by path
+	publishes := slices.Concat(t.Publishes, t.unansweredLandings(roots))
 	for _, p := range t.Publishes {
 		t.verdict.Publishes[p.Outcome]++
+	}
+	for _, p := range publishes {
 		for path, digest := range p.New {
 			if digest == "" {
 				deletions[path] = append(deletions[path], p)
@@ -52,7 +56,7 @@ func (t *trial) checkLedger() {
 		if len(r.Files) == 0 && r.All == "" {
 			continue
 		}
-		for _, p := range t.Publishes {
+		for _, p := range publishes {
 			if p.Outcome != history.OK || p.Version > r.Version || lost[p.Tag] || t.mayLack(r.Version, p) {
 				continue
 			}
@@ -83,26 +87,65 @@ func undeleted(r history.Read, files history.Files) string {
 // explains, or "".
 func (t *trial) missing(r history.Read, files history.Files, deletions map[string][]history.Publish) string {
 	explains := func(p history.Publish) bool {
-		return p.Start < r.End && (p.Outcome != history.OK || p.Version <= r.Version || t.spansRecovery(p, r.Version))
+		return p.Start < r.End && (p.Outcome != history.OK || p.Version <= r.Version)
 	}
 	for path, digest := range files {
 		if digest == "" || slices.ContainsFunc(deletions[path], explains) {
 			continue
 		}
-		got, asked := r.Files[path]
-		if got == "" && (asked || r.All == "." || strings.HasPrefix(path, r.All+"/")) {
+		if lacks(r, path) {
 			return path
 		}
 	}
 	return ""
 }
 
-// spansRecovery reports whether one run of a publish began at the origin that made a version, and
-// ended at its successor. It may have landed at the first, which was lost before it could answer.
-func (t *trial) spansRecovery(p history.Publish, version uint64) bool {
-	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
-		return f.Kind == history.Recover && p.Start < f.Start && p.Base < version && version < f.Fresh && f.Fresh <= p.Version
-	})
+// lacks reports whether a read shows a path to be absent.
+func lacks(r history.Read, path string) bool {
+	got, asked := r.Files[path]
+	return got == "" && (asked || r.All == "." || strings.HasPrefix(path, r.All+"/"))
+}
+
+// unansweredLandings returns the publishes that were answered after a recovery, though they had landed
+// before it. Each has the earlier number, and is judged as if it had been acknowledged with that too.
+func (t *trial) unansweredLandings(roots map[uint64]history.Root) (landings []history.Publish) {
+	for _, f := range t.Faults {
+		for _, p := range t.Publishes {
+			if f.Kind != history.Recover || p.Outcome != history.OK || p.Start >= f.Start || p.Version < f.Fresh {
+				continue
+			}
+			if p.Version = t.landedBy(p, roots); p.Version < f.Fresh {
+				landings = append(landings, p)
+			}
+		}
+	}
+	return landings
+}
+
+// landedBy returns the first version that is known to have a publish. Its signed root says so.
+// A deletion may also be behind a root that nobody saw, if a later version lacks its file.
+func (t *trial) landedBy(p history.Publish, roots map[uint64]history.Root) uint64 {
+	first := p.Version
+	for version, root := range roots {
+		if history.ParseNote(root.Text).Message == p.Tag {
+			first = min(first, version)
+		}
+	}
+	if first < p.Version {
+		return first
+	}
+	unseen := p.Base + 1
+	for roots[unseen].Text != "" {
+		unseen++
+	}
+	for path, digest := range p.New {
+		for _, r := range t.Reads {
+			if digest == "" && r.Version >= unseen && lacks(r, path) {
+				first = min(first, r.Version)
+			}
+		}
+	}
+	return first
 }
 
 // mayLack reports whether a recovery between a publish and a version was entitled to lose the publish.

@@ -24,6 +24,16 @@ func recovered() *story {
 	return s
 }
 
+// deleteAcrossRecovery has version 3 lack a file, whose deletion is answered only after the recovery.
+func (s *story) deleteAcrossRecovery(madeBy string) {
+	s.publish(at(2.6, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""}).Client = ""
+	s.read(3.5, "m", history.Named, 3, history.OK, files{"a": ""})
+	delete(s.Reads[0].Files, "a")
+	for _, tag := range []string{"lab/1.1", "lab/2.1", madeBy} {
+		s.land(tag)
+	}
+}
+
 func TestDrills(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit func(*story)
@@ -47,10 +57,20 @@ func TestDrills(t *testing.T) {
 			s.read(2.5, "m", history.Named, 2, history.OK, files{"a": ""})
 		}, []judge.Promise{judge.Saved}},
 		"a deletion lands as the origin is lost, and is answered after the recovery": {func(s *story) {
-			s.publish(at(2.6, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""}).Client = ""
-			s.read(3.5, "m", history.Named, 3, history.OK, files{"a": ""})
-			delete(s.Reads[0].Files, "a")
+			s.deleteAcrossRecovery("lab/5.1")
 		}, nil},
+		"nobody saw the root of such a deletion": {func(s *story) {
+			s.deleteAcrossRecovery("lab/5.1")
+			s.Roots = s.Roots[:2]
+		}, nil},
+		"a file is gone, and no root names such a deletion": {func(s *story) {
+			s.deleteAcrossRecovery("lab/3.1")
+		}, []judge.Promise{judge.Saved}},
+		"a recovery revives the file, and such a deletion lands again": {func(s *story) {
+			s.deleteAcrossRecovery("lab/5.1")
+			s.Faults[1].Kept, s.Reads[0].Files["c"] = 3, "c1"
+			s.read(6.5, "m", history.Named, 101, history.OK, files{"a": "a1"})
+		}, []judge.Promise{judge.Saved}},
 		"a file is gone from the base of such a deletion": {func(s *story) {
 			p := s.publish(at(2.6, 7.5), "lab/5.1", history.OK, 102, nil, files{"a": ""})
 			p.Client, p.Base = "", 3

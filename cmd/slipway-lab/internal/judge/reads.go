@@ -145,6 +145,7 @@ func (t *trial) checkServers() {
 		case history.NotHeld:
 			if owed && t.isMirror(r.Server) && t.mayBeTagged(r.Version, r.End) && !t.tooSoonInDrill(r) {
 				t.Reads[i].Outcome = history.Expired // which is what it means, and checkExpiry judges
+				t.checkStillTagged(r)
 			} else if owed {
 				t.fail(r.End, Whole, "%s doesn't hold %d, though it gave %d at %.3f s", r.Server, r.Version, served.version, served.End.Seconds())
 			}

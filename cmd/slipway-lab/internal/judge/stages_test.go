@@ -193,6 +193,16 @@ func TestTags(t *testing.T) {
 		{"unknown to a keeper after an origin node lost its disk", judge.Tags, unknownAfter(history.Wipe, "o1", "m")},
 		{"forgotten by a recovery", "", forgetAt(7)},
 		{"forgotten before the disaster", judge.Tags, forgetAt(4)},
+		{"409 until a mirror hears of the deletion", "", func(s *story) {
+			s.FaultsKnown = true
+			s.tag(40, 0)
+			s.read(49, "m", named, 2, history.NotHeld, nil)
+		}},
+		{"409 long after it", judge.NoStall, func(s *story) {
+			s.FaultsKnown = true
+			s.tag(40, 0)
+			s.read(51, "m", named, 2, history.NotHeld, nil)
+		}},
 		{"gone at the end", judge.Tags, func(s *story) {
 			r := s.read(30, "m", named, 0, history.NotHeld, nil)
 			r.Tag, r.Final = "t", true

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -131,6 +132,29 @@ func (t *trial) mayBeTagged(version uint64, at time.Duration) bool {
 		}
 	}
 	return begun && taken
+}
+
+// checkStillTagged takes a mirror's 409 for a version that has expired there. That is right only
+// while a tag keeps the version elsewhere. It must hear of a tag's end as soon as of a version.
+func (t *trial) checkStillTagged(r history.Read) {
+	var ended time.Duration
+	for _, made := range t.Taggings {
+		if made.Delete || made.Version != r.Version || made.Outcome == history.Conflict || made.Outcome == history.Expired {
+			continue
+		}
+		i := slices.IndexFunc(t.Taggings, func(act history.Tagging) bool {
+			return act.Delete && act.Name == made.Name && act.Outcome == history.OK
+		})
+		if i < 0 {
+			return
+		}
+		ended = max(ended, t.Taggings[i].End)
+	}
+	if t.FaultsKnown && t.Drill == "" { // a recovery may lose the deletion
+		fit := without(merge(t.calms()), t.hindrances(r.Server))
+		what := fmt.Sprintf("%s said 409 for version %d after its tag was deleted", r.Server, r.Version)
+		t.checkWait(history.Span{Start: ended, End: r.Start}, fit, CatchUpLimit, what)
+	}
 }
 
 // tooSoonInDrill stands in for checkExpiry, which needs an unbroken line of roots.
