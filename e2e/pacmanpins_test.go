@@ -102,7 +102,7 @@ func TestPriorKeyStays(t *testing.T) {
 	m.programs = append([]string{"gpg", "gpg-agent"}, m.programs...)
 	s := m.site(t, time.Hour)
 	s.newKeys("ours")
-	s.stopAgentAfterTest("root/etc/pacman.d/gnupg")
+	s.prepareAgent("root/etc/pacman.d/gnupg")
 	const keyring = "pacman-key --gpgdir $W/root/etc/pacman.d/gnupg"
 	s.sh("%s --init; %[1]s --add ours.gpg", keyring)
 	for range 2 {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -9,19 +10,25 @@ import (
 
 // newKeys makes an OpenPGP key for each name, and exports it as NAME.gpg.
 func (s *site) newKeys(names ...string) {
-	s.sh("mkdir -m 700 gpg")
 	s.env = append(s.env, "GNUPGHOME="+s.dir+"/gpg") // all default folders of one user share an agent
-	s.stopAgentAfterTest("gpg")
+	s.prepareAgent("gpg")
 	for _, name := range names {
 		s.sh("gpg -q --batch --passphrase '' --quick-gen-key %s@example.org rsa2048 sign never; gpg --export %[1]s@ >%[1]s.gpg", name)
 	}
 }
 
-func (s *site) stopAgentAfterTest(home string) {
+// prepareAgent makes a folder for gpg, whose agent ends with the test. Its sockets
+// are redirected, since their paths can have only about 100 bytes.
+func (s *site) prepareAgent(home string) {
+	sockets := must(os.MkdirTemp("/tmp", "gpg"))
+	s.t.Cleanup(func() { _ = os.RemoveAll(sockets) })
+	s.sh("mkdir -p -m 700 %s", home)
+	for _, kind := range []string{"", ".extra", ".browser", ".ssh"} {
+		s.write(home+"/S.gpg-agent"+kind, "%Assuan%\nsocket="+sockets+"/agent"+kind+"\n")
+	}
 	s.t.Cleanup(func() { _ = exec.Command("gpgconf", "--homedir", s.dir+"/"+home, "--kill", "all").Run() })
 }
 
-// The test's name is short because gpg's sockets are in its folder.
 func TestSigningKey(t *testing.T) {
 	t.Parallel()
 	const signRPM = "rpmsign -D '_gpg_name ours@' -D \"__gpg $(command -v gpg)\" --addsign noarch/*.rpm; createrepo_c ."
@@ -37,7 +44,7 @@ func TestSigningKey(t *testing.T) {
 			s := m.site(t, time.Hour)
 			s.newKeys("ours", "other")
 			if tool == "pacman" {
-				s.stopAgentAfterTest("root/etc/pacman.d/gnupg")
+				s.prepareAgent("root/etc/pacman.d/gnupg")
 				s.sh("pacman-key --gpgdir $W/root/etc/pacman.d/gnupg --init")
 			}
 			m.publish(s, 1)

@@ -80,7 +80,7 @@ func TestForgedIndex(t *testing.T) {
 			s := m.site(t, time.Hour)
 			s.newKeys("ours")
 			if name == "pacman" {
-				s.stopAgentAfterTest("root/etc/pacman.d/gnupg")
+				s.prepareAgent("root/etc/pacman.d/gnupg")
 				s.sh("pacman-key --gpgdir $W/root/etc/pacman.d/gnupg --init")
 			}
 			m.publish(s, 1)

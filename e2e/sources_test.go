@@ -165,14 +165,10 @@ func TestASourceKeepsTheTimeoutThatItWasSetUpWith(t *testing.T) {
 			m.setUp(s)
 			m.publish(s, 1)
 			origin := httputil.NewSingleHostReverseProxy(must(url.Parse(s.origin.Repo.OriginURLs()[0])))
-			// The freeze outlasts the default. The origin's own time passes within it, since no one request may take over 8 s.
-			thaw := sync.OnceValue(func() time.Time { return time.Now().Add(3500 * time.Millisecond) })
-			origin.ModifyResponse = func(*http.Response) error {
-				time.Sleep(time.Until(thaw()))
-				return nil
-			}
+			// The freeze outlasts the default, and the 8 s that any one request may take.
+			thaw := sync.OnceValue(func() time.Time { return time.Now().Add(9 * time.Second) })
 			frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				thaw()
+				time.Sleep(time.Until(thaw()))
 				origin.ServeHTTP(w, r)
 			}))
 			defer frozen.Close()

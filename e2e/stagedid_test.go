@@ -18,6 +18,7 @@ func TestARecoveryKeepsTheIDsOfAStageThatHasLanded(t *testing.T) {
 		d.wantServed("404", "4/undone")
 		d.wantJob("1", "kept kept --stage s")
 		d.want("2", namedJob+"undone undone --stage s")
+		d.want("0", "slipway stage show s 2>&1 | grep -cw -e undone -e kept || true")
 		d.wantExit(2, "was used for another change", namedJob+"undone undone")
 	}
 	d.origin.Nodes[0].Stop()

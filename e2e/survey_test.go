@@ -223,7 +223,8 @@ func TestARecoveredIDDoesNotLandWithOtherBytes(t *testing.T) {
 	d.loseDisk()
 	d.recover(true, "content of version 2", "--mirror http://"+d.mirror)
 	d.wantServed("first", "1000000001/pkg")
-	if out := d.sh("echo second >out/pkg; " + job + " --allow-rebuilt 2>/dev/null"); out != "2" {
+	d.wantExit(10, "", "echo second >out/pkg; "+job)
+	if out := d.sh(job + " --allow-rebuilt 2>/dev/null"); out != "2" {
 		t.Errorf("the same job again said %q", out)
 	}
 }

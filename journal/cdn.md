@@ -13,4 +13,5 @@ Slipway's client already had 95%, through `GET /objects/HEX`. [The manual](../do
 - **The URL ends in `/-`.** pacman asks for a signature beside the URL at which a package ended, if that looks like a package's, and apt does the like with `InRelease`.
 - **Only known tools are redirected.** A listed mirror gets anybody's `curl -fO`, which would save the redirect's empty body and exit 0. So curl, wget and browsers still miss.
 - **A late chunk can miss twice.** On a starved host the client's test counted a fifth too many missed bytes, in 2 runs of 13. We put that down to its asking again while the first request is under way.
-  With the test's nginx merging such requests (`proxy_cache_lock`), 30 runs of 30 had none, and its limit is unchanged.
+  With the test's nginx merging such requests (`proxy_cache_lock`), 30 runs of 30 had none. That hid every repeated request, so the lock is gone again.
+  `TestOnlyALateObjectIsAskedForTwiceByGET` confirms the guess on the simulated clock.

@@ -96,7 +96,7 @@ No workload, seed or limit changed. A stand-in package with the same names showe
 | Publishes that are refused until a timeout of 1 to 3 s | The first refusal had to come in that time | The command is run again only if it says that nothing answered. A wrong answer fails at once. |
 | `TestRenewalKeepsToItsTimeoutWhenServersAreSilent` | 6 s on the real clock, for a timeout of 2 s | It is in `setup/pin` on the simulated clock, allows 2 s, and checks the list too |
 
-Two probes with fixed limits remain: 2 s for recognising apt-cacher-ng, and 3 s for `mirror --dry-run` to learn that nothing is published. A freeze of that length at that moment would fail one test each.
+Two probes had fixed limits, and [no longer decide for good](bugs/late-answer-to-a-probe.md) when they run out.
 
 ## Out of memory on 32 bits
 `TestPowerCutBeforeEveryWrite` kept all 6,102 of its crashed disks until the history had ended. With a third variant the store's tests reached 7 GB, and died as a 32-bit program.
@@ -135,7 +135,9 @@ A last pass over the tests that were new since cd9b408 ran 922 more, 351 of them
 | An endorsement counts only from a listed node | 1 of 4 rounds, and 0 of 400 alone | The test's. Its follower endorsed, and then gave a 404 that replaced its vote. With a slow leader that failed every time. The follower is now silent. |
 | A checkpoint that turns up after a recovery | Once, when frozen | The test's: `recover` asked a mirror that had yet to listen |
 
-**Left as they are.** `TestSigningKey/pacman` fails if `TMPDIR` has more than about 27 characters, since gpg's socket is beneath it. The fault runner reported stalls in 2 of 5 runs
+`TestSigningKey/pacman` failed if `TMPDIR` had more than about 27 characters. gpg's sockets are now redirected to a short folder.
+
+**Left as it is.** The fault runner reported stalls in 2 of 5 runs
 on four cores that it shared with other tests and a whole CI. In one, a landing waited 30 s more after the load had passed, and then got its right conflict. That wait is unexplained.
 
 ### Edits that were checked by someone else

@@ -81,7 +81,7 @@ func boasting(fault Fault) func(*Fleet, int) Result {
 // Settle runs a new fleet until its relays are rated.
 func (f *Fleet) Settle() {
 	f.Run(20 * time.Second)
-	f.repeat(5, Routine)
+	f.repeat(2, Routine)
 }
 
 // strike gives a fault to a random tenth of the fast mirrors.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,5 +67,44 @@ func TestANodeWithATakenDownFilesBytesIsReadByGET(t *testing.T) {
 			}
 		})
 		wantFile(t, pin(t, open(t, repo, repo.Origin), 1), "f", "sound")
+	})
+}
+
+// A second request for an object that a CDN is still fetching costs its mirror a second copy.
+func TestOnlyALateObjectIsAskedForTwiceByGET(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		repo.Publish(files{"pool/package": testrepo.Binary(1, 3<<20), "index": "package"}, mirror)
+		for _, lateBy := range []time.Duration{0, 2 * time.Second} {
+			var mu sync.Mutex
+			var late string
+			asked := map[string]int{}
+			mirror.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				if r.Method == http.MethodPost {
+					w.WriteHeader(http.StatusMethodNotAllowed)
+					return
+				}
+				delay := 20 * time.Millisecond
+				mu.Lock()
+				if strings.HasPrefix(r.URL.Path, wire.PathObject) {
+					if asked[r.URL.Path]++; len(asked) == 8 && late == "" {
+						late, delay = r.URL.Path, delay+lateBy
+					}
+				}
+				mu.Unlock()
+				time.Sleep(delay)
+				honest.ServeHTTP(w, r)
+			})
+			s := pin(t, open(t, repo, mirror), 1)
+			must(0, s.Download(t.Context(), t.TempDir(), s.Walk(t.Context(), ""), download.Hooks{}))
+			time.Sleep(lateBy)
+			mu.Lock()
+			for path, times := range asked {
+				if again := lateBy > 0 && path == late; late == "" || (times > 1) != again {
+					t.Errorf("with %q late by %v, %s was asked for %d times", late, lateBy, path, times)
+				}
+			}
+			mu.Unlock()
+		}
 	})
 }

@@ -1,0 +1,32 @@
+# Are the changed tests as strict as before?
+
+A model that wrote none of the changes read every test, script, model and judge that has lost or changed a line since 0.6.0. Tests that only gained lines aren't listed.
+
+## Changed for 0.7.0
+| Test | Change | Verdict |
+|---|---|---|
+| `base_copy`, `real_trees`, `undone`, `stagedtree_test`, `recoverflags_test`, five tests of `publish`, `stageguards_test`'s copy by hash | A step that the product now refuses gets `--allow-undo`, `--allow-rebuilt` or `--allow-staged` | As strict: the results are still checked, and each refusal has a test |
+| `reused_id`, `recover_ids_test`, `repeat_test`, `token`, `TestAStagedFileThatTheHeadHadAlreadyIsNotLost`, `TestALateCopyOfACall…`, the tables of `recovery/plan` | They expect a new refusal or question, and then the old result | As strict |
+| `whole_sets` | It removed the tree's token before the step, and gave `--overwrite` | **Weaker:** neither old command was run. Both are again, and must be refused. |
+| `TestARecoveredIDDoesNotLandWithOtherBytes` | `--allow-rebuilt` | **Weaker:** the plain rerun was gone. It must now exit 10. |
+| `TestARecoveryKeepsTheIDsOfAStageThatHasLanded` | A rerun prints its revision, and is no longer refused | **Weaker:** only the refusal showed that nothing was staged again. The stage is now read. |
+| Four comparisons of trees in `e2e`; `tar_recipe`; pacman's `setup` | They leave out the token, or do what the manual now says | As strict |
+| `TestTakedownsAgainstModel` | It excuses an object that a fault took from a version that isn't offered | The old test was wrong. As strict for every version that can be read. |
+| `TestStagesAgainstAModel` | It adds revisions up in the new way | As strict, with the same seeds. It copies the product's rules closely, so `TestAStageIsASlowPublish` is the independent check. |
+| `TestLandingAStageIsLikePublishingItsRevisionsInTurn` | Overwriting additions give a base | As strict. Without a base, a deletion now means something else. |
+| `TestALargeStageIsReadBackAheadOfItsLanding`, the copy of a backup, the frozen servers of `session` | Rewritten | Stricter |
+| `TestATreeIsReusedOnlyAfterItsGraceAndItsHolds` | It compares the inode of a subfolder | As strict |
+| `TestReadersBehindAProxyMakeWayBriefly` | Deleted | Its code went too |
+| Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |
+
+## New tests that nobody had seen fail
+The fixes of reruns, working copies and large publishes came with 10 scripts and 12 Go tests. Each was run on the code of 0.6.0, less the flags and fields that it lacks. All 22 fail there, each on the behaviour that it names.
+
+## Loosened before 0.6.0
+| Test | Now |
+|---|---|
+| The judge excused any absence under a deletion that spanned a recovery | **Restored.** A signed root must name the deletion, unless one in between was seen by nobody. From then on the file must stay absent. |
+| The judge excused a mirror's 409 for any version that was ever tagged | **Restored.** While the tag lasts, 409 is right, as it sends the reader on. The excuse now ends 10 s after the deletion, except in drills, where a recovery may lose that. |
+| `TestASourceKeepsTheTimeoutThatItWasSetUpWith`: a freeze of 3.5 s, not 5 | **Restored,** at 9 s. Named servers are now asked until the timeout, so it races nothing. |
+| The CDN's test merged simultaneous requests | **Restored** for apt, dnf and pacman. The client does ask twice for a late chunk, on purpose. Its test leaves those out of the first download, and a test on the simulated clock allows no other repeat. |
+| The simulated fleet settled for 5 changes, not 2 | **Restored.** It passes. |
