@@ -68,6 +68,7 @@ printf 'Package: p%s\nFilename: pool/%s.deb\nSHA256: %.64s\n\n' $2 $2 "$(sha256s
 			s.want(fmt.Sprint(count+1), "grep -c ^Package: got/stable/Packages")
 		})
 	}
+	s.sh("%s sh promote", s.intercept("apt-ftparchive", "echo Label: another second")) // a rerun makes no second version to tag
 }
 
 func TestTheLineForATarKeepsAnotherBuildersPackage(t *testing.T) {
