@@ -152,7 +152,8 @@ func TestRevokeSaysWhetherAMirrorHasHeard(t *testing.T) {
 		t.Errorf("beside a mirror it said %q", out)
 	}
 	d.stopMirrors[0]()
-	if out := d.sh("slipway revoke builder"); !strings.Contains(out, "no mirror has this revocation") {
-		t.Errorf("with the mirror down it said %q", out)
-	}
+	d.wantExit(6, "no mirror has this revocation", "slipway revoke builder")
+	d.want("0", "slipway grants | grep -c builder || true")
+	d.startMirror(0)
+	d.awaitOutput("revoked builder", "slipway revoke builder")
 }

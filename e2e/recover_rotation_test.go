@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // startOnBackup starts the origin on a snapshot without a recovery, while its mirror is away.
@@ -119,4 +121,20 @@ func TestARecoveryRefusesAnAdminKeyThatIsNotThere(t *testing.T) {
 	d.loseDisk()
 	d.recover(false, "takedowns may be noted", "--key unmounted/admin.key")
 	d.recover(true, "content of version 1", "")
+}
+
+func TestAVersionThatARotationCutOffOutlastsItsRetention(t *testing.T) {
+	d := newDisasterWith(t, 2*time.Second)
+	d.publishUpTo(2)
+	d.startOnBackup()
+	d.sh("slipway rotate --state unused; slipway checkout new --state unused")
+	const publish = "echo x >>new/index; slipway publish new --state unused;"
+	d.sh(publish + publish)
+	d.startMirror()
+	d.awaitLatest(d.mirror, 3)
+	d.sh(publish)
+	d.awaitOutput("410", "curl -so /dev/null -w '%%{http_code}' http://%s/v/3/index", d.mirror)
+	d.origin.Nodes[0].Stop()
+	d.recover(true, "content of version 4", "--mirror http://"+d.mirror)
+	d.want("2", fmt.Sprintf("tar -xOf %s/dropped-*.tar index", d.origin.Nodes[0].Dir))
 }

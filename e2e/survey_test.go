@@ -24,9 +24,11 @@ type disaster struct {
 	stopMirror func()
 }
 
-func newDisaster(t *testing.T) *disaster {
+func newDisaster(t *testing.T) *disaster { return newDisasterWith(t, time.Hour) }
+
+func newDisasterWith(t *testing.T, retention time.Duration) *disaster {
 	need(t, "curl")
-	d := &disaster{site: newLoneSite(t, time.Hour), mirror: testport.Addr(t, "127.0.0.2")}
+	d := &disaster{site: newLoneSite(t, retention), mirror: testport.Addr(t, "127.0.0.2")}
 	node := d.origin.Nodes[0]
 	d.sh("echo 1 >tree/index; echo sound >tree/file; slipway publish tree")
 	node.Stop()

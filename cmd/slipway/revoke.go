@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 )
 
 func init() { register(newRevokeCommand) }
@@ -24,15 +25,19 @@ has staged can't land either, even if the key had expired. A registrar may revok
 only mirrors, and those that it has granted stay when it is revoked itself.
 
 It then waits a few seconds for a mirror to have the revocation, since a recovery
-would look for it there, and says so if none does.`,
+would look for it there. If mirrors are listed and none does, it exits 6.`,
 		Args: cobra.ExactArgs(1),
 		RunE: permitted(control.MayGrantMirrors, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			if err := a.Revoke(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			mirror := a.AwaitMirrored(cmd.Context(), mirroredWait)
+			mirror, listed := a.AwaitMirrored(cmd.Context(), mirroredWait)
+			const unsafe = "the key has ended, but no mirror has this revocation yet, so losing the origin's disks could undo it"
+			if mirror == "" && listed {
+				return fail.As(fail.ErrUnavailable, "%s: run this again, or make a backup", unsafe)
+			}
 			if mirror == "" {
-				cmd.PrintErrln("no mirror has this revocation yet: if the origin's disks are lost before a mirror or a backup has it, revoke the key again after the recovery")
+				cmd.PrintErrln(unsafe + ": make a backup")
 			}
 			return printResult(cmd, map[string]string{"revoked": args[0], "on_mirror": mirror}, "revoked "+args[0])
 		}),

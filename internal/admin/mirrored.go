@@ -22,7 +22,8 @@ const (
 
 // AwaitMirrored waits until a listed mirror has the origin's checkpoint, so that what the admin has
 // just done would outlast the origin's disks. It returns that mirror's name, or none after wait.
-func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name string) {
+// listed says that there was a mirror to wait for.
+func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name string, listed bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	origins := a.repo.OriginURLs()
@@ -32,11 +33,11 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 		return a.readNews(ctx, wire.NewClient(url, client))
 	})
 	if newest.at.Seq == 0 {
-		return ""
+		return "", false
 	}
 	grants, err := a.Grants(ctx)
 	if err != nil {
-		return ""
+		return "", false
 	}
 	revoked := func(m trust.Mirror) bool { // a follower's list may still have it
 		return !slices.ContainsFunc(grants, func(g control.Grant) bool { return g.Name == m.Name })
@@ -49,7 +50,7 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 			}
 		}
 		return m.Name, nil
-	})
+	}), len(mirrors) > 0
 }
 
 // originNews is what the origin has announced last.

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type expirer struct {
 	clock func() uptime
 	// tagged reports whether a tag keeps a version here.
 	tagged func(version uint64) bool
+	// awaitsRecovery reports whether this may be the last copy of an acknowledged version.
+	awaitsRecovery func(version uint64) bool
 	// expiries counts the versions expired since the process began.
 	expiries atomic.Uint64
 
@@ -48,6 +51,7 @@ func openExpirer(s *store.Store) (*expirer, error) {
 	}
 	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime, pages: pages, retentionState: state}
 	k.tagged = func(uint64) bool { return false }
+	k.awaitsRecovery = k.tagged
 	held := s.VersionNumbers()
 	k.Ledger.Terms = slices.DeleteFunc(k.Ledger.Terms, func(t retention.Term) bool {
 		_, found := slices.BinarySearch(held, t.Version)
@@ -152,6 +156,7 @@ func (k *expirer) advance(elapsed time.Duration) error {
 	k.Ledger.Spare(k.tagged)
 	due := k.Ledger.Due()
 	k.mu.Unlock()
+	due = slices.DeleteFunc(due, k.awaitsRecovery)
 	if err := k.store.Expire(due...); err != nil {
 		return err
 	}
@@ -211,4 +216,17 @@ func (k *expirer) dropUnserved() error {
 		}
 	}
 	return nil
+}
+
+// wasCutOff reports whether a rotation has retired a version's key below it, as one on an old
+// disk does. The next recovery saves such a version, or gives it up.
+func (m *Mirror) wasCutOff(version uint64) bool {
+	root, release, err := m.store.Acquire(version)
+	if err != nil {
+		return false
+	}
+	release()
+	keys := m.board.Chain()
+	_, err = keys.OpenRoot(root.Note)
+	return errors.Is(err, trust.ErrRetiredKey) && trust.Epoch(version) == keys.Latest().Epoch()
 }

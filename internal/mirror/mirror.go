@@ -144,6 +144,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		return err
 	}
 	m.expirer.tagged = m.keepsTagged
+	m.expirer.awaitsRecovery = m.wasCutOff
 	if m.fleet != nil {
 		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
 			return err

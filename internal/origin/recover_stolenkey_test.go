@@ -83,7 +83,7 @@ func TestARecoveryNamesACutOffVersionOfAnUnlistedMirror(t *testing.T) {
 		node.Start()
 		testrepo.Must(c.Admin.Rotate(ctx, c.RootKey))
 		testrepo.Must(mirror.CheckIn(ctx, fleet.Report{Version: 2, Root: cutOff}))
-		awaitProblem(t, node, "copy /v/2/ from that mirror")
+		awaitProblem(t, node, "a mirror has a version 2, whose key was retired")
 		node.Stop()
 
 		recovery := recoveryOf(c, node)

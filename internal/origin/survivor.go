@@ -92,15 +92,15 @@ func (r *replica) noteIfCutOff(note []byte) {
 	}
 }
 
-// checkNoneCutOff fails while such a root can still be copied from its mirror, which is until its number is used again.
+// checkNoneCutOff fails until a recovery has saved such a version, or given it up.
 func (r *replica) checkNoneCutOff() error {
 	note, _ := r.store.Meta(cutOffRootKey) // the store is open
 	root, _ := trust.ParseRoot(note)       // or none
-	if root.Version <= r.head().Version {
+	if root.Version == 0 || trust.Epoch(root.Version) != r.keys().Latest().Epoch() {
 		return nil
 	}
 	return fmt.Errorf("a mirror has a version %d, whose key was retired below it; unless a thief signed it, rotate was run on a backup: "+
-		"copy /v/%[1]d/ from that mirror before the origin reaches that number; either way, run slipway recover", root.Version)
+		"run slipway recover, which saves its changes, or with --stolen gives it up; mirrors keep it until then", root.Version)
 }
 
 func (n *node) serveLog(w http.ResponseWriter, _ *http.Request) {
