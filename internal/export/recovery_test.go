@@ -1,8 +1,11 @@
 package export
 
 import (
+	"errors"
 	"os"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
@@ -16,4 +19,17 @@ func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownANewExportDatesNothingBeforeARecovery(t *testing.T) {
+	var fault error
+	simulate(t, func(_ *testing.T, s *site) {
+		kept := s.Publish(files{"index": "1"})
+		lost := s.Publish(files{"index": "2"})
+		s.Recover(kept)
+		if must(os.Stat(s.update()+"/index")).ModTime().Unix() <= lost.Stamp {
+			fault = errors.New("the index is older than the lost one")
+		}
+	})
+	testbug.Known(t, "new-export-dates-an-index-back", fault)
 }
