@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // outdatedPacmanSite has the database of release 1, which release 2 has replaced.
@@ -109,4 +111,11 @@ func TestPriorKeyStays(t *testing.T) {
 		s.setup("pacman harborline --path repo --offline --signing-key ours.gpg")
 	}
 	s.sh("slipway setup pacman harborline --remove --root root; %s --list-keys ours@", keyring)
+}
+
+func TestKnownPacmanWithoutItsWrapperSeesANewVersion(t *testing.T) {
+	_, s := outdatedPacmanSite(t)
+	s.sh("/usr/bin/pacman --config pacman.conf -Sy")
+	_, fault := s.try("/usr/bin/pacman --config pacman.conf -Sl | grep 'demo 2-1'")
+	testbug.Known(t, "pacman-sysroot-sees-no-new-version", fault)
 }

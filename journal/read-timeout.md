@@ -30,7 +30,7 @@ Each part was switched off in turn, on a simulated clock:
 **A wrong guess.** I took 6 s to be enough for any pin. A new client first waits for the mirror list, for 8 s if the origin is frozen, and had no time
 left for the mirror in `repo.toml`. The list now gets half of the time.
 
-**Not on the clock:** the check that an idle session's version still exists, and the fetch of new takedowns before a file is read. Each has its own bound of about 10 s.
+The check that an idle session's version still exists, and the fetch of new takedowns, [came onto the clock later](bugs/checks-outlast-a-reads-timeout.md).
 
 ## A slow mirror, or a slow link?
 

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pinlist"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/setup/pin"
 )
 
@@ -75,6 +76,11 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 		}
 	case flags.Changed("path") || flags.Changed("write"):
 		return fail.As(fail.ErrUsage, "--path and --write need --for")
+	}
+	if tool == pinlist.Apt {
+		if err := setup.CheckAptRecipe(cmd.Context(), o.write); err != nil {
+			return err
+		}
 	}
 	if o.write != "" {
 		o.write = config.LinkTarget(o.write)
@@ -172,6 +178,7 @@ func (o *pinOptions) list(cmd *cobra.Command, tool pinlist.Tool, choice pin.Choi
 		return pin.List{}, err
 	}
 	defer folder.Close()
+	folder.EndLive = tool == pinlist.Apt
 	switch {
 	case o.write == "":
 		return folder.List(cmd.Context(), choice)

@@ -17,6 +17,7 @@ import (
 // fetch calls each once for every distinct item, never concurrently. It is the
 // only way by which a session gets content that it must have.
 func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
+	ctx = s.reader.timed(ctx)
 	if err := s.hold.begin(ctx); err != nil {
 		return err
 	}
@@ -40,7 +41,7 @@ func (s *Session) fetch(ctx context.Context, items []fetch.Item, each func(objec
 	if s.staged != nil {
 		return s.staged.fetch(ctx, remote, each)
 	}
-	return s.fetchInTime(s.reader.timed(ctx), remote, each)
+	return s.fetchInTime(ctx, remote, each)
 }
 
 // fetchInTime fetches under the read's clock.

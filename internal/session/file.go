@@ -53,7 +53,7 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 		defer st.turn.Unlock()
 		defer f.leave(st)
 		st.limit = max(f.MaxAhead/uint64(streams), minAhead)
-		return st.read(from, to, func(data []byte) error {
+		return st.checkAndRead(from, to, func(data []byte) error {
 			n += copy(p[n:], data)
 			return nil
 		})
@@ -73,7 +73,7 @@ func (f *File) CopyTo(w io.Writer, offset int64) (n int64, err error) {
 	err = f.within(offset, f.item.Size, func(from, to uint64) error {
 		st := f.newStream(0)
 		defer st.reset()
-		return st.read(from, to, func(data []byte) error {
+		return st.checkAndRead(from, to, func(data []byte) error {
 			written, err := w.Write(data)
 			n += int64(written)
 			return err
@@ -82,29 +82,42 @@ func (f *File) CopyTo(w io.Writer, offset int64) (n int64, err error) {
 	return n, err
 }
 
-// within runs read, with the session in use, on any part of a range that the file has.
+// within runs read on any part of a range that the file has.
 func (f *File) within(offset int64, length uint64, read func(from, to uint64) error) error {
 	if err := context.Cause(f.ctx); err != nil {
 		return err
 	}
-	if err := f.session.hold.begin(f.ctx); err != nil {
-		return err
-	}
-	defer f.session.hold.end()
 	from := uint64(offset)
 	to := min(uint64(offset)+length, f.item.Size)
 	if from >= to {
-		return nil
+		return f.session.hold.touch(f.ctx)
 	}
-	if err := f.session.CheckOrders(f.ctx, f.item.Entry); err != nil {
+	return read(from, to)
+}
+
+// checkAndRead reads unless the version has expired or the file is taken down, all under one clock.
+func (st *stream) checkAndRead(from, to uint64, use func([]byte) error) error {
+	s, ctx := st.session, st.clock.Attach(st.ctx)
+	st.clock.Resume()
+	defer st.clock.Pause()
+	if err := s.hold.begin(ctx); err != nil {
 		return err
 	}
-	err := read(from, to)
+	defer s.hold.end()
+	if err := s.CheckOrders(ctx, st.item.Entry); err != nil {
+		return err
+	}
+	err := st.read(from, to, func(data []byte) error {
+		st.clock.Pause()
+		defer st.clock.Resume()
+		return use(data)
+	})
 	if !noServerGave(err) {
 		return err
 	}
-	stamp := manifest.Tree{Nodes: f.session.atHand, Root: f.session.root.Tree}.OwnStamp(f.ctx, f.item.Path, f.item.Entry)
-	return f.session.takedowns(f.ctx).Explain(f.item.Sum, stamp, err)
+	stamp := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}.OwnStamp(ctx, st.item.Path, st.item.Entry)
+	orders, _ := s.takedowns(ctx) // the read has failed anyway
+	return orders.Explain(st.item.Sum, stamp, err)
 }
 
 func (f *File) newStream(behind uint64) *stream {

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/session/serverset"
+	"github.com/harborline/slipway/internal/session/silence"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -67,20 +68,32 @@ func (h *hold) begin(ctx context.Context) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastUsed = time.Now()
+	var unknown error
 	if h.lapsed && h.err == nil {
 		renewal := h.renew()
 		h.mu.Unlock()
-		select {
-		case <-renewal:
-		case <-ctx.Done():
-		}
+		unknown = h.await(ctx, renewal)
 		h.mu.Lock()
 	}
 	h.checkRoot()
-	if err := errors.Join(h.err, ctx.Err()); err != nil {
+	if err := errors.Join(cmp.Or(h.err, unknown), ctx.Err()); err != nil {
 		return err
 	}
 	h.busy++
+	return nil
+}
+
+// await waits for a renewal, and fails if the read's clock runs out first.
+func (h *hold) await(ctx context.Context, renewal <-chan struct{}) error {
+	waiting, done := h.session.reader.wait(ctx)
+	defer done()
+	select {
+	case <-renewal:
+	case <-waiting.Done():
+	}
+	if cause := context.Cause(waiting); errors.Is(cause, silence.ErrTimedOut) {
+		return fail.As(fail.ErrUnavailable, "ask whether version %d has expired: %w", h.session.root.Version, cause)
+	}
 	return nil
 }
 

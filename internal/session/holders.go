@@ -38,6 +38,24 @@ func (s *Session) namedHolders(ctx context.Context) []*wire.Client {
 	return succeeded(named, replies)
 }
 
+// Answering returns, in order, those of the caller's servers that show that they have a version,
+// within [hedge.Delay] of the first that does.
+func (r *Reader) Answering(ctx context.Context, version uint64, urls []string) (answering []string) {
+	servers := r.trustedServers(urls)
+	replies := hedge.Ask(r.timed(ctx), [][]*wire.Client{servers}, r.askRoot(version), hedge.AnyAnswer, hedge.Delay)
+	for _, c := range succeeded(servers, replies) {
+		answering = append(answering, urls[slices.Index(servers, c)])
+	}
+	return answering
+}
+
+func (r *Reader) trustedServers(urls []string) (servers []*wire.Client) {
+	for _, url := range urls {
+		servers = append(servers, wire.NewClient(url, r.trusting(url)))
+	}
+	return servers
+}
+
 // listedHolders needs no request when enough mirrors offered the version to begin with,
 // and none had a later list.
 //

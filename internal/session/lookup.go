@@ -91,7 +91,11 @@ func (s *Session) Prefetch(ctx context.Context, paths []string) error {
 // PrefetchEntries brings files that the caller has looked up into memory. Those that
 // an order names are left for their reads to explain.
 func (s *Session) PrefetchEntries(ctx context.Context, files []manifest.Entry) error {
-	orders := s.takedowns(ctx)
+	ctx = s.reader.timed(ctx)
+	orders, err := s.takedowns(ctx)
+	if err != nil {
+		return err
+	}
 	spans := make([]span, 0, len(files))
 	for _, file := range files {
 		if _, named := orders.Latest(file.Sum); !named {
@@ -120,10 +124,10 @@ func (s *Session) PrefetchEntries(ctx context.Context, files []manifest.Entry) e
 // the version sends them all in one exchange. What it leaves out is fetched by
 // hash, a round trip for each level.
 func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) error {
+	ctx = s.reader.timed(ctx)
 	if err := s.hold.touch(ctx); err != nil {
 		return err
 	}
-	ctx = s.reader.timed(ctx)
 	if early := s.early.Swap(nil); early != nil {
 		// Any other failure may be for its many connections, or for Pin's context.
 		if err := s.await(ctx, early); errors.Is(err, hedge.ErrSilent) {

@@ -318,10 +318,7 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 // FirstHolder returns the first of the caller's servers to show that it still has a version. If none does,
 // the error is fail.ErrExpired if any says so.
 func (r *Reader) FirstHolder(ctx context.Context, version uint64, urls []string) (string, error) {
-	var servers []*wire.Client
-	for _, url := range urls {
-		servers = append(servers, wire.NewClient(url, r.trusting(url)))
-	}
+	servers := r.trustedServers(urls)
 	// The time is short, and the origin comes last, so there are only two waves.
 	n := min(len(servers), 1)
 	replies := hedge.Ask(ctx, [][]*wire.Client{servers[:n], servers[n:]}, r.askRoot(version), hedge.AnyAnswer, 0)

@@ -207,15 +207,16 @@ func weight(n *manifest.Node) int { return 1 + len(n.Entries) + len(n.Links) }
 
 // Load returns a node that the prefetcher has fetched or is about to, or else fetches it.
 func (p *prefetcher) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	ctx = p.clock.Attach(ctx)
+	p.clock.Resume()
+	defer p.clock.Pause()
 	if err := p.session.hold.touch(ctx); err != nil {
 		return nil, err
 	}
-	p.clock.Resume()
-	defer p.clock.Pause()
 	if node := p.take(id); node != nil {
 		return node, nil
 	}
-	return p.session.Load(p.clock.Attach(ctx), id)
+	return p.session.Load(ctx, id)
 }
 
 func (p *prefetcher) take(id object.ID) *manifest.Node {

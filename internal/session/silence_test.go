@@ -1,10 +1,12 @@
 package session
 
 import (
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -145,6 +147,58 @@ func TestTheClockStopsWhileOutputIsBlocked(t *testing.T) {
 			if err != nil {
 				t.Errorf("blocked for %v: %v", blocked, err)
 			}
+		}
+	})
+}
+
+func TestTheChecksBeforeAReadAreOnItsClock(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"f": testrepo.Binary(1, 2<<20), "d/e/g": "g"})
+		ctx := t.Context()
+		var file manifest.Item
+		justFile := func(yield func(manifest.Item, error) bool) { yield(file, nil) }
+		for check, makeDue := range map[string]func(*Session){
+			"expiry":    func(s *Session) { time.Sleep(s.root.Retention / 2) },
+			"takedowns": func(s *Session) { s.reader.takedowns.heard.Store(1) },
+		} {
+			for name, do := range map[string]func(*Session) error{
+				"copy":     func(s *Session) error { return second(s.Open(ctx, file).CopyTo(io.Discard, 0)) },
+				"read at":  func(s *Session) error { return second(s.Open(ctx, file).ReadAt(make([]byte, 1), 1)) },
+				"prefetch": func(s *Session) error { return s.PrefetchEntries(ctx, []manifest.Entry{file.Entry}) },
+				"resolve":  func(s *Session) error { return second(s.Resolve(ctx, "d/e/g")) },
+				"walk":     func(s *Session) error { return drain(s.Walk(ctx, "d/e")) },
+				"get":      func(s *Session) error { return s.Download(ctx, t.TempDir(), justFile, download.Hooks{}) },
+			} {
+				for _, timeout := range []time.Duration{3 * time.Second, 30 * time.Second} {
+					s := pin(t, openPatient(t, repo, timeout, repo.Origin.URL), 1)
+					file = must(s.Resolve(ctx, "f"))
+					makeDue(s)
+					repo.Origin.Break(hang)
+					began := time.Now()
+					var reads sync.WaitGroup
+					for range 3 {
+						reads.Go(func() { wantKind(t, do(s), fail.ErrUnavailable) })
+					}
+					reads.Wait()
+					if took := time.Since(began); took > timeout+time.Second {
+						t.Errorf("%s, with a check of %s, took %v of its %v", name, check, took, timeout)
+					}
+					repo.Origin.Break(nil)
+				}
+			}
+		}
+	})
+}
+
+func TestAShortTimeoutDoesNotSkipNewTakedowns(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"f": "content"})
+		s := pin(t, openPatient(t, repo, time.Second, repo.Origin.URL), 1)
+		wantFile(t, s, "f", "content")
+		s.reader.takedowns.heard.Store(1)
+		repo.Origin.Break(hang)
+		for range 2 {
+			wantKind(t, second(read(t, s, "f")), fail.ErrUnavailable)
 		}
 	})
 }

@@ -104,11 +104,9 @@ func (st *stream) read(offset, end uint64, use func([]byte) error) error {
 	return nil
 }
 
-// obtain is await with the clock running. What was read ahead in vain is asked for again,
+// obtain is await, but what was read ahead in vain is asked for again,
 // since a server may be back by now.
 func (st *stream) obtain(offset, length uint64) (*arrival, error) {
-	st.clock.Resume()
-	defer st.clock.Pause()
 	readAhead := st.indexOf(offset) < len(st.window)
 	a, err := st.await(offset, length)
 	if err == nil {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,8 @@ type takedowns struct {
 	listening sync.Mutex
 	listened  time.Time
 
-	fetching sync.Mutex
+	// fetching is a lock, for which a read stops waiting at its timeout.
+	fetching chan struct{}
 	// failedAt is when no server could back a claim up. A false one then costs a
 	// round of requests only every askAgainAfter.
 	failedAt time.Time
@@ -61,7 +63,7 @@ func loadTakedowns(path string, transport http.RoundTripper) (*takedowns, error)
 		return nil, err
 	}
 	saved, _ := trust.ParseTakedowns(note) // a damaged one is fetched again
-	t := &takedowns{RoundTripper: transport}
+	t := &takedowns{RoundTripper: transport, fetching: make(chan struct{}, 1)}
 	t.known.Store(&saved)
 	return t, nil
 }
@@ -77,6 +79,18 @@ func (t *takedowns) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	return response, nil
 }
+
+// lock takes fetching, unless the context ends first.
+func (t *takedowns) lock(ctx context.Context) error {
+	select {
+	case t.fetching <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (t *takedowns) unlock() { <-t.fetching }
 
 // SavedTakedowns returns the newest note of orders that this client has seen, or nil.
 func (r *Reader) SavedTakedowns() []byte { return r.takedowns.known.Load().Note }
@@ -129,8 +143,19 @@ func (r *Reader) hear(ctx context.Context, set serverset.Set) {
 	_, _, _ = hedge.First(ctx, set.Waves(), ask)
 }
 
-func (s *Session) takedowns(ctx context.Context) trust.Takedowns {
-	return s.reader.orders(ctx, func() serverset.Set { return s.servers })
+// takedowns returns the orders that are known. It also fails if the read ends before newer ones have come.
+func (s *Session) takedowns(ctx context.Context) (trust.Takedowns, error) {
+	r := s.reader
+	if known := r.KnownTakedowns(); r.takedowns.heard.Load() <= known.Serial {
+		return known, nil
+	}
+	waiting, done := r.wait(ctx)
+	defer done()
+	orders := r.orders(waiting, func() serverset.Set { return s.servers })
+	if silence.Of(waiting).HasRunOut() {
+		return orders, fail.As(fail.ErrUnavailable, "fetch new takedowns: %w", silence.ErrTimedOut)
+	}
+	return orders, ctx.Err()
 }
 
 func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust.Takedowns {
@@ -138,11 +163,13 @@ func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust
 	if t.heard.Load() <= t.known.Load().Serial {
 		return t.known.Load().Takedowns
 	}
-	t.fetching.Lock()
-	defer t.fetching.Unlock()
+	if t.lock(ctx) != nil {
+		return t.known.Load().Takedowns
+	}
+	defer t.unlock()
 	claimed := t.heard.Load()
 	if claimed > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
-		if err := r.fetchTakedowns(ctx, servers()); err != nil && ctx.Err() == nil {
+		if err := r.fetchTakedowns(ctx, servers()); err != nil && ctx.Err() == nil && !silence.Of(ctx).HasRunOut() {
 			t.failedAt = time.Now()
 			t.heard.CompareAndSwap(claimed, 0)
 		}
@@ -224,7 +251,11 @@ func (s *Session) Listen(ctx context.Context) {
 
 // CheckOrders refuses a file against which an order is in force.
 func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
-	order, found := s.takedowns(ctx).Latest(file.Sum)
+	orders, err := s.takedowns(ctx)
+	if err != nil {
+		return cmp.Or(orders.Check(file.Sum), err)
+	}
+	order, found := orders.Latest(file.Sum)
 	if !found || order.Lifted {
 		return nil
 	}
@@ -232,16 +263,25 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 		return order.Err()
 	}
 	// The entry is newer than the order, so this reader may have missed a lift.
-	t := s.reader.takedowns
-	t.fetching.Lock()
-	defer t.fetching.Unlock()
-	if t.known.Load().Check(file.Sum) == nil {
-		return nil
-	}
-	if err := s.reader.fetchTakedowns(ctx, s.servers); err != nil && !errors.Is(err, errNoNewerOrders) {
+	if err := s.askForLift(ctx, file); err != nil && !errors.Is(err, errNoNewerOrders) {
 		return fail.As(fail.ErrUnavailable, "no server can say whether takedown %d has been lifted: %v", order.ID, err)
 	}
-	return t.known.Load().Check(file.Sum)
+	return s.reader.KnownTakedowns().Check(file.Sum)
+}
+
+// askForLift fetches the orders, unless another read has meanwhile found that a file's was lifted.
+func (s *Session) askForLift(ctx context.Context, file manifest.Entry) error {
+	r := s.reader
+	ctx, done := r.wait(ctx)
+	defer done()
+	if err := r.takedowns.lock(ctx); err != nil {
+		return err
+	}
+	defer r.takedowns.unlock()
+	if r.KnownTakedowns().Check(file.Sum) == nil {
+		return nil
+	}
+	return r.fetchTakedowns(ctx, s.servers)
 }
 
 // noServerGave reports whether a read failed for want of a sound copy, as after an erasure.
@@ -268,7 +308,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	if !noServerGave(cause) {
 		return cause
 	}
-	orders := s.takedowns(ctx)
+	orders, _ := s.takedowns(ctx) // the read has failed anyway
 	for _, file := range files {
 		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
 			return fmt.Errorf("%q: %w", file.Path, err)

@@ -30,3 +30,9 @@ func (r *Reader) timed(ctx context.Context) context.Context {
 	}
 	return r.newSilence().Attach(ctx)
 }
+
+// wait runs a read's clock until done, as [silence.Clock.Wait] does.
+func (r *Reader) wait(ctx context.Context) (_ context.Context, done func()) {
+	ctx = r.timed(ctx)
+	return silence.Of(ctx).Wait(ctx)
+}

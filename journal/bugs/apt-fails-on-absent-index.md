@@ -12,4 +12,7 @@ State: fixed
 
 **Test** `TestAptPassesOverAbsentIndexesWithTheOriginDown`, which fails without the fix.
 
-**Cost** One exchange with a near server for each file that apt asks the method for, where an absent file took one with each server. A list from `pin --for apt` is read by apt's own method, so it still needs an `InRelease`.
+**Cost** One exchange with a near server for each file that apt asks the method for, where an absent file took one with each server.
+
+**Lists from `pin --for apt`** are read by apt's own method, and kept the bug in 0.6.0. A model made them end with a server that has just answered, by dropping those after it. Moving a live one to the end was rejected, since a dead one might then come first. `TestAListForAptEndsWithAServerThatAnswers` fails on 0.6.0.
+That costs a request to each listed server, the origin's nodes too, and up to 1 s if one is silent. A server that dies between the pin and the update still fails that update.

@@ -15,3 +15,12 @@ and the mirror gives by hash all that it has of it. A client with no state could
 `TestKnownANewClientGetsTheNewestVersion` is expected to fail.
 
 **Cost** What the mirror still lacks gives `EIO`. Each lookup of `latest` reads the floor.
+
+**Two fixes for a new client were built by a model, and dropped.**
+
+| Fix | Result |
+|---|---|
+| With no floor, ask the origin for its head for up to 1 s, and take nothing lower | The job read version 2. But while the one mirror was fetching that version, 10 of 10 new clients' lists began with the origin, against 0 of 10 before. So each release would send fresh containers to the uplink that the mirrors are waiting on. It failed `TestOriginIsLeftAlone` and `TestStaleHeartbeatGoesElsewhereThenWarns`. A client with any older floor would still read version 1. |
+| With no floor, refuse a stale heartbeat | Three tests failed. A stale offer already makes the client ask the origin, so this acts only while that is out of reach. Ten minutes into an outage, no new client could then read at all. |
+
+A job that must see every acknowledged publish has `pin --origin`.

@@ -17,4 +17,4 @@ since the last full update got 404. Nothing wrong is installed, and a full updat
 
 **Test** `TestAnUpdateOfAnotherSourceLeavesAptsPin`, and `TestAptsPinStaysWithItsLists`, which fails if the pin is kept anywhere else.
 
-**Cost** None. Machines that keep the old recipe keep what remained of the bug.
+**Cost** None. Machines that keep the old recipe keep what remained of the bug, since their own script moves the list and no release replaces it. `TestKnownTheOldAptRecipeKeepsItsPinWithItsLists` is expected to fail.

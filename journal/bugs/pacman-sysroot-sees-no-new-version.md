@@ -1,6 +1,6 @@
 # `pacman --sysroot` refreshes without moving the pin
 
-State: fixed
+State: fixed for `--sysroot`; open for programs that go round the wrapper
 
 **Found by** a model that listed the limits in the manual.
 
@@ -13,3 +13,11 @@ State: fixed
 **Test.** `TestPacmanMovesThePinOfASysroot`, seen to fail on 0.6.0. It was run only with pacman 6.0.2.
 
 **Cost.** The floor is that of the user who runs the command, though the pin never goes back.
+
+**What is left.** A program that calls `/usr/bin/pacman` or libalpm runs none of our code before a refresh, so it stays on the pinned version. `TestKnownPacmanWithoutItsWrapperSeesANewVersion` is expected to fail. Three ways were weighed, and none was built:
+
+| Way | Against it |
+|---|---|
+| `XferCommand` | It is one setting for all repositories, may be the user's already, and belongs to pacman, not to libalpm. |
+| A local server that redirects | Every machine would need a service, and containers and chroots run none. |
+| Unpinned URLs for such programs | A database and its packages could come from two versions. |

@@ -13,4 +13,6 @@ State: fixed
 **Test** `TestEachSourceOfEachRepositoryIsUpdated` and `TestSourcesOfOneRepositoryGetOneVersion`, for apt, both dnfs and pacman. The second was seen to fail without its rule; the first can't run on the old code, which has no `setup`.
 `TestAMachineSetUpByHandGoesOnWorking` runs the scripts of 0.5.0.
 
-**Cost** A machine keeps the bug until it is set up again. apt then fetches that source's indexes once more.
+**Machines that keep the recipe** kept the bug in 0.6.0. A model made `pin` refuse to write a list that apt's one method would ignore, and advise `setup`. `TestPinRefusesAListThatTheOldAptRecipeWouldIgnore` fails on 0.6.0.
+
+**Cost** On such a machine every `apt-get update` fails until it is set up again. apt then fetches that source's indexes once more. A copy of the script whose `next=` line has another form isn't recognised.

@@ -106,6 +106,9 @@ func (c *Clock) update(waits, pauses int) time.Duration {
 	return c.Limit - c.length
 }
 
+// HasRunOut reports whether the read has waited for its limit. Work with no clock never has.
+func (c *Clock) HasRunOut() bool { return c != nil && c.update(0, 0) <= 0 }
+
 // Pause is for when the read has something to hand on, which may block. The clock
 // starts again from zero.
 func (c *Clock) Pause() { c.update(0, +1) }

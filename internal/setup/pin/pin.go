@@ -28,6 +28,9 @@ type List struct {
 // A Folder of the tree, as one tool reads it.
 type Folder struct {
 	Reader *session.Reader
+	// EndLive makes a list end with a server that has just answered. apt's own method
+	// asks each in turn for a file that is absent, and fails if the last one is down.
+	EndLive bool
 
 	options session.Options
 	tool    pinlist.Tool
@@ -91,6 +94,11 @@ func (f *Folder) List(ctx context.Context, choose Choice) (List, error) {
 	}
 	if len(servers) == 0 {
 		return List{}, fail.As(fail.ErrUnavailable, "no server that can be reached holds version %d", version)
+	}
+	if f.EndLive && len(servers) > 1 {
+		if live := f.Reader.Answering(ctx, version, servers); len(live) > 0 {
+			servers = servers[:slices.Index(servers, live[len(live)-1])+1]
+		}
 	}
 	return List{version, f.tool.URLs(servers, version, f.path), s.CheckHighest}, nil
 }
