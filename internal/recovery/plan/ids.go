@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // mergeIDs settles which requests the head includes, of the log's and of the checkpoints'.
@@ -77,6 +78,8 @@ func (d *decision) descentFrom(history []version) state.Descent {
 		case d.ancestors.includes(v):
 			descent.Through = v.Number
 			return descent
+		case trust.Epoch(v.Number) < trust.Epoch(d.plan.Content.Version) && !d.hasAccountAfter(trust.Epoch(v.Number)):
+			// An earlier recovery may have kept its content under another number, and nothing tells.
 		case d.ancestors.excludes(v):
 			descent.DroppedFrom = min(descent.DroppedFrom, v.Number)
 		case !inRange(keys, v.Number):
@@ -84,4 +87,9 @@ func (d *decision) descentFrom(history []version) state.Descent {
 		}
 	}
 	return descent
+}
+
+// hasAccountAfter reports whether the log or a checkpoint is from after the recovery that ended an epoch.
+func (d *decision) hasAccountAfter(epoch uint64) bool {
+	return trust.Epoch(d.log.head()) > epoch || slices.ContainsFunc(d.Accounts, func(a Account) bool { return trust.Epoch(a.head()) > epoch })
 }

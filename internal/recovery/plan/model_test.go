@@ -17,7 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-var histories = flag.Uint64("histories", 1000, "how many random histories the model test runs")
+var histories = flag.Uint64("histories", 1500, "how many random histories the model test runs")
 
 // A disaster is a random history, and what is left of it.
 type disaster struct {
