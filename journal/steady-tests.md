@@ -131,7 +131,7 @@ A last pass over the tests that were new since cd9b408 ran 922 more, 351 of them
 |---|---|---|
 | The first files | 4 of 120 under the detector, 0 of 120 without | The test's, as above |
 | Takedowns against the model | About 1 case in 3,000 | [The product's](bugs/chunks-given-before-the-erasure.md). CI draws 200 cases. |
-| Faults against the model | About 1 case in 4,000 | The model's. A file whose bytes are another's chunk list was taken down while the folder above both was destroyed. The model let the list go, but not the chunks that only it kept. It now does, for that file alone. |
+| Faults against the model | About 1 case in 4,000 | [The product's](bugs/takedown-beside-rot-frees-a-subtree.md), though we took it for the model's. A file whose bytes are another's chunk list was taken down while the folder above both was destroyed. |
 | An endorsement counts only from a listed node | 1 of 4 rounds, and 0 of 400 alone | The test's. Its follower endorsed, and then gave a 404 that replaced its vote. With a slow leader that failed every time. The follower is now silent. |
 | A checkpoint that turns up after a recovery | Once, when frozen | The test's: `recover` asked a mirror that had yet to listen |
 

@@ -329,9 +329,6 @@ func (m *faultModel) TakeDown(t *rapid.T) {
 	for id := range sample.parts.byID {
 		m.doomed[id] = true
 	}
-	if large := m.samples[3]; file.Sum == large.entry.Tree { // its chunks go with its list, if nothing in sight needs that
-		maps.Copy(m.doomed, setOf(slices.Collect(maps.Keys(large.parts.byID))))
-	}
 	ref, _ := file.Ref()
 	m.orders = append(m.orders, trust.Order{File: file.Sum, Stamp: m.stamp, Objects: []object.ID{ref.ID}})
 	m.withdraw(t)

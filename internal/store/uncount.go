@@ -134,6 +134,9 @@ func (er *eraser) partialRecountIfNeeded(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if _, isList := c.lists[id]; found.Sealed && !isList && c.listNodes[id] == nil && len(er.entries.unrecounted) > 0 {
+			continue // these bytes are also a node, and a damaged one may need its whole subtree
+		}
 		e := found.Entry
 		e.Refs = uint32(len(parents))
 		if er.entries.counted.has(id) {
@@ -167,7 +170,7 @@ func (er *eraser) partialRecountIfNeeded(ctx context.Context) error {
 }
 
 // observeStored reads a node for the partial recount. One that is damaged may be beyond repair, so it is
-// taken to count none of the objects, and checked if it ever comes back.
+// taken to count no piece of the files, and checked if it ever comes back.
 func (er *eraser) observeStored(ctx context.Context, item index.Item) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -187,7 +190,7 @@ func (er *eraser) observeStored(ctx context.Context, item index.Item) error {
 }
 
 // checkUnrecounted calls for a recount if a node that a partial recount couldn't read has been repaired,
-// and needs the content of a withdrawn file.
+// and needs the content of a withdrawn file, or a count was left too high for its sake.
 func (er *eraser) checkUnrecounted(ctx context.Context) error {
 	er.entries.mu.Lock()
 	nodes := maps.Clone(er.entries.unrecounted)
@@ -205,6 +208,13 @@ func (er *eraser) checkUnrecounted(ctx context.Context) error {
 			return err
 		}
 		content := er.entries.withdrawals().Contents()
+		for part := range content {
+			if found, err := er.index.Get(part); err != nil {
+				return err
+			} else if found.Sealed {
+				er.entries.distrustCounts()
+			}
+		}
 		er.entries.mu.Lock()
 		for _, c := range children {
 			if _, named := content[c.ID]; named {

@@ -76,6 +76,31 @@ func TestARottenChunkListCostsOnlyItsFileAfterATakedown(t *testing.T) {
 	}
 }
 
+func TestTakingDownACopyOfANodeSparesWhatARottenFolderNeedsBeneathIt(t *testing.T) {
+	t.Parallel()
+	tr := build(t, files{"a/b/large": noise(7, 300_000)})
+	nodes := tr.nodes()
+	top := nodes[len(nodes)-1]
+	for _, copied := range nodes[:len(nodes)-1] {
+		s := open(t, roomy(vfs.NewMem()))
+		defer kill(s)
+		publish(t, s, 1, tr)
+		corrupt(t, s, top)
+		_, err := s.Get(ctx, top)
+		wantErr(t, err, fail.ErrCorrupt)
+
+		check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, tr.byID[copied].Plain)}), s.Erase(ctx), s.Collect(ctx), s.Collect(ctx)))
+		for _, o := range tr.objects {
+			if o.ID != top && !s.Holds(o.ID) {
+				t.Errorf("with %s taken down, %s is lost", copied, o.ID)
+			}
+		}
+		heal(t, s, tr)
+		wantReadable(t, s, tr)
+		wantSound(t, s)
+	}
+}
+
 // measuredFS says how much room it has.
 type measuredFS struct{ *faultFS }
 
