@@ -30,3 +30,6 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | `TestASourceKeepsTheTimeoutThatItWasSetUpWith`: a freeze of 3.5 s, not 5 | **Restored,** at 9 s. Named servers are now asked until the timeout, so it races nothing. |
 | The CDN's test merged simultaneous requests | **Restored** for apt, dnf and pacman. The client does ask twice for a late chunk, on purpose. Its test leaves those out of the first download, and a test on the simulated clock allows no other repeat. |
 | The simulated fleet settled for 5 changes, not 2 | **Restored.** It passes. |
+| The recovery's model drew 1,000 histories, not 1,500 | **Restored.** Seed 1042 then showed [a fault](bugs/second-recovery-drops-renumbered-ids.md), which is fixed. |
+| The store's fault model expected a chunk list to take its chunks along | **Restored.** It hid [a fault](bugs/takedown-beside-rot-frees-a-subtree.md), which is fixed. |
+| `TestStagesAgainstAModel` gave a full disk room while its node stopped | **Restored,** now that a store closes on a full disk |

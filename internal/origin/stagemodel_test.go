@@ -41,7 +41,6 @@ type stageModel struct {
 	public   map[string]bool // the contents that a version or a spreading stage has had
 	erased   map[string]bool
 	granted  int
-	mendAt   time.Time // when the last full disk gets room again
 	outcomes map[string]int
 	objects  map[string][]object.ID // by content, since cutting it at every check is slow
 }
@@ -157,9 +156,7 @@ func (m *stageModel) send(ch change, by *control.Client) (outcome control.Outcom
 	if m.random.IntN(5) == 0 {
 		leader := m.c.Leader()
 		time.Sleep(time.Duration(m.random.IntN(100)) * time.Millisecond)
-		full := diskOf(leader).noNewPacks.Swap(false) // a stop, unlike a kill, flushes the store and reports a full disk
 		leader.Stop()
-		diskOf(leader).noNewPacks.Store(full && time.Now().Before(m.mendAt))
 		leader.Start()
 		leader.AwaitVersion(m.version)
 	}
@@ -343,8 +340,7 @@ func (m *stageModel) wipe() {
 func (m *stageModel) fillDisk() {
 	d := diskOf(pick(m, m.c.Nodes...))
 	d.noNewPacks.Store(true)
-	m.mendAt = time.Now().Add(10 * time.Second)
-	mending := time.AfterFunc(time.Until(m.mendAt), func() { d.noNewPacks.Store(false) })
+	mending := time.AfterFunc(10*time.Second, func() { d.noNewPacks.Store(false) })
 	pick(m, m.add, m.land)()
 	mending.Stop()
 	d.noNewPacks.Store(false)
