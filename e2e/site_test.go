@@ -46,7 +46,10 @@ func must[T any](value T, err error) T { return testrepo.Must(value, err) }
 
 func need(t *testing.T, programs ...string) {
 	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
+		_, err := exec.LookPath(program)
+		if err != nil && os.Getenv("SLIPWAY_TEST_TOOLS") == "installed" && program != "dnf5" && program != "wget2" { // too new for Debian 12
+			t.Fatal("add its package to .ci/run: ", err)
+		} else if err != nil {
 			t.Skip(err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -153,6 +154,25 @@ func TestAptPassesOverAbsentIndexesWithTheOriginDown(t *testing.T) {
 	s.origin.Leader().Stop()
 	s.sh("%s", m.update)
 	m.wantInstall(s, 2)
+}
+
+// A busy machine may miss the default of 3 s, so the update has several tries.
+func TestASourceUpdatesWithinTheDefaultTimeout(t *testing.T) {
+	t.Parallel()
+	for name, m := range managers {
+		t.Run(name, func(t *testing.T) {
+			s := m.site(t, time.Hour)
+			m.publish(s, 1)
+			s.setupWithDefaultTimeout("%s harborline --path repo --unsigned", strings.TrimSuffix(name, "5"))
+			s.sh("! grep -r %v root/etc", testcluster.Timeout)
+			m.publish(s, 2)
+			s.eventually("release 2 was installed", func() bool {
+				_, err := s.try("%s; %s", m.update, m.install)
+				installed, _ := os.ReadFile(s.dir + "/root/payload")
+				return err == nil && string(installed) == payload(2)
+			})
+		})
+	}
 }
 
 func TestASourceKeepsTheTimeoutThatItWasSetUpWith(t *testing.T) {

@@ -33,3 +33,6 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | The recovery's model drew 1,000 histories, not 1,500 | **Restored.** Seed 1042 then showed [a fault](bugs/second-recovery-drops-renumbered-ids.md), which is fixed. |
 | The store's fault model expected a chunk list to take its chunks along | **Restored.** It hid [a fault](bugs/takedown-beside-rot-frees-a-subtree.md), which is fixed. |
 | `TestStagesAgainstAModel` gave a full disk room while its node stopped | **Restored,** now that a store closes on a full disk |
+| The package managers' tests gave 3 minutes, so none updated with the default of 3 s | **Mostly restored.** `TestASourceUpdatesWithinTheDefaultTimeout` has several tries, so a hook that is always slow fails, and one that is sometimes slow passes. |
+| Five commands in `e2e` are run again if nothing answered | **Mostly restored.** On the simulated clock, a rebooted, rolled-back or empty origin must give its reason at each of 20 tries, as a suspended key already did at its first. A copied folder and `--when-spread` have no such test. |
+| CI skipped tests whose tools it didn't install | **Partly.** It also lacked `xfsprogs` and `zip`. A missing program now fails `e2e` there. **Open:** dnf 5 and Wget2 (Debian 12's 1.99 lacks the recipe's options), and skips for want of root, FUSE or namespaces. A chroot of Debian sid would change under CI from day to day. |
