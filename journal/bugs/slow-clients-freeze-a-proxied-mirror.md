@@ -10,6 +10,9 @@ State: fixed
 
 **Fix.** The guess is deleted. A floor under the rate was weighed, but any floor is wrong for some link, and an idle link would still have been paced.
 
-**Test.** `TestSlowClientsBehindAProxyDoNotPaceAnIdleLink` in `internal/serve/uplink`. `TestReadersBehindAProxyMakeWayBriefly` went with the code that it tested.
+**That was half of it.** The case passed, but with a package that took 8 s, and a second run took 19 s. The governor had found the link full: a slow reader's window updates come long after
+its last packet, and were read as time in a queue. That needs no proxy. Connections whose window is full, and those to a proxy, are no longer sampled.
+
+**Test.** `TestASlowReaderIsNoSignOfAQueue` and `TestSlowClientsBehindAProxyDoNotPaceAnIdleLink` in `internal/serve/uplink`. `TestReadersBehindAProxyMakeWayBriefly` went with the code that it tested.
 
 **Cost.** Behind a proxy, relaying goes ahead of readers only with `upload_limit`.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -98,6 +100,12 @@ func (c *Conn) endResponse() {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.head.Read(p)
+	if c.closing.Load() {
+		return 0, net.ErrClosed
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.flow.Abandon()
+	}
 	if isPlainHTTP(err) {
 		_, _ = io.WriteString(c.flow, useHTTPS) // the connection ends either way
 		return 0, io.EOF
@@ -153,11 +161,33 @@ func (c *Conn) CloseWrite() error {
 	return nil
 }
 
-// Close ends the connection in good order.
+// Close ends the connection in good order. While the port drains, it stays open until its last bytes have arrived.
 func (c *Conn) Close() error {
-	c.closing.Store(true)
+	if c.closing.Swap(true) {
+		return nil
+	}
+	if c.port.draining.Load() && c.flow.Undelivered() {
+		go c.linger()
+		return nil
+	}
+	return c.closeNow()
+}
+
+func (c *Conn) closeNow() error {
 	c.port.table.remove(c)
 	return c.Conn.Close()
+}
+
+// linger discards any further requests until all has been delivered. A closed socket
+// would answer one with a reset, and drop what it had yet to send.
+func (c *Conn) linger() {
+	for c.flow.Undelivered() {
+		_ = c.flow.SetReadDeadline(time.Now().Add(drainCheck)) // a dead connection fails the read
+		if _, err := io.Copy(io.Discard, c.flow); !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
+	_ = c.closeNow() // nobody is left to tell
 }
 
 // Reset closes the connection and has the kernel drop what it has yet to send.

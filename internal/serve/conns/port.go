@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// idlePatience is how long a connection is kept between requests while there
 	// is room. Mirrors keep theirs ready from one publish to the next.
 	idlePatience = 15 * time.Minute
+	// drainCheck is how often a port that is stopping looks for the end of its responses.
+	drainCheck = 10 * time.Millisecond
 )
 
 // Options describe a Port.
@@ -49,6 +52,7 @@ type Port struct {
 	tls         *tls.Config // nil for plain HTTP
 	certificate atomic.Pointer[tls.Certificate]
 	overload    overload
+	draining    atomic.Bool
 }
 
 // NewPort returns a port that doesn't serve yet.
@@ -117,13 +121,19 @@ func (p *Port) Serve(ctx context.Context, ln net.Listener, handler http.Handler,
 // drain lets responses finish for a while, and closes every connection. [http.Server.Shutdown]
 // would also wait for the connections that have yet to make a request.
 func (p *Port) drain(server *http.Server, longest time.Duration) {
+	p.draining.Store(true)
 	go server.SetKeepAlivesEnabled(false) // it closes idle connections, which under TLS may wait for a client
-	for deadline := time.Now().Add(longest); p.Busy() > 0 && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
+	for deadline := time.Now().Add(longest); p.isSending() && time.Now().Before(deadline); {
+		time.Sleep(drainCheck)
 	}
 	for _, c := range p.table.all() {
 		_ = c.flow.Close() // fails only if it is closed already
 	}
+}
+
+// isSending reports whether any response has yet to reach its client.
+func (p *Port) isSending() bool {
+	return p.Busy() > 0 || slices.ContainsFunc(p.table.all(), func(c *Conn) bool { return c.flow.Undelivered() })
 }
 
 // listener enters each connection in the port's table.

@@ -28,18 +28,22 @@ type Flow struct {
 	link *Link
 
 	// mu is held for a whole write. TLS also writes when it reads, from another goroutine.
-	mu      sync.Mutex
-	sending sending
-	armed   time.Time     // when the write deadline was last set
-	silence time.Duration // for which the client has taken nothing
-	unsent  unsentLimit
-	topUp   topUp
+	mu           sync.Mutex
+	sending      sending
+	armed        time.Time     // when the write deadline was last set
+	silence      time.Duration // for which the client has taken nothing
+	acknowledged uint64        // bytes, when a write last timed out
+	unsent       unsentLimit
+	topUp        topUp
 
 	written atomic.Uint64
 	// noted says that the flow is among Link.recent.
 	noted   atomic.Bool
 	closed  chan struct{}
 	closing sync.Once
+	// abandoned is closed once the client has hung up, or the flow is closed.
+	abandoned  chan struct{}
+	abandoning sync.Once
 }
 
 // sending describes the response under way. It is zero for one that was not admitted.
@@ -54,7 +58,7 @@ type sending struct {
 
 // Open puts a connection on the link.
 func (l *Link) Open(socket net.Conn) *Flow {
-	f := &Flow{Conn: socket, link: l, closed: make(chan struct{})}
+	f := &Flow{Conn: socket, link: l, closed: make(chan struct{}), abandoned: make(chan struct{})}
 	l.flows.add(f)
 	return f
 }
@@ -157,12 +161,31 @@ func (f *Flow) staysPatient(written int, err error) bool {
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return false
 	}
-	if written > 0 {
+	if f.isDraining() || written > 0 {
+		f.silence = 0
 		return true
 	}
 	f.silence += writeCheck
 	return f.silence < WritePatience && !f.link.Crowded()
 }
+
+// isDraining reports whether the client has lately taken bytes that the socket already had.
+// A socket whose [unsentLimit] has been lowered takes no more until megabytes of those have gone.
+func (f *Flow) isDraining() bool {
+	state, _ := readTCPState(f.Conn)
+	before := f.acknowledged
+	f.acknowledged = state.acknowledged
+	return state.acknowledged > before && state.sinceSent < writeCheck
+}
+
+// Undelivered reports whether some of what was written is known not to have reached the client.
+func (f *Flow) Undelivered() bool {
+	state, ok := readTCPState(f.Conn)
+	return ok && state.acknowledged < f.written.Load()
+}
+
+// Abandon says that the client has hung up, so that its response waits for no more turns.
+func (f *Flow) Abandon() { f.abandoning.Do(func() { close(f.abandoned) }) }
 
 // SetWriteDeadline ignores net/http, which clears the deadline after each response.
 func (f *Flow) SetWriteDeadline(time.Time) error { return nil }
@@ -171,6 +194,7 @@ func (f *Flow) SetWriteDeadline(time.Time) error { return nil }
 func (f *Flow) Close() error {
 	f.closing.Do(func() {
 		close(f.closed)
+		f.Abandon()
 		f.link.flows.remove(f)
 	})
 	return f.Conn.Close()

@@ -54,6 +54,7 @@ type Link struct {
 
 	queues     [Classes]chan struct{} // each a first-come, first-served lock
 	shortQueue chan struct{}
+	usualTurn  [Classes]atomic.Int64 // bytes, of the last turn that no other response was waiting for
 	cpu        cpuGate
 
 	all         pacer     // the upload limit
@@ -76,10 +77,10 @@ type Link struct {
 
 // sample is a connection, and the host that it was sending to.
 type sample struct {
-	flow   *Flow
-	host   netip.Addr
-	direct bool   // to another host, with no proxy between
-	from   uint64 // how many bytes it had taken before
+	flow    *Flow
+	host    netip.Addr
+	proxied bool   // so its socket tells nothing of the link
+	from    uint64 // how many bytes it had taken before
 }
 
 // maxSamples is how many connections a review looks at.
@@ -124,13 +125,38 @@ func (l *Link) admit(f *Flow, want int) (int, error) {
 	if len(pacers) == 0 {
 		return 0, nil
 	}
-	queue := l.queues[f.sending.class]
-	if f.sending.class == Reading && f.sending.bytes+int64(want) <= shortResponse {
-		queue = l.shortQueue
-	} else if h := f.sending.host; h != nil {
-		l.flows.awaitTurn(h)
-		defer l.flows.endTurn(h)
+	switch {
+	case f.sending.class == Reading && f.sending.bytes+int64(want) <= shortResponse:
+		return f.queueFor(want, l.shortQueue, pacers)
+	case f.sending.host == nil:
+		return f.queueFor(want, l.queues[f.sending.class], pacers)
 	}
+	return l.admitInTurn(f, want, pacers)
+}
+
+// admitInTurn is admit for a response that shares its host's turns. While others wait for those,
+// each is worth as much as another host's, so that the host's share doesn't depend on how small its writes are.
+func (l *Link) admitInTurn(f *Flow, want int, pacers []*pacer) (int, error) {
+	h := f.sending.host
+	if !l.flows.awaitTurn(h, f.abandoned) {
+		return 0, net.ErrClosed
+	}
+	granted, othersWait := l.flows.takeCredit(h, want)
+	var err error
+	switch usual := &l.usualTurn[h.class]; {
+	case granted > 0:
+	case othersWait:
+		granted, err = f.queueFor(max(want, int(usual.Load())), l.queues[h.class], pacers)
+	default:
+		granted, err = f.queueFor(want, l.queues[h.class], pacers)
+		usual.Store(int64(granted))
+	}
+	l.flows.endTurn(h, max(granted-want, 0))
+	return min(granted, want), err
+}
+
+// queueFor waits in a queue, and then for the pacers to allow some of the wanted bytes. It says how many.
+func (f *Flow) queueFor(want int, queue chan struct{}, pacers []*pacer) (int, error) {
 	select {
 	case queue <- struct{}{}:
 		defer func() { <-queue }()
@@ -208,7 +234,7 @@ func (l *Link) noteWrite(f *Flow, n int) {
 	defer l.recentMu.Unlock()
 	if len(l.recent) < maxSamples {
 		f.noted.Store(true)
-		l.recent = append(l.recent, sample{f, f.sending.host.address, !f.sending.proxied && !f.local(), f.written.Load() - uint64(n)})
+		l.recent = append(l.recent, sample{f, f.sending.host.address, f.sending.proxied, f.written.Load() - uint64(n)})
 	}
 }
 

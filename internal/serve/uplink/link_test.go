@@ -48,13 +48,17 @@ func (l *limitedLink) open(host int, class Class) *Flow {
 
 // flood keeps a host's connections sending, and returns their count of bytes.
 func (l *limitedLink) flood(host, connections int, class Class) *atomic.Int64 {
+	return l.floodWith(10_000, host, connections, class)
+}
+
+func (l *limitedLink) floodWith(writeSize, host, connections int, class Class) *atomic.Int64 {
 	sent := new(atomic.Int64)
 	for range connections {
 		c := l.open(host, class)
 		l.writers.Go(func() {
 			defer c.Close()
 			for !l.done.Load() {
-				sent.Add(int64(must(c.Write(make([]byte, 10_000)))))
+				sent.Add(int64(must(c.Write(make([]byte, writeSize)))))
 			}
 		})
 	}
@@ -310,6 +314,30 @@ func TestSlowClientsBehindAProxyDoNotPaceAnIdleLink(t *testing.T) {
 		must(reader.Write(make([]byte, 200_000)))
 		if waited := time.Since(began) - ticks*tick; waited > 0 {
 			t.Errorf("a reader waited %v", waited)
+		}
+	})
+}
+
+func TestACampusGetsItsThirdWithSmallWritesToo(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		for host := range 16 {
+			l.flood(host, minTurns, Reading)
+		}
+		if got := shares(l.floodWith(2000, 1000, 100, Reading)); got[0] < 0.3 || got[0] > 0.36 {
+			t.Errorf("it got %.3f", got[0])
+		}
+	})
+}
+
+func TestAnAbandonedResponseWaitsForNoTurn(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		l.flood(1, 600, Reading)
+		time.Sleep(time.Second)
+		last := l.open(1, Reading)
+		defer last.Close()
+		time.AfterFunc(time.Second, last.Abandon)
+		if n, err := last.Write(make([]byte, 10_000)); n > 0 || !errors.Is(err, net.ErrClosed) {
+			t.Errorf("it sent %d bytes: %v", n, err)
 		}
 	})
 }

@@ -152,13 +152,14 @@ func (l *Link) sampleWaits(crowd bool) queueSamples {
 	waits := queueSamples{}
 	for _, s := range recent {
 		s.flow.noted.Store(false)
-		if s.direct && len(l.reviewer.peak.counted) < maxSamples {
+		if !s.proxied && !s.flow.local() && len(l.reviewer.peak.counted) < maxSamples {
 			l.reviewer.peak.watch(s.flow, s.from)
 		}
-		if !crowd {
+		if !crowd || s.proxied {
 			continue
 		}
-		if state, ok := readTCPState(s.flow.Conn); ok {
+		// A slow reader acknowledges late, which would look like a queue.
+		if state, ok := readTCPState(s.flow.Conn); ok && !state.windowFull {
 			waits[s.host] = append(waits[s.host], state.queueing())
 		}
 	}

@@ -42,6 +42,11 @@ func TestOnlyASocketThatKeepsUpGoesOverItsLimitForAFrame(t *testing.T) {
 
 // unreadSocket has a large buffer, and a peer with a tiny window that reads nothing.
 func unreadSocket(t *testing.T) net.Conn {
+	socket, _ := narrowSockets(t)
+	return socket
+}
+
+func narrowSockets(t *testing.T) (near, far net.Conn) {
 	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
@@ -50,5 +55,5 @@ func unreadSocket(t *testing.T) net.Conn {
 	client := must(dialer.Dial("tcp", listener.Addr().String()))
 	socket := must(listener.AcceptTCP())
 	t.Cleanup(func() { _, _ = client.Close(), socket.Close() })
-	return must(socket, socket.SetWriteBuffer(1<<20))
+	return must(socket, socket.SetWriteBuffer(1<<20)), client
 }
