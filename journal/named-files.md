@@ -16,4 +16,6 @@ The rule is the origin's (`commit.namedFilesStay`), so it holds at the moment of
 The origin now decompresses what publishers send. So a search is bounded, and xz is left out, since its decoder allocates whatever a file asks for. A list that can't be searched counts as naming any lost package of its archive. At first that was of the whole tree, which [was a bug](bugs/another-teams-deletion-refuses-a-sound-index.md).
 `--allow-missing` is the way on when the search is wrong, as for a changelog that gives a deleted file's path.
 
+The first search also read binary files, and the lab's random bytes "named" a file called `6`. An unknown format must now be text, and a name four bytes long (`TestAFileOfUnknownFormatNamesNothingByChance`).
+
 What is left: an unknown format that names packages by hash or in a database; a publish's own deletions; and a landing so late that the version which its index was staged on has expired. A revision that changes a list keeps that version's node among its conditions, and the script `named_staged` tests it.

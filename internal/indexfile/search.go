@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -21,6 +22,9 @@ const (
 	maxWindow   = 8 << 20
 	maxLost     = 100_000
 )
+
+// minName is the length below which a word is too likely to be a file's name by chance.
+const minName = 4
 
 var errUnsearchable = errors.New("it can't be searched")
 
@@ -107,7 +111,9 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
 		case isSources:
 			found = l.beneath[place{archiveOf(name), string(word)}]
-		case len(word) > 0:
+		case !isList && !utf8.Valid(word): // it is no text
+			return "", nil
+		case len(word) >= minName:
 			found = l.resolve(name, string(word))
 		}
 	}
