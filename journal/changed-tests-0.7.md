@@ -10,13 +10,20 @@ A model that wrote none of the changes read every test, script, model and judge 
 | `whole_sets` | It removed the tree's token before the step, and gave `--overwrite` | **Weaker:** neither old command was run. Both are again, and must be refused. |
 | `TestARecoveredIDDoesNotLandWithOtherBytes` | `--allow-rebuilt` | **Weaker:** the plain rerun was gone. It must now exit 10. |
 | `TestARecoveryKeepsTheIDsOfAStageThatHasLanded` | A rerun prints its revision, and is no longer refused | **Weaker:** only the refusal showed that nothing was staged again. The stage is now read. |
-| Four comparisons of trees in `e2e`; `tar_recipe`; pacman's `setup` | They leave out the token, or do what the manual now says | As strict |
+| Comparisons of trees in `e2e`; `tar_recipe`; pacman's `setup` | They leave out the token, or do what the manual now says | As strict. Three other tests check that no token is published. |
 | `TestTakedownsAgainstModel` | It excuses an object that a fault took from a version that isn't offered | The old test was wrong. As strict for every version that can be read. |
 | `TestStagesAgainstAModel` | It adds revisions up in the new way | As strict, with the same seeds. It copies the product's rules closely, so `TestAStageIsASlowPublish` is the independent check. |
 | `TestLandingAStageIsLikePublishingItsRevisionsInTurn` | Overwriting additions give a base | As strict. Without a base, a deletion now means something else. |
 | `TestALargeStageIsReadBackAheadOfItsLanding`, the copy of a backup, the frozen servers of `session` | Rewritten | Stricter |
 | `TestATreeIsReusedOnlyAfterItsGraceAndItsHolds` | It compares the inode of a subfolder | As strict |
 | `TestReadersBehindAProxyMakeWayBriefly` | Deleted | Its code went too |
+| `TestALargeRestoreOfATakenDownFileSaysSo` | Deep additions replaced its 3,000 deletions | **Weaker:** the old workload was gone. It has both. |
+| The five tests of `publish`'s questions about a recovery | Moved to `control` as one table | **Weaker:** a slow server answered in 0.9 s, not 1.9, and one that answers after a silence had no test. Both are back. |
+| `TestWithTheOriginDownARebootedMirrorBelievesNoPeer` | A peer no longer ends the doubt | **Weaker:** it didn't ask for `/latest` meanwhile. It now wants 503. |
+| The sole voter's tests in `e2e` and `consensus/replica`; `TestThreeMirrorsInFourMustAnswer…` | Mirrors can no longer vouch | As strict. The deleted test's code went too. |
+| Tests of confirming a leader, in `control` and `origin` | They want a strict majority, and no version where they wanted no acknowledgement | Stricter |
+| The drills' reruns, `TestRevokeSaysWhetherAMirrorHasHeard`, the build farm's page, downloaders, old publishers | They expect the new refusal or result | As strict |
+| Two tests of known limits | No longer expected to fail | Stricter |
 | Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |
 
 ## New tests that nobody had seen fail

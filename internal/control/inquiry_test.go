@@ -45,7 +45,7 @@ func TestMirrorsAreAskedThoughTheAbsentMemberCannotBeFound(t *testing.T) {
 }
 
 func TestOnlyAServersOwnRecentSilenceShortensTheWait(t *testing.T) {
-	const never, slowly = time.Hour, 900 * time.Millisecond
+	const never, slowly = time.Hour, 1900 * time.Millisecond
 	first, rotation := rotatedKeys(t)
 	for name, try := range map[string]struct {
 		firstReply, pause, laterReply time.Duration
@@ -78,6 +78,23 @@ func TestOnlyAServersOwnRecentSilenceShortensTheWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAServerThatAnswersAfterItsSilenceGetsItsFullTimeAgain(t *testing.T) {
+	first, rotation := rotatedKeys(t)
+	testnet.Bubble(t, func(t *testing.T) {
+		var replyAfter atomic.Int64
+		ask, doubt := control.Asker(first), control.Doubt{KeySeq: 1, Absent: []string{serveKeyList(t, rotation, &replyAfter)}}
+		var got []byte
+		for _, after := range []time.Duration{time.Hour, 0, 1900 * time.Millisecond} {
+			replyAfter.Store(int64(after))
+			got = ask(t.Context(), doubt)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if !bytes.Equal(got, rotation) {
+			t.Errorf("it has %q", got)
+		}
+	})
 }
 
 func TestARecoveredOriginIsHeardOverADistantLink(t *testing.T) {

@@ -80,6 +80,7 @@ func TestWithTheOriginDownARebootedMirrorBelievesNoPeer(t *testing.T) {
 		start(t, snapshot, behind.url, distant.URL).expect("/latest", http.StatusServiceUnavailable, nil)
 		rebooted := start(t, current, informed.url)
 		rebooted.expect("/v/2/file", http.StatusOK, nil)
+		rebooted.expect("/latest", http.StatusServiceUnavailable, nil)
 		u.intercept.Store(nil)
 		time.Sleep(10 * time.Second)
 		rebooted.expect("/latest", http.StatusOK, []byte("2\n"))

@@ -3,6 +3,8 @@ package origin_test
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,11 +70,21 @@ func TestALargeRestoreOfATakenDownFileSaysSo(t *testing.T) {
 		for i := range 3000 { // so that the rules are slower than the check of hashes
 			added[fmt.Sprint("a/", i, "/b/c/d/e")] = ""
 		}
-		_, changes, err := change{Files: added}.Build()
-		check(t, err)
-		for range 5 {
-			_, err = client.Publish(ctx, request{ID: begin(t, client), Overwrite: true}, testcluster.Sequence(changes))
-			wantError(t, err, fail.ErrTakenDown)
+		wantTakenDown := func(restore change) {
+			_, changes, err := restore.Build()
+			check(t, err)
+			for range 5 {
+				_, err = client.Publish(ctx, request{ID: begin(t, client), Overwrite: true}, testcluster.Sequence(changes))
+				wantError(t, err, fail.ErrTakenDown)
+			}
 		}
+		wantTakenDown(change{Files: added})
+
+		flat := files{}
+		for i := range 3000 {
+			flat[fmt.Sprint("a", i)] = ""
+		}
+		c.Publish(flat, "z")
+		wantTakenDown(change{Files: files{"z": "bad"}, Delete: slices.Collect(maps.Keys(flat))})
 	})
 }
