@@ -2,7 +2,9 @@ package delta
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/delta/deflate"
 	"github.com/harborline/slipway/internal/manifest"
@@ -10,9 +12,10 @@ import (
 )
 
 const (
-	// MaxGzip is the largest gzip file that is compared by its tokens. That takes
-	// up to eight times its size in memory.
+	// MaxGzip is the largest gzip file that is compared by its tokens.
 	MaxGzip = 64 << 20
+	// maxPairTokens bounds the bytes of both files' tokens, which are held twice while they are joined.
+	maxPairTokens = 3 * MaxGzip
 	// blockMargin is how much is read on each side of a changed chunk, for the
 	// blocks that cross its ends.
 	blockMargin = 128 << 10
@@ -59,15 +62,29 @@ func (m *maker) patchGzip(ctx context.Context, p Pair, dropped, added []manifest
 		return nil, err
 	}
 	older := piecesOf(both[0])
-	pieces, err := inParallel(ctx, m.workers, slices.Concat(older, piecesOf(both[1])), func(ctx context.Context, p unparsed) (deflate.Piece, error) {
-		return deflate.ParsePiece(p.data, p.from, p.to, gzipLimits(p.to-p.from)), ctx.Err()
-	})
+	pieces, err := parsePieces(ctx, m.workers, slices.Concat(older, piecesOf(both[1])), maxPairTokens)
+	if errors.Is(err, errTooManyTokens) {
+		return added, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	oldGzip := deflate.Join(both[0].bytes, pieces[:len(older)]...)
 	newGzip := deflate.Join(both[1].bytes, pieces[len(older):]...)
 	return m.emitSegments(ctx, compareGzip(both[0], both[1], oldGzip, newGzip), added, emit)
+}
+
+var errTooManyTokens = errors.New("the files' tokens would take too much memory")
+
+func parsePieces(ctx context.Context, workers int, pieces []unparsed, limit int64) ([]deflate.Piece, error) {
+	var tokens atomic.Int64
+	return inParallel(ctx, workers, pieces, func(ctx context.Context, p unparsed) (deflate.Piece, error) {
+		piece := deflate.ParsePiece(p.data, p.from, p.to, gzipLimits(p.to-p.from))
+		if tokens.Add(int64(piece.Size())) > limit {
+			return deflate.Piece{}, errTooManyTokens
+		}
+		return piece, ctx.Err()
+	})
 }
 
 // withMargins returns the changed chunks of a file, and those within blockMargin of one.

@@ -182,3 +182,19 @@ func TestAFollowerThatDiesAfterItsFetchLeavesTheLogOpen(t *testing.T) {
 		testbug.Known(t, "077-unfetchable-entry-blocks-log", fault)
 	})
 }
+
+func TestAStuckFollowerSaysThatAnUntaggedVersionHasExpired(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		testrepo.Must(client.Tag(t.Context(), control.Tagging{Name: "old", Version: c.Publish(files{"f": "one"})}))
+		c.Publish(files{"f": "two"})
+		time.Sleep(30 * time.Second)
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "three"})
+		testrepo.Must(client.Tag(t.Context(), control.Tagging{Name: "old", Delete: true}))
+		time.Sleep(40 * time.Second)
+		if status, _ := get(stuck.URL + "/v/1/f"); status != http.StatusGone {
+			t.Errorf("it answers %d", status)
+		}
+	})
+}

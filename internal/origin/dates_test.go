@@ -116,3 +116,15 @@ func TestDatesOutlastARecovery(t *testing.T) {
 		wantHeadAt(t, c, at, burst)
 	})
 }
+
+func TestAHeldVersionKeepsItsTimeOnceItsSuccessorHasExpired(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		version, at := publishTwice(c)
+		c.Publish(files{"f": "four"})
+		for range 15 {
+			get(fmt.Sprintf("%s/v/%d/f", c.Leader().URL, version))
+			time.Sleep(time.Second)
+		}
+		wantHeadAt(t, c, at, version)
+	})
+}

@@ -1,11 +1,15 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 // The first publish is proposed before the leader knows, and blocks the log until a full node takes the lead.
@@ -31,5 +35,44 @@ func TestWithBothFollowersFullAPublishIsUnavailable(t *testing.T) {
 		if next := c.Publish(files{"h": "two"}); next != version+1 {
 			t.Errorf("the next version is %d", next)
 		}
+	})
+}
+
+func TestAPublishThatFitsOnlyOnTheLeaderLeavesTheFollowersRoom(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		followers := otherNodes(c, c.Leader())
+		limit(followers[0], 12_000_000)
+		room := limit(followers[1], 12_000_000)
+		client := c.Client(c.AdminKey)
+		id := begin(t, client)
+		records, changes, err := change{Files: files{"large": noise(1, 13_000_000)}}.Build()
+		check(t, err)
+		for one := range slices.Chunk(records, 1) {
+			check(t, client.Upload(t.Context(), id, one))
+			time.Sleep(20 * time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err = client.Publish(ctx, request{ID: id}, testcluster.Sequence(changes))
+		if err == nil || room() == 0 {
+			t.Errorf("it gave %v, and left %d bytes", err, room())
+		}
+	})
+}
+
+func TestASmallPublishDoesNotBlockTheLogAsADiskFills(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Grant(credential.Publisher, "thief")
+		c.Publish(files{"f": "one"})
+		followers := otherNodes(c, c.Leader())
+		time.Sleep(time.Second)
+		followers[0].Stop()
+		filling := diskOf(followers[1])
+		filling.room.Store(5 << 20)
+		time.Sleep(5 * time.Second)
+		filling.noNewPacks.Store(true)
+		wantError(t, overwrite(t, c.Client(c.AdminKey), files{"f": "two"}), nil)
+		check(t, c.Admin.Revoke(t.Context(), "thief"))
 	})
 }

@@ -127,6 +127,7 @@ func (l *leadership) lead(ctx context.Context) {
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
+	duties.Go(func() { l.succession.WatchLinks(ctx) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })
 	duties.Go(func() { delay.Every(ctx, announceEvery, leader.uploads.prune) })

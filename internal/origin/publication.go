@@ -135,7 +135,7 @@ func (p *publication) prepare(ctx context.Context) error {
 // It leaves anything doubtful to prepareLarge, and so does an origin that is short of room: an entry that the
 // followers can't store would block the log, and with it the expiry that could make some.
 func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
-	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasRoom() {
+	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasAmpleRoom() {
 		return false, nil
 	}
 	defer p.activity.begin()()

@@ -21,6 +21,7 @@ func (n *node) newStanding() *standing.Standing {
 		standing.Halted:      n.checkNotHalted,
 		standing.LacksOrders: n.replica.checkOrdersNotLost,
 		standing.ExposesFile: n.replica.checkNoFileExposed,
+		standing.CutOff:      n.fence.CheckLease,
 		standing.JustStarted: n.orders.checkInformed,
 	}
 }

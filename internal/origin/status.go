@@ -63,6 +63,9 @@ func (n *node) Status() wire.Status {
 	if err := n.orders.checkInformed(); err != nil && cluster.Proven {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	if err := n.fence.CheckLease(); err != nil && cluster.Leading {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}

@@ -2,8 +2,11 @@ package origin_test
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
@@ -61,5 +64,43 @@ func TestAPublishHeedsADoubtThatAroseDuringItsUpload(t *testing.T) {
 		if err == nil && trust.Epoch(outcome.Version) == 0 {
 			t.Errorf("nodes that were left behind acknowledged version %d", outcome.Version)
 		}
+	})
+}
+
+func TestAMajorityThatMissesAVoterPublishesOnlyWhileItsMirrorsAnswer(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "one"})
+		c.Grant(credential.Publisher, "thief")
+		leader, absent := c.Leader(), follower(c)
+		var cut atomic.Bool
+		mirror := newStandIn(t, c, "m", leader, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if cut.Load() {
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+		pass := func(seconds int) {
+			for range seconds {
+				mirror.checkIn(version)
+				time.Sleep(time.Second)
+			}
+		}
+		pass(20)
+		absent.Stop()
+		pass(40)
+		c.Publish(files{"f": "two"})
+
+		cut.Store(true)
+		time.Sleep(40 * time.Second)
+		for _, n := range otherNodes(c, absent) {
+			n.Stop()
+			n.Start()
+		}
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"f": "lost"}), "slipway member remove "+absent.Address)
+		check(t, c.Admin.Revoke(t.Context(), "thief"))
+		check(t, c.Admin.RemoveMember(t.Context(), absent.Address))
+		c.Publish(files{"f": "three"})
 	})
 }

@@ -96,6 +96,8 @@ type Config struct {
 	Withholds func() error
 	// IsPublic, if set, says which objects may be given to whoever asks by hash. The others are as if absent.
 	IsPublic func(object.ID) bool
+	// HasExpired, if set, knows of versions that have expired though the checkpoint, which is behind, has their tags.
+	HasExpired func(version uint64) bool
 	// IsNewIn, if set, says whether a blob became public with one of some trees. No others are pushed.
 	IsNewIn func(trees []object.ID, blob object.ID) bool
 	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.

@@ -36,17 +36,18 @@ func parseNumber(text string) (uint64, error) {
 
 // The versionGate says which versions may be read. It holds one until its response ends, and extends the retention of one that a client names.
 type versionGate struct {
-	store   Store
-	board   *bulletin.Board
-	node    Node
-	fetcher Fetcher // or nil
+	store      Store
+	board      *bulletin.Board
+	node       Node
+	fetcher    Fetcher                   // or nil
+	hasExpired func(version uint64) bool // or nil
 	// verdicts has the results of [versionGate.cutOff].
 	verdicts *lru.Cache[verdictKey, bool]
 }
 
 func newVersionGate(c Config) *versionGate {
 	verdicts, _ := lru.New[verdictKey, bool](maxVerdicts) // fails only for a size below 1
-	return &versionGate{store: c.Store, board: c.Board, node: c.Node, fetcher: c.Fetcher, verdicts: verdicts}
+	return &versionGate{store: c.Store, board: c.Board, node: c.Node, fetcher: c.Fetcher, hasExpired: c.HasExpired, verdicts: verdicts}
 }
 
 // acquire opens a version for reading, and keeps it until release.
@@ -71,7 +72,7 @@ func (v *versionGate) acquireHeld(version uint64) (root trust.SignedRoot, releas
 		return root, nil, unavailable{err}
 	}
 	root, release, err = v.store.AcquireWhole(version)
-	if errors.Is(err, fail.ErrExpired) && v.board.State().Checkpoint.Keeps(version) {
+	if errors.Is(err, fail.ErrExpired) && v.board.State().Checkpoint.Keeps(version) && (v.hasExpired == nil || !v.hasExpired(version)) {
 		err = store.ErrNotHeld
 	}
 	switch {

@@ -36,6 +36,9 @@ type Piece struct {
 	tokens []byte
 }
 
+// Size returns the bytes of its tokens.
+func (p Piece) Size() int { return len(p.tokens) }
+
 // IsGzip reports whether data begins as a gzip member does.
 func IsGzip(data []byte) bool { return bytes.HasPrefix(data, []byte{0x1f, 0x8b, 8}) }
 

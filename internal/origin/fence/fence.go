@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -64,6 +63,7 @@ type Fence struct {
 
 	saving sync.Mutex
 	latest atomic.Pointer[recoveryProof]
+	lease  atomic.Pointer[lease]
 	// allInTouch is when no member was last seen to be absent, or nil.
 	allInTouch atomic.Pointer[time.Time]
 }
@@ -76,6 +76,7 @@ type recoveryProof struct {
 // New restores what an earlier run had heard.
 func New(node Node) *Fence {
 	f := &Fence{node: node}
+	f.loadLease()
 	note, _ := node.Store.Meta(MetaKey) // the store is open
 	if list, err := node.First.OpenKeyList(note); err == nil {
 		f.latest.Store(&recoveryProof{list, note})
@@ -164,6 +165,9 @@ func (f *Fence) Serve(_ context.Context, _ control.Caller, note []byte) (control
 // Watch asks other servers for news of a recovery. Once there is
 // some, it keeps telling the other members.
 func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	renewing.Go(func() { f.keepLease(ctx) })
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
 		if !f.MissesMember() {
@@ -233,11 +237,8 @@ func (f *Fence) serversToAsk() (origins, mirrors []string) {
 			origins = append(origins, "http://"+peer.ToPublic(m.Member).Address)
 		}
 	}
-	listed := f.node.Board.State().Mirrors.Mirrors
-	for _, i := range rand.Perm(len(listed))[:min(len(listed), mirrorsAsked)] {
-		mirrors = append(mirrors, listed[i].URL)
-	}
-	return origins, mirrors
+	mirrors = f.pickWitnesses()
+	return origins, mirrors[:min(len(mirrors), mirrorsAsked)]
 }
 
 // MemberURLs returns those of the public ports.

@@ -133,7 +133,7 @@ func (t *Table) NoteObjects(upload string, ids ...object.ID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j := t.jobs[upload]
-	publisher := publisherOf(upload)
+	publisher := PublisherOf(upload)
 	if j.unlisted {
 		return
 	}
@@ -147,7 +147,7 @@ func (t *Table) NoteObjects(upload string, ids ...object.ID) {
 
 // unlist gives up a job's list of objects. It needs mu.
 func (t *Table) unlist(name string, j *job) {
-	t.noted[publisherOf(name)] -= len(j.objects)
+	t.noted[PublisherOf(name)] -= len(j.objects)
 	j.objects = nil
 	j.unlisted = true
 }
@@ -200,7 +200,7 @@ func (t *Table) Drop(name string) {
 func (t *Table) Evict(upload string) {
 	t.Drop(upload)
 	t.mu.Lock()
-	t.refused[publisherOf(upload)] = true
+	t.refused[PublisherOf(upload)] = true
 	t.mu.Unlock()
 	_ = t.SaveUsage() // the next rotation tries again, and reports
 }
@@ -246,7 +246,7 @@ func (t *Table) expireJobs(now time.Time, takedownWaits bool) (needed map[string
 		mostRefused = max(mostRefused, t.held(publisher))
 	}
 	for name, j := range t.jobs {
-		publisher := publisherOf(name)
+		publisher := PublisherOf(name)
 		idle := now.Sub(j.lastUsed)
 		old := now.Sub(j.began) > t.idleTimeout
 		timeout := t.idleTimeout

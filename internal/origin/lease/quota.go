@@ -30,7 +30,8 @@ func UploadName(by credential.Identity, request string) string {
 	return url.PathEscape(by.Name) + "/" + request
 }
 
-func publisherOf(upload string) string {
+// PublisherOf returns the publisher in an upload's name.
+func PublisherOf(upload string) string {
 	publisher, _, _ := strings.Cut(upload, "/")
 	return publisher
 }
@@ -49,7 +50,7 @@ func (t *Table) Charge(upload string, bytes int) {
 	defer t.mu.Unlock()
 	for _, u := range t.usage {
 		if u.released.IsZero() {
-			u.bytes[publisherOf(upload)] += uint64(bytes)
+			u.bytes[PublisherOf(upload)] += uint64(bytes)
 		}
 	}
 	t.jobs[upload].bytes += uint64(bytes)
@@ -60,7 +61,7 @@ func (t *Table) Charge(upload string, bytes int) {
 func (t *Table) Charged(upload string) (own, publisher uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.jobs[upload].bytes, t.held(publisherOf(upload))
+	return t.jobs[upload].bytes, t.held(PublisherOf(upload))
 }
 
 // held is the second result of [Table.Charged]. It needs mu.
@@ -69,6 +70,12 @@ func (t *Table) held(publisher string) (bytes uint64) {
 		bytes = max(bytes, u.bytes[publisher])
 	}
 	return bytes
+}
+
+// Free returns the disk's free bytes, or 0 if it can't say.
+func (t *Table) Free() uint64 {
+	free, _ := t.free()
+	return free
 }
 
 // CheckQuota refuses more of an upload whose publisher has had its share of the disk.

@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -29,6 +32,14 @@ type Follower struct {
 	Leases  *lease.Table
 	// Keep is given each request whose tree has become whole, and makes that durable.
 	Keep func(Request) error
+
+	tooLarge sync.Map // of refusedUpload, by publisher
+}
+
+// A refusedUpload is a publisher's last that passed its quota, and the room that there was for it.
+type refusedUpload struct {
+	name string
+	room uint64
 }
 
 // Prefetch carries out the leader's request.
@@ -66,6 +77,9 @@ func (f *Follower) Prefetch(ctx context.Context, request Request) error {
 // fetchBatch counts against the publisher's quota, as the upload may never be published.
 func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.Pool) error {
 	if err := f.Leases.CheckQuota(request.Upload); err != nil {
+		if own, held := f.Leases.Charged(request.Upload); own > 0 {
+			f.tooLarge.Store(lease.PublisherOf(request.Upload), refusedUpload{request.Upload, f.Leases.Free() + held})
+		}
 		return err
 	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
@@ -75,6 +89,10 @@ func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.
 }
 
 func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.Pool) error {
+	last, _ := f.tooLarge.Load(lease.PublisherOf(request.Upload))
+	if refused, ok := last.(refusedUpload); ok && refused.name == request.Upload && f.Leases.Free() <= refused.room+refused.room/8 {
+		return fail.As(store.ErrFull, "no space left for this publisher") // the tree would bring all that the batches were refused
+	}
 	if err := f.Fetcher.RequireTakedowns(ctx, request.Takedowns); err != nil {
 		return err
 	}

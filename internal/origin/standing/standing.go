@@ -53,6 +53,8 @@ const (
 	ExposesFile
 	// JustStarted means that it has yet to hear which takedowns it missed while it was stopped.
 	JustStarted
+	// CutOff means that a voter and most mirrors are out of reach, so that a recovery might not be heard of.
+	CutOff
 
 	numReasons
 )
@@ -73,6 +75,7 @@ var forbidden = [numReasons][]Action{
 	LacksOrders: {Publish, TakeDown},
 	ExposesFile: {Publish, TakeDown, ServeVersions, ServeObjects},
 	JustStarted: {ServeVersions, ServeObjects},
+	CutOff:      {Publish},
 }
 
 // A Standing has a probe for every Reason, which returns what to tell a caller

@@ -31,12 +31,17 @@ const (
 	// fastCall asks a member whether it has room on a disk that answers promptly.
 	fastCall control.Call[control.None, bool] = "/v1/peer/fast"
 
+	// roomWithCall is roomCall that adds what the member already holds of an upload.
+	roomWithCall control.Call[string, uint64] = "/v1/peer/room-with"
+
 	// ReviewEvery is how often a leader asks whether it should step down.
 	ReviewEvery = 250 * time.Millisecond
 	// ReviewTimeout is how long a review waits for any one round of answers.
 	ReviewTimeout = time.Second
 	// spareRoom is what a successor needs beyond the upload that failed.
 	spareRoom = 4 << 20
+	// ampleRoom is more than a disk is likely to lose between two reviews.
+	ampleRoom = 512 << 20
 )
 
 // A Succession decides that for one node, and answers the others.
@@ -60,6 +65,7 @@ type Succession struct {
 
 	short      atomic.Bool // the last review found no majority with room
 	lackedRoom sync.Map    // of bool, by *control.Client: what each member's last answer came to
+	nearlyFull sync.Map    // of bool, likewise
 }
 
 // WatchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
@@ -85,11 +91,16 @@ func (s *Succession) OnUploadError(ctx context.Context, upload string, err error
 		return err
 	}
 	s.Disk.NoteUploadFailure()
-	_, received := s.Leases.Charged(upload)
+	own, received := s.Leases.Charged(upload)
+	free, _ := s.Disk.Free() // a disk that can't say has none
 	s.Leases.Evict(upload)
 	absent := s.absentVoters() // before the poll, which one that comes up meanwhile would miss
 	// So an upload that fits nowhere is refused, and deposes nobody.
-	if s.stepDown(ctx, err, roomFor(received)) {
+	hasMoreRoom := func(ctx context.Context, member *control.Client) bool {
+		room, err := roomWithCall.Do(ctx, member, upload)
+		return (err == nil && room > withMargin(own+free)) || roomFor(received)(ctx, member)
+	}
+	if s.stepDown(ctx, err, hasMoreRoom) {
 		return s.Redirect(err)
 	}
 	// Those may only be restarting, and then the lead will move.
@@ -147,9 +158,26 @@ func (s *Succession) Review(ctx context.Context) {
 // QuorumHasRoom is majorityHasRoom as of the last review.
 func (s *Succession) QuorumHasRoom() bool { return !s.short.Load() }
 
+// QuorumHasAmpleRoom reports whether an entry may go ahead of its objects. One that no
+// majority can store would block the log, and with it the expiry that could make room.
+func (s *Succession) QuorumHasAmpleRoom() bool {
+	ample := 1
+	for _, m := range s.Members.Status().Members {
+		if !m.Voter || !m.Reachable || m.ID == s.Members.Self {
+			continue
+		}
+		if nearlyFull, _ := s.nearlyFull.Load(s.Peers.Control(m.Member)); nearlyFull != true {
+			ample++
+		}
+	}
+	return s.QuorumHasRoom() && ample >= s.Members.Majority()
+}
+
 // Handle adds the calls by which the other nodes ask about this one.
 func (s *Succession) Handle(calls *http.ServeMux) {
 	roomCall.Handle(calls, s.serveRoom)
+	roomWithCall.Handle(calls, s.serveRoomWith)
+	echoCall.Handle(calls, serveEcho)
 	fitCall.Handle(calls, s.serveFit)
 	fastCall.Handle(calls, s.serveFast)
 }
@@ -163,6 +191,17 @@ func (s *Succession) CouldLead(ctx context.Context, m consensus.MemberStatus) bo
 // serveRoom answers a roomCall.
 func (s *Succession) serveRoom(context.Context, control.Caller, control.None) (uint64, error) {
 	return s.room()
+}
+
+// serveRoomWith answers a roomWithCall.
+func (s *Succession) serveRoomWith(_ context.Context, _ control.Caller, upload string) (uint64, error) {
+	room, err := s.room()
+	if room == 0 {
+		return 0, err
+	}
+	defer s.Leases.UseForLeader(upload)()
+	held, _ := s.Leases.Charged(upload)
+	return room + held, err
 }
 
 // serveFit answers a fitCall.
@@ -210,13 +249,20 @@ func (s *Succession) majorityHasRoom(ctx context.Context) bool {
 // stillHasRoom takes a member at its last word if it is late with the answer, but replies to heartbeats.
 // The link works then, and one end is merely busy. A change of leader would only make both busier.
 func (s *Succession) stillHasRoom(ctx context.Context, member *control.Client) bool {
-	yes := roomFor(0)(ctx, member)
-	if ctx.Err() == nil {
+	room, err := roomCall.Do(ctx, member, control.None{})
+	if err == nil {
+		s.nearlyFull.Store(member, room < ampleRoom)
+	}
+	if yes := err == nil && room > spareRoom; ctx.Err() == nil {
 		s.lackedRoom.Store(member, !yes)
 		return yes
 	}
 	lacked, _ := s.lackedRoom.Load(member)
-	return lacked != true && slices.ContainsFunc(s.Raft.Status().Members, func(m consensus.MemberStatus) bool {
+	return lacked != true && s.answersHeartbeats(member)
+}
+
+func (s *Succession) answersHeartbeats(member *control.Client) bool {
+	return slices.ContainsFunc(s.Raft.Status().Members, func(m consensus.MemberStatus) bool {
 		return m.Answering && s.Peers.Control(m.Member) == member
 	})
 }
@@ -246,9 +292,11 @@ type MemberTest func(ctx context.Context, member *control.Client) bool
 func roomFor(bytes uint64) MemberTest {
 	return func(ctx context.Context, member *control.Client) bool {
 		room, err := roomCall.Do(ctx, member, control.None{})
-		return err == nil && room > bytes+bytes/8+spareRoom
+		return err == nil && room > withMargin(bytes)
 	}
 }
+
+func withMargin(bytes uint64) uint64 { return bytes + bytes/8 + spareRoom }
 
 // agrees returns the question that a call puts.
 func agrees(call control.Call[control.None, bool]) MemberTest {

@@ -124,7 +124,7 @@ func (l *link) Read(b []byte) (int, error) {
 }
 
 func (l *link) Write(b []byte) (int, error) {
-	if _, cut := l.from.cuts.Load(l.to); cut {
+	if _, cut := l.from.cuts.Load(l.to); cut || (l.from.LosesLargeWrites.Load() && len(b) > 2*packet) {
 		return len(b), nil
 	}
 	if before := l.from.stallBefore.Load(); before != nil && l.made.Before(*before) && len(b) > packet {

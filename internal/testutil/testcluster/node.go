@@ -45,11 +45,13 @@ type Node struct {
 	running     atomic.Bool
 	cuts        sync.Map // the addresses that it can't reach
 	stallBefore atomic.Pointer[time.Time]
-	delays      sync.Map                     // of time.Duration, by address
-	latency     atomic.Int64                 // the nanoseconds that each read takes
-	distance    atomic.Int64                 // see Distance
-	perByte     atomic.Int64                 // the nanoseconds that each takes to arrive
-	shared      atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
+	// LosesLargeWrites stands for an MTU black hole on the connections that it makes.
+	LosesLargeWrites atomic.Bool
+	delays           sync.Map                     // of time.Duration, by address
+	latency          atomic.Int64                 // the nanoseconds that each read takes
+	distance         atomic.Int64                 // see Distance
+	perByte          atomic.Int64                 // the nanoseconds that each takes to arrive
+	shared           atomic.Pointer[rate.Limiter] // of all that arrives; nil for no limit
 }
 
 // NewNode gives a node an address and folders. It has no config yet.

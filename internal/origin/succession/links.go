@@ -1,0 +1,64 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/peer"
+)
+
+// A route with an MTU black hole carries heartbeats, and no upload.
+
+const (
+	echoCall control.Call[string, string] = "/v1/peer/echo"
+	// echoBytes fill the largest of packets.
+	echoBytes = 10_000
+)
+
+func serveEcho(_ context.Context, _ control.Caller, text string) (string, error) { return text, nil }
+
+// WatchLinks gives up the lead if the links to a majority lose only full packets. It runs until ctx ends.
+func (s *Succession) WatchLinks(ctx context.Context) {
+	for ; ctx.Err() == nil; delay.For(ctx, 2*time.Second) {
+		var narrow atomic.Int64
+		var probing sync.WaitGroup
+		for _, m := range s.Members.Status().Members {
+			if m.Voter && m.ID != s.Members.Self {
+				member := s.Peers.Control(m.Member)
+				probing.Go(func() {
+					if s.isNarrow(ctx, member) {
+						narrow.Add(1)
+					}
+				})
+			}
+		}
+		probing.Wait()
+		if narrow.Load() > 0 && int(narrow.Load()) >= s.Members.Majority() {
+			s.Log.Warn("giving up the lead, as this node's links carry heartbeats but no larger message: check their MTU")
+			s.Raft.Yield()
+		}
+	}
+}
+
+// isNarrow tries more than once, so that an outage or a busy moment doesn't pass for a black hole.
+func (s *Succession) isNarrow(ctx context.Context, member *control.Client) bool {
+	for range 3 {
+		try, cancel := context.WithTimeout(ctx, peer.Timeout)
+		_, err := echoCall.Do(try, member, strings.Repeat("x", echoBytes))
+		_, lost := errors.AsType[*control.RetryError](err)
+		if lost {
+			<-try.Done()
+		}
+		cancel()
+		if !lost || ctx.Err() != nil || !s.answersHeartbeats(member) {
+			return false
+		}
+	}
+	return true
+}
