@@ -46,6 +46,16 @@ func TestACheckpointThatTurnsUpAfterARecoveryComesIntoForce(t *testing.T) {
 	}
 }
 
+func TestALateTakedownErasesNothingUntilTheAdminGivesItAgain(t *testing.T) {
+	d := newDrill(t)
+	d.recoverWithoutTheLastActs()
+	d.startMirror(1)
+	d.awaitOutput("only a retired key signed it", "slipway takedown")
+	d.awaitOutput("erases nothing", "curl -fs http://%s/status", d.origins[0])
+	d.sh("slipway takedown news --reason confirmed")
+	d.awaitOutput(`is in force: "confirmed"`, "slipway takedown")
+}
+
 func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {
 	d := newDrill(t)
 	restartOrigin := func(meanwhile string) {

@@ -30,7 +30,7 @@ func TestACarriedDiskUpdatesASiteAgainAndAgain(t *testing.T) {
 	trip := func(version int) {
 		t.Helper()
 		stop := s.serve("%s", inside+page[2])
-		s.awaitLatest(addr, version)
+		s.sh("version=%d\n%s", version, page[3])
 		stop()
 	}
 
@@ -54,6 +54,11 @@ func TestACarriedDiskUpdatesASiteAgainAndAgain(t *testing.T) {
 	trip(3)
 	s.want("451", fmt.Sprintf("curl -s -o /dev/null -w '%%{http_code}' http://%s/v/1/bad", addr))
 	s.sh(inside+"slipway get --state reader --mirror http://%s -o got; diff -r -x .slipway-copy tree got", addr)
+
+	s.sh("slipway takedown --lift 1")
+	s.want("3", page[1])
+	trip(3)
+	s.sh("curl -s http://%s/v/1/bad | grep lifted", addr)
 
 	// The site's own run may be one with --once, and takes the newest of its sources.
 	s.fill(4)

@@ -52,3 +52,5 @@ The last row is a miss. Each such package costs 4 ms of CPU, so all 24,000 of De
 | 400,000 files, 100 MB | 3.1 to 3.5 s | 5.5 to 6.2 s |
 
 **Wrong guess:** that the origin's commit would hide the difference. A tar is read twice, on one goroutine, and nothing else can start during the first pass.
+
+Since 0.7.0 [larger files are searched again](bugs/key-in-a-larger-archive-is-published.md), but for the slow decoders.

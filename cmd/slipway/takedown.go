@@ -129,6 +129,8 @@ func describeOrder(order trust.Order, report control.Compliance) string {
 	switch {
 	case order.Lifted:
 		standing = "lifted"
+	case slices.Contains(report.Unconfirmed, order.ID):
+		standing = `in force, but not erased: only a retired key signed it, so take its path down again (see "slipway log --all"), or lift it`
 	case slices.Contains(report.Contained, order.ID):
 		standing = "in force, but not erased: another file contains all of it, and it goes when that does"
 	}

@@ -24,6 +24,8 @@ type Compliance struct {
 	Servers []ServerCompliance `json:"servers"`
 	// Contained are the IDs of the orders whose whole file stays on disk, as a part of another file.
 	Contained []uint64 `json:"contained,omitempty"`
+	// Unconfirmed are those that only a key from before a recovery has signed. They erase nothing.
+	Unconfirmed []uint64 `json:"unconfirmed,omitempty"`
 	// Head is the newest version. Release 0.4.0 doesn't say.
 	Head uint64 `json:"head,omitempty"`
 }

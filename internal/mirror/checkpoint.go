@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -198,4 +199,23 @@ func (f *checkpointFetcher) catchUp(ctx context.Context) error {
 
 func (m *Mirror) fetchCheckpoints(ctx context.Context) {
 	m.checkpoints.run(ctx, func(err error) { m.health.report(checkpointing, err) })
+}
+
+// requireCheckpoint is for a mirror that can't ask the origin. It refuses a version whose source can't show a
+// checkpoint from that version on, since only that proves which takedowns came before it.
+func (m *Mirror) requireCheckpoint(ctx context.Context, source *wire.Client, root []byte) error {
+	if m.sources.fixed == nil || m.board.State().Checkpoint == nil { // the origin may sign none yet
+		return nil
+	}
+	claimed, _ := trust.ParseRoot(root) // whoever posts it finds any fault
+	covered := func() bool { return m.board.State().Checkpoint.Signed().Version >= claimed.Version }
+	if covered() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if _ = m.board.FetchCheckpoint(ctx, source); covered() {
+		return nil
+	}
+	return fail.As(fail.ErrUnavailable, "%s has version %d without its checkpoint, so it may be leaving out a takedown: bring it up to date with release 0.6.0 or later", source, claimed.Version)
 }

@@ -196,3 +196,20 @@ func TestANewMirrorTakesItsFirstCheckpointFromARelay(t *testing.T) {
 		}
 	})
 }
+
+func TestAFixedSourcesVersionNeedsItsCheckpoint(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		disk := newServer(t, serve.New(serve.Config{Store: u.store, Board: u.board, Node: u}))
+		c := u.config()
+		c.Source = []URL{URL(disk.URL)}
+		m := run(t, must(Open(c, logTo(t))))
+		m.await(u.publishWithID(files{"a": noise(1, 100)}))
+		time.Sleep(time.Minute)
+		u.publish(files{"a": noise(2, 100)})
+		time.Sleep(5 * time.Minute)
+		if held := m.version(); held != 1 {
+			t.Errorf("it took version %d", held)
+		}
+		m.await(u.publishWithID(files{"a": noise(3, 100)}))
+	})
+}

@@ -78,6 +78,9 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 		return fmt.Errorf("%s: %w", source, err)
 	}
 	m.checkpoints.heard(ctx, source, a)
+	if err := m.requireCheckpoint(ctx, source, a.Root); err != nil {
+		return err
+	}
 	m.patches.Heard(source, a.PatchNote)
 	if err := m.postRoot(ctx, a, w.After); err != nil {
 		return fmt.Errorf("%s announced a bad root: %w", source, err)

@@ -97,9 +97,10 @@ type node struct {
 	housekeeper *housekeeper
 	orders      *orderWatcher
 
-	public    *serve.Server
-	toPeers   http.Handler  // the other nodes' own reader, which the public can't crowd
-	toBackups *serve.Server // which gives private objects too
+	public        *serve.Server
+	toPeers       http.Handler  // the other nodes' own reader, which the public can't crowd
+	toUnconfirmed http.Handler  // the same without private objects, for a node that may have been removed
+	toBackups     *serve.Server // which gives private objects too
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
 }
@@ -244,7 +245,8 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		IsPublic:   r.store.IsPublic, IsNewIn: r.store.IsNewIn, Withholds: n.gate(standing.ServeObjects), Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
 		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
-	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers())
+	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers(nil))
+	n.toUnconfirmed = n.public.ForPeers(r.store.IsPublic)
 	replicator.MakeRoom = n.public.MakeRoom
 	n.toBackups = serve.New(serve.Config{Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Withholds: n.gate(standing.ServeObjects), Logger: r.log})
 	return n

@@ -96,18 +96,7 @@ func TestARemovedNodeCannotReadWhatIsUnderEmbargo(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
 		leader, leaving := c.Leader(), follower(c)
-		key := testrepo.Must(credential.Parse(testrepo.Must(origin.LoadConfig(leaving.ConfigFile)).Credential))
-		transport := http.DefaultTransport.(*http.Transport).Clone()
-		transport.TLSClientConfig = testrepo.Must(key.ClientTLS(c.Repo.Authority))
-		defer transport.CloseIdleConnections()
-		reader := wire.NewClient("https://"+config.ControlAddr(leader.Address)+peer.ReadPrefix, &http.Client{Transport: transport})
-		reads := func(content string) (given bool) {
-			check(t, reader.Objects(t.Context(), objectsOf(t, content), 0, func(r object.Record) error {
-				given = r.Codec != object.Missing
-				return nil
-			}))
-			return given
-		}
+		reads := peerReads(t, c, leaving, leader)
 		stageFiles(t, c.Client(c.AdminKey), "s", files{"fix": "secret"})
 		if !reads("secret") {
 			t.Fatal("a member can't read the stage")
@@ -184,6 +173,37 @@ func TestMemberAddKeepsARetentionThatWasRaisedOnTheNodes(t *testing.T) {
 		check(t, c.Admin.AddMember(t.Context(), testcluster.Network.NewAddress(), filepath.Join(c.Dir, "second.toml")))
 		if got := testrepo.Must(origin.LoadConfig(adminsCopy)).Retention; got != raised.Retention {
 			t.Errorf("the config to hand out has %v", got)
+		}
+	})
+}
+
+// peerReads returns a test of whether one node's credential gets a file from another node.
+func peerReads(t *testing.T, c *cluster, as, from *testcluster.Node) func(content string) bool {
+	key := testrepo.Must(credential.Parse(testrepo.Must(origin.LoadConfig(as.ConfigFile)).Credential))
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = testrepo.Must(key.ClientTLS(c.Repo.Authority))
+	t.Cleanup(transport.CloseIdleConnections)
+	reader := wire.NewClient("https://"+config.ControlAddr(from.Address)+peer.ReadPrefix, &http.Client{Transport: transport})
+	return func(content string) (given bool) {
+		check(t, reader.Objects(t.Context(), objectsOf(t, content), 0, func(r object.Record) error {
+			given = r.Codec != object.Missing
+			return nil
+		}))
+		return given
+	}
+}
+
+func TestANodeThatIsCutOffGivesNoEmbargoedFileToANodesCredential(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		stageFiles(t, c.Client(c.AdminKey), "s", files{"fix": "secret"})
+		time.Sleep(5 * time.Second)
+		c.Nodes[1].Stop()
+		c.Nodes[2].Stop()
+		time.Sleep(10 * time.Second)
+		reads := peerReads(t, c, c.Nodes[1], c.Nodes[0])
+		if secret, public := reads("secret"), reads("one"); secret || !public {
+			t.Errorf("it reads the staged file: %v; the published one: %v", secret, public)
 		}
 	})
 }

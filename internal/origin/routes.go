@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"net/http"
 	"slices"
 	"strconv"
@@ -97,7 +98,9 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 		switch {
 		case reads && slices.Contains(n.members.Status().Former, id): // peers may read stages under embargo
 			http.StripPrefix(peer.ReadPrefix, n.public).ServeHTTP(w, r)
-		case reads: // it need not be a member, since this node's idea of them may be old
+		case reads && !n.mayReadPrivate(r, isMember): // this node's idea of the members may be old
+			http.StripPrefix(peer.ReadPrefix, n.toUnconfirmed).ServeHTTP(w, r)
+		case reads:
 			defer n.activity.peerReads.Add(1)
 			http.StripPrefix(peer.ReadPrefix, n.toPeers).ServeHTTP(w, r)
 		case isNode && isMember:
@@ -106,6 +109,15 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 			http.Error(w, "for members of the origin only", http.StatusForbidden)
 		}
 	})
+}
+
+// mayReadPrivate believes a membership only while this node has a leader, from whom it would have heard of a removal.
+func (n *node) mayReadPrivate(r *http.Request, isMember bool) bool {
+	if isMember && n.members.Status().Leader.ID != 0 {
+		return true
+	}
+	permit, _ := base64.StdEncoding.DecodeString(r.Header.Get(peer.HeaderPermit)) // a malformed one permits nothing
+	return n.replica.keys().Permits(permit, credential.Peer(*r.TLS).Key)
 }
 
 // prefetch answers a [replication.PrefetchCall].

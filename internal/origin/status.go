@@ -75,6 +75,9 @@ func (n *node) Status() wire.Status {
 	if suspended := len(view(n.replica, (*state.State).SuspendedGrants)); suspended > 0 && cluster.Leading {
 		status.Problems = append(status.Problems, fmt.Sprintf(keysSuspended, suspended))
 	}
+	if len(view(n.replica, (*state.State).Unconfirmed)) > 0 && cluster.Leading {
+		status.Problems = append(status.Problems, `a takedown from before the recovery erases nothing until the admin gives it again: run "slipway takedown"`)
+	}
 	if behind != nil {
 		status.Problems = append(status.Problems, behind.Error())
 	}

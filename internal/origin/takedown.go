@@ -45,7 +45,11 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	ref, _ := file.Ref()
 	draft := trust.Order{File: file.Sum, Reason: request.Reason, Objects: []object.ID{ref.ID}}
-	if err := s.gateway.giveOrder(ctx, from.Identity, state.Takedown{Order: draft, Path: control.Path(path)}); err != nil {
+	takedown := state.Takedown{Order: draft, Path: control.Path(path)}
+	if earlier, _ := s.replica.takedowns().Latest(file.Sum); !earlier.Lifted && len(earlier.Objects) == 0 {
+		takedown.Replaces = earlier.ID
+	}
+	if err := s.gateway.giveOrder(ctx, from.Identity, takedown); err != nil {
 		return trust.Order{}, err
 	}
 	order, _ := s.replica.takedowns().Latest(file.Sum)
@@ -87,6 +91,9 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 			return err
 		}
 		takedown.Order = finder.Order(takedown.Order.Reason, takedown.Head)
+		if takedown.Late != nil && finder.Path() != "" { // a retired key may withhold a file, but not erase it
+			takedown.Order.Objects = nil
+		}
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.Path()))
 		err = g.propose(state.Command{By: by, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
@@ -108,7 +115,7 @@ func (g *gateway) keepOrdersComplete(ctx context.Context) {
 // to 0.5.0 stored those for a file that another contained, and no server erases such a file.
 func (g *gateway) replaceEmptyOrders(ctx context.Context) error {
 	for _, order := range g.replica.takedowns().Orders {
-		if order.Lifted || len(order.Objects) > 0 {
+		if order.Lifted || len(order.Objects) > 0 || slices.Contains(view(g.replica, (*state.State).Unconfirmed), order.ID) {
 			continue
 		}
 		if err := g.giveOrder(ctx, upgrader, state.Takedown{Order: order, Replaces: order.ID}); err != nil {
@@ -178,9 +185,9 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		}
 		return control.Pending
 	}
-	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version}
+	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version, Unconfirmed: view(s.replica, (*state.State).Unconfirmed)}
 	for _, order := range orders.Orders {
-		if !order.Lifted && (len(order.Objects) == 0 || s.staysWhole(order)) {
+		if !order.Lifted && !slices.Contains(report.Unconfirmed, order.ID) && (len(order.Objects) == 0 || s.staysWhole(order)) {
 			report.Contained = append(report.Contained, order.ID)
 		}
 	}

@@ -2,12 +2,14 @@ package publish
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/decompress"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/workcopy"
@@ -37,7 +39,7 @@ func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (m
 }
 
 // buildPublic builds a file's entry and objects. It refuses a file with a Slipway secret
-// in it, before that part of the file reaches the sink.
+// in it: before that part of the file reaches the sink, unless it is deep in a compressed stream.
 func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.Entry, error) {
 	plain := newSearcher(path, content)
 	defer plain.close()
@@ -45,12 +47,17 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	if isSmallArchive(head) {
-		if secret := findPackedSecret(head); secret != "" {
-			return manifest.Entry{}, refuseSecret(path, secret)
-		}
+	c, compressed := decompress.CodecOf(head)
+	if !compressed || !isFast(c) || len(head) < searchWindow {
+		return buildSearched(path, plain, len(head), sink)
 	}
-	if l, uploading := sink.(*batcher); uploading && len(head) == searchWindow {
+	decoding, finish := searchDecoded(path, c)
+	file, err := buildSearched(path, io.TeeReader(plain, decoding), len(head), sink)
+	return file, cmp.Or(finish(), err)
+}
+
+func buildSearched(path string, plain io.Reader, firstWindow int, sink manifest.Sink) (manifest.Entry, error) {
+	if l, uploading := sink.(*batcher); uploading && firstWindow == searchWindow {
 		file, err := l.streamFile(path, plain)
 		if err != nil {
 			return file, err
@@ -70,8 +77,11 @@ func refuseSecret(path, secret string) error {
 
 // A searcher is a reader that returns bytes only once it has checked that no secret begins in them.
 type searcher struct {
-	path    string
-	source  *bufio.Reader
+	path   string
+	source *bufio.Reader
+	begun  bool
+	// archive says that compressed members may begin anywhere.
+	archive bool
 	cleared int   // how many of the buffered bytes may be given
 	end     error // what follows them, if that is known
 }
@@ -90,7 +100,7 @@ func (s *searcher) close() {
 // window searches the next bytes, and returns them unread.
 func (s *searcher) window() ([]byte, error) {
 	text, err := s.source.Peek(searchWindow)
-	if secret := credential.FindSecret(text); secret != "" {
+	if secret := s.find(text); secret != "" {
 		err = refuseSecret(s.path, secret)
 	}
 	s.end = err
@@ -102,6 +112,24 @@ func (s *searcher) window() ([]byte, error) {
 		err = nil
 	}
 	return text, err
+}
+
+func (s *searcher) find(text []byte) string {
+	if secret := credential.FindSecret(text); secret != "" {
+		return secret
+	}
+	if !s.begun {
+		s.begun, s.archive = true, isArchive(text)
+		if c, compressed := decompress.CodecOf(text); compressed && isFast(c) {
+			return findPackedSecret(text)
+		} else if compressed {
+			return findPackedSecret(text[:min(len(text), tinyArchive)])
+		}
+	}
+	if s.archive {
+		return findPackedSecret(text)
+	}
+	return ""
 }
 
 func (s *searcher) Read(p []byte) (int, error) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -17,9 +18,10 @@ import (
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/decompress"
+	"github.com/harborline/slipway/internal/workcopy"
 )
 
-// A small archive or compressed file may be a folder of keys, so it is searched inside. Whatever its format,
+// An archive or compressed file may hold keys, so each window of it is searched inside. Whatever its format,
 // each compressed stream is found by its magic number. journal/key-search.md has the reasons for the limits.
 const (
 	// smallArchive holds about a thousand keys. A tinyArchive, with over a hundred, is the limit for the slow decoders.
@@ -37,7 +39,7 @@ const (
 // A streamFormat is a kind of compressed stream.
 type streamFormat struct {
 	magic string
-	limit int // it is decoded only in files that are smaller
+	limit int // it is decoded only in a window that is no larger
 	// decode fills plain from the start of packed, up to the stream's end or any damage, and says how far it got.
 	decode func(d *decoders, plain, packed []byte) int
 }
@@ -59,18 +61,53 @@ var archiveMagics = []struct {
 	at    int
 }{{"!<arch>\n", 0}, {"\xed\xab\xee\xdb", 0}, {"07070", 0}, {"ustar", 257}, {zipMagic, 0}, {"#!", 0}}
 
-// isSmallArchive reports whether to search inside the file that has this first window.
-func isSmallArchive(head []byte) bool {
-	if len(head) >= smallArchive {
-		return false
-	}
+// isArchive reports whether the file that has this first window holds others.
+func isArchive(head []byte) bool {
 	for _, a := range archiveMagics {
 		if len(head) > a.at && bytes.HasPrefix(head[a.at:], []byte(a.magic)) {
 			return true
 		}
 	}
-	_, compressed := decompress.CodecOf(head)
-	return compressed
+	return false
+}
+
+func isFast(c decompress.Codec) bool { return c.Name == "gzip" || c.Name == "zstd" }
+
+// searchDecoded searches all that a compressed stream holds, as that is written. finish returns any refusal.
+func searchDecoded(path string, c decompress.Codec) (packed io.Writer, finish func() error) {
+	r, w := io.Pipe()
+	refusal := make(chan error, 1)
+	go func() {
+		defer close(refusal)
+		allowed := &io.LimitedReader{N: searchBudget}
+		var err error
+		if allowed.R, err = c.Open(crediting{r, allowed}); err == nil {
+			s := newSearcher(path, allowed)
+			_, err = io.Copy(io.Discard, s)
+			s.close()
+		}
+		if errors.Is(err, workcopy.ErrSecret) {
+			refusal <- err
+			r.CloseWithError(err)
+		}
+		_, _ = io.Copy(io.Discard, r) // a damaged stream may be published
+	}()
+	return w, func() error {
+		w.Close()
+		return <-refusal
+	}
+}
+
+// crediting is a compressed stream that pays for its decoding, so that a bomb's search ends.
+type crediting struct {
+	io.Reader
+	allowed *io.LimitedReader
+}
+
+func (c crediting) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	c.allowed.N += int64(4 * maxExpansion * n)
+	return n, err
 }
 
 // An archiveSearch is the state of one file's search, and memory that the next reuses.
@@ -97,7 +134,7 @@ func (s *archiveSearch) find(text []byte, depth int) string {
 		return ""
 	}
 	for _, format := range streamFormats {
-		for rest := text; s.size < format.limit && s.budget > 0; rest = rest[1:] {
+		for rest := text; s.size <= format.limit && s.budget > 0; rest = rest[1:] {
 			at := bytes.Index(rest, []byte(format.magic))
 			if at < 0 {
 				break

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -82,16 +83,24 @@ func TestTheSearchOfAnArchiveThatExpandsWithoutBoundEnds(t *testing.T) {
 	}
 }
 
-func TestOnlyASmallArchiveIsSearchedInside(t *testing.T) {
+func TestASecretAnywhereInALargeArchiveIsRefused(t *testing.T) {
 	t.Parallel()
-	for codec, limit := range map[string]int{"gzip": 256 << 10, "zstd": 256 << 10, "xz": 32 << 10} {
-		packed := compress(t, codec, repeatedKey(t))
-		packed += strings.Repeat("\x00", limit-len(packed))
-		if err := search(packed[:limit-1]); !errors.Is(err, fail.ErrUsage) {
-			t.Errorf("%s, under the limit: got %v", codec, err)
+	key, filler := repeatedKey(t), testrepo.Binary(1, 1<<20)
+	for name, packed := range map[string]string{
+		"gzip":        compress(t, "gzip", filler+key+filler),
+		"zstd":        compress(t, "zstd", filler+key),
+		"zip":         makeZip(t, filler, key, filler),
+		"package":     makeDeb(filler, compress(t, "gzip", key)),
+		"start of xz": compress(t, "xz", key+strings.Repeat("text ", 100_000)+filler),
+	} {
+		if err := search(packed); !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("%s: got %v", name, err)
 		}
-		if err := search(packed); err != nil {
-			t.Errorf("%s, at the limit: got %v", codec, err)
+	}
+	sound := compress(t, "gzip", filler)
+	for _, packed := range []string{sound, sound[:len(sound)/2] + filler} {
+		if e, err := buildPublic("f", strings.NewReader(packed), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(packed)) {
+			t.Errorf("got %d of %d bytes, %v", e.Size, len(packed), err)
 		}
 	}
 }

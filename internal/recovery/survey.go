@@ -91,7 +91,7 @@ func (server *server) name() string { return cmp.Or(server.address, server.Strin
 
 // newSurvey starts from the servers that the command, the files and the data folder name.
 func (r *run) newSurvey() (*survey, error) {
-	nodes, err := newNodeClient(r.node, r.repo.Authority)
+	nodes, err := newNodeClient(r.node, r.repo.Authority, r.rootKey.Signer)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"encoding/base64"
 	"net"
 	"net/http"
 	"slices"
@@ -13,13 +14,17 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
 
 // A nodeClient reaches the TLS ports of other origin nodes, with the recovered node's credential.
-type nodeClient struct{ transport *http.Transport }
+type nodeClient struct {
+	transport *http.Transport
+	permit    string // see [peer.HeaderPermit]
+}
 
-func newNodeClient(node origin.Config, authority string) (*nodeClient, error) {
+func newNodeClient(node origin.Config, authority string, root trust.Signer) (*nodeClient, error) {
 	key, err := credential.Parse(node.Credential)
 	if err != nil {
 		return nil, fail.As(fail.ErrUsage, "the node's credential: %w", err)
@@ -28,8 +33,12 @@ func newNodeClient(node origin.Config, authority string) (*nodeClient, error) {
 	if err != nil {
 		return nil, err
 	}
+	permit, err := root.SignPermit(node.Repo.Name, key.Key)
+	if err != nil {
+		return nil, err
+	}
 	dial := http.DefaultTransport.(*http.Transport).DialContext
-	return &nodeClient{&http.Transport{
+	return &nodeClient{permit: base64.StdEncoding.EncodeToString(permit), transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
@@ -54,7 +63,19 @@ func (c *nodeClient) copyLog(ctx context.Context, address string) (*consensus.Lo
 func (c *nodeClient) reader(address string) *wire.Client {
 	transport := c.transport.Clone()
 	transport.ResponseHeaderTimeout = 0 // a fetch has its own limits
-	return wire.NewClient("https://"+config.ControlAddr(address)+peer.ReadPrefix, &http.Client{Transport: transport})
+	return wire.NewClient("https://"+config.ControlAddr(address)+peer.ReadPrefix, &http.Client{Transport: permitted{transport, c.permit}})
+}
+
+// permitted is a transport that shows a permit.
+type permitted struct {
+	http.RoundTripper
+	permit string
+}
+
+func (p permitted) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(peer.HeaderPermit, p.permit)
+	return p.RoundTripper.RoundTrip(r)
 }
 
 // storedRoot returns a root from a node's store, even if the node may not answer readers.

@@ -200,8 +200,9 @@ func (s *Server) newHandlers() (h handlers) {
 
 // ForPeers returns a handler for the other origin nodes. It has memory of its
 // own, which the public can't take, and what it sends goes before all that s does.
-func (s *Server) ForPeers() *Server {
-	peers := New(Config{Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
+// isPublic is nil to give them everything.
+func (s *Server) ForPeers(isPublic func(object.ID) bool) *Server {
+	peers := New(Config{IsPublic: isPublic, Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
 	peers.public = s
 	peers.gate.forPeers = true
 	return peers

@@ -24,6 +24,8 @@ import (
 const (
 	// ReadPrefix is the path under which the TLS port serves the public protocol to other nodes.
 	ReadPrefix = "/v1/peer/read"
+	// HeaderPermit has a recovery's permit for such a read, in base64.
+	HeaderPermit = "Slipway-Permit"
 	// Timeout is how long another node may be silent.
 	Timeout = 3 * time.Second
 )

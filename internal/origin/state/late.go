@@ -19,7 +19,7 @@ import (
 //     suspended. Either is of use only with a certificate that the admin or a registrar issued.
 //   - The names of its tags are taken.
 //
-// Whoever has the retired key could thus revoke any key and erase any file. So this holds only
+// Whoever has the retired key could thus revoke any key and withhold any file. So this holds only
 // for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
 // for a week after the last recovery at most.
 
@@ -163,4 +163,15 @@ func (t *grantTable) describeLateGrant(act *control.Act, g control.Grant) {
 
 func (c Command) isLate() bool {
 	return c.LateGrant != nil || c.LateTag != nil || (c.Takedown != nil && c.Takedown.Late != nil)
+}
+
+// Unconfirmed returns the IDs of the orders in force that rest only on a retired key, and so name nothing to erase.
+func (s *State) Unconfirmed() (ids []uint64) {
+	for _, order := range s.takedowns.Orders {
+		isLate := func(late LateOrder) bool { return late.File == order.File }
+		if !order.Lifted && len(order.Objects) == 0 && slices.ContainsFunc(s.Late.Orders, isLate) {
+			ids = append(ids, order.ID)
+		}
+	}
+	return ids
 }

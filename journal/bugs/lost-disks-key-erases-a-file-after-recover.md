@@ -1,0 +1,15 @@
+# A lost disk's key erased a file after a recovery
+
+State: fixed
+
+**Found by** a model that tested the faults that the journal and manual record.
+
+**How it showed.** After a recover without --stolen, a takedown that is signed only with the lost disk's retired online key, and shown by one mirror, erases the file at the true origin.
+
+**Cause.** A late checkpoint's orders came into force whole, though only a retired key had signed them.
+
+**Fix.** Such an order names no objects, which every release takes to mean 451 with no erasure. `status` and `takedown` say so, and the admin's own `takedown` of the path replaces it. Erasing on mirrors while the origin kept a private copy would have needed a new kind of replicated ref.
+
+**Test.** `TestALateTakedownErasesNothingUntilTheAdminGivesItAgain`.
+
+**Cost.** If the order was a true one that the admin's notes lacked too, the file can be fetched by hash until the admin acts, and a mirror that had erased it fetches it again. The retired key can still revoke keys.
