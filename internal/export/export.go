@@ -93,10 +93,11 @@ type Export struct {
 	lock   *flock.Flock
 	log    changeLog
 
-	state state
-	trees []tree // lowest first
-	sweep *sweep // nil if none is under way
-	scrub *scrub // the last, if any
+	state    state
+	trees    []tree          // lowest first
+	restored map[uint64]bool // by order; see [Export.findRestored]
+	sweep    *sweep          // nil if none is under way
+	scrub    *scrub          // the last, if any
 	// renewed has the folders of the work or spare tree that no reader can be in.
 	renewed map[string]bool
 
@@ -321,6 +322,7 @@ func (e *Export) advance(ctx context.Context, s *session.Session) error {
 	if err := e.plan(ctx, s); err != nil {
 		return err
 	}
+	e.findRestored(ctx, s, e.reader.Takedowns(ctx))
 	if err := e.comply(ctx, e.reader.Takedowns(ctx)); err != nil { // the version may publish erased bytes anew
 		return err
 	}

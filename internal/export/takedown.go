@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -58,7 +60,7 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 	for _, order := range orders.Orders {
 		latest[order.File] = order
 		next.Withheld[order.File] = order.Stamp
-		if order.Restored() {
+		if _, withheld := last.Withheld[order.File]; order.Restored() && (e.restored[order.ID] || (!withheld && last.Serial > 0)) {
 			delete(next.Withheld, order.File)
 		}
 	}
@@ -91,6 +93,22 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 	err = e.change(func(s *state) { s.Orders = next })
 	e.state.Orders = next // for the sweep, even on a full disk
 	return err
+}
+
+// findRestored notes the withheld files that the servers give again, for the next comply.
+func (e *Export) findRestored(ctx context.Context, s *session.Session, orders trust.Takedowns) {
+	ctx, cancel := context.WithTimeout(ctx, listenEvery)
+	defer cancel()
+	e.restored = map[uint64]bool{}
+	for _, order := range orders.Orders {
+		if _, withheld := e.state.Orders.Withheld[order.File]; !withheld || !order.Restored() || orders.Check(order.File) != nil {
+			continue
+		}
+		if s.Fetch(ctx, fetch.Unsized(order.Objects...), func(object.Object) error { return nil }) == nil {
+			e.restored[order.ID] = true
+			e.state.Orders.Recheck = true
+		}
+	}
 }
 
 func (e *Export) report(p purge) {

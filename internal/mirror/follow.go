@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -122,6 +123,9 @@ func (f *follower) advance(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if f.sources.fixed != nil || f.version() == 0 { // its source may go once it has the version
+		_ = transfer.Restore(ctx, f.store, f.sources.pool) // the repairs try again
 	}
 	if err := f.board.PrepareCommit(); err != nil {
 		return err
@@ -378,6 +382,9 @@ func (m *Mirror) askHead(ctx context.Context, source *wire.Client, fresh bool) (
 	}
 	if err == nil {
 		err = m.board.CatchUpTakedowns(ctx, head.Takedowns, source)
+	}
+	if err == nil {
+		err = m.requireCheckpoint(ctx, source, head.Root)
 	}
 	if err != nil {
 		return trust.SignedRoot{}, err

@@ -15,7 +15,7 @@ import (
 )
 
 // Once a lifted file has been published anew, its old entries can be read again. But they keep nothing, and
-// no server fetches anything for them. So the leader then says in the order that they have their content back.
+// no server fetches anything for them. So the leader then says in the order that the file can be had.
 
 // A restorer remembers where it has looked in vain. The zero value is ready.
 type restorer struct {
@@ -33,7 +33,7 @@ func (g *gateway) restoreRepublished(ctx context.Context) error {
 	defer g.restorer.mu.Unlock()
 	for file, withdrawn := range takedown.Of(orders.Orders) {
 		isCounted := func(ref manifest.Ref) bool { return g.replica.store.Needed(ref.ID) }
-		if !withdrawn.Lifted || !slices.ContainsFunc(withdrawn.Content(file), isCounted) {
+		if !withdrawn.Lifted || withdrawn.Restored || !slices.ContainsFunc(withdrawn.Content(file), isCounted) {
 			continue
 		}
 		if err := g.restoreIfRepublished(ctx, orders.Takedowns, file); err != nil {
@@ -54,7 +54,7 @@ func (g *gateway) restoreIfRepublished(ctx context.Context, orders trust.Takedow
 			}
 		}
 	}
-	if len(lacking) >= filefinder.MaxListed { // its entries may need others too
+	if len(lacking) >= filefinder.MaxListed || (lacking[file] && len(lacking) > 1) { // stores couldn't tell all that its entries need
 		return nil
 	}
 	latest, _ := orders.Latest(file)

@@ -22,6 +22,7 @@ func TestALiftedFileThatIsPublishedAnewStaysAtItsOldPath(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		joined := c.AddMember()
 		joined.AwaitVersion(head)
+		time.Sleep(time.Minute)
 		wantFiles(t, joined, head, files{"a": content})
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/takedown"
+	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -66,6 +67,12 @@ func (s *salvage) begin(ctx context.Context, orders []trust.Order) error {
 	}
 	if err := s.store.Verify(ctx, func(store.Problem) {}); err != nil && !errors.Is(err, fail.ErrCorrupt) {
 		return fmt.Errorf("check the store: %w", err)
+	}
+	for file, wanted := range takedown.Of(orders).Wanted() {
+		if err := s.store.Lease("recovered files"); err != nil { // the node ends it, like any idle upload's
+			return err
+		}
+		_ = transfer.FetchRestored(ctx, s.store, s.pool, wanted.Objects(file)) // the sources may be from before its return
 	}
 	return nil
 }

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -48,7 +50,49 @@ func (er *eraser) Withhold(t trust.Takedowns) {
 // versions that list its file are [Store.Incomplete] until that has been put again.
 func (er *eraser) Withdraw(orders []trust.Order) error {
 	next := takedown.Of(orders)
-	er.withholder.withhold(0, next) // unless Withhold has been given these, or later ones
+	er.withholder.withhold(0, maps.Clone(next)) // unless Withhold has been given these, or later ones
+	er.withdrawing.Lock()
+	defer er.withdrawing.Unlock()
+	for file, was := range er.entries.withdrawals() {
+		if was.Through == takedown.None && next[file].Restored {
+			next[file] = was
+		}
+	}
+	return er.replaceWithdrawals(next)
+}
+
+// WantedBack returns the restored files that the store has yet to be given.
+func (t *entryTable) WantedBack() takedown.Set { return t.withdrawals().Wanted() }
+
+// Restore gives one of those files back to its old entries. The caller has put all its objects, under a lease.
+// Writers wait for a recount.
+func (er *eraser) Restore(file object.ID) error {
+	er.withdrawing.Lock()
+	defer er.withdrawing.Unlock()
+	back, wanted := er.entries.WantedBack()[file]
+	if !wanted {
+		return nil
+	}
+	next := maps.Clone(er.entries.withdrawals())
+	back.Through = takedown.None
+	next[file] = back
+	return er.replaceWithdrawals(next, back.Objects(file)...)
+}
+
+// checkHolds fails unless the store has some objects, and all beneath them.
+func (er *eraser) checkHolds(roots []manifest.Ref) error {
+	var lacks error
+	_, err := er.reader.walk(context.Background(), roots, func(c child) bool {
+		if !readable(c.Entry) {
+			lacks = &MissingError{[]object.ID{c.ID}}
+		}
+		return lacks == nil
+	})
+	return cmp.Or(err, lacks)
+}
+
+// replaceWithdrawals does so only if the store has what is needed. It needs the lock withdrawing.
+func (er *eraser) replaceWithdrawals(next takedown.Set, needed ...manifest.Ref) error {
 	if maps.EqualFunc(er.entries.withdrawals(), next, takedown.File.Equal) {
 		return nil
 	}
@@ -56,8 +100,6 @@ func (er *eraser) Withdraw(orders []trust.Order) error {
 	if err != nil {
 		return err
 	}
-	er.withdrawing.Lock()
-	defer er.withdrawing.Unlock()
 	restores := next.Restores(er.entries.withdrawals())
 	gate := er.gate.changes.RLocker()
 	if restores {
@@ -66,6 +108,9 @@ func (er *eraser) Withdraw(orders []trust.Order) error {
 	gate.Lock()
 	defer gate.Unlock()
 	if err := er.gate.usable(); err != nil {
+		return err
+	}
+	if err := er.checkHolds(needed); err != nil { // only now, since an erasure heeds no lease
 		return err
 	}
 	if err := er.space.writeCatalog(er.catalog.Set, withdrawalsKey, encoded); err != nil {
@@ -90,7 +135,7 @@ func (er *eraser) setWithdrawals(next takedown.Set) {
 	}
 	for file, w := range next {
 		was, known := previous[file]
-		if !known || w.Through != was.Through || (was.Lifted && !w.Lifted) {
+		if !known || (w.Through != was.Through && w.Through != takedown.None) || (was.Lifted && !w.Lifted) {
 			er.entries.overcounted[file]++
 		}
 	}

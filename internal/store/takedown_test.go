@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -121,4 +122,27 @@ func TestAnOrderThatComesAfterItsLiftSparesWhatWasPublishedSince(t *testing.T) {
 	}
 	check(t, s.Verify(ctx, func(p Problem) { t.Error(p) }))
 	audit(t, s)
+}
+
+func TestAVersionStaysWholeUntilARestoredFileHasArrived(t *testing.T) {
+	t.Parallel()
+	file := noise(7, 300_000)
+	tr, order := build(t, files{"file": file}), orderAgainst(t, file)
+	s := open(t, roomy(vfs.NewMem()))
+	defer kill(s)
+	publish(t, s, 1, tr)
+	check(t, errors.Join(s.Withdraw([]trust.Order{order}), s.Erase(ctx)))
+	order.Lifted = true
+	restored := []trust.Order{order.AsRestored()}
+	check(t, s.Withdraw(restored))
+	if s.Restore(order.File) == nil {
+		t.Error("it was restored without its bytes")
+	}
+	wantSound(t, s)
+	check(t, errors.Join(putAll(s, tr), s.Restore(order.File), s.Withdraw(restored), s.Erase(ctx), s.Collect(ctx)))
+	wantReadable(t, s, tr)
+	wantSound(t, s)
+	order.Lifted = false
+	check(t, errors.Join(s.Withdraw(append(restored, order)), s.Erase(ctx)))
+	wantComplied(t, s, file)
 }

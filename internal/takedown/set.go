@@ -4,6 +4,8 @@ package takedown
 
 import (
 	"encoding/json"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/manifest"
@@ -24,6 +26,8 @@ type File struct {
 	Through int64
 	// Lifted says that the file may be published again.
 	Lifted bool
+	// Restored says that it has been, so that a store should fetch it for the old entries.
+	Restored bool `json:",omitempty"`
 	// Lists are the chunk lists that its entries are known to point to.
 	Lists []object.ID `json:",omitempty"`
 }
@@ -33,11 +37,12 @@ func Of(orders []trust.Order) Set {
 	all := Set{}
 	for _, order := range orders {
 		if len(order.Objects) == 0 {
-			continue // restored, or from an earlier release, whose servers need the file until the origin replaces the order
+			continue // from an earlier release, whose servers need the file until the origin replaces the order
 		}
 		f := all[order.File]
 		f.Through = max(f.Through, order.Stamp)
 		f.Lifted = order.Lifted
+		f.Restored = order.Restored()
 		for _, id := range order.Objects {
 			if id != order.File && !slices.Contains(f.Lists, id) {
 				f.Lists = append(f.Lists, id)
@@ -48,9 +53,19 @@ func Of(orders []trust.Order) Set {
 	return all
 }
 
+// None is the Through of a restored file that a store has again.
+const None = math.MinInt64
+
+// Wanted returns the restored files whose old entries have yet to get their content back.
+func (s Set) Wanted() Set {
+	wanted := maps.Clone(s)
+	maps.DeleteFunc(wanted, func(_ object.ID, f File) bool { return !f.Restored || f.Through == None })
+	return wanted
+}
+
 // Equal reports whether two are the same.
 func (f File) Equal(other File) bool {
-	return f.Through == other.Through && f.Lifted == other.Lifted && slices.Equal(f.Lists, other.Lists)
+	return f.Through == other.Through && f.Lifted == other.Lifted && f.Restored == other.Restored && slices.Equal(f.Lists, other.Lists)
 }
 
 // InForce reports whether any order has not been lifted.
@@ -106,6 +121,11 @@ func (f File) Content(file object.ID) []manifest.Ref {
 		refs = append(refs, manifest.Ref{ID: list, Node: true})
 	}
 	return refs
+}
+
+// Objects returns what they do point to: its chunk lists, or else the file itself.
+func (f File) Objects(file object.ID) []manifest.Ref {
+	return f.Content(file)[min(1, len(f.Lists)):]
 }
 
 // Digest identifies the set.

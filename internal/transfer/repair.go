@@ -39,6 +39,9 @@ func Repair(ctx context.Context, s *store.Store, p Source, log *slog.Logger) {
 	var unlisted sync.WaitGroup
 	defer unlisted.Wait()
 	unlisted.Go(func() {
+		delay.Every(ctx, lastRepairRetry, func() { _ = Restore(ctx, s, p) }) // the files give 451 meanwhile
+	})
+	unlisted.Go(func() {
 		for delay.For(ctx, lastRepairRetry) {
 			_ = repairUnlisted(ctx, s, p, log) // the attempts below report the same trouble
 		}
@@ -105,6 +108,7 @@ func repairAndPause(ctx context.Context, s *store.Store, p Source, ids []object.
 // priority. A lost node hides what else was lost beneath it, so that takes many rounds. If the
 // sources don't give everything, it takes the rest and returns a [*fetch.IncompleteError].
 func RepairAll(ctx context.Context, s *store.Store, p Source, log *slog.Logger) error {
+	_ = Restore(ctx, s, p) // the versions are whole without those files
 	left := repairUnlisted(ctx, s, p, log)
 	if isFatal(left) {
 		return left

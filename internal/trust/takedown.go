@@ -27,14 +27,24 @@ type Order struct {
 	// Lifted means that the bytes may be published again.
 	Lifted bool `json:"lifted"`
 	// Objects are what the file's entries point to: File itself, or a chunk list.
-	// There are none if the whole file is also a part of another, or has been restored.
+	// There are none if the whole file is also a part of another.
 	Objects []object.ID `json:"objects,omitempty"`
 	// Versions are those that added the file, whose patches may hold its bytes, and the newest when the order was given.
 	Versions []uint64 `json:"versions,omitempty"`
 }
 
-// Restored reports whether the order has been lifted, and all entries have their content again.
-func (o Order) Restored() bool { return o.Lifted && len(o.Objects) == 0 }
+// Restored reports whether the order has been lifted, and the origin has had the file since. Old entries may then get their content back.
+func (o Order) Restored() bool {
+	return o.Lifted && (len(o.Objects) == 0 || slices.Contains(o.Versions, 0))
+}
+
+// AsRestored marks a lifted order so. The mark is a version 0, which earlier releases can read, and pass over.
+func (o Order) AsRestored() Order {
+	if !o.Restored() {
+		o.Versions = slices.Concat([]uint64{0}, o.Versions)
+	}
+	return o
+}
 
 // Err is what a reader of the file is told.
 func (o Order) Err() error {
@@ -79,7 +89,7 @@ func (t Takedowns) Check(file object.ID) error {
 // its content, and otherwise cause.
 func (t Takedowns) Explain(file object.ID, stamp int64, cause error) error {
 	order, found := t.Latest(file)
-	if found && stamp <= order.Stamp && !order.Restored() {
+	if found && stamp <= order.Stamp {
 		return order.Err()
 	}
 	return cause

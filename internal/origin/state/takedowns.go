@@ -89,7 +89,7 @@ type Restoration struct {
 	Version uint64 `json:"version"` // the oldest that is relied on
 }
 
-// restoreFile gives the old entries of a file their content again. It needs [Version7].
+// restoreFile tells the servers to fetch a file for its old entries. It needs [Version7].
 func (s *State) restoreFile(r Restoration) error {
 	orders := slices.Clone(s.takedowns.Orders)
 	if r.Order == 0 || r.Order > uint64(len(orders)) {
@@ -99,11 +99,7 @@ func (s *State) restoreFile(r Restoration) error {
 	if _, retained := s.findRoot(r.Version); !retained || latest.ID != r.Order || !latest.Lifted {
 		return ErrStale
 	}
-	for i := range orders {
-		if orders[i].File == latest.File {
-			orders[i].Objects = nil
-		}
-	}
+	orders[r.Order-1] = latest.AsRestored()
 	return s.signOrders(orders)
 }
 

@@ -48,7 +48,7 @@ func (s *orderSet) add(orders []trust.Order, believed bool) {
 			known.maybeLifted = !believed
 		}
 		if known := &s.found[s.places[id][met[id]]]; believed && order.Restored() {
-			known.Objects = nil
+			known.Order = known.AsRestored()
 		}
 		met[id]++
 	}
