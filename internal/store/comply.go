@@ -41,14 +41,15 @@ func (wh *withholder) isPiece(id object.ID) bool {
 }
 
 // isExpiredPiece reports whether the other files that share a piece are all in expired versions.
+// It looks for unknown pieces only while a download holds such a version, since the search is costly.
 func (wh *withholder) isExpiredPiece(id object.ID) bool {
-	if !wh.pieces.has(id) {
+	if !wh.pieces.has(id) && (!wh.pieces.has(unknownPieces) || len(wh.refs.Ended()) == 0) {
 		return false // without the lock
 	}
 	wh.entries.mu.Lock()
-	isPiece := wh.isPiece(id)
+	inForce := wh.entries.remnants.orders.InForce()
 	wh.entries.mu.Unlock()
-	return isPiece && wh.expired.contains(id, wh.currentRemnants)
+	return inForce && wh.expired.contains(id, wh.currentRemnants)
 }
 
 // MayBeWithdrawn reports whether a stored object may be a piece of a file that has been taken

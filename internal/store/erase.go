@@ -304,6 +304,9 @@ func (er *eraser) noteParts(ctx context.Context, content []manifest.Ref) error {
 		parts[c.ID] = struct{}{}
 		return true
 	})
+	if len(unseen) > 0 && er.refs.HasHadTree() {
+		er.withholder.pieces.add(slices.Values([]object.ID{unknownPieces}))
+	}
 	er.withholder.pieces.add(maps.Keys(parts))
 	er.entries.mu.Lock()
 	defer er.entries.mu.Unlock()

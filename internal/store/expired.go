@@ -106,7 +106,7 @@ func (e *expiredObjects) descend(id object.ID, read map[object.ID]bool) {
 		return // nothing tells what it counts
 	}
 	for _, c := range distinct(childrenOf(node, e.entries.withdrawals())) {
-		if c.ref.Node || e.pieces.has(c.ID) {
+		if c.ref.Node || e.pieces.has(c.ID) || (e.pieces.has(unknownPieces) && len(e.parents) < maxSpared) {
 			e.parents[c.ID] = append(e.parents[c.ID], id)
 			e.descend(c.ID, read)
 		}

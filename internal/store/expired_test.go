@@ -106,3 +106,20 @@ func TestAnExpiredPieceStaysWithheldAfterARestart(t *testing.T) {
 	check(t, s.Expire(3))
 	wantWithheld(t, s, piece, true)
 }
+
+func TestAnExpiredEditionOfAFileThatTheStoreNeverHadIsWithheld(t *testing.T) {
+	t.Parallel()
+	file, kept := noise(7, 300_000), noise(8, 3000)
+	s := open(t, onePack())
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"edition": file[:len(file)-1], "kept": kept}))
+	publish(t, s, 3, build(t, files{"kept": kept}))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+	piece := piecesOf(t, file)[0].ID
+	wantWithheld(t, s, piece, false)
+	_, release, err := s.Acquire(1)
+	check(t, errors.Join(err, s.Expire(1)))
+	defer release()
+	wantWithheld(t, s, piece, true)
+	wantWithheld(t, s, object.Sum(kept), false)
+}

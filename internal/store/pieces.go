@@ -104,3 +104,6 @@ func (t *entryTable) accountStray(id object.ID, e index.Entry) {
 		t.strayPieces[id] = true
 	}
 }
+
+// unknownPieces is in the set once a chunk list has been missed. Any stored chunk may then be a piece.
+var unknownPieces = object.ID{}
