@@ -39,6 +39,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [failover](failover.md) | Why did losing a far leader take 8 s, and why does a silent node cost 2? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
+| | [slow-publish](slow-publish.md) | How does a stage keep a publish's rules while the head moves? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
 | | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |
 | | [tags](tags.md) | How is a version kept for years under one name? |

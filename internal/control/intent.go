@@ -54,6 +54,8 @@ type Exclusions struct {
 	Files    []IgnoreFile `json:"files,omitempty"`
 	// Changed are the folders, relative to Scope, whose unpublished rules differ from those of this source's last publish.
 	Changed []Path `json:"changed,omitempty"`
+	// Skipped are the paths, relative to Scope, that Patterns have left out of a source with no last publish.
+	Skipped []Path `json:"skipped,omitempty"`
 }
 
 // An IgnoreFile is one of a source's. Its text is encoded as a path is, since a comment may hold any bytes.

@@ -233,6 +233,9 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 				return err
 			}
 		}
+		if err := s.stageObjects().CheckSpreadable(ctx, s.replica.stages().Find(found.Name), view(s.replica, (*state.State).ClusterVersion)); err != nil {
+			return err
+		}
 		return s.gateway.propose(state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}).Err
 	})
 }

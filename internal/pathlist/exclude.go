@@ -140,11 +140,17 @@ func (r *Rules) Excludes(dir, name string, isDir bool) bool {
 	if r == nil {
 		return false
 	}
-	for _, patterns := range [][]pattern{r.overrides, r.patterns} {
-		for _, p := range slices.Backward(patterns) {
-			if p.matches(dir, name, isDir) {
-				return !p.negated
+	for _, p := range slices.Backward(r.overrides) {
+		if p.matches(dir, name, isDir) {
+			if !p.negated {
+				r.transcript.noteSkipped(dir, name)
 			}
+			return !p.negated
+		}
+	}
+	for _, p := range slices.Backward(r.patterns) {
+		if p.matches(dir, name, isDir) {
+			return !p.negated
 		}
 	}
 	return false

@@ -42,7 +42,7 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 		}
 	}
 	if wc.Recorded() {
-		d.exclusionsChanged = s.changedExclusions()
+		d.exclusionsChanged, d.knowsLastExclusions = s.changedExclusions(), true
 		d.request.Intent.WholeSet = s.Request.Stage != ""
 	}
 	if !copies.Found() {

@@ -76,6 +76,7 @@ func (d *draft) noteExclusions(obeyed *pathlist.Transcript) error {
 	if obeyed == nil {
 		return nil
 	}
+	skipped := d.skippedBy(obeyed)
 	files := obeyed.Files()
 	unneeded := maps.Clone(files)
 	delete(unneeded, "")
@@ -85,7 +86,7 @@ func (d *draft) noteExclusions(obeyed *pathlist.Transcript) error {
 	if err := dropParents(unneeded, d.edits); err != nil {
 		return err
 	}
-	exclusions := &control.Exclusions{Patterns: obeyed.CommandLine, Changed: d.exclusionsChanged}
+	exclusions := &control.Exclusions{Patterns: obeyed.CommandLine, Changed: d.exclusionsChanged, Skipped: skipped}
 	for _, dir := range slices.Sorted(maps.Keys(files)) {
 		if _, skip := unneeded[dir]; !skip {
 			exclusions.Files = append(exclusions.Files, control.IgnoreFile{Dir: control.Path(dir), Text: control.Path(files[dir])})
@@ -93,6 +94,22 @@ func (d *draft) noteExclusions(obeyed *pathlist.Transcript) error {
 	}
 	d.request.Intent.Exclusions = exclusions
 	return nil
+}
+
+// skippedBy returns [control.Exclusions.Skipped]. If there are too many, it has the origin search all of the scope.
+func (d *draft) skippedBy(obeyed *pathlist.Transcript) (skipped []control.Path) {
+	if d.knowsLastExclusions || d.request.Sync {
+		return nil
+	}
+	paths, complete := obeyed.Skipped()
+	if !complete {
+		d.exclusionsChanged = []control.Path{""}
+		return nil
+	}
+	for _, path := range paths {
+		skipped = append(skipped, control.Path(path))
+	}
+	return skipped
 }
 
 // dropParents deletes the folders that have a change beneath them.

@@ -159,8 +159,9 @@ type draft struct {
 	deletesListed bool
 	// forRecord says that the tree has a record or is about to, and must remember its landed stages until that has taken them.
 	forRecord bool
-	// exclusionsChanged is for [control.Exclusions].
-	exclusionsChanged []control.Path
+	// exclusionsChanged is for [control.Exclusions], if the source knows those of its last publish.
+	exclusionsChanged   []control.Path
+	knowsLastExclusions bool
 }
 
 func discard() manifest.Sink { return manifest.Discard }

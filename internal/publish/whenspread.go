@@ -62,6 +62,10 @@ func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all c
 	if stage == nil {
 		return w.Origin.Publish(ctx, request, all)
 	}
+	defer w.hold(ctx, request.Base)()
+	if copies := request.Intent.Copies; copies != nil {
+		defer w.hold(ctx, copies.Version)()
+	}
 	switch err := w.Stages.Spread(ctx, *stage); {
 	case errors.Is(err, fail.ErrNotFound): // a publish that changes nothing has made no stage
 	case errors.Is(err, ErrStageEnded):
@@ -74,6 +78,16 @@ func (w *WhenSpread) Publish(ctx context.Context, request control.Request, all c
 		w.warnOfStage(stage.Name)
 	}
 	return outcome, err
+}
+
+// hold keeps a version that the request needs while its stage spreads. If it can't, the request will say so.
+func (w *WhenSpread) hold(ctx context.Context, version uint64) (release func()) {
+	s, err := w.Publisher.Reader.At(ctx, version)
+	if err != nil {
+		return func() {}
+	}
+	_ = s.Hold(ctx)
+	return func() { s.Close() }
 }
 
 // stage returns nil for a request whose name has landed. The same changes by the same publisher always go to the same stage.

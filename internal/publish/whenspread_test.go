@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 type takesUploads struct{ Origin }
@@ -44,4 +46,31 @@ func TestOnlyAPlainPublishThatHoldsTheFleetUpGetsTheHint(t *testing.T) {
 			t.Errorf("%s: %d hints", name, hints)
 		}
 	}
+}
+
+// slowStages spread by running a function.
+type slowStages struct {
+	Stages
+	spread func()
+}
+
+func (s slowStages) Spread(context.Context, control.StageRevision) error {
+	s.spread()
+	return nil
+}
+
+func TestWhenSpreadHoldsItsBaseWhileItWaits(t *testing.T) {
+	const retention = 4 * time.Minute
+	testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *testcluster.Cluster) {
+		base := c.Publish(map[string]string{"a": "old"})
+		u := (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
+		_, err := u.tar(makeTar(t, "a=new"), func(p *Publisher) {
+			p.Request.Base, p.AllowStaged = base, []string{""} // since the stage isn't really spread
+			p.Origin = &WhenSpread{Origin: p.Origin, Publisher: p, Stages: slowStages{spread: func() {
+				c.Publish(map[string]string{"fix": "fix"})
+				time.Sleep(retention * 3 / 2)
+			}}}
+		})
+		check(t, err)
+	})
 }

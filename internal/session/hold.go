@@ -118,6 +118,9 @@ func (h *hold) end() {
 	h.lastUsed = time.Now()
 }
 
+// Hold keeps the version from expiring until Close, however long the session goes unread.
+func (s *Session) Hold(ctx context.Context) error { return s.hold.begin(ctx) }
+
 // touch is for a read that may need no server.
 func (h *hold) touch(ctx context.Context) error {
 	err := h.begin(ctx)

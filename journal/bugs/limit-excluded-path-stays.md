@@ -14,4 +14,7 @@ A working copy remembers the rules that the origin never sees published. A model
 
 **Test** `TestNewlyExcludedPathsAreNamed`, and the script `still_public`, which fails on 0.5.0.
 
-**Cost** Changing a folder's exclusions reads its names, in under 2 s a million. A tar or a folder over a base has no last publish to compare with, so without `--sync` its `--exclude` names nothing.
+**Cost** Changing a folder's exclusions reads its names, in under 2 s a million.
+
+**Later** A tar or a folder over a base has no last publish to compare with, so its `--exclude` named nothing. It now sends the paths that it has skipped, and the origin names those that are published.
+It still says nothing of a published path that the source lacks, of which such a publish never speaks. Searching the prefix each time would make the work follow the tree; that is done only past 32 KiB of skipped paths.

@@ -94,8 +94,17 @@ func (s *exclusionSearch) refuseSync(context.Context) error {
 		"remove each with publish --delete PATH --base N and no tree or, to keep it, name it with --exclude this once", paths[:min(len(paths), shown)])
 }
 
-// search goes through the folders whose rules have changed.
 func (s *exclusionSearch) search(ctx context.Context) error {
+	err := s.searchAll(ctx)
+	if errors.Is(err, pathlist.ErrTooCostly) { // which is no reason to refuse a publish that deletes nothing
+		s.result.Notes.Unsearched = true
+		return nil
+	}
+	return err
+}
+
+// searchAll goes through the folders whose rules have changed, and the paths that the source has skipped.
+func (s *exclusionSearch) searchAll(ctx context.Context) error {
 	for _, dir := range s.given.Changed {
 		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
 	}
@@ -103,12 +112,20 @@ func (s *exclusionSearch) search(ctx context.Context) error {
 	folders = slices.DeleteFunc(folders, func(dir string) bool { return dir != "" && s.edited.covers(manifest.Parent(dir)) })
 	source := s.newFilter(&s.budget, s.given, s.before)
 	for _, dir := range folders {
-		err := s.searchFolder(ctx, source, dir)
-		if errors.Is(err, pathlist.ErrTooCostly) { // which is no reason to refuse a publish that deletes nothing
-			s.result.Notes.Unsearched = true
-			break
+		if err := s.searchFolder(ctx, source, dir); err != nil {
+			return err
 		}
+	}
+	for _, skipped := range s.given.Skipped {
+		path := manifest.Join(string(s.Scope), string(skipped))
+		held, err := s.before.Find(ctx, path)
 		if err != nil {
+			return err
+		}
+		if held.Kind == manifest.Absent || s.edited.covers(path) {
+			continue
+		}
+		if err := s.visit(ctx, source, manifest.Item{Path: path, Entry: held}); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package stage
 import (
 	"context"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -39,6 +40,19 @@ func (o Objects) Prune(ctx context.Context, stage state.Stage, put func(object.O
 		return state.StageTrees{}, err
 	}
 	return o.extend(ctx, stage, nil, spread, put)
+}
+
+// CheckSpreadable refuses a pruned stage that withholds files, while a node on release 0.6.0 may lead. That would disclose them at the next addition.
+func (o Objects) CheckSpreadable(ctx context.Context, stage state.Stage, version state.ClusterVersion) error {
+	if version >= state.Version7 || stage.Spreading {
+		return nil
+	}
+	folder, err := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}.Find(ctx, spreadDir)
+	if folder.Kind == manifest.Absent {
+		return err
+	}
+	return fail.As(fail.ErrUnavailable, "stage %q has files that were replaced or taken out, which stay private only once every origin node runs release 0.7.0; "+
+		"finish the upgrade, or drop the stage and make it again", stage.Name)
 }
 
 // Sizes returns those of the files that would land now, each under the last revision that names it.
