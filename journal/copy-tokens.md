@@ -41,6 +41,9 @@ need no counter, but each publish would read a label for every snapshot that the
 Until 0.7.0 these had no token, as described above, and a restored or fresh one deleted acknowledged files. Now a tree's second publish writes one. The first writes nothing, so an import
 and a build folder stay untouched, and the folder's inode and birth time stand in meanwhile.
 
+The token shows in `diff -r`, so I built a way without one and threw it away: a folder that is older than a file which has left it must come from an older copy.
+But the next job adds its package to that same folder, which moves the time forward, and the loss was back.
+
 | When such a tree has lost its token | Why not |
 |---|---|
 | Refuse it, as a checked-out one is | Every job that fills its tree by `rsync --delete` would stop, even when it only adds |
