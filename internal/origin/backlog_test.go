@@ -198,3 +198,17 @@ func TestAStuckFollowerSaysThatAnUntaggedVersionHasExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusNamesTheVouchBesideAStuckFollower(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		time.Sleep(2 * time.Second)
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "two"})
+		rebooted := slices.DeleteFunc(otherNodes(c, c.Leader()), func(n *testcluster.Node) bool { return n == stuck })[0]
+		rebooted.Reboot()
+		rebooted.Start()
+		time.Sleep(20 * time.Second)
+		awaitProblem(t, rebooted, "member vouch")
+	})
+}

@@ -128,3 +128,24 @@ func TestAHeldVersionKeepsItsTimeOnceItsSuccessorHasExpired(t *testing.T) {
 		wantHeadAt(t, c, at, version)
 	})
 }
+
+func TestALeaderThatReadsNoOtherClockEndsNoKey(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client := c.Client(c.GrantWith(credential.Publisher, "ci", lasting(time.Hour)))
+		time.Sleep(2 * time.Second)
+		wrong := c.Leader()
+		others := otherNodes(c, wrong)
+		others[0].Stop()
+		c.Publish(files{"f": "one"}) // so that only the wrong node can be elected
+		others[1].Stop()
+		wrong.Stop()
+		wrong.ClockError.Store(int64(year))
+		others[0].ClockHangs.Store(true)
+		wrong.Start()
+		others[0].Start()
+		time.Sleep(time.Minute)
+		others[0].ClockHangs.Store(false)
+		time.Sleep(10 * time.Second)
+		begin(t, client)
+	})
+}

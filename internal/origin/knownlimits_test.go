@@ -9,6 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem(t *testing.T) {
@@ -73,5 +75,39 @@ func TestMembersNewerThanTheBackupAcknowledgeNothingUnderTheNewRepoToml(t *testi
 		simulate(t, 1, func(t *testing.T, c *cluster) {
 			wantError(t, publishToNewerMembers(t, c, t.TempDir(), false), fail.ErrUnavailable)
 		})
+	})
+}
+
+func TestKnownANodeJoinsPastAnObjectThatNobodyHas(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		c.Publish(files{"f": content})
+		c.Publish(files{"f": "sound"})
+		c.Nodes[0].Stop()
+		rot(t, c.Nodes[0], content)
+		c.Nodes[0].Start()
+		added := c.AddMember()
+		time.Sleep(time.Minute)
+		var fault error
+		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
+			fault = fmt.Errorf("the new node answers %d", status)
+		}
+		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
+	})
+}
+
+func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		var version uint64
+		for i, wrongBy := range []time.Duration{0, year, 0} {
+			setClocks(c, wrongBy)
+			time.Sleep(20 * time.Second)
+			version = c.Publish(files{"f": fmt.Sprint(i)})
+		}
+		var fault error
+		if ahead := time.Until(time.Unix(testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root)).Stamp, 0)); ahead > time.Hour {
+			fault = fmt.Errorf("version %d is %v ahead", version, ahead)
+		}
+		testbug.Known(t, "runaway-stamps-have-no-way-back", fault)
 	})
 }

@@ -26,3 +26,7 @@ first 3 s of an absence the wait stays at 0.5 s, so that it doesn't add to an el
 
 **For the changelog** Publishers on distant links now hear of a recovery, and `recover` voids the old nodes at once. Hand out the new `repo.toml`, and make sure
 that nodes which you give up stay stopped.
+
+## In 0.7.0
+
+A [lease from the mirrors](../left-behind-lease.md) now stops such nodes, if there are mirrors.

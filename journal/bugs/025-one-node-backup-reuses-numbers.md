@@ -40,3 +40,7 @@ A change time would catch more, but `chown -R` and `cp -al` move it on the origi
 **Test** `TestASoleVoterDoesNotLeadFromASnapshotOfItsVolumeAfterAReboot` and `TestRandomHistoriesOfASoleVoter`, seen to fail without the fix. `TestAOneNodeOriginGoesOnAfterARebootOnlyIfItsMirrorHasNoMore` has a real mirror.
 
 **Cost** With no mirrors, each reboot needs a vouch, or `trust_own_disk`.
+
+## In 0.7.0
+
+The mirrors' word [no longer counts](snapshot-loses-what-the-mirror-missed.md). What remains is `trust_own_disk`.

@@ -19,3 +19,7 @@ Remembering removals was weighed too: a new state folder has none, and a thief's
 **Test** `TestARemovedNodeDoesNotPassForTheOriginUnderAnOldRepoToml`, `TestAPublishGoesOnlyToAConfirmedLeader`, and `TestARemovedNodeWithAHistoryAcknowledgesNothingUnderAnOldRepoToml`, which was an expected failure.
 
 **Cost** Publishing needs a `repo.toml` of which half the addresses are running members, and one more call to each node.
+
+## In 0.7.0
+
+Half is [no longer enough](removed-half-acknowledges-a-publish.md).

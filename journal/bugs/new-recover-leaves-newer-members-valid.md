@@ -18,3 +18,7 @@ to the leader. That stops an old node whatever its id. See [the options](../reco
 void. Reading the list holds the head for up to a second, once after each recovery.
 
 **For the changelog** After a recovery, hand out the `repo.toml` that `grant resume` leaves. It now also stops members that joined after the backup.
+
+## In 0.7.0
+
+The rest is [fixed](members-newer-than-the-backup-lose-a-publish.md), and its test is an ordinary one.

@@ -11,3 +11,7 @@ State: fixed
 **Fix** An answer now counts for 5 s. A leader that has none, and by whose own clock a key is due, waits up to 10 s for one before it takes calls. After that it still goes by its own.
 
 **Test** `TestOneWrongClockEndsNoKeyAfterAPowerCut`, seen to fail with neither change, and with only the wait.
+
+## In 0.7.0
+
+After its 10 s the leader still went by its own clock, so this was not fixed. It now writes no entry while a key seems due and it has read no other clock. `TestALeaderThatReadsNoOtherClockEndsNoKey` shows that.

@@ -39,6 +39,8 @@ type Node struct {
 	TrustOwnDisk bool
 	// ClockError is how many nanoseconds its clock is ahead.
 	ClockError atomic.Int64
+	// ClockHangs keeps anyone from reading its clock.
+	ClockHangs atomic.Bool
 
 	cluster     *Cluster
 	stop        func(cause error)
@@ -80,7 +82,12 @@ func (n *Node) Start() {
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
 	settings.TrustOwnDisk = settings.TrustOwnDisk || n.TrustOwnDisk
 	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
-	host.Now = func() time.Time { return time.Now().Add(time.Duration(n.ClockError.Load())) }
+	host.Now = func() time.Time {
+		for n.ClockHangs.Load() {
+			time.Sleep(time.Second)
+		}
+		return time.Now().Add(time.Duration(n.ClockError.Load()))
+	}
 	host.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancelCause(context.Background())

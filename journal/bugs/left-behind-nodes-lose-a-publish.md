@@ -1,0 +1,15 @@
+# Left-behind nodes with no mirror acknowledge a publish
+
+State: open
+
+**Found by** a model that tested 0.6.0.
+
+**How it showed.** Two nodes and a builder were cut off, the third was recovered, and the publish was lost.
+
+**Cause.** A majority can't tell a recovered member from a dead one.
+
+**Fix.** With listed mirrors they now stop: see [the lease](../left-behind-lease.md). The case has none, and that page argues that it then has no fix.
+
+**Test.** `TestAMajorityThatMissesAVoterPublishesOnlyWhileItsMirrorsAnswer`; `TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem` shows the rest.
+
+**Cost.** See the lease.

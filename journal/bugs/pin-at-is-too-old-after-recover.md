@@ -1,0 +1,15 @@
+# pin --at is too old after a recovery
+
+State: fixed
+
+**Found by** a model that tested 0.6.0.
+
+**How it showed.** The same moment gave version 40, and then one dozens older.
+
+**Cause.** A recovery dropped the dates, and stamps run ahead in a burst.
+
+**Fix.** It carries them over, into slots of their own: in the usual ones the new epoch's first versions would have displaced them. Where a date has been displaced, `pin --at` refuses. A version that no surviving checkpoint covers still goes by its stamp.
+
+**Test.** `TestDatesOutlastARecovery`
+
+**Cost.** Up to 300 kB in a recovery's entry.

@@ -1,0 +1,15 @@
+# A refused large publish fills the followers
+
+State: fixed
+
+**Found by** a model that tested 0.6.0.
+
+**How it showed.** Six bytes from another key exited 6 meanwhile.
+
+**Cause.** The fetch of its tree brought all that its batches had been refused.
+
+**Fix.** A follower refuses the tree of an upload that passed the quota, until it has more room. Charging that fetch as it ran was tried first, and failed: each retry still stored over a megabyte, and the retries filled the disk.
+
+**Test.** `TestAPublishThatFitsOnlyOnTheLeaderLeavesTheFollowersRoom`
+
+**Cost.** A publish must fit its share on a majority, and not just on the leader.

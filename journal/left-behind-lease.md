@@ -1,0 +1,31 @@
+# A lease against nodes that were left behind
+
+Two nodes of three are cut off with a publisher, and the admin recovers the third. Until 0.7.0 the two went on acknowledging for as long as the cut lasted, and all of that was lost.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Publishers wait longer for the absent member | A paused node accepts connections for ever, so any limit fails one of the two. |
+| Stop whenever a voter is absent | Breaks the promise that a minority may fail. |
+| A lease from mirrors, while a voter is absent | Chosen. |
+| The same, and `recover` waits the lease out | Gains nothing: what the old nodes acknowledge during that wait is lost just the same. |
+| Count a refused connection as an answer | Would ride out dead mirrors, but a firewall that rejects looks the same. |
+
+## The rule
+
+See `origin/fence/witnesses.go`. Half of up to 16 mirrors must have answered within 30 s. If they are on the admin's side, the old nodes stop 30 s after the cut, which is usually long before anyone recovers.
+If both sides reach them, `recover` takes the versions from them, and they then fence the old nodes.
+
+The witnesses can't be the current list, since a leader that is cut off soon lists nobody. They change only at a renewal, and are saved, so a restart gives no new lease.
+`member remove` is the admin's word to go on, so there is no new command.
+
+## What remains
+
+- No listed mirror. A run in which the third node is dead and one in which it was recovered bring the two the same messages, and in the first they must publish. Only a witness can differ.
+- Half of the mirrors are on the old nodes' side. `recover` then has to be told to go on without them.
+- All voters are cut off together, and the origin is recovered from a backup. A lease for that would stop publishing in every outage of the fleet.
+
+## Cost
+
+With a voter and most mirrors down for 30 s, publishing stops until one is back or the voter is removed.
