@@ -43,3 +43,6 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | The package managers' tests gave 3 minutes, so none updated with the default of 3 s | **Mostly restored.** `TestASourceUpdatesWithinTheDefaultTimeout` has several tries, so a hook that is always slow fails, and one that is sometimes slow passes. |
 | Five commands in `e2e` are run again if nothing answered | **Mostly restored.** On the simulated clock, a rebooted, rolled-back or empty origin must give its reason at each of 20 tries, as a suspended key already did at its first. A copied folder and `--when-spread` have no such test. |
 | CI skipped tests whose tools it didn't install | **Partly.** It also lacked `xfsprogs` and `zip`. A missing program now fails `e2e` there. **Open:** dnf 5 and Wget2 (Debian 12's 1.99 lacks the recipe's options), and skips for want of root, FUSE or namespaces. A chroot of Debian sid would change under CI from day to day. |
+| An unchecked clock ended keys after 10 s, and the test passed even if the wrong node never led | **Fixed:** such a leader proposes nothing, and the test now wants that node to lead. No test has a silence of over 10 s: delays of 0.2 to 2 s left a leader unchecked for 3 s at most. |
+| The fault runner's last audit asks for 16 files at a time, not one | **Not restored.** It checks the same bytes, and each request has 3 s for its headers, but a server that is slow throughout can pass. One at a time failed on busy machines. |
+| With far nodes, publishes may wait over 5 s after a failover, and CI has no such run | **Open.** |

@@ -217,7 +217,7 @@ func TestAKeyExpiresForGoodWhateverTheClocksShow(t *testing.T) {
 func TestOneWrongClockEndsNoKeyAfterAPowerCut(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		client := c.Client(c.GrantWith(credential.Publisher, "ci", lasting(time.Hour)))
-		for range 8 { // until that node wins the election
+		for range 100 { // until that node wins the election
 			wrong := c.Leader()
 			for _, n := range c.Nodes {
 				n.Reboot()
@@ -234,6 +234,7 @@ func TestOneWrongClockEndsNoKeyAfterAPowerCut(t *testing.T) {
 				return
 			}
 		}
+		t.Error("the node with the wrong clock never led")
 	})
 }
 

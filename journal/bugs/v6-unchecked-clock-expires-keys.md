@@ -8,7 +8,7 @@ State: fixed
 
 **Cause** A leader asks only proven members for the time, gave each 1 s, and went on whether or not any had answered.
 
-**Fix** An answer now counts for 5 s. A leader that has none, and by whose own clock a key is due, waits up to 10 s for one before it takes calls. After that it still goes by its own.
+**Fix** An answer now counts for 5 s. A leader that has none, and by whose own clock a key is due, proposes nothing until it has one. In 0.6.0 it waited only 10 s, and then went by its own.
 
 **Test** `TestOneWrongClockEndsNoKeyAfterAPowerCut`, seen to fail with neither change, and with only the wait.
 
