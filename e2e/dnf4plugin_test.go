@@ -53,3 +53,20 @@ func TestNewestPlugin(t *testing.T) {
 		s.sh("rm -rf root/var/cache; %s -q repoquery demo | grep demo", strings.Replace(dnf, "$W/plugins", order, 1))
 	}
 }
+
+// The test's name is short because gpg's sockets are in its folder.
+func TestDnfsFormerKey(t *testing.T) {
+	m := managers["dnf"]
+	m.programs = append([]string{"gpg", "gpg-agent"}, m.programs...)
+	s := m.site(t, time.Hour)
+	s.newKeys("former", "current")
+	for release, key := range []string{"former", "current"} {
+		m.publish(s, release+1)
+		s.sh("gpg -u former@ -a --detach-sign tree/repo/repodata/repomd.xml")
+		s.publish()
+		s.setup("dnf harborline --path repo --signing-key %s.gpg", key)
+		if out, err := s.try("%s", m.update); (err == nil) != (key == "former") {
+			t.Errorf("with the %s key: %v\n%s", key, err, out)
+		}
+	}
+}

@@ -119,3 +119,13 @@ func TestKnownPacmanWithoutItsWrapperSeesANewVersion(t *testing.T) {
 	_, fault := s.try("/usr/bin/pacman --config pacman.conf -Sl | grep 'demo 2-1'")
 	testbug.Known(t, "pacman-sysroot-sees-no-new-version", fault)
 }
+
+func TestPacmanPrintsAnyUserTheURLsOfItsDatabase(t *testing.T) {
+	m, s := outdatedPacmanSite(t)
+	s.sh("touch root/var/lib/pacman/db.lck; %s && exit 1; rm root/var/lib/pacman/db.lck", m.update)
+	got := s.sh(`chmod 755 .. .; mkdir -m 777 home; cp $(command -v slipway) home; unset SLIPWAY_STATE
+		HOME=$W/home PATH=$W/home:$PATH setpriv --reuid 65534 --regid 65534 --clear-groups sh pacman --config pacman.conf -S --print demo`)
+	if !strings.Contains(got, "/v/1/") {
+		t.Errorf("it printed %s", got)
+	}
+}

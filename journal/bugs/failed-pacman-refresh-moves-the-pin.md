@@ -12,4 +12,6 @@ State: fixed
 
 **Test.** `TestPacmanInstallsFromItsDatabasesVersionAfterAFailedRefresh` and `TestPacmanSaysEachTimeThatItsDatabaseHasExpired`, seen to fail on 0.6.0.
 
+**What the first fix missed.** Trying it on a whole machine showed two faults. Another user's `pacman -Sp` still printed the wrong version's URL, and with no server up a command waited out its timeout twice, 6.5 s for 3.3. `TestPacmanPrintsAnyUserTheURLsOfItsDatabase` and `TestPacmanWaitsOnceWhenOffline` were seen to fail before those were mended.
+
 **Cost.** Each `-S`, `-U` or `-Fy` hashes each source's database and makes one more lookup. After an expiry a changed package still ends in pacman's 404, beneath that message: the wrapper can't know which packages pacman will ask for.

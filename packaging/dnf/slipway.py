@@ -16,6 +16,7 @@ import fcntl
 import hashlib
 import json
 import os
+import pathlib
 import shlex
 import subprocess
 import tempfile
@@ -61,6 +62,12 @@ def root_key(repo_file):
     """Returns the line that all copies of one repo.toml have in common."""
     with open(repo_file, "rb") as lines:
         return next((line.strip() for line in lines if line.lstrip().startswith(b"root_key")), repo_file)
+
+
+def key_sums(repo):
+    """Returns the hash of each file of keys that a repository has on this machine."""
+    paths = (pathlib.Path(key[len("file://") :]) for key in repo.gpgkey if key.startswith("file://"))
+    return [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths if os.access(path, os.R_OK)]
 
 
 def has_state_folder():
@@ -111,7 +118,8 @@ class Slipway(dnf.Plugin):
             descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, number)
         mirrorlist = "/proc/self/fd/%d" % descriptor
         # The fragment gives each folder a cache of its own, as for another $releasever.
-        source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path")])
+        # New keys get one too, since a cache trusts for good those that it has imported.
+        source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path"), key_sums(repo)])
         repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
         repo.baseurl = []  # "slipway setup" gives it one, for dnf 5
         if "--mirror" in self.setting(repo, "slipway_flags"):  # the later ones are only fallbacks

@@ -97,7 +97,7 @@ func newPinSearch(folder *pin.Folder, path, file string, list pin.List) (*pinSea
 		return nil, err
 	}
 	earlier = slices.DeleteFunc(earlier, func(version uint64) bool { return trust.Epoch(version) != trust.Epoch(list.Version) })
-	return &pinSearch{folder: folder, path: path, list: list, earlier: earlier, sessions: map[uint64]*session.Session{}}, nil
+	return &pinSearch{folder: folder, path: path, list: list, earlier: earlier, sessions: map[uint64]*session.Session{}, unanswered: list.Unanswered}, nil
 }
 
 func (p *pinSearch) close() {

@@ -47,7 +47,7 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 	usable := info.Mode().IsRegular() // a pipe is empty by now
 	dir := config.PinDir(args.dbPath, args.root)
 	pins := config.Pins
-	if unix.Access(args.local(dir), unix.W_OK) != nil { // then pacman can neither refresh nor install
+	if unix.Access(args.local(dir), unix.W_OK) != nil && !args.onlyPrints() { // then pacman can neither refresh nor install
 		pins = nil
 	}
 	for _, included := range pins {

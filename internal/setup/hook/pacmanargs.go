@@ -48,6 +48,7 @@ func (a *pacmanArgs) addLong(arg string) (awaited *string) {
 		{name: "--upgrade", shortest: "--upgrade", letter: "U"},
 		{name: "--files", shortest: "--files", letter: "F"},
 		{name: "--refresh", shortest: "--ref", letter: "y"},
+		{name: "--print-format", shortest: "--print", letter: "p"},
 		{name: "--help", shortest: "--he", letter: "h"},
 		{name: "--arch", shortest: "--ar", value: &a.arch},
 		{name: "--config", shortest: "--config", value: &a.config},
@@ -97,6 +98,9 @@ func (a pacmanArgs) has(letter string) bool { return strings.Contains(a.letters,
 
 // refreshes reports whether pacman will fetch the databases that it installs from.
 func (a pacmanArgs) refreshes() bool { return a.has("S") && a.has("y") }
+
+// onlyPrints reports whether pacman will print URLs, and write nothing.
+func (a pacmanArgs) onlyPrints() bool { return a.has("p") && !a.refreshes() }
 
 // downloads reports whether pacman may fetch anything.
 func (a pacmanArgs) downloads() bool {

@@ -63,7 +63,7 @@ func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Wri
 		return old, err
 	}
 	var list pin.List
-	if folder.IsListedIn(db.pinFile()) {
+	if folder.IsListedIn(db.pinFile()) && unix.Access(db.dir, unix.W_OK) == nil {
 		list, err = folder.Renew(ctx, db.pinFile(), pin.Newest, notices)
 	} else { // only a refresh moves the file to another folder
 		list, _, err = folder.Renewal(ctx, db.pinFile(), pin.Newest, notices)

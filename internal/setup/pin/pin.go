@@ -21,6 +21,8 @@ import (
 type List struct {
 	Version uint64
 	URLs    []string
+	// Unanswered means that no server answered, so a renewal left the list as it was.
+	Unanswered bool
 
 	checkHighest func() error // of the session that it came from, if any
 }
@@ -100,7 +102,7 @@ func (f *Folder) List(ctx context.Context, choose Choice) (List, error) {
 			servers = servers[:slices.Index(servers, live[len(live)-1])+1]
 		}
 	}
-	return List{version, f.tool.URLs(servers, version, f.path), s.CheckHighest}, nil
+	return List{Version: version, URLs: f.tool.URLs(servers, version, f.path), checkHighest: s.CheckHighest}, nil
 }
 
 // Lacks reports whether a version is proven to have nothing at a path in the folder.
@@ -228,6 +230,7 @@ func (f *Folder) Renewal(ctx context.Context, file string, newest Choice, notice
 		err = fail.As(fail.ErrUnavailable, "no server gave version %d in time: %w", version, err)
 	}
 	if errors.Is(err, fail.ErrUnavailable) && f.Reader.SeemsYoung(version) && len(allowed) == len(servers) { // as on a machine that is offline
+		listed.Unanswered = true
 		return listed, false, nil
 	}
 	return List{}, false, err
