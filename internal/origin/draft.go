@@ -36,6 +36,7 @@ type draft struct {
 	refusalStands bool
 
 	slow      bool // judging it takes too long for a turn
+	nodesMade int  // in all tries
 	bulky     bool // so does remaking its nodes, or sending them
 	storeTook time.Duration
 
@@ -208,6 +209,7 @@ func (d *draft) notes() *control.Notes {
 // number from a short request. The first few always fit, so that a publish which only deletes is still tried on
 // a full disk.
 func (d *draft) chargeNode(node object.Object) error {
+	d.nodesMade++
 	d.replica.leases.Charge(d.upload, node.Size)
 	if len(d.unsentNodes) < fetch.MaxBatch {
 		d.unsentNodes = append(d.unsentNodes, node.ID)

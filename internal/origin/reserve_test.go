@@ -23,3 +23,15 @@ func TestAReservationBeyondAKeysFoldersLapses(t *testing.T) {
 		}
 	})
 }
+
+func TestAReservationLastsForTheNodesThatItsPublishMakes(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		c := &contender{publication: &publication{leader: new(leaderState), draft: &draft{nodesMade: 450_000}, grant: control.Grant{Prefixes: []control.Path{"pool"}}}}
+		c.reserve("")
+		defer c.unreserve()
+		time.Sleep(time.Minute)
+		if !c.reservation.IsHeld() {
+			t.Error("it has lapsed")
+		}
+	})
+}

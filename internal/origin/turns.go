@@ -229,10 +229,12 @@ func (c *contender) reserve(path string) {
 		c.reservation = c.leader.reservations.Reserve(path)
 	}
 	c.reservation.Widen(path)
-	// A short request can take any time to judge. Beyond its own folders a key gets only what its changes should need.
+	// A short request can take any time to judge. Beyond its own folders a key gets only what its changes and nodes should need.
+	// The nodes of every try count, so a large publish has longer each time.
 	if !commit.MayRead(c.grant, manifest.Change{Path: c.reservation.Path()}) {
-		const least, perChange = 2 * time.Second, 20 * time.Microsecond
-		time.AfterFunc(least+time.Duration(c.draft.result.Asked)*perChange, c.reservation.Release)
+		const least, perChange, perNode = 2 * time.Second, 20 * time.Microsecond, 200 * time.Microsecond
+		d := c.draft
+		time.AfterFunc(least+time.Duration(d.result.Asked)*perChange+time.Duration(d.nodesMade)*perNode, c.reservation.Release)
 	}
 }
 
