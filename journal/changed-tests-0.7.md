@@ -23,7 +23,8 @@ A model that wrote none of the changes read every test, script, model and judge 
 | The sole voter's tests in `e2e` and `consensus/replica`; `TestThreeMirrorsInFourMustAnswer…` | Mirrors can no longer vouch | As strict. The deleted test's code went too. |
 | Tests of confirming a leader, in `control` and `origin` | They want a strict majority, and no version where they wanted no acknowledgement | Stricter |
 | The drills' reruns, `TestRevokeSaysWhetherAMirrorHasHeard`, the build farm's page, downloaders, old publishers | They expect the new refusal or result | As strict |
-| Two tests of known limits | No longer expected to fail | Stricter |
+| Two tests of known limits; `TestOnlyASmallArchiveIsSearchedInside`; the carried disk | They no longer accept the limit | Stricter |
+| `revert_run` | A rerun with another command exits 10 | As strict: the same command still exits 0, and isn't run |
 | Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |
 
 ## New tests that nobody had seen fail
@@ -41,8 +42,10 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | The store's fault model expected a chunk list to take its chunks along | **Restored.** It hid [a fault](bugs/takedown-beside-rot-frees-a-subtree.md), which is fixed. |
 | `TestStagesAgainstAModel` gave a full disk room while its node stopped | **Restored,** now that a store closes on a full disk |
 | The package managers' tests gave 3 minutes, so none updated with the default of 3 s | **Mostly restored.** `TestASourceUpdatesWithinTheDefaultTimeout` has several tries, so a hook that is always slow fails, and one that is sometimes slow passes. |
-| Five commands in `e2e` are run again if nothing answered | **Mostly restored.** On the simulated clock, a rebooted, rolled-back or empty origin must give its reason at each of 20 tries, as a suspended key already did at its first. A copied folder and `--when-spread` have no such test. |
+| Five commands in `e2e` are run again if nothing answered | **Mostly restored.** On the simulated clock, a rebooted, copied, wiped or unfounded origin must give its reason at each of 20 tries, as a suspended key already did at its first. `--when-spread` has no such test. |
 | CI skipped tests whose tools it didn't install | **Partly.** It also lacked `xfsprogs` and `zip`. A missing program now fails `e2e` there. **Open:** dnf 5 and Wget2 (Debian 12's 1.99 lacks the recipe's options), and skips for want of root, FUSE or namespaces. A chroot of Debian sid would change under CI from day to day. |
-| An unchecked clock ended keys after 10 s, and the test passed even if the wrong node never led | **Fixed:** such a leader proposes nothing, and the test now wants that node to lead. No test has a silence of over 10 s: delays of 0.2 to 2 s left a leader unchecked for 3 s at most. |
+| An unchecked clock ended keys after 10 s, and the test passed even if the wrong node never led | **Fixed:** such a leader proposes nothing, and the test now wants that node to lead. `TestALeaderThatReadsNoOtherClockEndsNoKey` has a minute's silence. |
 | The fault runner's last audit asks for 16 files at a time, not one | **Not restored.** It checks the same bytes, and each request has 3 s for its headers, but a server that is slow throughout can pass. One at a time failed on busy machines. |
 | With far nodes, publishes may wait over 5 s after a failover, and CI has no such run | **Open.** |
+
+The store's fault and takedown models then passed 3,000 cases each, and the recovery's 4,000 histories.

@@ -1,10 +1,13 @@
 package origin_test
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
+	storedisk "github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -16,8 +19,15 @@ func TestAnOriginThatCannotPublishSaysWhyAtEveryTry(t *testing.T) {
 		"slipway member vouch": (*testcluster.Node).Reboot,
 		"slipway recover":      (*testcluster.Node).Wipe,
 		"disks are empty":      func(n *testcluster.Node) { n.Wipe(); n.Reboot() },
+		"folder is a copy": func(n *testcluster.Node) {
+			n.Reboot()
+			testrepo.Must(n, errors.Join(os.Rename(n.Dir, n.Dir+".old"), os.CopyFS(n.Dir, os.DirFS(n.Dir+".old"))))
+		},
 	} {
 		t.Run(advice, func(t *testing.T) {
+			if advice == "folder is a copy" && !storedisk.KeepsCreation(t.TempDir()) {
+				t.Skip("this file system keeps no times of creation")
+			}
 			simulate(t, 1, func(t *testing.T, c *cluster) {
 				c.Publish(files{"f": "one"})
 				harm(c.Nodes[0])
