@@ -32,17 +32,20 @@ func TestAFullLeaderKeepsAPublishWaitingWhileAMemberRestarts(t *testing.T) {
 func TestALeaderGivesWayToFollowersWithSomewhatMoreRoom(t *testing.T) {
 	onDisks(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
-		small := c.Leader()
-		for _, n := range c.Nodes {
-			limit(n, 52_000_000)
-		}
-		limit(small, 42_000_000)
-		client := c.Client(c.AdminKey)
+		small, client := c.Leader(), c.Client(c.AdminKey)
 		id := begin(t, client)
-		for i := range 220 {
-			check(t, client.Upload(t.Context(), id, []object.Record{object.New([]byte(noise(byte(i), 100_000))).Record}))
+		upload := func(seed byte) {
+			check(t, client.Upload(t.Context(), id, []object.Record{object.New([]byte(noise(seed, 100_000))).Record}))
 			time.Sleep(100 * time.Millisecond)
 		}
+		for seed := range byte(40) {
+			upload(seed)
+		}
+		for _, n := range c.Nodes {
+			diskOf(n).room.Store(7_000_000) // too little for all of the upload a second time
+		}
+		diskOf(small).room.Store(0)
+		upload(40)
 	})
 }
 
