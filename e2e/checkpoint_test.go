@@ -3,6 +3,8 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // awaitCheckpoint waits until a mirror has the checkpoint of every origin node.
@@ -74,4 +76,14 @@ func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {
 	if out, err := d.try(publishAsBuilder); err == nil || !strings.Contains(out, "signed checkpoint") {
 		t.Errorf("the revoked key got %v: %s", err, out)
 	}
+}
+
+func TestKnownALateCheckpointBehindANATComesIntoForce(t *testing.T) {
+	d := newDrill(t)
+	d.sh("cp m1.key site.key")
+	d.recoverWithoutTheLastActs()
+	d.serve("slipway mirror --repo safe/repo.toml --data m1 --key site.key --listen %s", d.mirrors[1])
+	d.awaitLatest(d.mirrors[1], 1000000001)
+	_, fault := d.try("for i in $(seq 10); do slipway grants | grep -q builder || exit 0; sleep 0.5; done; exit 1")
+	testbug.Known(t, "late-checkpoint-behind-nat-is-ignored", fault)
 }

@@ -102,6 +102,9 @@ func (s *State) recover(r Recover, now time.Time) error {
 	s.Halt = ""
 	s.restoreUnmirrored(r.Unmirrored)
 	s.restoreVersions(r)
+	if s.AtVersion7() {
+		s.restoreTagOnly(r.Checkpoint.Tags, r.Certain, now)
+	}
 	s.restoreGrants(r.Grants, r.Resumable, now)
 	s.Record.addFoundGrants(r.Recorded.Grants, r.Grants, now)
 	s.Record.addFoundOrders(r.Recorded.Orders, s.takedowns.Orders, now)
@@ -135,6 +138,18 @@ func (s *State) restoreVersions(r Recover) {
 		_, retained := slices.BinarySearch(r.Retained, version)
 		return retained
 	})
+}
+
+// restoreTagOnly marks the adopted versions whose retention had ended, which only a log notes.
+func (s *State) restoreTagOnly(tags []checkpoint.Tag, certain uint64, now time.Time) {
+	for _, tag := range tags {
+		root, retained := s.Root(tag.Number)
+		adopted := retained && certain < tag.Number && tag.Number < s.Head().Version
+		if adopted && !tag.Deleted && tag.Until > 0 && now.Sub(time.Unix(tag.Until, 0)) > root.Retention {
+			s.Ledger.Remove(tag.Number)
+			s.Ledger.AddTagOnly(tag.Number, root.Retention)
+		}
+	}
 }
 
 // addAdopted records a version that is about to follow the head.

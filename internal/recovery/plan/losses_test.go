@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 const doubts = "asks [{--without doubted-checkpoints} {--trust-checkpoints }]"
@@ -189,7 +191,7 @@ func TestARecoveryEndsNoKeyByAStamp(t *testing.T) {
 	s := onBackup(newOrigin(true).publish())
 	p, _, err := s.decide()
 	must(0, err)
-	now := s.log.Head().Stamp
+	now := p.Time.Unix()
 	p.Grants = []checkpoint.Grant{{Name: "job", Role: string(credential.Publisher), State: checkpoint.Suspended, TTL: 100, Expires: now + 100}}
 	p.Stamp = now + 150
 	if left := s.execute(p).SuspendedGrants(); len(left) != 1 {
@@ -206,4 +208,28 @@ func TestNoIDCountsAsSavedOnceARecoveryHasLeftFilesOut(t *testing.T) {
 			t.Errorf("the job's fate is %v, want unknown", fate)
 		}
 	}
+}
+
+func TestAVersionThatOnlyATagKeptStaysSoAfterARecovery(t *testing.T) {
+	o := newOrigin(true).publish().tagged("x", 1).publish()
+	for age, want := range map[time.Duration]bool{time.Minute: false, 2 * time.Hour: true} {
+		s := onBackup(o.empty()).withBackup(o)
+		s.Accounts[0].Tags[0].Until = s.Now.Add(-age).Unix()
+		if got := s.recovered(t).Ledger.IsTagOnly(1); got != want {
+			t.Errorf("%v after it was superseded: only tagged %v, want %v", age, got, want)
+		}
+	}
+}
+
+func TestKnownALateCheckpointDeletesATag(t *testing.T) {
+	backup := newOrigin(true).publish().tagged("x", 1)
+	later, after := backup.tagged("x", 0), onBackup(backup).recovered(t)
+	for _, c := range after.LateCommands(later.Checkpoint().Position(), must(later.Contents())) {
+		after.do(c)
+	}
+	var fault error
+	if tag, _ := after.Checkpoint().Tag("x"); !tag.Deleted {
+		fault = errors.New("the deleted tag is in force")
+	}
+	testbug.Known(t, "late-mirror-leaves-a-deleted-tag-in-force", fault)
 }

@@ -254,7 +254,7 @@ func (s *scene) execute(p plan.Plan) origin {
 		p.Secret = secret
 	}
 	p.Lists, p.Retention = state.Lists(chain), time.Hour
-	o.do(state.Command{Recover: &p.Recover})
+	o.do(state.Command{Recover: &p.Recover, Time: p.Time})
 	return o
 }
 
