@@ -54,7 +54,8 @@ func TestSetupAsksForAllThatTheTreeOffers(t *testing.T) {
 	s.write("tree/dists/b/Release", "Components: main contrib\n")
 	s.publish()
 	t.Run("signature", func(t *testing.T) {
-		if out, err := s.try(`slipway setup pacman core --path '$arch' --root root; grep -rx 'SigLevel = Required' root; test ! -e root/var`); err != nil {
+		if out, err := s.try(`slipway setup pacman core --path '$arch' --root root; grep -rx 'SigLevel = Required' root
+			slipway setup pacman core --path '$arch' --root pkg --offline; test ! -e pkg/var`); err != nil {
 			t.Errorf("%v: %s", err, out)
 		}
 	})

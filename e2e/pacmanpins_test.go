@@ -129,3 +129,10 @@ func TestPacmanPrintsAnyUserTheURLsOfItsDatabase(t *testing.T) {
 		t.Errorf("it printed %s", got)
 	}
 }
+
+// A package that was made without --offline owns the pin, and so its upgrade empties that.
+func TestPacmanFindsItsDatabasesVersionAfterThePinIsEmptied(t *testing.T) {
+	m, s := outdatedPacmanSite(t)
+	s.sh("truncate -s 0 root/var/lib/pacman/*.list")
+	m.wantInstall(s, 1)
+}

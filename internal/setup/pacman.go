@@ -59,8 +59,8 @@ func (pacman) install(p *plan, r *Request) error {
 
 	dir := sourceDir(pinlist.Pacman, r.Name)
 	pin := path.Join(conf.PinDir("", ""), r.PinName())
-	// pacman refuses to start without the pin. A package mustn't own it, or each upgrade would empty it.
-	if !p.exists(PacmanConfigFile) {
+	// pacman refuses to start without the pin. A package had better not own it, or each upgrade would empty it.
+	if r.Offline && !p.exists(PacmanConfigFile) {
 		p.steps = append(p.steps, "touch "+pin)
 	} else if !p.exists(pin) {
 		p.changes = append(p.changes, change{path: pin, mode: 0o644, unmarked: true})

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause** internal/setup/pacman.go, pacman.install puts the pin, a file of state, into the package; Folder.Renewal takes an empty pin for leave to pin the newest.
 
-**Fix** By a model. A root with no `pacman.conf` gets no pin. The package's install script must touch it.
+**Fix** By a model. With `--offline`, a root with no `pacman.conf` gets no pin. The package's install script must touch it. At first that held without `--offline` too, which broke scripts that expected the file. A package made that way still owns the pin, so each refresh also records its version beside that, where an install finds it.
 
-**Test** `TestSetupAsksForAllThatTheTreeOffers`, which fails on 0.6.0.
+**Test** `TestSetupAsksForAllThatTheTreeOffers`, which fails on 0.6.0, and `TestPacmanFindsItsDatabasesVersionAfterThePinIsEmptied`, seen to fail without that record.

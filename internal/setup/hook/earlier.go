@@ -27,7 +27,7 @@ const maxEarlierPins = 1000
 
 var errInNoPin = errors.New("no pinned version has the file")
 
-// earlierPins returns the versions that a pin's file has named before, newest first.
+// earlierPins returns the versions that a pin's file has named, newest first.
 func earlierPins(file string) (versions []uint64, _ error) {
 	err := durable.ReadJSON(file+setup.EarlierPinsSuffix, &versions)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -36,12 +36,13 @@ func earlierPins(file string) (versions []uint64, _ error) {
 	return versions, nil
 }
 
-func addEarlierPin(file string, version uint64) error {
+// rememberPins adds to those, newest first. A version of 0 is none.
+func rememberPins(file string, newer ...uint64) error {
 	versions, err := earlierPins(file)
 	if err != nil {
 		return err
 	}
-	versions = slices.Compact(slices.Insert(versions, 0, version))
+	versions = slices.Compact(slices.DeleteFunc(slices.Concat(newer, versions), func(version uint64) bool { return version == 0 }))
 	text, err := json.Marshal(versions[:min(len(versions), maxEarlierPins)])
 	if err != nil {
 		return err
@@ -49,7 +50,7 @@ func addEarlierPin(file string, version uint64) error {
 	return durable.WriteFile(file+setup.EarlierPinsSuffix, text, 0o644)
 }
 
-// movePin saves the list of an update, and remembers the version that the file named.
+// movePin saves the list of an update, and remembers its version and the one that the file named.
 func movePin(source setup.Source, folder *pin.Folder, file string, list pin.List) error {
 	old, err := folder.Read(file)
 	if err != nil {
@@ -69,8 +70,8 @@ func movePin(source setup.Source, folder *pin.Folder, file string, list pin.List
 			return err
 		}
 	}
-	if old.Version != 0 && old.Version < list.Version {
-		if err := addEarlierPin(file, old.Version); err != nil {
+	if old.Version < list.Version {
+		if err := rememberPins(file, list.Version, old.Version); err != nil {
 			return err
 		}
 	}
