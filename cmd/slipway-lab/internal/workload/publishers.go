@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const (
@@ -108,8 +109,13 @@ func (a *actor) recordAckedRoot(p history.Publish, state string) {
 // insist runs a command again until the origin has given its verdict.
 func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, args ...string) history.Outcome {
 	for {
-		if tried := a.attempt(ctx, p, a.IntN(killOneIn) == 0, stdin, args...); tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
+		tried := a.attempt(ctx, p, a.IntN(killOneIn) == 0, stdin, args...)
+		if tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
 			return tried.Outcome
+		}
+		// Only a recovery may lose a request's outcome. The job then follows the advice.
+		if strings.Contains(tried.Error, "an interrupted run may have published") && trust.Epoch(a.pin(ctx, history.Head, "--origin")) > 0 {
+			args = slices.Concat(args, []string{"--id", p.Change})
 		}
 	}
 }
