@@ -18,4 +18,4 @@ The origin now decompresses what publishers send. So a search is bounded, and xz
 
 The first search also read binary files, and the lab's random bytes "named" a file called `6`. An unknown format must now be text, and a name four bytes long (`TestAFileOfUnknownFormatNamesNothingByChance`).
 
-What is left: an unknown format that names packages by hash or in a database; a publish's own deletions; and a landing so late that the version which its index was staged on has expired. A revision that changes a list keeps that version's node among its conditions, and the script `named_staged` tests it.
+What is left: an unknown format that names packages by hash or in a database; a publish's own deletions; and a landing so late that the version which its index was staged on has expired. A revision that changes a list keeps its path and that version's node among its conditions, and [the packages that were staged before it](bugs/staged-index-outlives-its-staged-package.md). The scripts `named_staged*` test that.

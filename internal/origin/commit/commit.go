@@ -138,9 +138,9 @@ type Commit struct {
 	// deletes are the paths that the user named for deletion.
 	deletes pathSet
 	// These are what earlier transactions found, which holds on any head.
-	changesList bool // of packages
-	unnamed     map[unnamed]bool
-	linkless    map[object.ID]bool // the folders with no symlink beneath them that has a Release's name
+	lists    []control.Path // of packages, which the last one changed
+	unnamed  map[unnamed]bool
+	linkless map[object.ID]bool // the folders with no symlink beneath them that has a Release's name
 }
 
 // New prepares a request.

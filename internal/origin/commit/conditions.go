@@ -22,6 +22,8 @@ type Stage interface {
 	Conditions(context.Context) iter.Seq2[Condition, error]
 	// Copies yields the files and symlinks that revisions have copied from the head.
 	Copies(context.Context) iter.Seq2[Copied, error]
+	// Packages yields, as Old, those that earlier revisions had staged when one changed a list.
+	Packages(ctx context.Context, revision uint64) Changes
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
 	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
 }
@@ -35,6 +37,11 @@ type Condition struct {
 	// Seen is the node that the head had at Folder, which is at or beneath Scope. Nothing keeps it from expiring.
 	Folder control.Path `json:"folder,omitempty"`
 	Seen   object.ID    `json:"seen,omitzero"`
+	// Lists are the lists of packages that the revision changed, whatever its kind, and Head is the tree that it was staged on, which may expire too.
+	Lists []control.Path `json:"lists,omitempty"`
+	Head  object.ID      `json:"head,omitzero"`
+	// EarlierEnded says that a revision which it was judged on may since have landed or been dropped.
+	EarlierEnded bool `json:"-"`
 }
 
 // A ConditionKind says which changes to the folder break a condition.
@@ -45,12 +52,15 @@ const (
 	checked  ConditionKind = "checked" // any change
 	listed   ConditionKind = "listed"  // any name that comes or goes
 	wholeSet ConditionKind = "set"     // anything that is taken away, if the landing overwrites in the folder
-	indexed  ConditionKind = "indexed" // only what [namedFilesStay] finds, which also goes by a wholeSet
+	indexed  ConditionKind = "indexed" // only what [namedFilesStay] finds
 )
 
 // ConditionOn returns the request's condition on the head's tree, or nil.
 func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition, err error) {
 	condition := &Condition{Scope: c.Scope, Folder: c.Scope, Exclusions: c.intent.Exclusions}
+	if len(c.lists) > 0 {
+		condition.Lists, condition.Head = c.lists, head
+	}
 	switch {
 	case c.Sync:
 		condition.Kind = synced
@@ -60,8 +70,8 @@ func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition,
 		condition.Kind = checked
 	case c.intent.WholeSet:
 		condition.Kind = wholeSet
-	case c.changesList:
-		condition.Kind, condition.Folder = indexed, ""
+	case len(c.lists) > 0:
+		condition.Kind = indexed
 	default:
 		return nil, nil
 	}
@@ -99,7 +109,11 @@ func (c Condition) refusal(path string) error {
 		listed:   "its incremental tar lists that otherwise; stage a plain tar with --sync",
 		wholeSet: "--overwrite would mix its working copy's changes with that; run checkout in that tree, stage it again, and land without --overwrite",
 	}
-	return refuse(fail.ErrConflict, "conflict: nothing was published, because a version has changed %q since revision %d was staged, and %s", path, c.Revision, why[c.Kind])
+	cause := "a version"
+	if c.Kind == synced && c.EarlierEnded {
+		cause = "a drop or a version"
+	}
+	return refuse(fail.ErrConflict, "conflict: nothing was published, because %s has changed %q since revision %d was staged, and %s", cause, path, c.Revision, why[c.Kind])
 }
 
 // stagedConditionsHold makes it a conflict if the head no longer has what a revision relied on. An overwrite
@@ -147,7 +161,7 @@ func (t *transaction) changesSince(ctx context.Context, c Condition) Changes {
 			return
 		}
 		then := c.Seen
-		if c.Kind == synced && now != then { // which names all that may be there, and so needs no old node
+		if c.Kind == synced && (now != then || c.EarlierEnded) { // which names all that may be there, and so needs no old node
 			then = object.ID{}
 		}
 		for change, err := range t.diffIn(ctx, string(c.Folder), then, now) {

@@ -26,6 +26,7 @@ func namedFilesStay(t *transaction) rule {
 		return rule{}
 	}
 	var lists, others []string
+	t.lists = nil
 	check := func(ctx context.Context, head, after manifest.Tree) error {
 		if len(lists)+len(others) == 0 {
 			return nil
@@ -37,7 +38,7 @@ func namedFilesStay(t *transaction) rule {
 			switch {
 			case c.New.Kind != manifest.File:
 			case indexfile.IsList(c.Path) && len(lists) < maxIndexes:
-				lists, t.changesList = append(lists, c.Path), true
+				lists, t.lists = append(lists, c.Path), append(t.lists, control.Path(c.Path))
 			case t.RestoredTree != nil && c.Old.Kind == manifest.File && len(others) < maxIndexes && !indexfile.IsPackage(c.Path):
 				others = append(others, c.Path)
 			}
@@ -48,62 +49,101 @@ func namedFilesStay(t *transaction) rule {
 	}
 }
 
-// changesSinceIndexed yields what others have done since the request's indexes were made. A publish answers for its own deletions.
-func (t *transaction) changesSinceIndexed(ctx context.Context, head, after manifest.Tree) Changes {
+// checkNamed compares indexes with what others have done since those were made. A publish answers for its own deletions.
+func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, after manifest.Tree) error {
+	if t.RestoredTree != nil {
+		return t.refuseLost(ctx, 0, indexes, t.changesBetween(ctx, *t.RestoredTree, after.Root), after)
+	}
+	if source := cmp.Or(t.BaseTree, t.IndexedTree); source != nil {
+		if err := t.refuseLost(ctx, 0, indexes, t.changesBetween(ctx, *source, head.Root), after); err != nil {
+			return err
+		}
+	}
+	if t.Staged == nil {
+		return nil
+	}
+	return t.checkStagedLists(ctx, indexes, head, after)
+}
+
+// checkStagedLists judges each list by the last revision that changed it.
+func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, head, after manifest.Tree) error {
+	unchecked := map[string]bool{}
+	for _, path := range indexes {
+		unchecked[path] = true
+	}
+	for c, err := range t.Staged.Conditions(ctx) {
+		if err != nil {
+			return err
+		}
+		var lists []string
+		for _, path := range c.Lists {
+			if unchecked[string(path)] {
+				delete(unchecked, string(path))
+				lists = append(lists, string(path))
+			}
+		}
+		if len(lists) == 0 {
+			continue
+		}
+		if err := t.refuseLost(ctx, c.Revision, lists, t.changesSinceStaged(ctx, c, head), after); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changesSinceStaged yields, as Old, what a revision saw in the head or the stage that may have gone. They are in no order.
+func (t *transaction) changesSinceStaged(ctx context.Context, c Condition, head manifest.Tree) Changes {
 	return func(yield func(manifest.Change, error) bool) {
-		since := func(folder string, then object.ID, now manifest.Tree) (more bool) {
-			top, err := now.Folder(ctx, folder)
-			if err != nil {
-				return yield(manifest.Change{}, err)
-			}
-			for c, err := range manifest.Diff(ctx, t.nodes, then, top) {
-				if err == nil && c.Old.Kind == manifest.Symlink {
-					var target manifest.Item
-					target, err = resolve(ctx, manifest.Tree{Nodes: t.nodes, Root: then}, c.Path)
-					c.Old = target.Entry
-				}
-				if t.Staged != nil && errors.Is(err, errDamaged) { // what a revision saw may have expired
-					break
-				}
-				if c.Path = manifest.Join(folder, c.Path); !yield(c, err) {
-					return false
+		staged := map[string]bool{} // these hid the head's
+		if c.EarlierEnded {
+			for change, err := range t.Staged.Packages(ctx, c.Revision) {
+				staged[change.Path] = true
+				if !yield(change, err) {
+					return
 				}
 			}
-			return true
 		}
-		if t.RestoredTree != nil {
-			since("", *t.RestoredTree, after)
-			return
-		}
-		if source := cmp.Or(t.BaseTree, t.IndexedTree); (source != nil && !since("", *source, head)) || t.Staged == nil {
-			return
-		}
-		compared := map[control.Path]bool{}
-		for c, err := range t.Staged.Conditions(ctx) {
-			if err != nil {
-				yield(manifest.Change{}, err)
+		for change, err := range t.changesBetween(ctx, c.Head, head.Root) {
+			if errors.Is(err, errDamaged) { // it may have expired
 				return
 			}
-			if (c.Kind == indexed || c.Kind == wholeSet) && !compared[c.Scope] && !since(string(c.Folder), c.Seen, head) {
+			if (err != nil || !staged[change.Path]) && !yield(change, err) {
 				return
 			}
-			compared[c.Scope] = true
 		}
 	}
 }
 
-func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, after manifest.Tree) error {
+// changesBetween yields the difference of two trees, with each old symlink's target in its place.
+func (t *transaction) changesBetween(ctx context.Context, then, now object.ID) Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		for c, err := range manifest.Diff(ctx, t.nodes, then, now) {
+			if err == nil && c.Old.Kind == manifest.Symlink {
+				var target manifest.Item
+				target, err = resolve(ctx, manifest.Tree{Nodes: t.nodes, Root: then}, c.Path)
+				c.Old = target.Entry
+			}
+			if !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+// refuseLost searches indexes, which are a revision's unless that is 0, for the changes' old files that the result lacks.
+func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes []string, changes Changes, after manifest.Tree) error {
 	advice := "make the index again from the head, or add --allow-missing"
 	if t.RestoredTree != nil {
 		advice = "undo that too with --to, make the index again with --run, or add --allow-missing"
 	}
 	var lost indexfile.Lost
 	var fresh []string
-	for c, err := range t.changesSinceIndexed(ctx, head, after) {
+	for c, err := range changes {
 		if err != nil {
 			return err
 		}
-		if c.Old.Kind != manifest.File || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, len(indexes)}] {
+		if c.Old.Kind != manifest.File || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, revision, len(indexes)}] {
 			continue
 		}
 		now, _, err := t.resolveVisible(ctx, after, c.Path)
@@ -129,7 +169,7 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 		return err
 	}
 	for _, path := range fresh {
-		t.unnamed[unnamed{path, len(indexes)}] = true
+		t.unnamed[unnamed{path, revision, len(indexes)}] = true
 	}
 	return nil
 }
@@ -137,8 +177,9 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 // An unnamed is a lost path that so many of a request's indexes were found not to name.
 // It spares others the wait for a second search when the request is judged again.
 type unnamed struct {
-	path    string
-	indexes int
+	path     string
+	revision uint64
+	indexes  int
 }
 
 type fileReader struct {

@@ -9,20 +9,28 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// writeReliance stores what a request relies on beyond its own paths. Either file may be absent.
-func (r *Revision) writeReliance(ctx context.Context, request *commit.Commit, head object.ID, put func(object.Object) error) error {
-	condition, err := request.ConditionOn(ctx, head)
+// writeReliance stores what a request relies on beyond its own paths. Each file may be absent.
+func (r *Revision) writeReliance(ctx context.Context, nodes manifest.Loader, effect Effect, put func(object.Object) error) error {
+	request := effect.Asked
+	condition, err := request.ConditionOn(ctx, effect.Head.Tree)
 	if err != nil {
 		return err
 	}
 	if condition != nil {
 		r.condition, err = buildFile(func(w io.Writer) error { return json.NewEncoder(w).Encode(condition) }, put)
+		if err != nil {
+			return err
+		}
+	}
+	if condition != nil && len(condition.Lists) > 0 {
+		r.packages, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, effect.earlierPackages(ctx, nodes)) }, put)
 		if err != nil {
 			return err
 		}
@@ -42,6 +50,19 @@ func (r *Revision) writeReliance(ctx context.Context, request *commit.Commit, he
 		return out.Flush()
 	}, put)
 	return err
+}
+
+// earlierPackages yields, as Old, the packages that only the stage had, and that the request has left alone.
+func (e Effect) earlierPackages(ctx context.Context, nodes manifest.Loader) commit.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		staged, own := manifest.Diff(ctx, nodes, e.Head.Tree, e.Before), manifest.Diff(ctx, nodes, e.Before, e.After)
+		for c, err := range manifest.ChangesWithout(staged, own) {
+			isPackage := c.New.Kind == manifest.File && indexfile.IsPackage(c.Path)
+			if (isPackage || err != nil) && !yield(manifest.Change{Path: c.Path, Old: c.New}, err) {
+				return
+			}
+		}
+	}
 }
 
 func appendCopied(dst []byte, c commit.Copied) []byte {
@@ -78,6 +99,7 @@ func (l *landing) Changes(ctx context.Context) commit.Changes { return l.objects
 func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, error] {
 	return readEach(ctx, l, conditionsDir, func(in *bufio.Reader, revision uint64) (commit.Condition, error) {
 		c := commit.Condition{Revision: revision}
+		c.EarlierEnded = l.stage.Revisions[0].Number != l.stage.Opened || revision < l.stage.ValidFrom
 		line, err := in.ReadBytes('\n')
 		if err != nil {
 			return c, err
@@ -93,6 +115,11 @@ func (l *landing) Copies(ctx context.Context) iter.Seq2[commit.Copied, error] {
 		c.Revision = revision
 		return c, err
 	})
+}
+
+func (l *landing) Packages(ctx context.Context, revision uint64) commit.Changes {
+	alone := &landing{objects: l.objects, stage: state.Stage{StageTrees: l.stage.StageTrees, Revisions: []state.Revision{{Number: revision}}}}
+	return readEach(ctx, alone, packagesDir, func(in *bufio.Reader, _ uint64) (manifest.Change, error) { return manifest.ReadChange(in) })
 }
 
 // readEach yields the records of the revisions' files in one folder, from the newest revision back.
