@@ -25,6 +25,7 @@ A model that wrote none of the changes read every test, script, model and judge 
 | The drills' reruns, `TestRevokeSaysWhetherAMirrorHasHeard`, the build farm's page, downloaders, old publishers | They expect the new refusal or result | As strict |
 | Two tests of known limits; `TestOnlyASmallArchiveIsSearchedInside`; the carried disk | They no longer accept the limit | Stricter |
 | `revert_run` | A rerun with another command exits 10 | As strict: the same command still exits 0, and isn't run |
+| The fault runner's publishers | After a recovery, one that is told that its outcome is unknown goes on with an `--id` | **Weaker, and open.** That refusal is now right where the log was lost, but it is also excused in drills whose log survives. |
 | Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |
 
 ## New tests that nobody had seen fail
