@@ -5,16 +5,22 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 const (
 	hookKey = "mirror/hook/1"
 	// hookStopTime is how long the command has to end after SIGTERM.
 	hookStopTime = 2 * time.Second
+	// A run that has held up the next for hookOverdue is a problem. It is stopped then
+	// if a takedown is waiting, and otherwise after hookLimit.
+	hookOverdue = time.Minute
+	hookLimit   = time.Hour
 )
 
 // A hook runs the operator's command after switches and takedowns: one run at a time, beside
@@ -22,7 +28,8 @@ const (
 // neither a failure nor a crash loses a run.
 type hook struct {
 	*Mirror
-	done hookState
+	done           hookState
+	overdue, limit time.Duration
 }
 
 type hookState struct {
@@ -31,7 +38,7 @@ type hookState struct {
 }
 
 func (m *Mirror) newHook() *hook {
-	h := &hook{Mirror: m}
+	h := &hook{Mirror: m, overdue: hookOverdue, limit: hookLimit}
 	_ = loadMeta(m.store, hookKey, &h.done) // or else it runs once more
 	return h
 }
@@ -53,7 +60,7 @@ func (h *hook) run(ctx context.Context) {
 		if _, err := h.board.Wait(ctx, h.due); err != nil {
 			return
 		}
-		err := h.catchUp(ctx)
+		err := h.catchUpInTime(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -64,6 +71,27 @@ func (h *hook) run(ctx context.Context) {
 			retry.last = firstRetry
 		}
 	}
+}
+
+// catchUpInTime is catchUp, but stops a run that holds up the next for too long.
+func (h *hook) catchUpInTime(ctx context.Context) error {
+	began := hookStateOf(h.board.State())
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	beside.Go(func() {
+		defer stop()
+		_, _ = h.board.Wait(ctx, func(s *bulletin.State) bool { return hookStateOf(s) != began }) // or the run has ended
+		if !delay.For(ctx, h.overdue) {
+			return
+		}
+		h.health.report(hooking, fmt.Errorf("its run for version %d hasn't ended, and holds up the next", began.Version))
+		waiting, cancel := context.WithTimeout(ctx, h.limit-h.overdue)
+		defer cancel()
+		_, _ = h.board.Wait(waiting, func(s *bulletin.State) bool { return s.Takedowns.Serial != began.Takedowns })
+	})
+	return h.catchUp(ctx)
 }
 
 // catchUp runs the command, if anything has happened since it last succeeded.

@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -258,5 +259,51 @@ func TestAFullMirrorFreesThePatchThatLedToItsVersion(t *testing.T) {
 			a.t.Fatal("the version came without a patch")
 		}
 		r.awaitSlowly(a.Publish(map[string]string{"image": string(noise(3, 11e6))}))
+	})
+}
+
+// edited returns an image with a fifth of its bytes changed, all through.
+func edited(image []byte, seed byte) []byte {
+	image = slices.Clone(image)
+	for at, edits := 0, noise(seed, len(image)); at < len(image); at += 40_000 {
+		copy(image[at:], edits[at:at+8_000])
+	}
+	return image
+}
+
+func TestARevertDoesNotWaitForTheMistakesPatch(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		image := noise(1, 8e6)
+		a.version = a.Publish(map[string]string{"discs/image": string(image)})
+		c := a.behind(a.Nodes[0].URL, nil)
+		c.DownloadLimit = 40e3
+		r := start(a.t, c)
+		r.awaitSlowly(a.version)
+		a.Publish(map[string]string{"discs/image": string(edited(image, 2))})
+		time.Sleep(5 * time.Second)
+		reverted := time.Now()
+		r.await(a.Publish(map[string]string{"discs/image": string(image)}))
+		if took := time.Since(reverted); took > 20*time.Second {
+			a.t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAMirrorLearnsThatItsLinkIsSlowFromAPatchThatCameLate(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		image := noise(1, 4e6)
+		a.version = a.Publish(map[string]string{"image": string(image)})
+		c := a.behind(a.Nodes[0].URL, nil)
+		a.follow(c).stop()
+		c.DownloadLimit = 125e3
+		r := a.follow(c)
+		var before uint64
+		for edit := range byte(2) {
+			image, before = edited(image, 2+edit), r.status().FetchedBytes
+			r.awaitSlowly(a.Publish(map[string]string{"image": string(image)}))
+		}
+		if got := r.status().FetchedBytes - before; got > 2e6 {
+			a.t.Errorf("the second edit took %d bytes", got)
+		}
 	})
 }

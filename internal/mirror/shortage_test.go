@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -134,5 +136,27 @@ func TestASmallStageOvertakesALargeOne(t *testing.T) {
 		if s.received() > 20e6 {
 			t.Errorf("it came only after %d bytes", s.received())
 		}
+	})
+}
+
+func TestADownloadKeepsOnlyItsFileOfAnExpiredVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.retention = time.Minute
+		disc := noise(1, 4<<20)
+		m := start(t, u.config())
+		m.await(u.publish(files{"disc": disc, "nightly": noise(2, 4<<20)}))
+		response := must(http.Get(m.url + "/v/1/disc")) //nolint:bodyclose // it is closed below
+		defer response.Body.Close()
+		m.await(u.publish(files{"disc": nil, "nightly": {2}}))
+		var got bytes.Buffer
+		for range 30 {
+			must(io.CopyN(&got, response.Body, 64<<10))
+			time.Sleep(10 * time.Second)
+		}
+		stored := m.store.Stats().LiveBytes
+		if _, err := io.Copy(&got, response.Body); !bytes.Equal(got.Bytes(), disc) || stored > 5<<20 {
+			t.Errorf("%d bytes came, while %d were stored: %v", got.Len(), stored, err)
+		}
+		eventually(t, "the file to be freed", func() bool { return m.store.Stats().LiveBytes < 1<<20 })
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store"
 )
 
 var (
@@ -40,7 +41,7 @@ func newPublishMetrics(service *publishService, registry *prometheus.Registry) *
 	for _, made := range []string{"version", "revision", "nothing"} {
 		m.accepted.WithLabelValues(made)
 	}
-	for _, reason := range append(refusalReasons, "other") {
+	for _, reason := range append(refusalReasons, "no-room", "other") {
 		m.refused.WithLabelValues(reason)
 	}
 	gauge := func(name, help string, read func(*state.State) float64) {
@@ -96,6 +97,8 @@ func (m *publishMetrics) publish(ctx context.Context, from control.Caller, reque
 
 func (m *publishMetrics) countRefusal(err error) {
 	switch failure, _ := control.Describe(err); {
+	case errors.Is(err, store.ErrFull):
+		m.refused.WithLabelValues("no-room").Inc()
 	case slices.Contains(refusalReasons, failure.Kind):
 		m.refused.WithLabelValues(failure.Kind).Inc()
 	case !slices.Contains(retriedFailures, failure.Kind):

@@ -239,6 +239,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 
 	registry := prometheus.NewRegistry()
 	n.metrics = newPublishMetrics(n.publishes, registry)
+	n.uploads.metrics = n.metrics
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
 		HasExpired: func(version uint64) bool { return r.retainedAhead().skips(version) },

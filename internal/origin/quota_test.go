@@ -57,6 +57,9 @@ func TestAPublisherThatNeverPublishesLeavesRoomForOthers(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), "no space left") || taken != 33 {
 			t.Fatalf("after %d uploads: %v", taken, err)
 		}
+		if _, page := get(node.URL + "/metrics"); !strings.Contains(page, `refusals_total{reason="no-room"} 1`) {
+			t.Error("the refusal is in no metric")
+		}
 		want := files{"f": noise(200, 100_000)}
 		wantFiles(t, node, c.Publish(want), want)
 		time.Sleep(10 * time.Second) // its leases have gone, but not yet its bytes

@@ -85,6 +85,7 @@ func (n *node) Status() wire.Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	if behind == nil && n.succession.IsFull() {
+		status.DiskFull = true
 		status.Problems = append(status.Problems, "this node's disk is too full to store publishes")
 	}
 	for _, m := range cluster.Members {

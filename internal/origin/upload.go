@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ type uploadService struct {
 	leases      *lease.Table
 	possession  *possession.Tracker
 	stages      *stageReader
+	metrics     *publishMetrics
 	priority    *priority.Gate
 	compressors *sync.Pool // of *object.Compressor
 	calls       perPublisher
@@ -140,7 +142,11 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 		arriving = s.priority.First(arriving)
 	}
 	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name))
-	return s.succession.OnUploadError(ctx, name, err)
+	err = s.succession.OnUploadError(ctx, name, err)
+	if errors.Is(err, store.ErrFull) {
+		s.metrics.countRefusal(err)
+	}
+	return err
 }
 
 // storeObjects verifies and stores records, and has them forwarded to the followers a few at a time.

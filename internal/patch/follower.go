@@ -65,6 +65,7 @@ type attempt struct {
 	// fetching the patch, for the mirrors that this one feeds.
 	over     chan struct{}
 	giveUp   func()
+	late     atomic.Bool          // the patch took longer than the whole objects should have
 	replaces func(object.ID) bool // the files that it is expected to rebuild
 }
 
@@ -106,14 +107,17 @@ func (f *Follower) Heard(source *wire.Client, note []byte) {
 // Sync is [transfer.Sync] with patches, for a store that holds version have.
 // Files that no patch is for are fetched meanwhile. Calls must not overlap.
 func (f *Follower) Sync(ctx context.Context, have uint64, target trust.Root, o transfer.SyncOptions) error {
-	if a := f.attemptFor(have, target.Version); a != nil {
+	a := f.attemptFor(have, target.Version)
+	if a != nil {
 		o.Later = a.replaces
 		o.BeforeLast = a.over
-		return transfer.Sync(ctx, f.store, f.pool, target.Tree, o)
 	}
 	start := time.Now()
 	before := f.pool.Received()
 	err := transfer.Sync(ctx, f.store, f.pool, target.Tree, o)
+	if a != nil && !a.late.Load() {
+		return err // its time may have gone on rebuilding, and tells nothing of the link
+	}
 	if received := f.pool.Received() - before; received >= minMeasured {
 		f.link.Rate = float64(received) / max(time.Since(start), time.Millisecond).Seconds()
 	}
@@ -230,7 +234,10 @@ func (a *attempt) isOver() bool {
 // fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
 func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes) error {
 	whole := a.link.TimeFor(replacedBy(chain))
-	defer time.AfterFunc(whole+fetchGrace, a.giveUp).Stop()
+	defer time.AfterFunc(whole+fetchGrace, func() {
+		a.late.Store(true)
+		a.giveUp()
+	}).Stop()
 	ctx, cancel := context.WithTimeout(ctx, whole+passOnFor)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

@@ -75,6 +75,7 @@ func (f *fileHandler) readByHash(w *reply, r *http.Request, rest string) error {
 	delete(h, wire.HeaderVersion)
 	_, name := manifest.Split(path)
 	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	w.releaseVersion = release
 	return f.sendPath(w, r, root, path)
 }
 

@@ -53,6 +53,7 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	if f.redirectByHash(w, r, root, path) {
 		return nil
 	}
+	w.releaseVersion = release
 	return f.sendPath(w, r, root, path)
 }
 
@@ -66,6 +67,7 @@ func (f *fileHandler) sendPath(w *reply, r *http.Request, root trust.SignedRoot,
 		return err
 	}
 	if c.file.Kind == manifest.File {
+		defer narrowHold(f.store, root.Version, w.releaseVersion, c.file.Tree)()
 		mediaType := c.mediaType()
 		if _, name := manifest.Split(path); name == indexPage && wantsPythonIndex(r) {
 			mediaType = []string{pythonIndex}

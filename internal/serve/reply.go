@@ -31,6 +31,8 @@ type reply struct {
 	last       bool // the connection is to end with it
 	asked      time.Time
 	delay      time.Duration // until the reply began
+	// releaseVersion ends the hold on the version whose file is being sent. It may be called twice.
+	releaseVersion func()
 	// replication is the uplink to tell of the bytes of a reply to another origin node.
 	replication *uplink.Link
 }

@@ -106,6 +106,7 @@ func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) e
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
 	w.Header().Set("Cache-Control", "no-cache")
+	w.releaseVersion = release
 	return u.files.sendPath(w, r, root, path)
 }
 

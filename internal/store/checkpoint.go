@@ -112,6 +112,8 @@ type snapshot struct {
 	state checkpointState
 	rows  index.Rows
 	dead  []*packFile
+	// changed counts its index entries.
+	changed int
 	// unsynced are the packs that its entries point into, and that are not yet durable.
 	unsynced []*packFile
 	// One of these follows, under mu.
@@ -121,8 +123,8 @@ type snapshot struct {
 func (cp *checkpointer) freeze() snapshot {
 	cp.entries.mu.Lock()
 	defer cp.entries.mu.Unlock()
+	snap := snapshot{rows: index.Rows{}, changed: cp.index.Pending()}
 	cp.index.Freeze()
-	snap := snapshot{rows: index.Rows{}}
 	snap.state = checkpointState{
 		Epoch:        cp.entries.epoch.Load(),
 		Damaged:      cp.entries.damage.flagged,
@@ -179,6 +181,12 @@ func (cp *checkpointer) save(snap snapshot) error {
 	if err != nil {
 		return err
 	}
+	runSize := int64(snap.changed) * index.EntryBytes
+	if err := cp.space.makeRoomUnderLimit(runSize); err != nil {
+		return err
+	}
+	cp.space.unsavedRun.Store(runSize)
+	defer cp.space.unsavedRun.Store(0)
 	err = cp.space.withReserve(func() error { return cp.index.Save(data, snap.rows) })
 	if disk.IsFull(err) && len(dead) > 0 {
 		// The disk is full, and the only space to be had is in the dead packs. The old

@@ -46,6 +46,36 @@ func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {
 	}
 }
 
+func TestFreeingManySmallFilesStaysWithinTheDiskLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 12 << 20
+	fs := plainFS()
+	s := open(t, setup{Options{FS: testfs.Wrap(fs), DiskLimit: limit}, 1 << 20})
+	defer kill(s)
+	many := files{}
+	for i := range 25_000 {
+		many[fmt.Sprintf("%05d", i)] = noise(i, 100)
+	}
+	publish(t, s, 1, build(t, many))
+	publish(t, s, 2, build(t, files{"other": noise(0, 10)}))
+	check(t, errors.Join(s.checkpoint(), s.Lease("filler")))
+	var err error
+	for i := 100_000; err == nil; i++ {
+		err = s.Put(object.New(noise(i, 10_000)))
+	}
+	wantErr(t, err, ErrFull)
+
+	var peak int64
+	fs.onWrites(func(string, string) error {
+		peak = max(peak, fs.used("/"))
+		return nil
+	})
+	check(t, errors.Join(s.Expire(1), s.Collect(ctx)))
+	if peak > limit {
+		t.Errorf("clean-up took the store to %d bytes", peak)
+	}
+}
+
 // On such a file system every write needs a free block, and another program takes each that is freed.
 func TestAVersionExpiresOnAFullDiskThatCopiesOnWrite(t *testing.T) {
 	t.Parallel()

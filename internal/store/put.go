@@ -189,7 +189,7 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 // admit decides whether that many bytes of new objects may be written.
 func (s *Store) admit(size int) error {
 	err := s.checkpointIfDue()
-	used := s.diskBytes() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
+	used := s.diskBytes() + s.unsavedRun.Load() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
 	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+int64(size) > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}

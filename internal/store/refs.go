@@ -78,3 +78,6 @@ func (c reservedCatalog) SetAll(values map[string][]byte) error {
 func (c reservedCatalog) SetLazily(key string, value []byte) error {
 	return wrapStep("write the catalog", c.reserve.Spend(func() error { return c.Catalog.SetLazily(key, value) }))
 }
+
+// AcquirePart keeps a node of an acquired version, and all beneath it, until release. The version may then be released.
+func (s *Store) AcquirePart(node object.ID) (release func()) { return s.refs.AcquirePart(node) }

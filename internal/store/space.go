@@ -23,9 +23,10 @@ type diskSpace struct {
 	catalog *catalog.Catalog
 	refs    *refs.List
 
-	reserve   *disk.Reserve
-	diskLimit atomic.Int64 // 0 for none
-	full      atomic.Bool  // the last new object found no room
+	reserve    *disk.Reserve
+	diskLimit  atomic.Int64 // 0 for none
+	unsavedRun atomic.Int64 // the size of the index run that is being written
+	full       atomic.Bool  // the last new object found no room
 }
 
 // SetDiskLimit replaces [Options.DiskLimit].

@@ -98,6 +98,9 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 			if err := w.run(ctx, tree); err != nil {
 				return err
 			}
+			if s.Sealed(tree) { // so nothing was left for later, as after a revert
+				break
+			}
 		}
 		return nil
 	})

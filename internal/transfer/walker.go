@@ -84,12 +84,6 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 	if !ref.Node && ref.Stamp > w.cutoff {
 		return false, nil
 	}
-	if w.later != nil && w.later(ref.ID) {
-		if w.inOrder {
-			w.ahead.shorten()
-		}
-		return false, nil
-	}
 	// Ask the store again if the object may have arrived since, with a step that has left the
 	// requested set.
 	if !s.checked || asOf < w.requested.forgotten {
@@ -101,6 +95,12 @@ func (w *walker) visit(ctx context.Context, s *refInfo, asOf int64) (covered boo
 	}
 	if s.held {
 		return true, nil
+	}
+	if w.later != nil && !ref.File.IsZero() && w.later(ref.ID) {
+		if w.inOrder {
+			w.ahead.shorten()
+		}
+		return false, nil
 	}
 
 	if !ref.File.IsZero() {

@@ -11,7 +11,8 @@ State: fixed
 **Fix.** The guess is deleted. A floor under the rate was weighed, but any floor is wrong for some link, and an idle link would still have been paced.
 
 **That was half of it.** The case passed, but with a package that took 8 s, and a second run took 19 s. The governor had found the link full: a slow reader's window updates come long after
-its last packet, and were read as time in a queue. That needs no proxy. Connections whose window is full, and those to a proxy, are no longer sampled.
+its last packet, and were read as time in a queue. That needs no proxy. Connections whose window is closed, and those to a proxy, are no longer sampled.
+On a link shaped to 40 Mbit/s, one look after 10 s seemed to show that a link which was really full now went unnoticed. A look each second showed that it is noticed after 3 s, and by 0.6.0 after 9 s, in one run each on a busy machine.
 
 **Test.** `TestASlowReaderIsNoSignOfAQueue` and `TestSlowClientsBehindAProxyDoNotPaceAnIdleLink` in `internal/serve/uplink`. `TestReadersBehindAProxyMakeWayBriefly` went with the code that it tested.
 

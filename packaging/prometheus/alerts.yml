@@ -55,10 +55,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is sending clients elsewhere"
 
-  - name: slipway-origin # for whoever runs the origin
+  - name: slipway-origin # only for whoever scrapes the origin
     rules:
       - alert: SlipwayNoLeader
-        expr: max(slipway_origin_member_leader) == 0
+        expr: absent(slipway_origin_member_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

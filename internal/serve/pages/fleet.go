@@ -32,7 +32,7 @@ func StateOf(m fleet.MirrorView) MirrorState {
 		return stopped
 	case m.Unlisted != "":
 		return unlisted
-	case m.Lag > 0 || m.Left > 0 || m.Version == 0:
+	case m.Lag > 0 || m.Left > 0 || m.Version == 0 || m.Withheld:
 		return behind
 	}
 	return current

@@ -15,7 +15,7 @@ type tcpState struct {
 	resent              bool   // some packet, ever
 	acknowledged        uint64 // bytes
 	outOfOrder          uint64 // bytes that have arrived beyond those
-	windowFull          bool   // it waits for the client to read, and not for the link
+	windowClosed        bool   // it waits for the client to read, and not for the link
 	inFlight            bool
 	smoothedRTT, minRTT time.Duration
 	sinceSent, sinceAck time.Duration

@@ -159,7 +159,7 @@ func (l *Link) sampleWaits(crowd bool) queueSamples {
 			continue
 		}
 		// A slow reader acknowledges late, which would look like a queue.
-		if state, ok := readTCPState(s.flow.Conn); ok && !state.windowFull {
+		if state, ok := readTCPState(s.flow.Conn); ok && !state.windowClosed {
 			waits[s.host] = append(waits[s.host], state.queueing())
 		}
 	}

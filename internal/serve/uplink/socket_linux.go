@@ -28,7 +28,7 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 			outOfOrder:   uint64(info.Sacked) * uint64(info.Snd_mss),
 			resent:       info.Total_retrans > 0,
 			inFlight:     info.Unacked > 0,
-			windowFull:   isWindowFull(info),
+			windowClosed: info.Notsent_bytes > 0 && info.Unacked == 0,
 			smoothedRTT:  time.Duration(info.Rtt) * time.Microsecond,
 			minRTT:       time.Duration(info.Min_rtt) * time.Microsecond,
 			sinceSent:    time.Duration(info.Last_data_sent) * time.Millisecond,
@@ -36,10 +36,4 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 		}
 	})
 	return state, ok
-}
-
-// isWindowFull reports whether bytes are waiting for room at the receiver. Before Linux 5.4 only a closed window shows.
-func isWindowFull(info *unix.TCPInfo) bool {
-	noRoom := info.Snd_wnd > 0 && uint64(info.Snd_wnd) < uint64(info.Unacked+1)*uint64(info.Snd_mss)
-	return info.Notsent_bytes > 0 && (info.Unacked == 0 || noRoom)
 }

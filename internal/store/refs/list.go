@@ -185,6 +185,13 @@ func (l *List) Acquire(ref Ref) (release func(), ok bool) {
 	return l.holdForReader(ref.Tree), true
 }
 
+// AcquirePart holds a node, of a tree that the caller holds, until release.
+func (l *List) AcquirePart(node object.ID) (release func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holdForReader(node)
+}
+
 // holdForReader needs mu, and release takes it.
 func (l *List) holdForReader(tree object.ID) (release func()) {
 	l.holds[tree]++
