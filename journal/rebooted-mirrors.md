@@ -26,7 +26,7 @@ That was 0.6.0, and [a model showed the hole](bugs/restored-mirror-believes-a-st
 |---|---|
 | Count no peer that is in doubt | It passes that case. But a peer that was only slow, or restarted, has a mark and is just as far behind. |
 | Ask most of the listed mirrors | The last version before an outage may have reached this mirror alone. |
-| **Take only the head that a quorum confirms** | Chosen. A mirror with `--source` needs all of its sources, each out of doubt, since any of them may have given it a version. |
+| **Take only the head that a quorum confirms** | Chosen. A mirror with `--source` needs that, or an answer from all of its sources, since any may have given it a version, and one of them out of doubt. Our first rule needed all out of doubt and never asked for a quorum: a model found that two mirrors which name each other then waited for ever, and that one dead origin node held a mirror up. |
 
 An empty mirror still takes any answer, or none could be added during an outage. **Cost:** a mirror that reboots while the origin is down withholds `/latest` and unpinned URLs until it is back, or the operator gives `--trust-own-disk`.
 

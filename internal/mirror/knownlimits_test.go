@@ -25,3 +25,17 @@ func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {
 		testbug.Known(t, "new-shared-key-blanks-slower-mirror", fault)
 	})
 }
+
+func TestKnownAMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
+	simulateStaging(t, smallDisk, func(t *testing.T, s stagingSite) {
+		s.replace(smallDisk)
+		s.mirror.awaitFull()
+		s.mirror.stop()
+		s.mirror.settings = copyOf(t, s.mirror.settings) // which has no mark
+		var fault error
+		if status, _ := s.mirror.start(t).get("/latest"); status != http.StatusOK {
+			fault = fmt.Errorf("/latest gives %d", status)
+		}
+		testbug.Known(t, "rebooted-slow-mirror-serves-no-latest", fault)
+	})
+}

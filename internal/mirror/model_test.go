@@ -22,6 +22,7 @@ const (
 
 // Whatever stages, tags, patches and stops have left on its disk, a mirror catches up, and ends with no lease.
 func TestAMirrorWithRoomForTwoVersionsBecomesCurrent(t *testing.T) {
+	t.Parallel()
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulateStaging(t, roomForTwo, func(_ *testing.T, s stagingSite) {

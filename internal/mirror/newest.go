@@ -58,37 +58,39 @@ func (n node) MayGoBack(ctx context.Context) error {
 func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, startupWait)
 	defer cancel()
-	sources := m.sources.origins()
-	ask, needed := m.confirmedVersion, 1
-	if m.sources.fixed != nil {
-		ask, needed = m.undoubtedVersion, len(sources)
+	var first sync.Once
+	take := func(version uint64, err error) {
+		if err == nil {
+			first.Do(func() { bound, answered = version, true })
+			cancel()
+		}
 	}
-	var mu sync.Mutex
 	var requests sync.WaitGroup
-	for _, source := range sources {
-		requests.Go(func() {
-			version, err := ask(ctx, source)
-			if err != nil {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			bound = max(bound, version)
-			if needed--; needed == 0 {
-				cancel()
-			}
-		})
+	for _, source := range m.sources.origins() {
+		requests.Go(func() { take(m.confirmedVersion(ctx, source)) })
+	}
+	if m.sources.fixed != nil {
+		take(m.newestOfAllSources(ctx))
 	}
 	requests.Wait()
-	return bound, needed <= 0
+	return bound, answered
 }
 
-// undoubtedVersion is announcedVersion, unless the source withholds /latest, as one that may have gone back does.
-func (m *Mirror) undoubtedVersion(ctx context.Context, source *wire.Client) (uint64, error) {
-	if err := source.CheckLatest(ctx); err != nil {
-		return 0, err
+// newestOfAllSources needs an answer from each fixed source, and one that doesn't withhold /latest.
+// Were that asked of all, two mirrors that name each other would wait for ever.
+func (m *Mirror) newestOfAllSources(ctx context.Context) (newest uint64, inDoubt error) {
+	inDoubt = errKnowsNoVersion
+	for _, source := range m.sources.origins() {
+		if inDoubt != nil {
+			inDoubt = source.CheckLatest(ctx)
+		}
+		version, err := m.announcedVersion(ctx, source)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, version)
 	}
-	return m.announcedVersion(ctx, source)
+	return newest, inDoubt
 }
 
 // askForNewest returns the origin's head, as a quorum confirms it. Failing that it returns the

@@ -133,7 +133,9 @@ func TestASmallStageOvertakesALargeOne(t *testing.T) {
 		eventually(t, "the stage to begin", func() bool { return s.received() > 1e6 })
 		s.spread("urgent", 30, 31)
 		s.awaitHeld("urgent", 1)
-		if s.received() > 20e6 {
+		s.spread("urgent", 31, 32)
+		s.awaitHeld("urgent", 2)
+		if s.received() > 30e6 {
 			t.Errorf("it came only after %d bytes", s.received())
 		}
 	})
@@ -158,5 +160,21 @@ func TestADownloadKeepsOnlyItsFileOfAnExpiredVersion(t *testing.T) {
 			t.Errorf("%d bytes came, while %d were stored: %v", got.Len(), stored, err)
 		}
 		eventually(t, "the file to be freed", func() bool { return m.store.Stats().LiveBytes < 1<<20 })
+	})
+}
+
+func TestHalfATagOutlastsARestartWithoutTheOrigin(t *testing.T) {
+	simulateStaging(t, 0, func(t *testing.T, s stagingSite) {
+		s.mirror.stop()
+		s.tag("large", s.replace(10e6))
+		s.replace(10)
+		s.mirror.settings.KeepTags = true
+		s.runOnce(6 * time.Second)
+		s.Nodes[0].Stop()
+		s.mirror.start(t)
+		time.Sleep(2 * time.Minute)
+		if stored := s.mirror.store.Stats().LiveBytes; stored < 3e6 {
+			t.Errorf("only %d bytes are left", stored)
+		}
 	})
 }

@@ -104,7 +104,13 @@ func TestARestoredMirrorBelievesNoServerThatIsBehindToo(t *testing.T) {
 		inDoubt := site(URL(peer.url), URL(u.URL))
 		inDoubt.expect("/latest", http.StatusServiceUnavailable, nil)
 		site(URL(inDoubt.url)).expect("/latest", http.StatusServiceUnavailable, nil)
-		site(URL(peer.url)).expect("/latest", http.StatusOK, []byte("1\n"))
+		site(URL(inDoubt.url), URL(peer.url)).expect("/latest", http.StatusOK, []byte("1\n"))
+
+		peer.stop()
+		u.intercept.Store(nil)
+		confirmed := site(URL(peer.url), URL(u.URL))
+		confirmed.await(2)
+		confirmed.expect("/latest", http.StatusOK, []byte("2\n"))
 	})
 }
 

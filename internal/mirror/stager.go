@@ -130,11 +130,16 @@ func (s *stager) follow(signed *checkpoint.Checkpoint) {
 	}
 	for _, stage := range wanted {
 		delete(s.ended, stage.Content)
-		if s.job != nil && !slices.Contains(s.wanted, stage) && !hasStage(s.job.stages, stage.Name) {
+		if s.job != nil && !slices.Contains(s.wanted, stage) && !s.isFetching(stage.Name) {
 			s.stopJob()
 		}
 	}
 	s.wanted = wanted
+}
+
+// isFetching reports whether the job has yet to finish some revision of a stage.
+func (s *stager) isFetching(name string) bool {
+	return slices.ContainsFunc(s.job.stages, func(stage checkpoint.Stage) bool { return stage.Name == name && !s.store.Sealed(stage.Content) })
 }
 
 func hasStage(stages []checkpoint.Stage, name string) bool {

@@ -21,6 +21,7 @@ import (
 
 const (
 	tagLeasePrefix = "tag/"
+	begunTagsKey   = "mirror/tags/1"
 	// After a tagged version has filled the disk, a mirror waits shortageFactor times as long as it had
 	// tried, and at least twice as long as last time. So a passing shortage costs little, and a lasting one few downloads.
 	shortageFactor = 10
@@ -40,7 +41,9 @@ type tagKeeper struct {
 }
 
 func (m *Mirror) newTagKeeper() *tagKeeper {
-	return &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit}), map[uint64]object.ID{}}
+	k := &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit}), map[uint64]object.ID{}}
+	_ = loadMeta(m.store, begunTagsKey, &k.begun) // or else their bytes may be fetched again
+	return k
 }
 
 // keepsTagged reports whether a tag keeps a version from expiring here.
@@ -131,7 +134,10 @@ func (k *tagKeeper) fetch(ctx context.Context, tag checkpoint.Tag) error {
 	if err != nil {
 		return err
 	}
-	k.begun[root.Version] = root.Tree
+	if k.begun[root.Version] != root.Tree {
+		k.begun[root.Version] = root.Tree
+		_ = saveMeta(k.store, begunTagsKey, k.begun) // for a start at which no source gives the root
+	}
 	for err = errNewPlan; errors.Is(err, errNewPlan); {
 		err = k.sync(ctx, root)
 	}

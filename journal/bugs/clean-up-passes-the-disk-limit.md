@@ -1,6 +1,6 @@
 # Clean-up passes the disk limit
 
-State: fixed
+State: open, and partly fixed
 
 **Found by** a model that tested mirrors, the store and the HTTP server on 0.6.0.
 
@@ -9,6 +9,7 @@ State: fixed
 **Cause.** The checkpoint writes an index entry for each freed object, and ignored the limit.
 
 **Fix.** It spends the reserve if its run needs the room. That alone left 108 MB, so new objects also count the run while it is being written.
+That leaves 104 MB. The rest is untraced; a guess is that new objects don't count a merge of the index that is under way. No deterministic test shows it yet.
 
 **Test.** `TestFreeingManySmallFilesStaysWithinTheDiskLimit` in `internal/store`, for the first part.
 
