@@ -198,7 +198,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 
 	n.fence = fence.New(fence.Node{
 		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
-		Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
+		GrantedMirrors: r.grantedMirrors, Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
 	})
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1)}
 	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, replicator: replicator})

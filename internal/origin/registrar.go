@@ -106,6 +106,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	if err != nil {
 		return fleet.Advice{}, err
 	}
+	r.gateway.fence.NoteCheckIn(grant.Name, report.Leaving)
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
 	advice.Newest = r.replica.board.State().Newest.Version
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial

@@ -10,7 +10,10 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -73,23 +76,10 @@ func TestAMajorityThatMissesAVoterPublishesOnlyWhileItsMirrorsAnswer(t *testing.
 		c.Grant(credential.Publisher, "thief")
 		leader, absent := c.Leader(), follower(c)
 		var cut atomic.Bool
-		mirror := newStandIn(t, c, "m", leader, func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if cut.Load() {
-					panic(http.ErrAbortHandler)
-				}
-				next.ServeHTTP(w, r)
-			})
-		})
-		pass := func(seconds int) {
-			for range seconds {
-				mirror.checkIn(version)
-				time.Sleep(time.Second)
-			}
-		}
-		pass(20)
+		mirror := newStandIn(t, c, "m", leader, abortingWhile(&cut))
+		checkInFor(mirror, version, 20)
 		absent.Stop()
-		pass(40)
+		checkInFor(mirror, version, 40)
 		c.Publish(files{"f": "two"})
 
 		cut.Store(true)
@@ -103,4 +93,61 @@ func TestAMajorityThatMissesAVoterPublishesOnlyWhileItsMirrorsAnswer(t *testing.
 		check(t, c.Admin.RemoveMember(t.Context(), absent.Address))
 		c.Publish(files{"f": "three"})
 	})
+}
+
+// publishAfterLosingAMirror stops a voter, and lets the only mirror's address go dead once account has run.
+func publishAfterLosingAMirror(t *testing.T, c *cluster, account func(*standIn)) error {
+	version := c.Publish(files{"f": "one"})
+	var dead atomic.Bool
+	mirror := newStandIn(t, c, "m", c.Leader(), abortingWhile(&dead))
+	checkInFor(mirror, version, 20)
+	follower(c).Stop()
+	checkInFor(mirror, version, 5)
+	dead.Store(true)
+	account(&mirror)
+	time.Sleep(40 * time.Second)
+	return overwrite(t, c.Client(c.AdminKey), files{"f": "two"})
+}
+
+func TestAMirrorThatIsAccountedForIsNoSignOfACut(t *testing.T) {
+	for name, account := range map[string]func(*testing.T, *cluster, *standIn){
+		"revoked": func(t *testing.T, c *cluster, _ *standIn) { check(t, c.Admin.Revoke(t.Context(), "m")) },
+		"stopped": func(t *testing.T, _ *cluster, m *standIn) {
+			testrepo.Must(m.client.CheckIn(t.Context(), fleet.Report{URL: m.url, Version: 1, Leaving: true}))
+		},
+		"moved": func(t *testing.T, c *cluster, m *standIn) {
+			m.url = newStandIn(t, c, "unused", c.Leader(), honestly).url
+			checkInFor(*m, 1, 20)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				check(t, publishAfterLosingAMirror(t, c, func(m *standIn) { account(t, c, m) }))
+			})
+		})
+	}
+}
+
+func TestKnownPublishingOutlastsAVoterAndMostMirrors(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		testbug.Known(t, "one-node-and-most-mirrors-stop-publishing", publishAfterLosingAMirror(t, c, func(*standIn) {}))
+	})
+}
+
+func checkInFor(mirror standIn, version uint64, seconds int) {
+	for range seconds {
+		mirror.checkIn(version)
+		time.Sleep(time.Second)
+	}
+}
+
+func abortingWhile(cut *atomic.Bool) func(http.Handler) http.Handler {
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if cut.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			next.ServeHTTP(w, r)
+		})
+	}
 }

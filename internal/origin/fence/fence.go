@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -52,18 +53,20 @@ type Node struct {
 	Log     *slog.Logger
 	// First is the chain as far as key list 1.
 	First *trust.Chain
-	// Keys and Founded read the agreed state.
-	Keys    func() *trust.Chain
-	Founded func() bool
+	// These read the agreed state.
+	Keys           func() *trust.Chain
+	Founded        func() bool
+	GrantedMirrors func() map[string]bool
 }
 
 // A Fence holds the key list of the latest recovery that a node has heard of.
 type Fence struct {
 	node Node
 
-	saving sync.Mutex
-	latest atomic.Pointer[recoveryProof]
-	lease  atomic.Pointer[lease]
+	saving  sync.Mutex
+	latest  atomic.Pointer[recoveryProof]
+	lease   atomic.Pointer[lease]
+	leaving sync.Map // of bool, by mirror
 	// allInTouch is when no member was last seen to be absent, or nil.
 	allInTouch atomic.Pointer[time.Time]
 }
@@ -237,7 +240,7 @@ func (f *Fence) serversToAsk() (origins, mirrors []string) {
 			origins = append(origins, "http://"+peer.ToPublic(m.Member).Address)
 		}
 	}
-	mirrors = f.pickWitnesses()
+	mirrors = slices.Collect(maps.Values(f.pickWitnesses()))
 	return origins, mirrors[:min(len(mirrors), mirrorsAsked)]
 }
 

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,8 +34,8 @@ const (
 // A lease is when the voters were all in touch, or half of the witnesses answered.
 type lease struct {
 	Renewed time.Time `json:"renewed"`
-	// Witnesses were listed mirrors then. A leader that is cut off soon lists none.
-	Witnesses []string `json:"witnesses"`
+	// Witnesses are the URLs of mirrors that were listed then, by name. A leader that is cut off soon lists none.
+	Witnesses map[string]string `json:"witnesses"`
 }
 
 func (l *lease) age() time.Duration { return time.Since(l.Renewed).Abs() }
@@ -53,7 +54,7 @@ func (f *Fence) CheckLease() error {
 		return nil
 	}
 	return &control.RetryError{Reason: fmt.Sprintf("publishing waits, since %s and most mirrors are out of reach, and the origin may have been recovered there: "+
-		`mend the network or, if it has not been, run "slipway member remove %[1]s"`, absent)}
+		`mend the network or, if it has not been, revoke the mirrors that are gone, or run "slipway member remove %[1]s"`, absent)}
 }
 
 func (f *Fence) absentVoter() (address string) {
@@ -74,7 +75,7 @@ func (f *Fence) keepLease(ctx context.Context) {
 		if fresh || len(f.node.Members.Status().Members) == 0 {
 			continue
 		}
-		if f.absentVoter() != "" && !f.halfAnswer(ctx, held.Witnesses) {
+		if f.absentVoter() != "" && !f.halfAnswer(ctx, f.locate(held.Witnesses)) {
 			continue
 		}
 		f.lease.Store(next)
@@ -85,10 +86,28 @@ func (f *Fence) keepLease(ctx context.Context) {
 	}
 }
 
-func (f *Fence) pickWitnesses() (urls []string) {
+func (f *Fence) pickWitnesses() map[string]string {
+	urls := map[string]string{}
 	listed := f.node.Board.State().Mirrors.Mirrors
 	for _, i := range rand.Perm(len(listed))[:min(len(listed), maxWitnesses)] {
-		urls = append(urls, listed[i].URL)
+		urls[listed[i].Name] = listed[i].URL
+	}
+	return urls
+}
+
+// NoteCheckIn records whether a mirror has said that it is stopping. Its silence is then no sign of a cut.
+func (f *Fence) NoteCheckIn(mirror string, leaving bool) { f.leaving.Store(mirror, leaving) }
+
+// locate returns the present URLs of the witnesses, less those that have been revoked or have said that they are stopping.
+func (f *Fence) locate(witnesses map[string]string) (urls []string) {
+	granted, listed := f.node.GrantedMirrors(), map[string]string{}
+	for _, m := range f.node.Board.State().Mirrors.Mirrors {
+		listed[m.Name] = m.URL
+	}
+	for name, url := range witnesses {
+		if leaving, _ := f.leaving.Load(name); granted[name] && leaving != true {
+			urls = append(urls, cmp.Or(listed[name], url))
+		}
 	}
 	return urls
 }
