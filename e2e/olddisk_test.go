@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -70,10 +71,13 @@ func TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode(t *testing.T)
 	if out, err := s.try("unshare -m true"); err != nil {
 		t.Skip("no mount namespace can be made: ", out)
 	}
+	hosts := s.sh("mktemp -dp /dev/shm") // a mark counts only in memory
+	t.Cleanup(func() { _ = os.RemoveAll(hosts) })
 	start := func(i int) (stop func()) {
-		s.sh("mkdir -pm 1777 shm%d", i)
-		return s.serve(`unshare -mu sh -ec 'mount -t tmpfs shm /dev/shm; mount --bind shm%d /dev/shm; echo container-$$ >/proc/sys/kernel/hostname || true
-			exec slipway origin --config keys/origin-%[1]d.toml --data data%[1]d'`, i)
+		s.sh("mkdir -pm 1777 shm%d %s/%[1]d", i, hosts)
+		return s.serve(`unshare -mu sh -ec 'mount --bind %[2]s/%[1]d shm%[1]d; mount -t tmpfs shm /dev/shm; mount --bind shm%[1]d /dev/shm
+			echo container-$$ >/proc/sys/kernel/hostname || true
+			exec slipway origin --config keys/origin-%[1]d.toml --data data%[1]d'`, i, hosts)
 	}
 	_, restart, kill := start(0), start(1), start(2)
 	s.sh("echo 1 >tree/f; slipway publish tree")

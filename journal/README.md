@@ -113,6 +113,15 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [cache](cache.md) | What should a small disk keep? |
 | | [redirector](redirector.md) | How does a download link last, and never splice? |
 | | [cdn](cdn.md) | How is an unchanged package a hit in every version? |
+| Fixes of 0.7.0 | [bulky-publishes](bulky-publishes.md) | Bulky publishes queue |
+| | [changed-tests-0.7](changed-tests-0.7.md) | Are the changed tests as strict as before? |
+| | [doubted-checkpoints](doubted-checkpoints.md) | What a recovery does with a checkpoint that it doubts |
+| | [embargo-at-origin](embargo-at-origin.md) | The origin keeps the embargo |
+| | [full-mirrors](full-mirrors.md) | What does a full mirror give up? |
+| | [left-behind-lease](left-behind-lease.md) | A lease against nodes that were left behind |
+| | [named-files](named-files.md) | Keeping an index and its packages together |
+| | [request-digests](request-digests.md) | How does the origin know that a job has landed? |
+| | [restored-orders](restored-orders.md) | Giving a lifted file back to its old entries |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |

@@ -30,10 +30,10 @@ A number with several causes has a page for each.
 | [19. A rehearsed or abandoned `recover` blocks `rotate`, and makes the next one drop versions](019-abandoned-recovery.md) | fixed |
 | [20. `recover` takes its irreversible step while a member that has more is only silent](020-recover-ignores-silent-member.md) | fixed |
 | [21. A `recover` that refuses has already erased files](021-failed-recover-erases-files.md) | fixed |
-| [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed |
+| [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed (while nobody who can reach them has heard of the recovery) |
 | [23. A node with another history counts as a follower, and can lead](023-forked-node-counts.md) | fixed |
 | [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | fixed |
-| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed |
+| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed (unless the lost change reached none of the mirrors that answer) |
 | [26. A mark that was restored with its log proves an old disk](026-mark-restored-with-log.md) | partly fixed |
 | [27. A publish is acknowledged over a rotten chunk](027-publish-acknowledged-over-rot.md) | fixed |
 | [28. `verify` passes a backup that can't be used, and a hard-linked backup is spoilt](028-verify-passes-unusable-backup.md) | fixed |
@@ -53,14 +53,14 @@ A number with several causes has a page for each.
 | [41. A deletion or revert through a symlink does nothing](041-undo-through-symlink.md) | fixed |
 | [42. `revert --run` drops what it writes to an ignored path](042-revert-run-drops-ignored.md) | fixed |
 | [43. Deletions are dropped with exit 0](043-deletions-dropped.md) | fixed |
-| [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed |
+| [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed; apt with a plain URL [now gets an error](plain-apt-keeps-a-lost-release.md) |
 | [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed |
 | [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
 | [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | fixed |
 | [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
 | [48. A mirror that ran `--once` calls live versions expired](048-once-mirror-says-expired.md) | fixed |
 | [49. `pin --write` can race to a lower version](049-pin-write-race.md) | fixed |
-| [50. A restored mirror offers an older version](050-restored-mirror-goes-back.md) | fixed |
+| [50. A restored mirror offers an older version](050-restored-mirror-goes-back.md) | fixed, with [a later fix](restored-mirror-believes-a-stale-peer.md) for an origin that is down |
 | [51. 0.3.0 goes below the floor that a later release stored](051-old-release-ignores-floor.md) | fixed |
 | [52. `get` exits 0 without a named file, or with one name's bytes under another](052-get-wrong-success.md) | fixed |
 | [53. `fs.Glob` takes an outage for no matches](053-glob-hides-outage.md) | fixed |
@@ -84,7 +84,7 @@ A number with several causes has a page for each.
 | [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
 | [68. A tar's ignored members are uploaded](068-ignored-tar-member-uploaded.md) | fixed |
 | [69. Slipway's own keys can be published](069-secret-guard-holes.md) | partly fixed |
-| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | fixed |
+| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | fixed, for a `repo.toml` that lists three nodes or more |
 | [71. A false takedown outlasts `rotate`, and a false serial blocks real orders](071-false-takedown-outlasts-rotate.md) | fixed |
 | [72. A mirror can redirect origin nodes to their own loopback](072-mirror-redirects-origin.md) | fixed |
 | [73. A publish that is refused in the log strands every node that must replay it](073-refused-entry-strands-follower.md) | fixed |
@@ -316,7 +316,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` passes over a `--key` that isn't there](new-recover-ignores-missing-admin-key.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
-| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed |
+| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed (the credential of a member that 0.4.0 added after the backup is not void, unless its config is at hand) |
 | [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
@@ -545,12 +545,333 @@ Those that had no page above.
 | Bug | State |
 |---|---|
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed |
-| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount; a new client has seen nothing, so it breaks no promise |
 | [An excluded path stays published](limit-excluded-path-stays.md) | fixed |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
 | [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed |
-| [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | fixed |
-| [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | open |
+| [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | fixed for the defaults; open for those who choose `--unpinned` |
+| [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | fixed, but for unknown formats that give no paths |
 | [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | partly fixed |
 | [rsync through a repointed symlink keeps the old folder's file](limit-rsync-through-repointed-link.md) | fixed |
+
+## Known in 0.6.0, or found since
+
+| Bug | State |
+|---|---|
+| [An add-only key makes a .slipwayignore folder](add-only-key-makes-an-ignore-folder.md) | fixed |
+| [Adoption dates stale hard link](adoption-dates-stale-hard-link.md) | fixed |
+| [Adoption empties downstream mirrors](adoption-empties-downstream-mirrors.md) | fixed |
+| [Adoption runs out of links](adoption-runs-out-of-links.md) | fixed |
+| [Another archive's deletion refused a sound index](another-teams-deletion-refuses-a-sound-index.md) | fixed |
+| [Apt hangs on a dead mirror](apt-hangs-on-a-dead-mirror.md) | fixed |
+| [An install hides a change of folder from apt's update](apt-keeps-old-folders-index-after-an-install.md) | fixed |
+| [Apt keeps old folders index](apt-keeps-old-folders-index.md) | fixed |
+| [Apt update hangs on a dead source](apt-update-hangs-on-a-dead-source.md) | fixed |
+| [Apt update moves pin under install](apt-update-moves-pin-under-install.md) | fixed |
+| [Apt waits on a frozen mirror for each file](apt-waits-on-a-frozen-mirror-for-each-file.md) | fixed |
+| [A backup copies nodes that were left behind](backup-copies-left-behind-nodes.md) | fixed |
+| [Backup fails for good after many rotations](backup-fails-for-good-after-many-rotations.md) | fixed |
+| [Backup is overwritten after rotate](backup-is-overwritten-after-rotate.md) | fixed |
+| [Local users could read stages during a backup](backup-shows-embargo-to-local-users.md) | fixed |
+| [Backup without catalog loses versions](backup-without-catalog-loses-versions.md) | fixed |
+| [A bad sector in the log stops every start](bad-sector-in-log-stops-start.md) | fixed |
+| [`--base` sends a working copy's outdated files](base-on-a-working-copy-undoes-others.md) | fixed |
+| [A builder is refused for a file that has landed](builder-is-refused-for-a-landed-file.md) | fixed |
+| [A cache missed a takedown behind a cut-off mirror](cache-misses-takedown-behind-cut-off-mirror.md) | fixed |
+| [Cache never expires after mirror leaves](cache-never-expires-after-mirror-leaves.md) | fixed |
+| [Slipway's client can't read through a cache a file that contains a taken-down one](cache-refuses-a-file-that-contains-a-taken-down-one.md) | open |
+| [A cached checkout on a new runner brings back a deleted file](cached-checkout-on-a-new-runner-undoes-a-deletion.md) | fixed |
+| [A carried disk could leave out a takedown](carried-disk-can-leave-out-a-takedown.md) | fixed |
+| [`check-indexes` took a broken index for some other file](check-indexes-passes-a-broken-index.md) | fixed |
+| [`check-indexes` passed a `Release` with an empty line between its lists](check-indexes-passes-a-split-release.md) | fixed |
+| [`check-indexes` passed a stale `Packages.gz`](check-indexes-passes-a-stale-gzip.md) | fixed |
+| [`check-indexes` passed a wrong weaker hash](check-indexes-passes-a-wrong-md5.md) | fixed |
+| [`check-indexes` refused apt-ftparchive's `InRelease`](check-indexes-refuses-apt-ftparchive.md) | fixed |
+| [`check-indexes` refused aptly's `by-hash` folders](check-indexes-refuses-aptly.md) | fixed |
+| [`check-indexes` took release notes for an index](check-indexes-takes-release-notes-for-an-index.md) | fixed |
+| [Two checks make a read outlast its timeout](checks-outlast-a-reads-timeout.md) | fixed |
+| [A checksum opens an embargo](checksum-opens-embargo.md) | fixed |
+| [A copy of a chunk list defeated a takedown](chunk-list-as-file-defeats-takedown.md) | fixed |
+| [Clean-up passes the disk limit](clean-up-passes-the-disk-limit.md) | open, and partly fixed |
+| [Clients behind one address all fail on a limited link](clients-behind-one-address-all-fail.md) | fixed |
+| [An empty index in a stage keeps every other from being published](common-file-in-a-stage-blocks-others.md) | fixed |
+| [Another runner publishes a staged file](copy-of-a-tree-ends-an-embargo.md) | fixed |
+| [A copy of a linked folder stays live](cp-of-a-linked-folder-stays-live.md) | fixed |
+| [Deep paths stalled a shared stage](deep-paths-stall-a-shared-stage.md) | fixed |
+| [A deletion misses a folder that has moved](deletion-misses-a-moved-folder.md) | fixed |
+| [Dnf and pacman take a forged index](dnf-and-pacman-take-a-forged-index.md) | fixed |
+| [Dnf cache goes back with another source](dnf-cache-goes-back-with-another-source.md) | fixed |
+| [Dnf goes round its cache](dnf-goes-round-its-cache.md) | fixed |
+| [Another source's older plugin makes dnf 4 refuse a signed index](dnf4-old-plugin-refuses-a-new-source.md) | fixed |
+| [dnf 4 takes an index that a replaced key has signed](dnf4-trusts-a-replaced-key.md) | fixed |
+| [Dnf5 cache only prints no urls](dnf5-cache-only-prints-no-urls.md) | fixed |
+| [Dnf5 cached index gets new versions urls](dnf5-cached-index-gets-new-versions-urls.md) | fixed |
+| [dnf 5 refused a signed index with no terminal](dnf5-refuses-a-signed-index.md) | fixed |
+| [Dnf5 user takes roots old index](dnf5-user-takes-roots-old-index.md) | fixed |
+| [A drain cuts a pipelined download](drain-cuts-a-pipelined-download.md) | fixed |
+| [A dropped file goes on spreading](dropped-file-spreads-and-cant-be-taken-down.md) | fixed |
+| [An interrupted job can't be staged again after a drop](dropped-job-cant-be-staged-again.md) | fixed |
+| [A drop succeeds though its stage has landed](dropped-stage-has-landed.md) | fixed |
+| [Dropped tar undoes the kept history](dropped-tar-undoes-the-kept-history.md) | fixed |
+| [A dry run hides the cost of tagged content](dry-run-hides-the-cost-of-tagged-content.md) | fixed |
+| [A dry run told an embargoed file's date](dry-run-tells-an-embargoed-files-date.md) | fixed |
+| [A dry run to a stage kills the origin](dry-run-to-a-stage-kills-the-origin.md) | fixed |
+| [Each version makes a stage start over](each-version-makes-a-stage-start-over.md) | fixed |
+| [An edit of a file that was put back replaces the landed one](edit-after-put-back-replaces-landed-file.md) | fixed |
+| [A cache that was emptied while it ran kept nothing more](emptied-cache-never-caches-again.md) | fixed |
+| [Expired apt pin reads another version](expired-apt-pin-reads-another-version.md) | fixed |
+| [Export behind nginx mixes versions](export-behind-nginx-mixes-versions.md) | fixed |
+| [Export drops published lost and found](export-drops-published-lost-and-found.md) | fixed |
+| [Export keeps lost index after recover](export-keeps-lost-index-after-recover.md) | fixed |
+| [An export missed a takedown behind a cut-off mirror](export-misses-takedown-behind-cut-off-mirror.md) | fixed |
+| [An export never restored a lifted file](export-never-restores-lifted-file.md) | fixed |
+| [An export of a deleted tag skipped takedowns](export-of-deleted-tag-skips-takedowns.md) | fixed |
+| [Export repair fails on bad sector](export-repair-fails-on-bad-sector.md) | fixed |
+| [Export rewrites a tree under its reader](export-rewrites-a-tree-under-its-reader.md) | fixed |
+| [Export serves file whose sync failed](export-serves-file-whose-sync-failed.md) | fixed |
+| [Export serves rot for good](export-serves-rot-for-good.md) | fixed |
+| [Export trusts damaged state](export-trusts-damaged-state.md) | fixed |
+| [A failed --allow-staged ends the guard](failed-allow-staged-ends-the-guard.md) | fixed |
+| [Failed apt update moves the pin](failed-apt-update-moves-the-pin.md) | fixed |
+| [A failed start of 0.5.0 ended an embargo](failed-downgrade-ends-embargo.md) | fixed |
+| [A failed refresh leaves pacman's pin ahead of its database](failed-pacman-refresh-moves-the-pin.md) | fixed |
+| [Failed rotate costs every tag](failed-rotate-costs-every-tag.md) | fixed |
+| [A false hash turned a takedown on another file](false-hash-turns-takedown-on-another-file.md) | fixed |
+| [A fix publishes a stage's folder names](fix-publishes-a-stages-folder-names.md) | fixed |
+| [A fix publishes a release that was reverted during its upload](fix-republishes-a-reverted-release.md) | fixed |
+| [`check-indexes` refused Debian's own layout](follow-never-publishes-a-debian-archive.md) | fixed |
+| [`follow` stayed refused after the guide's advice on an embargo](follow-stays-refused-after-its-embargo-advice.md) | fixed |
+| [`follow` stopped after the guide's advice on a takedown](follow-stops-after-its-takedown-advice.md) | fixed |
+| [A stuck follower says 409 for an expired version](follower-says-409-for-an-expired-version.md) | fixed |
+| [A forgotten request loses its receipt, and lands twice](forgotten-request-lands-twice.md) | fixed |
+| [A fresh build folder deletes the last build](fresh-build-folder-deletes-the-last-build.md) | fixed |
+| [Full export ignores revert](full-export-ignores-revert.md) | fixed |
+| [A full export kept a taken-down file in its adopted folder](full-export-keeps-taken-down-in-adopted.md) | fixed |
+| [A full export missed a takedown after a rotation](full-export-misses-takedown-after-rotate.md) | fixed |
+| [A full leader refuses what the others could take](full-leader-refuses-what-others-could-take.md) | fixed |
+| [A full mirror keeps a spent patch](full-mirror-keeps-a-spent-patch.md) | fixed |
+| [A full mirror never fetches a lost pack again](full-mirror-never-refetches-a-lost-pack.md) | fixed |
+| [A full mirror never repairs rot](full-mirror-never-repairs.md) | fixed |
+| [A node on a full disk stops with an error](full-node-fails-to-stop.md) | fixed |
+| [A full origin raises no alert](full-origin-raises-no-alert.md) | fixed |
+| [A node that lacks an order gives a staged file](halted-node-gives-a-taken-down-staged-file.md) | fixed |
+| [A huge refusal failed its whole group](huge-refusal-fails-its-whole-group.md) | fixed |
+| [A hung `on_switch` blocks the purge](hung-on-switch-blocks-the-purge.md) | fixed |
+| [An id swallows any change after a recovery](id-swallows-any-change-after-recover.md) | fixed |
+| [An id that changed nothing swallows any change](id-that-changed-nothing-swallows-any-change.md) | fixed |
+| [An incremental tar ignores its stage](incremental-tar-ignores-its-stage.md) | fixed |
+| [An incremental tar is checked on an old head](incremental-tar-is-checked-on-an-old-head.md) | fixed |
+| [The indexer landed packages with the old index](indexer-lands-packages-without-their-index.md) | fixed |
+| [The indexer named a package that had been reverted](indexer-names-a-reverted-package.md) | fixed |
+| [Interrupted fork recovery can't be repeated](interrupted-fork-recovery-cant-be-repeated.md) | fixed |
+| [An interrupted publish lands twice after a recovery](interrupted-publish-lands-twice-after-recover.md) | fixed |
+| [`recover` ends a key early when stamps have run ahead](key-expires-early-in-a-recovery.md) | fixed |
+| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | fixed |
+| [Killed adoption keeps the copys mode](killed-adoption-keeps-the-copys-mode.md) | fixed |
+| [Killed export loses large download](killed-export-loses-large-download.md) | fixed |
+| [A killed job is told a version that a recovery lost](killed-job-is-told-a-lost-version.md) | fixed |
+| [A landing is taken for the retry of an interrupted publish](landing-after-a-kill-lands-nothing.md) | fixed |
+| [A landing copies and checks without its stage](landing-copies-and-checks-without-the-stage.md) | fixed |
+| [A landing's job is refused after a recovery](landing-job-is-refused-after-recover.md) | fixed |
+| [A landing redoes a reverted fix](landing-redoes-a-reverted-fix.md) | fixed |
+| [A landing takes a Release's date back](landing-takes-a-release-date-back.md) | fixed |
+| [A landing undoes the revert of a file that it kept](landing-undoes-a-revert-of-a-staged-path.md) | fixed |
+| [A landing from a working copy ignores --overwrite](landing-with-a-tree-ignores-overwrite.md) | fixed |
+| [A landing's --overwrite deletes what the head has gained](landing-with-overwrite-skips-the-guards.md) | fixed |
+| [A landing with the tree publishes other staged files](landing-with-the-tree-ends-an-embargo.md) | fixed |
+| [Large publishes together date files centuries ahead](large-publishes-date-files-centuries-ahead.md) | fixed |
+| [Large publishes together wait for minutes](large-publishes-together-wait-minutes.md) | fixed |
+| [A large stage lands over rot](large-stage-lands-over-rot.md) | fixed |
+| [A large tag keeps out smaller ones](large-tag-keeps-out-smaller-tags.md) | fixed |
+| [One late answer makes a pin fail behind apt-cacher-ng](late-answer-to-a-probe.md) | fixed |
+| [A late checkpoint on a mirror with no address is ignored](late-checkpoint-behind-nat-is-ignored.md) | open |
+| [A tag's deletion that only a late mirror knows of is undone](late-mirror-leaves-a-deleted-tag-in-force.md) | open |
+| [A leader behind an MTU black hole keeps the lead](leader-that-loses-full-packets-keeps-the-lead.md) | fixed |
+| [The advice for a leaked key stopped the indexer](leaked-key-advice-stops-the-indexer.md) | fixed |
+| [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | open |
+| [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
+| [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
+| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | fixed |
+| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | open |
+| [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
+| [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
+| [A mark on a rolled-back disk proves it current](mark-on-a-rolled-back-disk-loses-a-publish.md) | fixed |
+| [member add undoes a longer retention](member-add-undoes-a-longer-retention.md) | fixed |
+| [Members newer than the backup acknowledge an old publisher](members-newer-than-the-backup-lose-a-publish.md) | fixed |
+| [A resume from a Metalink left a mixed file](metalink-resume-leaves-mixed-bytes.md) | fixed |
+| [A mirror gave chunks of a taken-down file that it had skipped](mirror-gives-chunks-of-a-file-it-skipped.md) | fixed |
+| [A mirror on an origin node's folder ended an embargo](mirror-on-origins-folder-ends-embargo.md) | fixed |
+| [Mirrors that name each other never give `/latest`](mirrors-that-source-each-other-never-give-latest.md) | fixed |
+| [A missing tag stops all clean-up](missing-tag-stops-all-clean-up.md) | fixed |
+| [A mount gives EIO for a file that is being taken down](mount-gives-eio-during-a-takedown.md) | open |
+| [After a recovery, a mount dated an index back](mount-keeps-lost-index-after-recover.md) | fixed |
+| [Mount misses symlink put back](mount-misses-symlink-put-back.md) | fixed |
+| [Mount waits for a silent origin](mount-waits-for-a-silent-origin.md) | fixed |
+| [A mirror that has moved stops publishing](moved-mirror-stops-publishing.md) | fixed |
+| [A `mv` that landed says that nothing was published](mv-that-landed-says-nothing-was-published.md) | fixed |
+| [Named mirror gets 8s whatever the timeout](named-mirror-gets-8s-whatever-the-timeout.md) | fixed |
+| [A narrow key spread a release's stage in advance](narrow-key-spreads-stage-in-advance.md) | fixed |
+| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | open |
+| [A new publisher's request is called malformed by a leader on 0.6.0](new-publisher-fails-at-an-old-leader.md) | fixed |
+| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | open |
+| [`SlipwayNoLeader` misses a dead origin](no-leader-alert-misses-a-dead-origin.md) | fixed |
+| [A noted revocation is dropped, and a late mirror brings the key back](noted-revocation-is-dropped-and-key-returns.md) | fixed |
+| [An offline site never got a lifted file](offline-site-never-gets-lifted-file.md) | fixed |
+| [A leader on 0.6.0 spreads a file that was taken out](old-leader-spreads-a-removed-file.md) | fixed |
+| [Left-behind nodes serve a publish that failed](old-nodes-serve-a-publish-that-failed.md) | fixed |
+| [A publisher on 0.6.0 is told to give the flag that it gave](old-publisher-cant-allow-staged.md) | the advice is mended, and the refusal stays |
+| [A publisher on 0.5.0 deletes an excluded file](old-publisher-deletes-an-excluded-file.md) | fixed |
+| [`--once` is stuck behind half a tag](once-is-stuck-behind-half-a-tag.md) | fixed |
+| [`--once` never frees anything after a stage](once-never-frees-after-a-stage.md) | fixed |
+| [One bad file blocks all recovery](one-bad-file-blocks-all-recovery.md) | fixed |
+| [One dead source withholds `/latest`](one-dead-source-withholds-latest.md) | fixed |
+| [One download keeps a whole expired version](one-download-keeps-a-whole-expired-version.md) | fixed |
+| [One dead node and most mirrors stop publishing](one-node-and-most-mirrors-stop-publishing.md) | open |
+| [One slow clock sets the origin's time](one-slow-clock-sets-the-origins-time.md) | fixed |
+| [An open file on a mount outlived a recovery or a takedown](open-file-outlives-its-version-on-a-mount.md) | fixed |
+| [An origin node redirected out of its CDN's prefix](origin-redirect-drops-cdn-prefix.md) | fixed |
+| [Local users could read an origin node's stages](origin-shows-embargo-to-local-users.md) | fixed |
+| [The folder above publishes a staged release](outer-folder-publishes-a-staged-release.md) | fixed |
+| [pacman's wrapper replaces a version that a build has chosen](pacman-config-for-a-fixed-version-gets-the-newest.md) | fixed |
+| [Pacman image build gets an old version](pacman-image-build-gets-an-old-version.md) | fixed |
+| [Pacman package empties the pin](pacman-package-empties-the-pin.md) | fixed |
+| [Pacman remove takes a key it didnt add](pacman-remove-takes-a-key-it-didnt-add.md) | fixed |
+| [`pacman --sysroot` refreshes without moving the pin](pacman-sysroot-sees-no-new-version.md) | fixed for `--sysroot`; open for programs that go round the wrapper |
+| [A panic in one call kills the node, and leaves no trace of its cause](panic-in-a-call-kills-the-node.md) | fixed |
+| [Revocations that run together lose their notes](parallel-revokes-lose-their-notes.md) | fixed |
+| [Partly failed backup loses saved stage](partly-failed-backup-loses-saved-stage.md) | fixed |
+| [Patching a gzip file passes a node's memory](patching-a-gzip-file-passes-a-nodes-memory.md) | fixed |
+| [pin --at calls a tagged version expired](pin-at-calls-a-tagged-version-expired.md) | fixed |
+| [pin --at is too old after a recovery](pin-at-is-too-old-after-recover.md) | fixed |
+| [pin --at names a version before its time](pin-at-names-a-version-before-its-time.md) | fixed |
+| [Pin misreads the tools proxy](pin-misreads-the-tools-proxy.md) | fixed |
+| [Power cut empties what get finished](power-cut-empties-what-get-finished.md) | fixed |
+| [A power cut leaves a tree behind its record](power-cut-makes-next-publish-undo-the-last.md) | fixed |
+| [The promotion script emptied stable's index](promotion-recipe-empties-stables-index.md) | fixed |
+| [The promotion script tagged a version with nothing promoted](promotion-recipe-tags-the-wrong-version.md) | fixed |
+| [A promotion is refused once its version has expired](promotion-run-again-is-refused.md) | fixed |
+| [Rclone recipe ruins the copy](rclone-recipe-ruins-the-copy.md) | fixed |
+| [A token that could not be renewed still vouches for the tree](read-only-tree-keeps-its-token-and-deletes.md) | fixed |
+| [A mirror that reboots while behind gives no `/latest`](rebooted-slow-mirror-serves-no-latest.md) | open |
+| [The record can't say who staged a file](record-cant-say-who-staged-a-file.md) | fixed |
+| [The record says that a recovery which left files out changed nothing](record-omits-what-recover-left-out.md) | the record no longer misleads, but still lacks the paths |
+| [Record says recover changed every path](record-says-recover-changed-every-path.md) | fixed |
+| [Recover drops a fork's other side](recover-drops-a-forks-other-side.md) | fixed |
+| [Recover garbles a prefix](recover-garbles-a-prefix.md) | fixed |
+| [Recover hides a lost stage](recover-hides-a-lost-stage.md) | fixed |
+| [Recover prefers the leaked key](recover-prefers-the-leaked-key.md) | fixed |
+| [A revocation that exited 0 is undone by a recovery](recovery-brings-back-revoked-keys.md) | fixed |
+| [A recovery forgets the silent mirrors](recovery-forgets-silent-mirrors.md) | fixed |
+| [Recovery leaves apt unauthenticated](recovery-leaves-apt-unauthenticated.md) | fixed |
+| [After a recovery, unpinned URLs give a file that only a tag keeps](recovery-serves-a-tags-deleted-file-unpinned.md) | fixed |
+| [The redirector refused every resume while the origin was down](redirector-refuses-resumes-with-origin-down.md) | fixed |
+| [Redirector stays behind with near mirror](redirector-stays-behind-with-near-mirror.md) | fixed |
+| [Redirector stops search at skipped version](redirector-stops-search-at-skipped-version.md) | fixed |
+| [A refill that skips hidden files undoes a revert](refill-by-glob-undoes-a-revert.md) | fixed |
+| [A refused large publish fills the followers](refused-large-publish-blocks-others.md) | fixed |
+| [A registrar stalled publishing](registrar-stalls-publishing.md) | fixed |
+| [Rehearsal reports false damage](rehearsal-reports-false-damage.md) | fixed |
+| [The guard against an older `Release` missed far symlinks](release-behind-a-far-symlink.md) | fixed |
+| [A removed node's credential read an embargo at a node that was cut off](removed-credential-reads-embargo-at-cut-off-node.md) | fixed |
+| [A removed node that is half of a repo.toml acknowledges](removed-half-acknowledges-a-publish.md) | fixed |
+| [A removed node is sent files under embargo](removed-node-gets-embargoed-uploads.md) | fixed |
+| [A removed node's clock still counts](removed-nodes-clock-still-counts.md) | fixed |
+| [A republished file took every mirror down](republished-file-takes-every-mirror-down.md) | fixed |
+| [A rerun on a new runner undoes a revert](rerun-on-a-new-runner-undoes-a-revert.md) | fixed |
+| [A rerun says that a file is saved which `recover` left out](rerun-says-saved-for-a-file-recover-left-out.md) | fixed |
+| [A respin brings a withdrawn file back](respin-brings-back-a-deleted-file.md) | fixed |
+| [A restart in a first copy withholds `/latest`](restart-in-a-first-copy-withholds-latest.md) | fixed |
+| [A restart without the origin frees half a tag](restart-without-origin-frees-half-a-tag.md) | fixed |
+| [A restored mirror believes a stale peer](restored-mirror-believes-a-stale-peer.md) | fixed |
+| [A restored order spoiled a sound backup](restored-order-spoils-a-sound-backup.md) | fixed |
+| [A restored tree that was never checked out deletes published files](restored-tree-deletes-published-files.md) | fixed |
+| [A retried takedown erases the mended staged file](retried-stage-takedown-erases-good-file.md) | fixed |
+| [A used id drops other bytes with exit 0](reused-id-drops-other-bytes.md) | fixed |
+| [A revert is acknowledged over rot](revert-is-acknowledged-over-rot.md) | fixed |
+| [A revert of one folder stops another folder's job](revert-of-one-folder-stops-another-folders-job.md) | fixed |
+| [A revert over a takedown said that the upload was lost](revert-over-a-takedown-says-unavailable.md) | fixed |
+| [A revert stopped the build farm](revert-stops-the-build-farm.md) | fixed |
+| [A revert waits for the mistake's patch](revert-waits-for-the-mistakes-patch.md) | fixed |
+| [A revocation goes to a removed node](revoke-goes-to-a-removed-node.md) | fixed |
+| [A narrow key froze all publishing](revoked-key-freezes-all-publishing.md) | fixed |
+| [A revoked key went on reading a stage](revoked-key-goes-on-reading-a-stage.md) | fixed |
+| [A revoked key's copy ran on](revoked-keys-copy-runs-on.md) | fixed |
+| [Rootless pacstrap cant pin](rootless-pacstrap-cant-pin.md) | fixed |
+| [A rotation stopped a cache behind a CDN](rotation-kills-cache-behind-cdn.md) | fixed |
+| [Stamps that have run away have no way back](runaway-stamps-have-no-way-back.md) | open |
+| [A script reverts the number that its empty publish printed](script-reverts-another-publishers-version.md) | fixed |
+| [An export's scrub made a downstream mirror delete a good file](scrub-makes-downstream-delete-a-good-file.md) | fixed |
+| [Second recover deletes backup's tags](second-recover-deletes-backups-tags.md) | fixed |
+| [Second recover drops backup's record](second-recover-drops-backups-record.md) | fixed |
+| [A second recovery takes renumbered versions for dropped ones](second-recovery-drops-renumbered-ids.md) | fixed |
+| [A second revision waits behind a release](second-revision-waits-behind-a-release.md) | fixed |
+| [A second staged index hid a deletion from the first](second-staged-index-hides-a-deletion.md) | fixed |
+| [A second try at a release lands nothing](second-try-at-a-release-lands-nothing.md) | fixed |
+| [Setup again keeps the old servers](setup-again-keeps-the-old-servers.md) | fixed |
+| [Setup drops a later suites components](setup-drops-a-later-suites-components.md) | fixed |
+| [Setup takes key from below floor](setup-takes-key-from-below-floor.md) | fixed |
+| [A sleeping large publish holds the whole tree](sleeping-large-publish-holds-the-whole-tree.md) | fixed |
+| [A slightly wrong leader misdates versions](slightly-wrong-leader-misdates-versions.md) | fixed |
+| [Slow clients freeze a mirror behind a proxy](slow-clients-freeze-a-proxied-mirror.md) | fixed |
+| [A slow leader gives a false conflict](slow-leader-gives-a-false-conflict.md) | fixed |
+| [A slow link to the recovered node loses a publish](slow-link-to-recovered-node-loses-a-publish.md) | open |
+| [A mirror's slow clock ends the late week](slow-mirror-clock-ends-the-late-week.md) | fixed |
+| [A slow mirror throws its patches away](slow-mirror-throws-its-patches-away.md) | fixed |
+| [A small publish blocks the log as a disk fills](small-publish-blocks-the-log.md) | fixed |
+| [A sole voter believes a mirror that missed a publish](snapshot-loses-what-the-mirror-missed.md) | fixed |
+| [A spread after a partial landing discloses a withdrawn file](spread-after-landing-leaks-withdrawn-file.md) | fixed |
+| [A spread discloses a file that was taken out](spreading-discloses-a-removed-file.md) | fixed |
+| [A narrow key's staged copy takes a replaced file](staged-copy-takes-a-replaced-file.md) | fixed |
+| [A staged index lands without its package](staged-index-lands-without-its-package.md) | fixed |
+| [A staged index landed without its staged package](staged-index-outlives-its-staged-package.md) | fixed |
+| [A staged job is refused once its package has gone](staged-job-run-again-is-refused.md) | fixed |
+| [A staged promotion lands a withdrawn package](staged-promotion-lands-a-withdrawn-package.md) | fixed |
+| [A staged rollback vanishes from its stage](staged-rollback-is-dropped.md) | fixed |
+| [A staged `--sync` kept a file after a drop](staged-sync-keeps-a-file-after-a-drop.md) | fixed |
+| [An index that was staged with `--sync` was not checked at its landing](staged-sync-of-dists-skips-the-index-check.md) | fixed |
+| [Staging again under one name undoes a revert](staging-again-undoes-a-revert.md) | fixed |
+| [Staging hides a published file](staging-hides-a-published-file.md) | fixed |
+| [Staging says that it made another job's version](staging-says-it-made-anothers-version.md) | fixed |
+| [An admin's old notes erase a file that was published again](stale-notes-erase-a-republished-file.md) | fixed |
+| [status hides the vouch beside a full node](status-hides-the-vouch-beside-a-full-node.md) | fixed |
+| [A steady download is cut when others join](steady-download-is-cut-when-others-join.md) | fixed |
+| [A thief's early version makes `recover --stolen` delete every tag](stolen-key-voids-tagged-releases.md) | fixed |
+| [`recover --stolen` from a backup serves a thief's early version](stolen-recovery-serves-the-thiefs-version.md) | fixed |
+| [A stopped export threw its work tree away](stopped-export-throws-away-what-had-arrived.md) | fixed |
+| [Symlink changes content under one time](symlink-changes-content-under-one-time.md) | fixed |
+| [`--sync` from a failed `tar` deletes files](sync-from-a-failed-tar-deletes-files.md) | fixed |
+| [A tag is made on nodes that were left behind](tag-is-made-on-left-behind-nodes.md) | fixed |
+| [A takedown beside a rotten folder frees a whole subtree](takedown-beside-rot-frees-a-subtree.md) | fixed |
+| [A takedown blocked a folder behind a CDN](takedown-blocks-a-folder-behind-a-cdn.md) | fixed |
+| [A takedown erased a stage's list of changes](takedown-erases-a-stages-changes.md) | fixed |
+| [The store's model of takedowns fails about one run in seven](takedown-model-fails-now-and-then.md) | fixed |
+| [A staged index that was taken down couldn't be replaced](taken-down-staged-index-cant-be-replaced.md) | fixed |
+| [Taking a file out of a stage deletes the published one](taking-a-file-out-deletes-the-published-one.md) | fixed |
+| [The manual's line for a tar dropped another builder's package](tar-recipe-drops-another-builders-package.md) | fixed |
+| [A tree's token gets into its published list of checksums](token-gets-into-a-published-checksum-list.md) | fixed |
+| [A trip with only a takedown brought nothing](trip-with-only-a-takedown-brings-nothing.md) | fixed |
+| [`recover --up-to` an expired version falls back to an old tag](up-to-an-expired-version-falls-back-to-a-tag.md) | fixed |
+| [Up to keeps half a stage](up-to-keeps-half-a-stage.md) | fixed |
+| [An upgrade signs other checkpoints, and the origin halts](upgrade-signs-other-checkpoints-and-halts.md) | fixed for every release |
+| [An upload that spans a recovery is lost](upload-across-a-recovery-is-lost.md) | fixed |
+| [An urgent run's index named packages that were only staged](urgent-index-names-unlanded-packages.md) | fixed |
+| [A used id revealed staged paths](used-id-reveals-staged-paths.md) | fixed |
+| [User without a home cant download](user-without-a-home-cant-download.md) | fixed |
+| [verify after a crash ends an embargo](verify-after-a-crash-ends-embargo.md) | fixed |
+| [Verify passes copy without its stage](verify-passes-copy-without-its-stage.md) | fixed |
+| [A version that `rotate` cut off expires on its only mirror](version-cut-off-by-rotate-expires.md) | fixed |
+| [`status --wait` counts a mirror that has lost part of its version](wait-counts-a-mirror-that-lost-its-version.md) | fixed |
+| [`status --wait` passes for a version that a recovery lost](wait-succeeds-for-a-lost-version.md) | fixed |
+| [A waiting request confirmed an embargoed hash](waiting-request-confirms-an-embargoed-hash.md) | fixed |
+| [`watch` ignores `origin_urls`](watch-ignores-origin-urls.md) | fixed |
+| [The example of `watch` announced an empty change](watch-recipe-announces-an-empty-change.md) | fixed |
+| [`watch` skips a version that has expired](watch-skips-an-expired-version.md) | fixed |
+| [Wget resume splices through redirector](wget-resume-splices-through-redirector.md) | fixed |
+| [wget saved a download as `NAME?no-resume`](wget-saves-no-resume-in-the-name.md) | fixed |
+| [--when-spread conflicts with its own stage](when-spread-conflicts-with-its-own-stage.md) | fixed |
+| [A fix with `--when-spread` waits behind a release](when-spread-fix-waits-behind-a-release.md) | fixed |
+| [--when-spread leaves the stage of a killed run](when-spread-leaves-its-stage.md) | fixed |
+| [--when-spread is refused because its base has expired](when-spread-outlasts-its-base.md) | fixed |
+| [A wider revert under a used id exits 0 and reverts nothing](wider-revert-with-a-used-id-says-done.md) | fixed |
+| [A refusal's advice leaves an index that names a deleted package](withdrawing-a-colleagues-package-is-refused.md) | fixed |

@@ -149,6 +149,7 @@ func (d *drill) vouchForEmptyDisk() error {
 // recoverOnLaggard cuts the power and loses the leader's disk. The admin recovers on the survivor
 // that is behind. No mirror has the last versions, but the other survivor has them all.
 func (d *drill) recoverOnLaggard() error {
+	d.ledger.LogSurvives.Store(true)
 	healMirrors, err := d.separate(d.members, d.allMirrors())
 	if err != nil {
 		return err

@@ -113,8 +113,8 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 		if tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
 			return tried.Outcome
 		}
-		// Only a recovery may lose a request's outcome. The job then follows the advice.
-		if strings.Contains(tried.Error, "an interrupted run may have published") && trust.Epoch(a.pin(ctx, history.Head, "--origin")) > 0 {
+		// Only a recovery without the log may lose a request's outcome. The job then follows the advice.
+		if strings.Contains(tried.Error, "an interrupted run may have published") && !a.LogSurvives.Load() && trust.Epoch(a.pin(ctx, history.Head, "--origin")) > 0 {
 			args = slices.Concat(args, []string{"--id", p.Change})
 		}
 	}

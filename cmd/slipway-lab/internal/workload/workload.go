@@ -47,6 +47,9 @@ type Options struct {
 // Workload is a run's publishers and clients.
 type Workload struct {
 	Options
+	// LogSurvives says that a recovery will have the whole log, and so must know every outcome.
+	LogSurvives atomic.Bool
+
 	first     uint64        // the version that made the folder
 	retention atomic.Int64  // as the roots state it
 	lastOwn   atomic.Uint64 // the newest version known to be one of this run's
