@@ -32,3 +32,21 @@ With a voter and most mirrors down for 30 s, publishing stops until one is back 
 Revoking the dead mirrors does too. `TestKnownPublishingOutlastsAVoterAndMostMirrors` shows this as an expected failure.
 
 A model that tested the first version found that a mirror which had only moved, or been revoked, also stopped publishing, since witnesses were URLs. They are now names, and one that is revoked or has stopped cleanly is left out (`TestAMirrorThatIsAccountedForIsNoSignOfACut`). Only the leader hears of a clean stop, so its successor may still wait.
+
+## A second reading
+
+A model that wrote none of this checked it against the code and both cases, and ran nothing.
+
+**The argument holds for a whole cut** (`left-behind-nodes-lose-a-publish`). Nothing that the two nodes or their publisher receive tells a recovery from a death, so they must acknowledge.
+Nor can `recover` refuse, since to it they look dead. But that shows only that the acknowledgement can't be prevented. The publish is still on two disks when the cut heals.
+
+**It doesn't cover the slow link** (`slow-link-to-recovered-node-loses-a-publish`). There the messages differ: the recovered node's answer is due after 3 s, the publisher gives up after 2, and a publish may take 5.
+Some slower link beats any limit, but this one is within reach.
+
+Left to try:
+
+1. Give an absent member that took the connection about 4 s, in `control/inquiry.go`. That should pass the slow case. Each publish beside a paused node would take 2 s longer, and the waits before and after it must share one budget to stay within 5 s.
+2. Save what the old nodes acknowledged. A fenced node now advises an empty folder, which destroys the origin's only copies. It should name the versions that the recovery lacks, and write their changes out, as `recover` does after a fork. That doesn't keep the promise, but the loss could be seen and mended.
+3. Have `recover`, when it gives up a majority and knows of no listed mirror, say that no lease will stop those nodes. This is only a warning. One mirror at a third site already serves as a witness.
+
+So both bugs stay open, with a fix left to try for the slow link and a repair for the cut. With mirrors too, what is acknowledged in a cut's first 30 s can be lost, which belongs under "What remains".
