@@ -26,8 +26,8 @@ A model that wrote none of the changes read every test, script, model and judge 
 | Two tests of known limits; `TestOnlyASmallArchiveIsSearchedInside`; the carried disk | They no longer accept the limit | Stricter |
 | `revert_run` | A rerun with another command exits 10 | As strict: the same command still exits 0, and isn't run |
 | The fault runner's publishers | After a recovery without the whole log, one that is told that its outcome is unknown goes on with an `--id` | As strict, now that `LogSurvives` ends the excuse in `survivors`, the only drill that is sure of its whole log. There the refusal fails as a stall. In the others it is right, though the lab doesn't check that this very request was missing from the log. |
-| `TestASmallStageOvertakesALargeOne` | It adds a second revision, and allows 30 MB for both, where the first had 20 | **Weaker, and open:** the first may now come after nearly all of the large stage. Check 20 MB again once the first is held. |
-| `TestARestoredMirrorBelievesNoServerThatIsBehindToo` | The mirror with one sound source also names one in doubt. A quorum's case is new. | **Slightly weaker, and open:** a lone sound source is no longer tried. Put that line back beside the new ones. Every 503 is still wanted. |
+| `TestASmallStageOvertakesALargeOne` | It adds a second revision, and allows 30 MB for both, where the first had 20 | Was weaker: the first could come after nearly all of the large stage. Its 20 MB are checked again. |
+| `TestARestoredMirrorBelievesNoServerThatIsBehindToo` | The mirror with one sound source also names one in doubt. A quorum's case is new. | Was slightly weaker: a lone sound source was no longer tried. That line is back. Every 503 is still wanted. |
 | `TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode` | The host's `/dev/shm` is in memory, and no longer a folder of the test | The old setup was wrong, since a mark counts only in memory. The steps and checks are the same. |
 | `TestAMajorityThatMissesAVoter…`; `TestAMirrorWithRoomForTwoVersionsBecomesCurrent` | Shared functions; it runs in parallel | As strict, with the same times and seeds |
 | Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |

@@ -133,6 +133,9 @@ func TestASmallStageOvertakesALargeOne(t *testing.T) {
 		eventually(t, "the stage to begin", func() bool { return s.received() > 1e6 })
 		s.spread("urgent", 30, 31)
 		s.awaitHeld("urgent", 1)
+		if s.received() > 20e6 {
+			t.Errorf("its first revision came only after %d bytes", s.received())
+		}
 		s.spread("urgent", 31, 32)
 		s.awaitHeld("urgent", 2)
 		if s.received() > 30e6 {

@@ -104,6 +104,7 @@ func TestARestoredMirrorBelievesNoServerThatIsBehindToo(t *testing.T) {
 		inDoubt := site(URL(peer.url), URL(u.URL))
 		inDoubt.expect("/latest", http.StatusServiceUnavailable, nil)
 		site(URL(inDoubt.url)).expect("/latest", http.StatusServiceUnavailable, nil)
+		site(URL(peer.url)).expect("/latest", http.StatusOK, []byte("1\n"))
 		site(URL(inDoubt.url), URL(peer.url)).expect("/latest", http.StatusOK, []byte("1\n"))
 
 		peer.stop()
