@@ -70,7 +70,10 @@ func TestAPublisherHasTheFollowersDoubtBeforeItGivesUpOnASilentLeader(t *testing
 		client := f.client(firstReplyTimeout-time.Millisecond, leader, f.serve(mux))
 		client.leader.Store(&route{node: leader})
 		client.news.keys = new(trust.Chain)
-		if _, err := client.Begin(t.Context()); !errors.Is(err, fail.ErrUnavailable) || len(client.news.questions) != 1 {
+		_, err := client.Begin(t.Context())
+		client.news.mu.Lock()
+		defer client.news.mu.Unlock()
+		if !errors.Is(err, fail.ErrUnavailable) || len(client.news.questions) != 1 {
 			t.Errorf("got %v, after %d questions", err, len(client.news.questions))
 		}
 	})

@@ -145,6 +145,10 @@ func (w *WhenSpread) send(ctx context.Context, stage string, ticket control.Tick
 // rehearse sends a request as a dry run, which uses up its id, and returns a ticket with another.
 func (w *WhenSpread) rehearse(ctx context.Context, request control.Request, all changes) (control.Ticket, error) {
 	request.Name, request.DryRun = "", true
+	// An earlier run may have stopped before it spread its stage. Other stages' embargoes count when this is staged.
+	intent := *request.Intent
+	intent.AllowStaged = []control.Path{request.Scope}
+	request.Intent = &intent
 	if _, err := w.Origin.Publish(ctx, request, all); err != nil {
 		return control.Ticket{}, err
 	}
