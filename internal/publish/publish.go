@@ -327,7 +327,7 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 }
 
 // errOldLeader may pass, since the lead moves while the origin is upgraded.
-var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.7.0, which can't judge this request; "+
+var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; "+
 	"finish upgrading the origin, or publish with its release")
 
 // begin asks for a ticket, and returns a function that waits for it while ctx lasts. The call
@@ -348,7 +348,7 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 		if err := cmp.Or(err, failure); err != nil {
 			return control.Ticket{}, err
 		}
-		if !ticket.KeepsEmbargo {
+		if !ticket.Judges {
 			return control.Ticket{}, errOldLeader
 		}
 		return ticket, nil
@@ -389,6 +389,9 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	request := d.request
 	request.ID = ticket.ID
 	request.TakesRebuilt = true
+	if !ticket.KeepsEmbargo {
+		request = forPreviousRelease(request)
+	}
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))

@@ -200,7 +200,7 @@ type outdated struct {
 
 func (o outdated) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
 	ticket, err := o.Origin.BeginWith(ctx, opening)
-	ticket.KeepsEmbargo = o.late
+	ticket.Judges = o.late
 	return ticket, err
 }
 

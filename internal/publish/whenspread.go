@@ -146,9 +146,10 @@ func (w *WhenSpread) send(ctx context.Context, stage string, ticket control.Tick
 func (w *WhenSpread) rehearse(ctx context.Context, request control.Request, all changes) (control.Ticket, error) {
 	request.Name, request.DryRun = "", true
 	// An earlier run may have stopped before it spread its stage. Other stages' embargoes count when this is staged.
-	intent := *request.Intent
-	intent.AllowStaged = []control.Path{request.Scope}
-	request.Intent = &intent
+	if request.TakesRebuilt { // which a leader on 0.6.0, with no such guard, is never sent
+		request.Intent = new(*request.Intent)
+		request.Intent.AllowStaged = []control.Path{request.Scope}
+	}
 	if _, err := w.Origin.Publish(ctx, request, all); err != nil {
 		return control.Ticket{}, err
 	}

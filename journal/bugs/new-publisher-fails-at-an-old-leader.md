@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The publisher sent new fields to any leader.
 
-**Fix.** It exits 6, which scripts retry, and says to finish the upgrade, as it did for 0.5.0. Leaving the fields out would have kept the old leader's losses.
+**Fix.** It leaves them out for such a leader. My first fix refused with exit 6, which failed the outside check of a rolling upgrade: a publisher on a node's machine is upgraded with it.
 
-**Test.** The test of an outdated leader in `internal/publish/sets_test.go`.
+**Test.** `TestALeaderOn060IsSentNoFieldThatItRefuses`, which covers the fields and not a mixed cluster.
 
-**Cost.** A publisher on 0.7.0 waits for the leader's upgrade.
+**Cost.** While 0.6.0 leads, its bugs remain.
