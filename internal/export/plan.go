@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
@@ -106,7 +107,7 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	if _, err := e.applyToLinks(links, version); err != nil {
 		return err
 	}
-	redate := e.risingTimes(s.Root())
+	redate := e.risingTimes(ctx, s)
 	before, err := e.log.links(last.Links)
 	if err != nil {
 		return err
@@ -116,7 +117,7 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 		was[link.Path] = link.Entry
 	}
 	for _, link := range slices.Collect(links.All) {
-		links.Add(link.Path, redate(was[link.Path], link.Entry))
+		links.Add(link.Path, redate(link.Path, was[link.Path], link.Entry))
 	}
 	next.Links = next.Seq
 	if err := e.log.saveLinks(links, next.Links, last.Links); err != nil {
@@ -130,7 +131,7 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	next.Compared = next.Seq
 	return e.appendToLog(ctx, s, next, func(yield func(manifest.Change, error) bool) {
 		for c, err := range align(asChanges(listing.present), e.dated(version, nil, links.Times())) {
-			c.New = redate(c.Old, c.New)
+			c.New = redate(c.Path, c.Old, c.New)
 			if !yield(c, err) {
 				return
 			}
@@ -138,20 +139,27 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	})
 }
 
-// risingTimes returns a function that dates what a path has in a version, given what it has in the log. What
-// a recovery has put back is as new as the version, and keeps that time while versions rise.
-// Servers redate every file at a recovery, but here that would copy the whole tree.
-func (e *Export) risingTimes(root trust.SignedRoot) func(was, now manifest.Entry) manifest.Entry {
-	last := e.state.Head
-	recovered := last.Seq > 0 && trust.Epoch(root.Version) > trust.Epoch(last.Version)
-	return func(was, now manifest.Entry) manifest.Entry {
+// risingTimes returns a function that dates what a path has in a version, given what it has in the log.
+// Servers date no file before the last recovery. Here that goes for each that is written anyway, and for lists of
+// packages, which tools fetch by time alone. To redate the others would copy the whole tree.
+func (e *Export) risingTimes(ctx context.Context, s *session.Session) func(path string, was, now manifest.Entry) manifest.Entry {
+	last, root := e.state.Head, s.Root()
+	if trust.Epoch(root.Version) == 0 {
+		return func(_ string, _, now manifest.Entry) manifest.Entry { return now }
+	}
+	recoveredAt := cmp.Or(s.RecoveredAt(ctx), root.Stamp)
+	justRecovered := last.Seq > 0 && trust.Epoch(root.Version) > trust.Epoch(last.Version)
+	return func(path string, was, now manifest.Entry) manifest.Entry {
 		switch {
-		case root.Version < last.Version || trust.Epoch(root.Version) == trust.Epoch(1):
 		case now.Kind == manifest.Absent || now.Kind == manifest.Dir || e.state.Orders.withholds(now):
-		case was.Same(now):
-			now.Stamp = max(now.Stamp, was.Stamp)
-		case recovered:
+		case justRecovered && (!was.Same(now) || indexfile.IsList(path)):
 			now.Stamp = max(root.Stamp, was.Stamp+1)
+		case !was.Same(now):
+			now.Stamp = max(now.Stamp, recoveredAt)
+		case root.Version < last.Version:
+			now.Stamp = max(now.Stamp, min(was.Stamp, recoveredAt))
+		default:
+			now.Stamp = max(now.Stamp, was.Stamp)
 		}
 		return now
 	}

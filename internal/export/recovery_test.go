@@ -1,11 +1,8 @@
 package export
 
 import (
-	"errors"
 	"os"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
@@ -21,15 +18,33 @@ func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
 	})
 }
 
-func TestKnownANewExportDatesNothingBeforeARecovery(t *testing.T) {
-	var fault error
-	simulate(t, func(_ *testing.T, s *site) {
+func TestANewExportDatesNothingBeforeARecovery(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
 		kept := s.Publish(files{"index": "1"})
-		lost := s.Publish(files{"index": "2"})
-		s.Recover(kept)
-		if must(os.Stat(s.update()+"/index")).ModTime().Unix() <= lost.Stamp {
-			fault = errors.New("the index is older than the lost one")
+		s.Publish(files{"index": "2"})
+		first := s.Recover(kept)
+		s.Publish(files{"news": "1"})
+		for _, tree := range []string{s.update(), s.release(files{"news": "2"})} {
+			if got := must(os.Stat(tree + "/index")).ModTime().Unix(); got != first.Stamp {
+				t.Errorf("%s dates it %d, and the recovery was at %d", tree, got, first.Stamp)
+			}
 		}
 	})
-	testbug.Known(t, "new-export-dates-an-index-back", fault)
+}
+
+// A client may have had the lost list from another server.
+func TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{"core.db": "1", "a.pkg.tar.zst": "a"})
+		before := must(os.Stat(s.update() + "/a.pkg.tar.zst"))
+		lost := s.Publish(files{"core.db": "2"})
+		s.Recover(kept)
+		tree := s.update()
+		if got := must(os.Stat(tree + "/core.db")).ModTime().Unix(); got <= lost.Stamp {
+			t.Errorf("the list is of %d, and the lost one was of %d", got, lost.Stamp)
+		}
+		if !os.SameFile(before, must(os.Stat(tree+"/a.pkg.tar.zst"))) {
+			t.Error("the package was copied")
+		}
+	})
 }

@@ -1,15 +1,17 @@
 # An export that is made after a recovery dates an index back
 
-State: open
+State: fixed, but for files of unknown formats at an older export
 
 **Found by** a model, by reading, while it gave files' times one function.
 
-**How it showed.** A client that still holds a lost version's index, and goes by time alone, keeps it until that path is published again. It takes a site that replaces its export after the recovery.
+**How it showed.** A client that still held a lost version's index, and went by time alone, kept it until that path was published again. It took a new export, or an older one that had never served the lost version.
 
-**Cause.** An export redates only what it saw the recovery change.
+**Cause.** An export redated only what it saw the recovery change.
 
-**Fix.** None was built. Dating every file of a new export at the recovery would do, as HTTP does. But two exports would then differ in every time, so rsync mirrors that alternate between them would compare all files at each run. Redating the older ones too means a second copy of the whole tree, since their trees share files.
+**Fix.** By a model. Whatever an export writes in a later epoch is dated no earlier than the recovery, as over HTTP. If no server says when that was, the version's own time is used. An older export also redates the lists of packages.
 
-**Test.** `TestKnownANewExportDatesNothingBeforeARecovery`, expected to fail.
+Redating all of an older export was weighed twice. Copying needs room for a second tree. Setting times in place shows the new time on old bytes in held trees, wherever equal files share an inode. So one case is left: a client that got a lost file of an unknown format from another server, and then asks by time alone at an older export that never had it.
 
-**Cost.** None.
+**Test.** `TestANewExportDatesNothingBeforeARecovery` and `TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion`, both seen to fail without the fix.
+
+**Cost.** Exports from before and after a recovery differ in their old files' times, so an rsync copy that moves between them compares every file. Going back past the recovery with `--version` copies a newer export's files.
