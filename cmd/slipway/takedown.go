@@ -152,7 +152,7 @@ func describeCompliance(servers []control.ServerCompliance) string {
 		case s.State == control.Complied:
 			complied++
 		case s.AwaitsUploads:
-			fmt.Fprintf(&others, "\n  %s %s has erased the file, but an unfinished upload may hold a piece; that ends when it lands, or after an idle hour", s.Role, s.Name)
+			fmt.Fprintf(&others, "\n  %s %s has erased the file, but an unfinished upload may hold a piece; that ends when it lands, or within a minute if it stops", s.Role, s.Name)
 		default:
 			fmt.Fprintf(&others, "\n  %s %s %s", s.Role, s.Name, explanations[s.State])
 		}

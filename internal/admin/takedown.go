@@ -14,11 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-const (
-	compliancePoll = 250 * time.Millisecond
-	// uploadPatience lets a small publish that is under way land. One that has just been abandoned lasts 30 s.
-	uploadPatience = 2 * time.Second
-)
+const compliancePoll = 250 * time.Millisecond
 
 // TakeDown withdraws a file's bytes. Asked again about the same version or revision, it returns the same order.
 func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
@@ -70,19 +66,7 @@ func (a *Admin) Lift(ctx context.Context, id uint64) error {
 // Compliance returns the orders and each server's state, once none that is in
 // touch is still at work or wait has passed.
 func (a *Admin) Compliance(ctx context.Context, wait time.Duration) (control.Compliance, error) {
-	erasing := func(s control.ServerCompliance) bool { return s.State == control.Pending && !s.AwaitsUploads }
-	awaitsUploads := func(s control.ServerCompliance) bool { return s.AwaitsUploads }
-	report, err := a.complianceOnceNone(ctx, erasing, wait)
-	if err != nil {
-		return report, err
-	}
-	if !slices.ContainsFunc(report.Servers, awaitsUploads) {
-		return report, nil
-	}
-	return a.complianceOnceNone(ctx, awaitsUploads, min(wait, uploadPatience))
-}
-
-func (a *Admin) complianceOnceNone(ctx context.Context, pending func(control.ServerCompliance) bool, wait time.Duration) (control.Compliance, error) {
+	pending := func(s control.ServerCompliance) bool { return s.State == control.Pending }
 	deadline := time.Now().Add(wait)
 	for {
 		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})

@@ -72,12 +72,12 @@ func TestAContainedFileIsErasedOnceNoVersionHasItOrItsContainer(t *testing.T) {
 	})
 }
 
-// wantReport waits up to a minute for compliance, and then wants every server in one state.
-func wantReport(t *testing.T, c *cluster, want control.ComplianceState) control.Compliance {
+// wantComplied waits up to a minute for every server to comply.
+func wantComplied(t *testing.T, c *cluster) control.Compliance {
 	t.Helper()
 	report := testrepo.Must(c.Admin.Compliance(t.Context(), time.Minute))
-	if slices.ContainsFunc(report.Servers, func(s control.ServerCompliance) bool { return s.State != want }) {
-		t.Fatalf("not all are %s: %+v", want, report.Servers)
+	if slices.ContainsFunc(report.Servers, func(s control.ServerCompliance) bool { return s.State != control.Complied }) {
+		t.Fatalf("not all have complied: %+v", report.Servers)
 	}
 	return report
 }
@@ -91,9 +91,8 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 		check(t, err)
 		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
 		takeDownBad(t, c)
-		began := time.Now()
-		if report := wantReport(t, c, control.Pending); !report.Servers[0].AwaitsUploads || time.Since(began) > 5*time.Second {
-			t.Errorf("after %v the report is %+v", time.Since(began), report.Servers)
+		if report := testrepo.Must(c.Admin.Compliance(t.Context(), 2*time.Second)); report.Servers[0].State != control.Pending || !report.Servers[0].AwaitsUploads {
+			t.Errorf("the report is %+v", report.Servers)
 		}
 		if !packsHave(node, bad[1:64]) || packsHave(node, bad[len(bad)-64:]) {
 			t.Error("the erasure took the upload, or waited for it")
@@ -103,7 +102,7 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 		}
 
 		time.Sleep(6 * time.Minute)
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		if packsHave(node, bad[1:64]) {
 			t.Error("the piece is still in a pack")
 		}
@@ -122,10 +121,22 @@ func TestATakedownEndsAnIdleUpload(t *testing.T) {
 			t.Fatal("the upload ended before any order")
 		}
 		takeDownBad(t, c)
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		if packsHave(node, abandoned[:64]) {
 			t.Error("the upload is still in a pack")
 		}
+	})
+}
+
+func TestATakedownOutwaitsAnUploadThatWasJustAbandoned(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: 48 * time.Hour}, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"bad": noise(1, 1000)})
+		records, _, err := change{Files: files{"other": noise(2, 900_000)}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
+		takeDownBad(t, c)
+		wantComplied(t, c)
 	})
 }
 
@@ -146,7 +157,7 @@ func TestRotInAnAbandonedUploadHoldsUpNoErasure(t *testing.T) {
 			t.Errorf("%d objects are damaged; a pack has the file: %v", damaged, packsHave(node, bad))
 		}
 		time.Sleep(6 * time.Minute) // the upload's lease
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 	})
 }
 
@@ -176,7 +187,7 @@ func TestAPieceUploadedAfterTheOrderIsErasedWhilePublishingGoesOn(t *testing.T) 
 		bad, client, node := noise(7, 900_000), c.Client(c.AdminKey), c.Nodes[0]
 		c.Publish(files{"bad": bad})
 		takeDownBad(t, c)
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		records, _, err := change{Files: files{"again": bad}}.Build()
 		check(t, err)
 		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))

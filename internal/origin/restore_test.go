@@ -15,7 +15,7 @@ func TestALiftedFileThatIsPublishedAnewStaysAtItsOldPath(t *testing.T) {
 		content := noise(1, 1<<20)
 		c.Publish(files{"a": content})
 		order := testrepo.Must(control.TakeDown.Do(t.Context(), c.Client(c.AdminKey), control.Takedown{Path: "a", Reason: "mistake"}))
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		check(t, c.Admin.Lift(t.Context(), order.ID))
 		c.Publish(files{"temporary": content})
 		head := c.Publish(nil, "temporary")

@@ -38,7 +38,7 @@ func TestATakedownSparesAStagesListOfChanges(t *testing.T) {
 		}))
 		c.Publish(files{"twin": list.String()})
 		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "twin", Reason: "bad"}))
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		wantFiles(t, c.Leader(), testrepo.Must(landStage(t, client, at)).Version, files{"staged": "staged"})
 	})
 }
@@ -53,7 +53,7 @@ func TestAStagedIndexThatIsTakenDownCanBeReplaced(t *testing.T) {
 		c.Publish(files{"f": "one"})
 		at := stageFiles(t, client, "s", files{"Release": releaseOf("2018")})
 		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "Release", Stage: at, Reason: "bad"}))
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		time.Sleep(time.Minute)
 		c.Publish(files{"f": "two"})
 		check(t, errorOf(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"Release": releaseOf("2024")}}.Send(ctx, client)))
@@ -65,7 +65,7 @@ func TestALargeRestoreOfATakenDownFileSaysSo(t *testing.T) {
 		ctx, client := t.Context(), c.Client(c.AdminKey)
 		c.Publish(files{"z": "bad"})
 		testrepo.Must(control.TakeDown.Do(ctx, client, control.Takedown{Path: "z", Reason: "bad"}))
-		wantReport(t, c, control.Complied)
+		wantComplied(t, c)
 		added := files{"zz": "bad"}
 		for i := range 3000 { // so that the rules are slower than the check of hashes
 			added[fmt.Sprint("a/", i, "/b/c/d/e")] = ""

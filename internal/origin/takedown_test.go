@@ -72,7 +72,7 @@ func publishNested(t *testing.T, c *cluster) (outer string, records []object.Rec
 
 func wantErased(t *testing.T, c *cluster, piece string) {
 	t.Helper()
-	if contained := wantReport(t, c, control.Complied).Contained; len(contained) > 0 {
+	if contained := wantComplied(t, c).Contained; len(contained) > 0 {
 		t.Errorf("orders %v are said not to be erased", contained)
 	}
 	for _, n := range c.Nodes {
@@ -90,7 +90,7 @@ func TestAContainedFileIsErasedOnceItsContainerIsTakenDown(t *testing.T) {
 				t.Fatalf("the order is number %d", order)
 			}
 		}
-		if contained := wantReport(t, c, control.Complied).Contained; !slices.Equal(contained, []uint64{1}) {
+		if contained := wantComplied(t, c).Contained; !slices.Equal(contained, []uint64{1}) {
 			t.Errorf("the orders that are not erased are %v", contained)
 		}
 		wantFiles(t, follower(c), 1, files{"outer": outer})

@@ -30,6 +30,9 @@ const (
 	// followerTimeout is how long a follower keeps an upload that the leader no
 	// longer renews. It gives the publisher time to find a new leader.
 	followerTimeout = 30 * time.Second
+	// takedownTimeout is how long an idle job holds a takedown up. The leader's and then
+	// a follower's fit in the minute that the admin waits.
+	takedownTimeout = 15 * time.Second
 	// With more than manyJobs, every idle job ends after followerTimeout.
 	manyJobs = 10_000
 	// maxNoted bounds the objects that are listed for one publisher's uploads, at 8 MiB of IDs.
@@ -250,7 +253,10 @@ func (t *Table) expireJobs(now time.Time, takedownWaits bool) (needed map[string
 		idle := now.Sub(j.lastUsed)
 		old := now.Sub(j.began) > t.idleTimeout
 		timeout := t.idleTimeout
-		if !j.own || takedownWaits || len(t.jobs) > manyJobs {
+		if takedownWaits {
+			timeout = min(timeout, takedownTimeout)
+		}
+		if !j.own || len(t.jobs) > manyJobs {
 			timeout = min(timeout, followerTimeout)
 		}
 		switch {
