@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // maxStreams is at how many places one file can be read at once.
@@ -116,8 +117,7 @@ func (st *stream) checkAndRead(from, to uint64, use func([]byte) error) error {
 		return err
 	}
 	stamp := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}.OwnStamp(ctx, st.item.Path, st.item.Entry)
-	orders, _ := s.takedowns(ctx) // the read has failed anyway
-	return orders.Explain(st.item.Sum, stamp, err)
+	return s.explain(ctx, err, func(orders trust.Takedowns) error { return orders.Explain(st.item.Sum, stamp, nil) })
 }
 
 func (f *File) newStream(behind uint64) *stream {

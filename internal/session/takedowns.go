@@ -46,6 +46,9 @@ type takedowns struct {
 	adopting sync.Mutex // held to change known, whose serial only rises
 	// heard is the last serial above the known one that a server has claimed.
 	heard atomic.Uint64
+	// highest is the highest such serial, even if no server has backed it up.
+	claiming sync.Mutex
+	highest  uint64
 	// listened is when Listen last asked.
 	listening sync.Mutex
 	listened  time.Time
@@ -76,8 +79,17 @@ func (t *takedowns) RoundTrip(request *http.Request) (*http.Response, error) {
 	serial, _ := strconv.ParseUint(response.Header.Get(wire.HeaderTakedowns), 10, 64) // there is usually none
 	if serial > t.known.Load().Serial {
 		t.heard.Store(serial)
+		t.claiming.Lock()
+		defer t.claiming.Unlock()
+		t.highest = max(t.highest, serial)
 	}
 	return response, nil
+}
+
+func (t *takedowns) highestClaim() uint64 {
+	t.claiming.Lock()
+	defer t.claiming.Unlock()
+	return t.highest
 }
 
 // lock takes fetching, unless the context ends first.
@@ -156,6 +168,24 @@ func (s *Session) takedowns(ctx context.Context) (trust.Takedowns, error) {
 		return orders, fail.As(fail.ErrUnavailable, "fetch new takedowns: %w", silence.ErrTimedOut)
 	}
 	return orders, ctx.Err()
+}
+
+// explain returns the error that blame finds in the orders, for a read that no server could satisfy, or else cause.
+// The read has failed anyway, so if any server has claimed new orders it waits for those of all.
+func (s *Session) explain(ctx context.Context, cause error, blame func(trust.Takedowns) error) error {
+	r := s.reader
+	known := r.KnownTakedowns()
+	if blame(known) == nil && r.takedowns.highestClaim() > known.Serial {
+		ask := func(ctx context.Context, c *wire.Client) (trust.Takedowns, error) {
+			orders, err := r.askTakedowns(ctx, c)
+			if err == nil {
+				_ = r.adoptTakedowns(orders) // they are in force even if they can't be saved
+			}
+			return r.KnownTakedowns(), err
+		}
+		hedge.Ask(r.timed(ctx), s.servers.WavesFrom(2), ask, func(orders trust.Takedowns) bool { return blame(orders) != nil }, 0)
+	}
+	return cmp.Or(blame(r.KnownTakedowns()), cause)
 }
 
 func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust.Takedowns {
@@ -308,11 +338,12 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	if !noServerGave(cause) {
 		return cause
 	}
-	orders, _ := s.takedowns(ctx) // the read has failed anyway
-	for _, file := range files {
-		if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
-			return fmt.Errorf("%q: %w", file.Path, err)
+	return s.explain(ctx, cause, func(orders trust.Takedowns) error {
+		for _, file := range files {
+			if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
+				return fmt.Errorf("%q: %w", file.Path, err)
+			}
 		}
-	}
-	return cause
+		return nil
+	})
 }

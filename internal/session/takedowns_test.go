@@ -15,20 +15,20 @@ import (
 )
 
 // erase leaves a server with no content to give.
-func erase(s *testrepo.Server) {
-	s.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		switch {
-		case r.URL.Path == wire.PathObjects:
-			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
-			for _, id := range must(wire.ParseIDs(must(io.ReadAll(r.Body)))) {
-				_, _ = w.Write(object.Record{ID: id, Codec: object.Missing}.Append(nil)) // the client has left
-			}
-		case r.Method == http.MethodPost:
-			w.WriteHeader(http.StatusNotFound)
-		default:
-			honest.ServeHTTP(w, r)
+func erase(s *testrepo.Server) { s.Break(erased) }
+
+func erased(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+	switch {
+	case r.URL.Path == wire.PathObjects:
+		w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+		for _, id := range must(wire.ParseIDs(must(io.ReadAll(r.Body)))) {
+			_, _ = w.Write(object.Record{ID: id, Codec: object.Missing}.Append(nil)) // the client has left
 		}
-	})
+	case r.Method == http.MethodPost:
+		w.WriteHeader(http.StatusNotFound)
+	default:
+		honest.ServeHTTP(w, r)
+	}
 }
 
 func TestPrefetchLeavesATakenDownFileToItsRead(t *testing.T) {
@@ -112,4 +112,57 @@ func TestAFileThatIsNewerThanItsOrderIsNotRefusedOnOldWord(t *testing.T) {
 		repo.Origin.Break(nil)
 		wantFile(t, s, "restored", "content")
 	})
+}
+
+func TestAReadThatATakedownOverlapsSaysSo(t *testing.T) {
+	for name, faults := range map[string]struct{ knowing, other testrepo.Fault }{
+		"beside a frozen server":             {erased, hang},
+		"beside one that knows of no orders": {erasedWith(slowToAnswer), erased},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+				other := repo.NewMirror()
+				bad := testrepo.Binary(1, 3<<20)
+				repo.Publish(files{"bad": bad}, other)
+				s := pin(t, open(t, repo, repo.Origin, other), 1)
+				must(s.Resolve(t.Context(), "bad"))
+				repo.TakeDown(bad, false)
+				repo.Origin.Break(faults.knowing)
+				other.Break(faults.other)
+				wantKind(t, second(read(t, s, "bad")), fail.ErrTakenDown)
+			})
+		})
+	}
+}
+
+func TestAFailedReadLooksPastOrdersThatDontExplainIt(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		late := repo.NewMirror()
+		bad := testrepo.Binary(1, 3<<20)
+		repo.Publish(files{"bad": bad, "other": "other"}, late)
+		s := pin(t, open(t, repo, late, repo.Origin), 1)
+		must(s.Resolve(t.Context(), "bad"))
+		repo.TakeDown("other", false)
+		witness := open(t, repo, repo.Origin)
+		witness.AskForTakedowns(t.Context())
+		repo.TakeDown(bad, false)
+		late.Break(erasedWith(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+			must(w.Write(witness.SavedTakedowns()))
+		}))
+		repo.Origin.Break(erasedWith(slowToAnswer))
+		wantKind(t, second(read(t, s, "bad")), fail.ErrTakenDown)
+	})
+}
+
+func slowToAnswer(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+	time.Sleep(hedge.Timeout / 2)
+	honest.ServeHTTP(w, r)
+}
+
+// erasedWith is erased, with another fault for requests for the orders.
+func erasedWith(orders testrepo.Fault) testrepo.Fault {
+	return func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		on("/takedowns", orders)(w, r, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { erased(w, r, honest) }))
+	}
 }
