@@ -86,6 +86,7 @@ func (n *noteHandler) head(w *reply, r *http.Request, _ string) error {
 	release()
 	state := n.board.State()
 	head := wire.Head{Root: root.Note, Heartbeat: state.HeartbeatNote, KeySeq: state.Chain.Seq(), MirrorsAt: state.MirrorsAt()}
+	head.Behind = state.Newest.Version > root.Version
 	head.Takedowns = state.Takedowns.Serial
 	head.Checkpoint = state.Checkpoint.Position()
 	if fresh {

@@ -35,6 +35,7 @@ type offer struct {
 	heartbeat trust.Heartbeat // zero if it had none that verifies
 	lists     []listOffer
 	takedowns uint64 // the serial that the server claims
+	behind    bool   // by the server's own word
 }
 
 // newestAt is the last moment at which the root is proven to have been the
@@ -212,7 +213,9 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	defer giveUp()
 	hopeEnds := time.Now().Add(staleOfferWait)
 	enough := func(o offer) bool {
-		if linearizable || o.fresh() {
+		// With no floor, the client may follow a job on another machine that has read the newer version.
+		superseded := floor.Version == 0 && o.behind
+		if linearizable || (o.fresh() && !superseded) {
 			return true
 		}
 		time.AfterFunc(time.Until(hopeEnds), giveUp)
@@ -285,7 +288,7 @@ func (r *Reader) askHead(ctx context.Context, c *wire.Client, linearizable bool)
 		return offer{}, err
 	}
 	heartbeat, _ := r.state.chain().OpenHeartbeat(head.Heartbeat) // without one, the offer is merely stale
-	return offer{root, heartbeat, []listOffer{{c, head.MirrorsAt}}, head.Takedowns}, nil
+	return offer{root, heartbeat, []listOffer{{c, head.MirrorsAt}}, head.Takedowns, head.Behind}, nil
 }
 
 // At opens a session on the version named, which may be below the floor. It

@@ -174,6 +174,22 @@ func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {
 	})
 }
 
+func TestANewClientPassesOverAMirrorThatKnowsItIsBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		behind := repo.NewMirror()
+		repo.Publish(files{"f": "1"}, behind)
+		repo.List(behind)
+		returning := open(t, repo)
+		pin(t, returning, 1)
+		behind.HearOf(repo.Publish(files{"f": "2"}))
+		pin(t, open(t, repo), 2)
+		pin(t, returning, 1)
+
+		repo.Origin.Stop()
+		pin(t, open(t, repo, behind, repo.Origin), 1)
+	})
+}
+
 func TestOriginIsLeftAlone(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		mirrors := []*testrepo.Server{repo.NewMirror(), repo.NewMirror(), repo.NewMirror(), repo.NewMirror()}

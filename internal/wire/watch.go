@@ -17,6 +17,8 @@ type Head struct {
 	Root      Note   `json:"root"` // the newest version that the server holds whole
 	Heartbeat Note   `json:"heartbeat,omitempty"`
 	KeySeq    uint64 `json:"key_seq"` // the server's newest key list
+	// Behind means that the server knows of a newer version.
+	Behind bool `json:"behind,omitempty"`
 	// MirrorsAt is the time in the server's mirror list.
 	MirrorsAt time.Time `json:"mirrors_at,omitzero"`
 	// Takedowns is the serial of the server's takedown orders.

@@ -1,6 +1,6 @@
 # A new client, or a mount with `--mirror`, can see an older version than its user has
 
-State: fixed for the mount; a new client has seen nothing, so it breaks no promise
+State: fixed for the mount, and for a new client whose mirror knows that it is behind; the rest has no fix that keeps the other promises
 
 **Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
 
@@ -22,5 +22,16 @@ and the mirror gives by hash all that it has of it. A client with no state could
 |---|---|
 | With no floor, ask the origin for its head for up to 1 s, and take nothing lower | The job read version 2. But while the one mirror was fetching that version, 10 of 10 new clients' lists began with the origin, against 0 of 10 before. So each release would send fresh containers to the uplink that the mirrors are waiting on. It failed `TestOriginIsLeftAlone` and `TestStaleHeartbeatGoesElsewhereThenWarns`. A client with any older floor would still read version 1. |
 | With no floor, refuse a stale heartbeat | Three tests failed. A stale offer already makes the client ask the origin, so this acts only while that is out of reach. Ten minutes into an outage, no new client could then read at all. |
+
+**A third was kept.** A server's head says whether it knows of a newer version. A client with no floor then asks further mirrors, and last the origin, for up to 7 s.
+If none has more, it takes the older version. The word needs no signature, since a false one only makes the client ask others. `TestANewClientPassesOverAMirrorThatKnowsItIsBehind` fails without it, and the two tests above pass.
+Going by the heartbeat's version was tried first, and failed the real case: a heartbeat is up to 30 s old.
+
+It has a part of the first fix's cost: until one of its mirrors has a new version, a new client reads that from the origin. Every client already does so once the older version is ten minutes old.
+
+**What is left** is a mirror that hasn't heard of the version, or hides it.
+
+- With the origin in reach, that lasts at most ten minutes. Only asking the origin at every pin would end it, and the origin is promised to be left alone while mirrors have a fresh heartbeat.
+- With the origin out of reach, the client gets the very bytes that an honest mirror gives during an outage. To refuse the one is to refuse the other, and one live mirror is promised to be enough.
 
 A job that must see every acknowledged publish has `pin --origin`.

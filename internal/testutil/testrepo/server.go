@@ -89,6 +89,9 @@ func (s *Server) Take(root trust.SignedRoot) {
 	s.Beat()
 }
 
+// HearOf tells the server of a version, without giving it that.
+func (s *Server) HearOf(root trust.SignedRoot) { Must(s.board.PostRoot(root.Note)) }
+
 // Beat gives the server a heartbeat for the repository's head.
 func (s *Server) Beat() {
 	r := s.repo
