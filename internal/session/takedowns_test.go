@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -150,7 +151,10 @@ func TestAFailedReadLooksPastOrdersThatDontExplainIt(t *testing.T) {
 			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
 			must(w.Write(witness.SavedTakedowns()))
 		}))
-		repo.Origin.Break(erasedWith(slowToAnswer))
+		repo.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			w.Header().Set(wire.HeaderTakedowns, fmt.Sprint(witness.KnownTakedowns().Serial+1))
+			erasedWith(slowToAnswer)(w, r, honest)
+		})
 		wantKind(t, second(read(t, s, "bad")), fail.ErrTakenDown)
 	})
 }
