@@ -36,3 +36,21 @@ An empty mirror still takes any answer, or none could be added during an outage.
 A model's test of upgrades called that a fault. We left it: that folder is bit for bit a backup that 0.3.0 made, and a restore is a likely time for an upgrade.
 To trust it once would let `/latest` go back for exactly those mirrors. Numbered URLs and Slipway's clients work meanwhile, and `--trust-own-disk` ends it, which was checked on the test's data.
 0.4.0 and 0.5.0 write the mark. The changelog says to upgrade such a mirror while the origin is up.
+
+## Pledges
+
+A mirror that needs a day for a version is always behind, so each reboot blanked its `/latest` for a day. The brief wants it to serve its older version.
+Only a fact outside the disk can tell that reboot from a restore, and it must be an upper bound on what was offered. The origin's record is a lower one.
+
+| Option | Outcome |
+|---|---|
+| The origin records each version before a mirror offers it | 600 writes for each publish, and no mirror could switch in an outage. |
+| The mirror reports its version at a clean stop | It misses power cuts, and is wrong after a later run that never reached the origin. |
+| A pledge in the replicated log | It outlasts a failover, but is a new command and two entries for each slow transfer. |
+| **A pledge in the leader's memory, only while far behind** | Chosen. Losing one is safe, so it needs no disk. |
+| Don't switch until it has ended | Simpler, but an outage would hold back Slipway's clients too, who need no pledge. Only `/latest` waits. |
+
+Four things make it an upper bound. The leader draws the ID, so a late request can't revive one. A quorum confirms each call in the term that holds the table, so a deposed leader neither ends nor upholds one.
+The ID is on the mirror's disk, so an older snapshot, or another mirror with the same key, has nothing to show. And `/latest` is held before the ID is saved.
+
+It would take two restores to fool it: one to before the pledge, a run in which `/head` is answered and no pledge is asked for, and one to during it, all under one leader.

@@ -13,3 +13,18 @@ const CheckIn Call[fleet.Report, fleet.Advice] = "/v1/check-in"
 func (c *Client) CheckIn(ctx context.Context, report fleet.Report) (fleet.Advice, error) {
 	return CheckIn.Do(ctx, c, report)
 }
+
+// Pledge is the call by which a mirror makes, keeps or ends its pledge to stay on one version.
+// Only the leader's memory has pledges, since one that is lost merely proves nothing.
+const Pledge Call[PledgeRequest, PledgeReply] = "/v1/pledge"
+
+// PledgeRequest ends the mirror's pledge, unless that is Held and Wanted.
+type PledgeRequest struct {
+	Held   string `json:"held,omitempty"`
+	Wanted bool   `json:"wanted,omitempty"`
+}
+
+// PledgeReply has the ID of the pledge that stands: the one held, a new one, or none.
+type PledgeReply struct {
+	ID string `json:"id,omitempty"`
+}

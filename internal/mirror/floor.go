@@ -124,14 +124,18 @@ func (f *floor) whyInDoubt(version uint64) error {
 
 // bound takes the newest version that the mirror can have offered before it started.
 func (f *floor) bound(newest uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if f.unknown.Load() {
 		f.possible.Store(newest)
 		f.unknown.Store(false)
 	}
 }
 
-// trustDisk ends any doubt, on the operator's word.
+// trustDisk ends any doubt, on the operator's word or by a [pledge].
 func (f *floor) trustDisk() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.possible.Store(0)
 	f.unknown.Store(false)
 }

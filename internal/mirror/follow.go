@@ -118,6 +118,9 @@ func (f *follower) advance(ctx context.Context) error {
 		return err
 	}
 	err := f.fetchTarget(ctx, job)
+	if err == nil {
+		f.pledger.end(ctx)
+	}
 	if errors.Is(err, errNewPlan) || f.targetVoid(job) {
 		return nil
 	}

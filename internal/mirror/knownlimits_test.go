@@ -26,14 +26,12 @@ func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {
 	})
 }
 
-func TestKnownAMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
-	simulateStaging(t, smallDisk, func(t *testing.T, s stagingSite) {
-		s.replace(smallDisk)
-		s.mirror.awaitFull()
-		s.mirror.stop()
-		s.mirror.settings = copyOf(t, s.mirror.settings) // which has no mark
+func TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		rebooted := s.fallBehind()
+		rebooted.Key = ""
 		var fault error
-		if status, _ := s.mirror.start(t).get("/latest"); status != http.StatusOK {
+		if status, _ := start(t, rebooted).get("/latest"); status != http.StatusOK {
 			fault = fmt.Errorf("/latest gives %d", status)
 		}
 		testbug.Known(t, "rebooted-slow-mirror-serves-no-latest", fault)

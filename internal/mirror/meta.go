@@ -12,6 +12,7 @@ import (
 const (
 	ownerKey     = "mirror/repository/1"
 	placementKey = "mirror/placement/1"
+	pledgeKey    = "mirror/pledge/1"
 	retentionKey = "mirror/retention/1"
 	keepAllKey   = "mirror/spared/1"
 	targetKey    = "mirror/target/1"

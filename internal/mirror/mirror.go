@@ -17,6 +17,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -61,6 +62,7 @@ type Mirror struct {
 	repairStarved chan struct{}
 
 	checkpoints  *checkpointFetcher
+	pledger      *pledger
 	listOffers   chan listOffer
 	awaitingNews atomic.Int32 // peers that have spoken of a version which the mirror has yet to hear
 }
@@ -152,6 +154,9 @@ func (m *Mirror) load(repo config.Repo) error {
 		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Plan)
 	}
 	m.floor.noteHeld(m.version())
+	if m.pledger, err = openPledger(m); err != nil {
+		return err
+	}
 	m.reviewSources()
 	return m.checkSeed()
 }
@@ -212,6 +217,9 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	if m.fleet != nil {
 		tasks = append(tasks, m.timeNodes)
 	}
+	if m.pledges() {
+		tasks = append(tasks, m.pledger.run)
+	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })
 	}
@@ -261,12 +269,11 @@ func (n node) Status() wire.Status {
 	for _, source := range n.sources.ranked() {
 		status.Sources = append(status.Sources, source.String())
 	}
-	if _, err := n.offer(); err != nil {
-		status.Problems = append(status.Problems, err.Error())
-	}
 	if held := n.version(); held > 0 {
-		if err := n.floor.whyInDoubt(held); err != nil {
+		if latest, err := n.pledger.latest(); err != nil {
 			status.Problems = append(status.Problems, err.Error())
+		} else if latest < held {
+			status.Problems = append(status.Problems, fmt.Sprintf("/latest stays on version %d until the origin answers", latest))
 		}
 	}
 	return status

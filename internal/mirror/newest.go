@@ -41,16 +41,18 @@ func (m *Mirror) boundFloor(newest uint64) {
 
 var _ serve.Restorable = node{}
 
-func (n node) MayGoBack(ctx context.Context) error {
-	root, _ := n.store.Newest()
-	if root.Version == 0 {
-		return fail.As(fail.ErrUnavailable, "this mirror holds no version yet")
+func (n node) StockLatest(ctx context.Context) (uint64, error) {
+	if root, _ := n.store.Newest(); root.Version == 0 {
+		return 0, fail.As(fail.ErrUnavailable, "this mirror holds no version yet")
 	}
 	select {
 	case <-n.floor.asked: // which usually spares readers a 503
 	case <-ctx.Done():
 	}
-	return n.floor.whyInDoubt(max(root.Version, n.version()))
+	if n.fleet != nil {
+		n.fleet.awaitFirstAdvice(ctx)
+	}
+	return n.pledger.latest()
 }
 
 // askForBound returns a version above which the mirror can't have offered any: the origin's head, as a quorum

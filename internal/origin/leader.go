@@ -23,6 +23,7 @@ import (
 // leaderState is what a node keeps only while it leads. Each Raft term gets a new one.
 type leaderState struct {
 	ctx          context.Context // ends when the node stops leading
+	term         uint64
 	began        time.Time
 	register     *fleet.Register
 	announcer    *announcer
@@ -32,6 +33,7 @@ type leaderState struct {
 	reservations sequencer.Reservations
 	stages       stageQueues
 	placement    placement
+	pledges      pledges
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.
@@ -83,7 +85,7 @@ func (l *leadership) run(ctx context.Context) {
 			termCtx, cancel := context.WithCancel(ctx)
 			ledTerm = status.Term
 			stopLeading = cancel
-			leading.Go(func() { l.lead(termCtx) })
+			leading.Go(func() { l.lead(termCtx, status.Term) })
 		}
 		select {
 		case <-changed:
@@ -95,7 +97,7 @@ func (l *leadership) run(ctx context.Context) {
 }
 
 // lead does the leader's duties until ctx ends.
-func (l *leadership) lead(ctx context.Context) {
+func (l *leadership) lead(ctx context.Context, term uint64) {
 	var duties, opening sync.WaitGroup
 	defer duties.Wait()
 	elected := time.Now()
@@ -112,6 +114,7 @@ func (l *leadership) lead(ctx context.Context) {
 	register := l.registrar.newRegister()
 	leader := &leaderState{
 		ctx:         ctx,
+		term:        term,
 		began:       time.Now(),
 		register:    register,
 		wideTickets: newWideTickets(),

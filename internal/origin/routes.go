@@ -41,6 +41,7 @@ func (n *node) routes() http.Handler {
 	control.DropStage.Handle(mux, n.publishes.dropStage)
 	control.Tag.Handle(mux, n.gateway.tag)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
+	control.Pledge.Handle(mux, n.gateway.pledge)
 
 	control.AddGrant.Handle(mux, n.admin.addGrant)
 	control.AddLimitedGrant.Handle(mux, n.admin.addGrant)

@@ -105,26 +105,29 @@ func (v *versionGate) acquireNamed(ctx context.Context, number string) (root tru
 
 // Restorable is a [Node] that serves before it knows whether its disk is from a backup, as a mirror does.
 type Restorable interface {
-	// MayGoBack says why the node may once have offered a higher version than its latest, or returns nil.
-	MayGoBack(context.Context) error
+	// StockLatest is Latest for a reader that doesn't remember what it has seen.
+	// It fails if such readers may once have been offered a higher version.
+	StockLatest(context.Context) (uint64, error)
 }
 
 // acquireForStockClient is acquireLatest for a reader that doesn't remember what it has seen.
 func (v *versionGate) acquireForStockClient(ctx context.Context) (root trust.SignedRoot, release func(), err error) {
 	if node, ok := v.node.(Restorable); ok {
-		if err := node.MayGoBack(ctx); err != nil {
-			return root, nil, unavailable{err}
-		}
+		return v.acquireCurrent(func() (uint64, error) { return node.StockLatest(ctx) })
 	}
 	return v.acquireLatest(ctx, false)
 }
 
 // acquireLatest is acquire for the newest version on offer.
 func (v *versionGate) acquireLatest(ctx context.Context, fresh bool) (root trust.SignedRoot, release func(), err error) {
+	return v.acquireCurrent(func() (uint64, error) { return v.node.Latest(ctx, fresh) })
+}
+
+func (v *versionGate) acquireCurrent(current func() (uint64, error)) (root trust.SignedRoot, release func(), err error) {
 	if err := v.node.Ready(); err != nil {
 		return root, nil, unavailable{err}
 	}
-	version, err := v.node.Latest(ctx, fresh)
+	version, err := current()
 	if err != nil {
 		return root, nil, unavailable{err}
 	}

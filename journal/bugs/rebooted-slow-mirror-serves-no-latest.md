@@ -1,15 +1,15 @@
 # A mirror that reboots while behind gives no `/latest`
 
-State: open
+State: fixed for a mirror with a key
 
 **Found by** a model that tested the faults that the journal and manual record, on 0.6.0.
 
 **How it showed.** It gave 503 until it had caught up, though it held the very version that it had last offered.
 
-**Cause.** [A reboot can't be told from a restore](../rebooted-mirrors.md), so it waits for the origin's newest version.
+**Cause.** A reboot can't be told from a restore, so it waited for the origin's newest version.
 
-**Fix.** None was built. Two were weighed. If the origin recorded each version before a mirror offers it, no mirror could switch during an outage. A pledge made at a clean stop misses power cuts, and is wrong after a run that never reached the origin.
+**Fix.** [A pledge](../rebooted-mirrors.md#pledges), which the leader holds while the mirror is far behind. It remains for a mirror with no key, of which nothing outside its disk knows, and when the lead moves while the mirror is down.
 
-**Test.** `TestKnownAMirrorThatRebootsWhileBehindGivesItsVersion` in `internal/mirror`.
+**Test.** The four of `internal/mirror/pledge_test.go`. `TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion` shows the rest.
 
-**Cost.** None.
+**Cost.** One call a minute from each slow mirror, and one before its switch. If the origin is down then, the switch waits 3 s, and `/latest` stays behind until it is back.

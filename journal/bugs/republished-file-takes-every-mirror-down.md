@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestAVersionStaysWholeUntilARestoredFileHasArrived`.
 
 **Cost.** None.
+
+**Two sightings were this bug.** `slipway-lab faults` broke "whole" with seeds 11 and 13, on a checkout that lacked the fix. Their histories show the same 503 after the same recount. On df6f5516, just before the fix, both seeds fail again. With it each passed three runs of three.

@@ -1,0 +1,93 @@
+package mirror
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+// fallBehind publishes a version that takes the mirror 48 s, and returns the mirror's disk as it is 5 s later.
+func (s stagingSite) fallBehind() Config {
+	s.Publish(map[string]string{"large": string(noise(1, 6e6))})
+	time.Sleep(5 * time.Second)
+	s.mirror.stop()
+	return copyOf(s.t, s.mirror.settings) // which has no mark
+}
+
+func simulateSlowMirror(t *testing.T, test func(*testing.T, stagingSite)) {
+	simulateStaging(t, 0, func(t *testing.T, s stagingSite) {
+		s.mirror.stop()
+		s.mirror.settings.DownloadLimit = 125_000
+		s.mirror.start(t)
+		test(t, s)
+	})
+}
+
+func TestAMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.mirror.settings = s.fallBehind()
+		for range 2 {
+			s.mirror.start(t).expect("/latest", http.StatusOK, []byte("1\n"))
+			s.mirror.stop()
+			s.mirror.settings = copyOf(t, s.mirror.settings)
+		}
+		s.mirror.start(t).awaitSlowly(2)
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func TestAFullMirrorThatRebootsGivesItsVersion(t *testing.T) {
+	simulateStaging(t, smallDisk, func(t *testing.T, s stagingSite) {
+		s.replace(smallDisk)
+		s.mirror.awaitFull()
+		time.Sleep(time.Second)
+		s.mirror.stop()
+		s.mirror.settings = copyOf(t, s.mirror.settings)
+		s.mirror.start(t).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestAPledgeThatHasEndedProvesNoDisk(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		snapshot := s.fallBehind()
+		s.mirror.start(t)
+		for s.mirror.version() < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+		s.mirror.stop()
+		s.mirror.settings = snapshot
+		s.mirror.start(t)
+		for range 600 {
+			if status, body := s.mirror.get("/latest"); status == http.StatusOK && string(body) != "2\n" {
+				t.Fatalf("/latest went back to %s", body)
+			}
+			if s.mirror.version() < 2 && s.mirror.floor.whyInDoubt(1) == nil {
+				t.Fatal("the restored disk counts as proven")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func TestLatestKeepsAPledgeUntilTheOriginEndsIt(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.fallBehind()
+		peer := start(t, Config{Repo: s.repo, Data: t.TempDir()})
+		peer.await(2)
+		slow := start(t, s.mirror.settings, peer.url)
+		time.Sleep(30 * time.Second)
+		for _, node := range s.Nodes {
+			node.Stop()
+		}
+		time.Sleep(40 * time.Second)
+		slow.expect("/v/2/first", http.StatusOK, nil)
+		slow.expect("/latest", http.StatusOK, []byte("1\n"))
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		slow.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
