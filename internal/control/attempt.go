@@ -31,6 +31,7 @@ type route struct {
 type attempt struct {
 	route
 	ctx          context.Context
+	callBegan    time.Time // when the search for a leader did
 	http         http.RoundTripper
 	distances    *distances
 	ids          *sync.Map // takes the name of whoever answers, by address

@@ -10,7 +10,7 @@ import (
 func Asker(keys *trust.Chain) func(context.Context, Doubt) []byte {
 	news := &inquirer{keys: keys, running: context.Background(), questions: map[topic]*question{}}
 	return func(ctx context.Context, doubt Doubt) []byte {
-		news.await(ctx, &doubt)
+		news.await(&attempt{ctx: ctx}, &doubt, untilEnded)
 		if known := news.newest(); known != nil {
 			return known.note
 		}

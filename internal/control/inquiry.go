@@ -7,8 +7,10 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -19,6 +21,9 @@ const (
 	AskTimeout = firstReplyTimeout
 	// RecentAskTimeout is for a member that was in touch seconds ago, and so can't have been recovered before that.
 	RecentAskTimeout = 500 * time.Millisecond
+	// slowLinkTimeout is how long after a call began its reply is held for an absent member that took the connection.
+	// A paused node does that too, so this is all that the 5 s of a publish can spare. The call's own work fits in it.
+	slowLinkTimeout = 4 * time.Second
 	// silenceLife is how long a server's silence counts, so that one call doesn't wait for it both before and after.
 	silenceLife = AskTimeout
 	// drawLife is how long the same mirrors are asked. One random draw is as good as another, and each may have a silent one.
@@ -51,6 +56,7 @@ type topic struct {
 
 type question struct {
 	began    time.Time
+	overdue  chan struct{} // closed if it outlasts AskTimeout
 	ended    chan struct{}
 	gaveUpAt time.Time // zero if the server answered or refused; read it only once it has ended
 	// silentUntil is the gaveUpAt of the question before.
@@ -59,7 +65,7 @@ type question struct {
 
 // renewed returns the question if it is open, and otherwise the next: the server may have been recovered since.
 func (q *question) renewed() (_ *question, isNew bool) {
-	next := &question{began: time.Now(), ended: make(chan struct{})}
+	next := &question{began: time.Now(), overdue: make(chan struct{}), ended: make(chan struct{})}
 	if q == nil {
 		return next, true
 	}
@@ -103,9 +109,17 @@ func (i *inquirer) newest() *signedKeyList {
 	return i.known
 }
 
-// await reports whether a doubt's servers have had their time before ctx ended. The doubt may be nil.
-func (i *inquirer) await(ctx context.Context, doubt *Doubt) bool {
-	for _, q := range i.inquire(doubt) {
+// A patience says how long to wait for an open question.
+type patience int
+
+const (
+	untilOverdue patience = iota // before a change is sent
+	untilEnded                   // before its reply is believed
+)
+
+// await reports whether a doubt's servers have had their time before the attempt ended. The doubt may be nil.
+func (i *inquirer) await(try *attempt, doubt *Doubt, wait patience) bool {
+	for _, q := range i.inquire(try, doubt) {
 		if time.Since(q.silentUntil) < silenceLife {
 			continue
 		}
@@ -113,10 +127,15 @@ func (i *inquirer) await(ctx context.Context, doubt *Doubt) bool {
 		if doubt.Recent {
 			enough = time.After(RecentAskTimeout - time.Since(q.began))
 		}
+		var overdue <-chan struct{}
+		if wait == untilOverdue {
+			overdue = q.overdue
+		}
 		select {
 		case <-q.ended:
+		case <-overdue:
 		case <-enough:
-		case <-ctx.Done():
+		case <-try.ctx.Done():
 			return false
 		}
 	}
@@ -124,7 +143,7 @@ func (i *inquirer) await(ctx context.Context, doubt *Doubt) bool {
 }
 
 // inquire returns an open question for each of a doubt's servers. It doesn't block.
-func (i *inquirer) inquire(doubt *Doubt) (questions []*question) {
+func (i *inquirer) inquire(try *attempt, doubt *Doubt) (questions []*question) {
 	if doubt == nil || i.keys == nil {
 		return nil
 	}
@@ -139,28 +158,41 @@ func (i *inquirer) inquire(doubt *Doubt) (questions []*question) {
 		q, isNew := i.questions[about].renewed()
 		if isNew {
 			i.questions[about] = q
-			go i.ask(q, about, guard)
+			var openUntil time.Time
+			if slices.Contains(doubt.Absent, server) {
+				openUntil = try.callBegan.Add(slowLinkTimeout)
+			}
+			go i.ask(q, about, guard, openUntil)
 		}
 		questions = append(questions, q)
 	}
 	return questions
 }
 
-// ask gives a server that takes the connection as long as its link needs.
-func (i *inquirer) ask(q *question, about topic, guard wire.Guard) {
+// ask gives a server that takes the connection as long as its link needs, and at least until openUntil.
+func (i *inquirer) ask(q *question, about topic, guard wire.Guard, openUntil time.Time) {
 	defer close(q.ended)
 	ctx, cancel := context.WithCancelCause(i.running)
 	defer cancel(nil)
-	silent := time.AfterFunc(AskTimeout, func() { cancel(errSilent) })
-	defer silent.Stop()
-	const roundTrips = 3 // a handshake, the request, and one to spare
-	var connected sync.Once
+	var roundTrip atomic.Pointer[time.Duration] // nil until it connects
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-		connected.Do(func() { silent.Reset(AskTimeout + roundTrips*time.Since(q.began)) })
+		roundTrip.CompareAndSwap(nil, new(time.Since(q.began)))
 	}})
+	go func() {
+		defer cancel(errSilent)
+		delay.For(ctx, AskTimeout)
+		if trip := roundTrip.Load(); trip != nil {
+			const roundTrips = 3 // a handshake, the request, and one to spare
+			delay.For(ctx, *trip*roundTrips)
+			close(q.overdue)
+			delay.For(ctx, time.Until(openUntil))
+		}
+	}()
 	client := guard.Client()
 	defer client.CloseIdleConnections()
-	i.learn(wire.NewClient(about.server, client).LastKeyList(ctx, i.keys, about.keySeq))
+	for note := range wire.NewClient(about.server, client).KeyListsAfter(ctx, i.keys, about.keySeq) {
+		i.learn(note)
+	}
 	if errors.Is(context.Cause(ctx), errSilent) {
 		q.gaveUpAt = time.Now()
 	}

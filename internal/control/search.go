@@ -184,12 +184,15 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
-	return &attempt{ctx: ctx, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, route: to, replyTimeout: silence, advanced: func() {}, quiet: func() {}}
+	return &attempt{
+		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances,
+		route: to, replyTimeout: silence, advanced: func() {}, quiet: func() {},
+	}
 }
 
 func (s *leaderSearch) noteFailure(try *attempt, err error) {
 	if retry, ok := errors.AsType[*RetryError](err); ok {
-		s.client.news.inquire(retry.Doubt) // so that a silent member's time passes during the election
+		s.client.news.inquire(try, retry.Doubt) // so that a silent member's time passes during the election
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

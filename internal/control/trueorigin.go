@@ -72,7 +72,7 @@ func (c *Client) change(try *attempt, send func() error) error {
 	if _, again := errors.AsType[*RetryError](err); again {
 		return err
 	}
-	if !c.news.await(try.ctx, try.doubt) || c.news.newest() != before {
+	if !c.news.await(try, try.doubt, untilEnded) || c.news.newest() != before {
 		return &RetryError{Reason: "a recovery may have left this node behind", Proposed: true}
 	}
 	return err
@@ -92,7 +92,7 @@ func (c *Client) requireTrueOrigin(try *attempt) error {
 	if err != nil {
 		return err
 	}
-	if !c.news.await(try.ctx, leader.doubt) {
+	if !c.news.await(try, leader.doubt, untilOverdue) {
 		return &RetryError{Reason: "the servers that might know of a recovery have not had their time"}
 	}
 	return c.fenceIfBehind(try, leader.epoch)
@@ -123,7 +123,7 @@ func (c *Client) accept(try *attempt, named *vote, epoch uint64, doubt *Doubt) (
 	if err := c.fenceIfBehind(try, epoch); err != nil {
 		return nil, err
 	}
-	c.news.inquire(doubt)
+	c.news.inquire(try, doubt)
 	leader := &vetting{node: try.node, at: time.Now(), epoch: epoch, doubt: doubt, ownWord: named.ownWord}
 	c.vetted.Store(leader)
 	return leader, nil

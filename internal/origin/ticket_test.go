@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -170,6 +171,25 @@ func TestARerunDoesNotBelieveLeftBehindNodesThatItsRequestWasSaved(t *testing.T)
 			t.Errorf("it is said to have landed as version %d", outcome.Version)
 		}
 	})
+}
+
+func TestARecoveredOriginOnASlowLinkHasAllTheTimeThatAPublishCanSpare(t *testing.T) {
+	for newsAfter, want := range map[time.Duration]error{3500 * time.Millisecond: fail.ErrUnknownOutcome, time.Hour: nil} {
+		t.Run(newsAfter.String(), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first"}))
+				leaveBehind(t, c, c.Nodes[0])
+				slowNews(t, c.Nodes[0]).Store(int64(newsAfter))
+				begun := time.Now()
+				if err := overwrite(t, c.Client(c.AdminKey), files{"f": "lost"}); !errors.Is(err, want) {
+					t.Errorf("the publish gave %v, want %v", err, want)
+				}
+				if waited := time.Since(begun); want == nil && waited > 4100*time.Millisecond {
+					t.Errorf("beside a silent member it took %v", waited)
+				}
+			})
+		})
+	}
 }
 
 // slowNews replaces a recovered node by a server that gives its key list after a delay, which is at first an hour.
