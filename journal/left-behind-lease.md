@@ -50,3 +50,28 @@ Left to try:
 3. Have `recover`, when it gives up a majority and knows of no listed mirror, say that no lease will stop those nodes. This is only a warning. One mirror at a third site already serves as a witness.
 
 So both bugs stay open, with a fix left to try for the slow link and a repair for the cut. With mirrors too, what is acknowledged in a cut's first 30 s can be lost, which belongs under "What remains".
+
+## The two fixes
+
+A model then built the first two.
+
+**The slow link.**
+
+| Option | Verdict |
+|---|---|
+| Wait 4 s before sending | The commit comes on top, and with far nodes that passes 5 s. |
+| 4 s from when the question is asked | After a failover that is 1.5 s late, which makes 5.5. |
+| Send after 2 s, and hold the reply until 4 s after the call began | Chosen. The election, the upload and the commit all fall within those 4 s. |
+
+The price is that old nodes which hear between 2 and 4 s serve, for that moment, a version that is never acknowledged.
+
+**Saving the versions.** The recovery's key list ends each old key at the last version that it kept. So a fenced node knows what is lost with no further message, and `fence/rescue.go` writes the difference to its folder, in the format of a fork.
+Until that is done, or if it fails, the node's refusal says to keep the folder. `TestANodeThatWasLeftBehindSavesTheVersionsThatTheRecoveryLacks` shows it.
+
+| Option | Verdict |
+|---|---|
+| The recovered origin takes those changes by itself | It would have to believe a retired key, which may be why it was recovered, and would undo `--up-to`. |
+| A command that does the saving | Nobody runs it who doesn't know of the loss. |
+| The node saves and says so | Chosen. |
+
+The whole cut with no mirror still loses the publish until someone publishes the tar. A node saves only what it has applied, so the last publish of a leader that died at once may be in no tar.

@@ -197,7 +197,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Priority: r.inbox.Priority, Go: n.background.Go}
 
 	n.fence = fence.New(fence.Node{
-		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
+		Dir: host.Dir, Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
 		GrantedMirrors: r.grantedMirrors, Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
 	})
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1)}
@@ -273,7 +273,8 @@ func startLog(c Config, host Host, r *replica) (*consensus.Node, error) {
 	cfg.Identify = nodeID
 	raft, err := consensus.Start(cfg, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {
-		return nil, fmt.Errorf("%s: %w; if a recovery on this folder was interrupted, run it again; after one, every other node starts with an empty folder", host.Dir, err)
+		return nil, fmt.Errorf("%s: %w; if a recovery on this folder was interrupted, run it again; after one, start this node with its old config: "+
+			"it saves any version that the recovery lacks, and says when to go on with an empty folder", host.Dir, err)
 	}
 	return raft, err
 }

@@ -46,6 +46,7 @@ const (
 
 // Node is what a Fence needs of its origin node.
 type Node struct {
+	Dir     string // the data folder
 	Store   *store.Store
 	Board   *bulletin.Board
 	Members *peer.Membership
@@ -66,6 +67,7 @@ type Fence struct {
 	saving  sync.Mutex
 	latest  atomic.Pointer[recoveryProof]
 	lease   atomic.Pointer[lease]
+	rescued atomic.Pointer[rescue]
 	leaving sync.Map // of bool, by mirror
 	// allInTouch is when no member was last seen to be absent, or nil.
 	allInTouch atomic.Pointer[time.Time]
@@ -123,8 +125,7 @@ func (f *Fence) Check() error {
 		f.latest.CompareAndSwap(proof, nil) // so that the log's messages never wait for the state's lock
 		return nil
 	}
-	return &control.RetryError{Reason: fmt.Sprintf("this node was left behind when the origin was recovered (key list %d): "+
-		"stop it, and add it again with slipway member add and an empty folder", proof.list.Seq)}
+	return &control.RetryError{Reason: fmt.Sprintf("this node was left behind when the origin was recovered (key list %d): %s", proof.list.Seq, f.advice(proof.list))}
 }
 
 // KeyList returns the proof that this node has been left behind, or nil.
@@ -168,9 +169,10 @@ func (f *Fence) Serve(_ context.Context, _ control.Caller, note []byte) (control
 // Watch asks other servers for news of a recovery. Once there is
 // some, it keeps telling the other members.
 func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
-	var renewing sync.WaitGroup
-	defer renewing.Wait()
-	renewing.Go(func() { f.keepLease(ctx) })
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { f.keepLease(ctx) })
+	others.Go(func() { f.rescueVersions(ctx) })
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
 		if !f.MissesMember() {
