@@ -41,9 +41,8 @@ func (wh *withholder) isPiece(id object.ID) bool {
 }
 
 // isExpiredPiece reports whether the other files that share a piece are all in expired versions.
-// It looks for unknown pieces only while a download holds such a version, since the search is costly.
 func (wh *withholder) isExpiredPiece(id object.ID) bool {
-	if !wh.pieces.has(id) && (!wh.pieces.has(unknownPieces) || len(wh.refs.Ended()) == 0) {
+	if !wh.pieces.has(id) && !wh.pieces.has(unknownPieces) {
 		return false // without the lock
 	}
 	wh.entries.mu.Lock()
@@ -71,7 +70,8 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 		return false
 	}
 	suspect := wh.options.TakesUploads || wh.awaitsSuspects() || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
-	return suspect && wh.entries.isUnneeded(found.Item)
+	// While the counts can't tell, a known piece is given only if a tree is seen to need it.
+	return suspect && (wh.entries.isUnneeded(found.Item) || (wh.isPiece(id) && !wh.entries.spares.ids[id]))
 }
 
 // awaitsSuspects reports whether a chunk list is missed, and the erasure has yet to say which packs are suspect. It needs mu.

@@ -123,3 +123,18 @@ func TestAnExpiredEditionOfAFileThatTheStoreNeverHadIsWithheld(t *testing.T) {
 	wantWithheld(t, s, piece, true)
 	wantWithheld(t, s, object.Sum(kept), false)
 }
+
+func TestAnExpiredEditionOfAnUnknownFileIsWithheldWhileALeaseKeepsIt(t *testing.T) {
+	t.Parallel()
+	file, kept := noise(7, 300_000), noise(8, 3000)
+	first := build(t, files{"edition": file[:len(file)-1], "kept": kept})
+	s := open(t, onePack())
+	defer kill(s)
+	publish(t, s, 1, first)
+	publish(t, s, 3, build(t, files{"kept": kept}))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Lease("sync")))
+	_, err := s.Whole(first.id)
+	check(t, errors.Join(err, s.Expire(1), s.Collect(ctx)))
+	wantWithheld(t, s, piecesOf(t, file)[0].ID, true)
+	wantWithheld(t, s, object.Sum(kept), false)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -21,4 +22,19 @@ func TestNothingIsWithheldWhileAVersionLacksANode(t *testing.T) {
 	if kept := tr.objects[0].ID; !s.Holds(kept) || s.MayBeWithdrawn(kept) {
 		t.Error("the file beneath it is not given")
 	}
+}
+
+func TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt(t *testing.T) {
+	t.Parallel()
+	options, file, kept := onePack(), noise(7, 300_000), noise(2, 3000)
+	options.TakesUploads = true
+	s, piece := open(t, options), piecesOf(t, file)[0]
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": file, "kept": kept}))
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Put(piece)))
+	s.distrustCounts()
+	wantWithheld(t, s, piece.ID, true)
+	check(t, s.clearCounts(ctx))
+	wantWithheld(t, s, piece.ID, true)
+	wantWithheld(t, s, object.Sum(kept), false)
 }
