@@ -54,6 +54,10 @@ func TestALateTakedownErasesNothingUntilTheAdminGivesItAgain(t *testing.T) {
 	d.startMirror(1)
 	d.awaitOutput("only a retired key signed it", "slipway takedown")
 	d.awaitOutput("erases nothing", "curl -fs http://%s/status", d.origins[0])
+	d.sh("slipway rotate --root-key safe/root.key")
+	if out := d.sh("slipway takedown"); !strings.Contains(out, "only a retired key signed it") {
+		t.Fatalf("a rotation confirmed the order: %s", out)
+	}
 	d.sh("slipway takedown news --reason confirmed")
 	d.awaitOutput(`is in force: "confirmed"`, "slipway takedown")
 }

@@ -92,7 +92,7 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 		}
 		takedown.Order = finder.Order(takedown.Order.Reason, takedown.Head)
 		if takedown.Late != nil && finder.Path() != "" { // a retired key may withhold a file, but not erase it
-			takedown.Order.Objects = nil
+			takedown.Order = takedown.Order.AsUnconfirmed()
 		}
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.Path()))
 		err = g.propose(state.Command{By: by, Takedown: &takedown}).Err
@@ -115,7 +115,7 @@ func (g *gateway) keepOrdersComplete(ctx context.Context) {
 // to 0.5.0 stored those for a file that another contained, and no server erases such a file.
 func (g *gateway) replaceEmptyOrders(ctx context.Context) error {
 	for _, order := range g.replica.takedowns().Orders {
-		if order.Lifted || len(order.Objects) > 0 || slices.Contains(view(g.replica, (*state.State).Unconfirmed), order.ID) {
+		if order.Lifted || len(order.Objects) > 0 || order.Unconfirmed() {
 			continue
 		}
 		if err := g.giveOrder(ctx, upgrader, state.Takedown{Order: order, Replaces: order.ID}); err != nil {

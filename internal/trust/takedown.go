@@ -46,6 +46,18 @@ func (o Order) AsRestored() Order {
 	return o
 }
 
+// Unconfirmed reports whether the order is in force on the word of a retired key alone. It then erases nothing.
+func (o Order) Unconfirmed() bool {
+	return !o.Lifted && len(o.Objects) == 0 && slices.Contains(o.Versions, 0)
+}
+
+// AsUnconfirmed marks an order in force so. The mark is signed with it, and so outlasts rotations and recoveries.
+func (o Order) AsUnconfirmed() Order {
+	o.Objects = nil
+	o.Versions = slices.Concat([]uint64{0}, o.Versions)
+	return o
+}
+
 // Err is what a reader of the file is told.
 func (o Order) Err() error {
 	if o.Lifted {

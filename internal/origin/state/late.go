@@ -168,8 +168,7 @@ func (c Command) isLate() bool {
 // Unconfirmed returns the IDs of the orders in force that rest only on a retired key, and so name nothing to erase.
 func (s *State) Unconfirmed() (ids []uint64) {
 	for _, order := range s.takedowns.Orders {
-		isLate := func(late LateOrder) bool { return late.File == order.File }
-		if !order.Lifted && len(order.Objects) == 0 && slices.ContainsFunc(s.Late.Orders, isLate) {
+		if order.Unconfirmed() {
 			ids = append(ids, order.ID)
 		}
 	}

@@ -148,7 +148,7 @@ func (d *decision) renewOrders() {
 		}
 		order.ID = uint64(len(p.Takedowns)) + 1
 		order.Stamp = max(order.Stamp, p.Content.Stamp)
-		if len(republished) > 0 {
+		if len(republished) > 0 && !order.Unconfirmed() {
 			order.Objects = republished
 		}
 		p.Takedowns = append(p.Takedowns, order)
