@@ -87,7 +87,8 @@ type Board struct {
 	nodeSets nodeSetCache
 	saved    checkpointLog
 
-	showing sync.Mutex // orders reach the store and the state in one sequence
+	extending sync.Mutex // held while a key list is added
+	showing   sync.Mutex // orders reach the store and the state in one sequence
 
 	withdrawing sync.Mutex // held while orders are saved
 	withdrawn   uint64     // the serial of the orders that the store has
@@ -149,23 +150,56 @@ func (b *Board) update(edit func(*State) bool) {
 
 // PostKeyList adds the next key list to the chain, durably. One that the chain
 // already has is ignored.
-func (b *Board) PostKeyList(note []byte) error { return b.addKeyList(note, false) }
+func (b *Board) PostKeyList(note []byte) error {
+	b.extending.Lock()
+	defer b.extending.Unlock()
+	chain, isNew, err := b.chainWith(note)
+	if !isNew {
+		return err
+	}
+	if err := b.store.SetMeta(keyListKey(chain.Seq()), note); err != nil {
+		return err
+	}
+	b.adoptChain(chain)
+	return nil
+}
 
-func (b *Board) addKeyList(note []byte, evenUnsaved bool) (err error) {
+// keyListPatience is how long a key list waits for a disk that has stalled.
+const keyListPatience = 2 * time.Second
+
+// heedKeyList is PostKeyList, but the list takes effect even if the disk fails or stalls.
+func (b *Board) heedKeyList(note []byte) error {
+	b.extending.Lock()
+	defer b.extending.Unlock()
+	chain, isNew, err := b.chainWith(note)
+	if !isNew {
+		return err
+	}
+	defer b.adoptChain(chain)
+	saved := make(chan error, 1)
+	go func() { saved <- b.store.SetMeta(keyListKey(chain.Seq()), note) }()
+	select {
+	case err := <-saved:
+		return err
+	case <-time.After(keyListPatience):
+		return nil
+	}
+}
+
+// chainWith returns the chain with one more key list, if that is valid and new.
+func (b *Board) chainWith(note []byte) (_ *trust.Chain, isNew bool, _ error) {
+	chain := b.Chain()
+	for seq := chain.Seq(); seq > 0; seq-- {
+		if string(chain.Note(seq)) == string(note) {
+			return chain, false, nil
+		}
+	}
+	chain, err := chain.Extend(note)
+	return chain, err == nil, err
+}
+
+func (b *Board) adoptChain(chain *trust.Chain) {
 	b.update(func(s *State) bool {
-		for seq := s.Chain.Seq(); seq > 0; seq-- {
-			if string(s.Chain.Note(seq)) == string(note) {
-				return false
-			}
-		}
-		var chain *trust.Chain
-		if chain, err = s.Chain.Extend(note); err != nil {
-			return false
-		}
-		err = b.store.SetMeta(keyListKey(chain.Seq()), note)
-		if err != nil && !evenUnsaved {
-			return false
-		}
 		s.Chain = chain
 		// What a retired key signed would only be refused by those we gave it to.
 		if _, err := chain.OpenHeartbeat(s.HeartbeatNote); err != nil {
@@ -178,7 +212,6 @@ func (b *Board) addKeyList(note []byte, evenUnsaved bool) (err error) {
 		b.forgetVoidVersions(s)
 		return true
 	})
-	return err
 }
 
 // forgetVoidVersions drops the news of versions that the chain no longer allows. Their
@@ -204,7 +237,7 @@ func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(contex
 	for next := b.Chain().Seq() + 1; next <= seq; next++ {
 		note, err := fetch(ctx, next)
 		if err == nil {
-			err = b.addKeyList(note, true)
+			err = b.heedKeyList(note)
 		}
 		if err != nil {
 			return fmt.Errorf("key list %d: %w", next, err)

@@ -54,3 +54,30 @@ func TestAKeyListThatCannotBeSavedTakesEffectAndIsSavedLater(t *testing.T) {
 		t.Errorf("after a restart the last key list is %d", seq)
 	}
 }
+
+// A hungStore saves nothing until it is resumed.
+type hungStore struct {
+	emptyStore
+	resumed chan struct{}
+}
+
+func (s hungStore) SetMeta(key string, value []byte) error {
+	<-s.resumed
+	return s.emptyStore.SetMeta(key, value)
+}
+
+func TestAKeyListTakesEffectWhileTheDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, o := newBoard()
+		resumed := make(chan struct{})
+		defer close(resumed)
+		b.store = hungStore{o.store, resumed}
+		go func() {
+			check(b.FetchKeyLists(t.Context(), 2, func(context.Context, uint64) ([]byte, error) { return o.rotate(0), nil }))
+		}()
+		time.Sleep(5 * time.Second)
+		if b.Chain().Seq() != 2 {
+			t.Error("the new key's orders would be refused")
+		}
+	})
+}

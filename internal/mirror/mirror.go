@@ -22,6 +22,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,6 +66,8 @@ type Mirror struct {
 	pledger      *pledger
 	listOffers   chan listOffer
 	awaitingNews atomic.Int32 // peers that have spoken of a version which the mirror has yet to hear
+	// announced is when the watcher got the announcement that it is still working on, or nil.
+	announced atomic.Pointer[time.Time]
 }
 
 // Open opens a mirror's store, creating it if need be. It uses no network.
@@ -202,6 +205,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.followMirrorList,
 		m.fetchCheckpoints,
 		m.watch,
+		m.listenWhileStalled,
 		m.followOffers,
 		m.takePushes,
 		m.pollForNews,

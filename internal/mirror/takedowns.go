@@ -2,8 +2,10 @@ package mirror
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/delay"
 )
 
 // enforceTakedowns erases what the orders name, and reports that, until ctx ends.
@@ -38,6 +40,19 @@ func (m *Mirror) takedownsFromOrigin(ctx context.Context, serial uint64) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		_ = m.board.CatchUpTakedowns(asking, serial, origin) // the next node may answer
 		cancel()
+	}
+}
+
+// listenWhileStalled asks for orders while the watcher can't, until ctx ends. That stores
+// each announcement's nodes, and so waits for a stalled disk or a recount.
+func (m *Mirror) listenWhileStalled(ctx context.Context) {
+	const patience = 2 * time.Second
+	for delay.For(ctx, patience) {
+		if since := m.announced.Load(); since != nil && time.Since(*since) >= patience {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			m.takeOrders(asking)
+			cancel()
+		}
 	}
 }
 

@@ -70,6 +70,8 @@ func (m *Mirror) poll(ctx context.Context, source *wire.Client, w wire.Watch) er
 	if err != nil {
 		return err
 	}
+	m.announced.Store(new(time.Now()))
+	defer m.announced.Store(nil)
 	if err := m.board.FetchKeyLists(ctx, a.KeySeq, source.KeyList); err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
