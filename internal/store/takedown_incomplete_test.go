@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/pack"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -37,4 +38,19 @@ func TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt(t *testing.
 	check(t, s.clearCounts(ctx))
 	wantWithheld(t, s, piece.ID, true)
 	wantWithheld(t, s, object.Sum(kept), false)
+}
+
+func TestKnownAnUnknownPieceIsWithheldDuringARecount(t *testing.T) {
+	t.Parallel()
+	options, file := onePack(), noise(7, 300_000)
+	options.TakesUploads = true
+	s, piece := open(t, options), piecesOf(t, file)[0]
+	defer kill(s)
+	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Put(piece)))
+	s.distrustCounts()
+	var fault error
+	if !s.MayBeWithdrawn(piece.ID) {
+		fault = errors.New("the piece would be given by hash")
+	}
+	testbug.Known(t, "pieces-given-during-a-recount", fault)
 }

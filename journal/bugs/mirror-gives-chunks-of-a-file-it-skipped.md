@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A store knew a withdrawn file's chunks only from a chunk list that it had.
 
-**Fix.** A store remembers that it has missed a list. While a download then holds an expired version, it withholds every chunk that only expired versions have, up to 262,144. Having the order name its chunks would publish the means to rebuild the file from any server that is behind.
+**Fix.** A store remembers that it has missed a list. It then withholds every chunk that only expired versions have, up to 262,144. Having the order name its chunks would publish the means to rebuild the file from any server that is behind.
 
-**Test.** `TestAnExpiredEditionOfAFileThatTheStoreNeverHadIsWithheld`.
+**Test.** `TestAnExpiredEditionOfAFileThatTheStoreNeverHadIsWithheld`, and `TestAnExpiredEditionOfAnUnknownFileIsWithheldWhileALeaseKeepsIt`, which failed with the first fix: to save the search, that looked only while a download held the version.
 
-**Cost.** Requests by hash then share a lock. Such a chunk is still given between an ordinary expiry and the clean-up that frees it, and its pack isn't rewritten at once.
+**Cost.** On such a store, requests by hash share a lock, and the first after each expiry reads the expired nodes. When such a chunk is freed, its pack isn't rewritten at once.

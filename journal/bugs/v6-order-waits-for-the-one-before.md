@@ -16,4 +16,6 @@ The store ignores an earlier order that reaches it after a later one.
 
 **Test** `TestAnOrderTakesEffectWhileTheOneBeforeIsBeingSaved` and `TestSavingAnEarlierOrderLeavesALaterOneWithheld`, seen to fail without the fix. Not tried on the real programs with a stalled disk.
 
-**What is left** A mirror's listener still stores a new version's manifest nodes, so after a publish a stalled mirror hears of an order only at its next check-in. A new key list is saved before any order under it takes effect.
+**The rest, in 0.7.0** A mirror's watcher still stored a new version's manifest nodes, so after a publish a stalled mirror heard of an order only at its next check-in, and one with no key only at its next poll.
+A key list was saved under the board's lock, which kept out every order. Now a second task asks for orders every 2 s while the watcher is stuck, and a key list waits 2 s for the disk, outside that lock.
+A second long poll was not built, since it would cost every mirror a connection. `TestAMirrorThatIsStuckOnAnAnnouncementHearsAnOrder` and `TestAKeyListTakesEffectWhileTheDiskHangs` were seen to fail without that.
