@@ -67,7 +67,7 @@ func (s hungStore) SetMeta(key string, value []byte) error {
 }
 
 func TestAKeyListTakesEffectWhileTheDiskHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		b, o := newBoard()
 		resumed := make(chan struct{})
 		defer close(resumed)
