@@ -32,7 +32,7 @@ type Conn struct {
 	// gatherer takes the writes during [Conn.WriteAtOnce].
 	gatherer *gatherer
 
-	permit  atomic.Pointer[func() bool]
+	permits permits
 	closing atomic.Bool
 }
 
@@ -61,7 +61,7 @@ func Of(ctx context.Context) *Conn {
 func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, proxied bool) bool {
 	now := time.Now()
 	c.head.expectBody(r.ContentLength)
-	c.permit.Store(nil)
+	c.permits.endResponse(c.flow)
 	h, evicted := c.port.table.begin(c, hostOf(client), class, now)
 	if evicted != nil {
 		c.port.noteTurnedAway(now)
@@ -87,8 +87,8 @@ func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 func (c *Conn) LostPacket() bool { return c.flow.LostPacket() }
 
 // SendWhile has [Port.CutForbidden] reset the connection if permitted says no. That holds
-// until the next call or request, since the kernel may still have the response's end.
-func (c *Conn) SendWhile(permitted func() bool) { c.permit.Store(&permitted) }
+// until the next call for this response, or until the client has all of it.
+func (c *Conn) SendWhile(permitted func() bool) { c.permits.set(permitted) }
 
 // endResponse is called once net/http has sent a response's last byte, or given up.
 func (c *Conn) endResponse() {
@@ -161,12 +161,13 @@ func (c *Conn) CloseWrite() error {
 	return nil
 }
 
-// Close ends the connection in good order. While the port drains, it stays open until its last bytes have arrived.
+// Close ends the connection in good order. It stays open until its last bytes have arrived,
+// so that a stop waits for those, and a takedown can cut them.
 func (c *Conn) Close() error {
 	if c.closing.Swap(true) {
 		return nil
 	}
-	if c.port.draining.Load() && c.flow.Undelivered() {
+	if c.flow.Undelivered() {
 		go c.linger()
 		return nil
 	}
@@ -181,8 +182,12 @@ func (c *Conn) closeNow() error {
 // linger discards any further requests until all has been delivered. A closed socket
 // would answer one with a reset, and drop what it had yet to send.
 func (c *Conn) linger() {
-	for c.flow.Undelivered() {
-		_ = c.flow.SetReadDeadline(time.Now().Add(drainCheck)) // a dead connection fails the read
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		_ = secure.CloseWrite() // as in Close, the alert gets one try
+	}
+	_ = c.CloseWrite() // a dead connection fails the read too
+	for began := time.Now(); c.flow.Undelivered() && time.Since(began) < idlePatience; {
+		_ = c.flow.SetReadDeadline(time.Now().Add(lingerCheck)) // a dead connection fails the read
 		if _, err := io.Copy(io.Discard, c.flow); !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}

@@ -27,6 +27,8 @@ const (
 	idlePatience = 15 * time.Minute
 	// drainCheck is how often a port that is stopping looks for the end of its responses.
 	drainCheck = 10 * time.Millisecond
+	// lingerCheck is how often a closed connection looks whether its last bytes have arrived.
+	lingerCheck = 250 * time.Millisecond
 )
 
 // Options describe a Port.
@@ -52,7 +54,6 @@ type Port struct {
 	tls         *tls.Config // nil for plain HTTP
 	certificate atomic.Pointer[tls.Certificate]
 	overload    overload
-	draining    atomic.Bool
 }
 
 // NewPort returns a port that doesn't serve yet.
@@ -76,7 +77,7 @@ func (p *Port) Open() int { return p.table.busy() + p.table.count(waiting) }
 // CutForbidden resets each connection that is sending what it no longer may. See [Conn.SendWhile].
 func (p *Port) CutForbidden() {
 	for _, c := range p.table.all() {
-		if permitted := c.permit.Load(); permitted != nil && !(*permitted)() {
+		if c.permits.withdrawn(c.flow) {
 			c.Reset()
 		}
 	}
@@ -121,7 +122,6 @@ func (p *Port) Serve(ctx context.Context, ln net.Listener, handler http.Handler,
 // drain lets responses finish for a while, and closes every connection. [http.Server.Shutdown]
 // would also wait for the connections that have yet to make a request.
 func (p *Port) drain(server *http.Server, longest time.Duration) {
-	p.draining.Store(true)
 	go server.SetKeepAlivesEnabled(false) // it closes idle connections, which under TLS may wait for a client
 	for deadline := time.Now().Add(longest); p.isSending() && time.Now().Before(deadline); {
 		time.Sleep(drainCheck)

@@ -179,10 +179,16 @@ func (f *Flow) isDraining() bool {
 }
 
 // Undelivered reports whether some of what was written is known not to have reached the client.
-func (f *Flow) Undelivered() bool {
+func (f *Flow) Undelivered() bool { return f.UndeliveredBefore(f.Written()) }
+
+// UndeliveredBefore is Undelivered for the first so many bytes.
+func (f *Flow) UndeliveredBefore(end uint64) bool {
 	state, ok := readTCPState(f.Conn)
-	return ok && state.acknowledged < f.written.Load()
+	return ok && state.acknowledged < end
 }
+
+// Written counts the bytes so far.
+func (f *Flow) Written() uint64 { return f.written.Load() }
 
 // Abandon says that the client has hung up, so that its response waits for no more turns.
 func (f *Flow) Abandon() { f.abandoning.Do(func() { close(f.abandoned) }) }
