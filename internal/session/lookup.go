@@ -39,6 +39,11 @@ func (s *Session) resolve(ctx context.Context, path string, depth wire.Depth) (m
 	return manifest.Item{Path: resolved, Entry: entry}, err
 }
 
+// Locate fetches, in one exchange, all that Resolve will need for some paths.
+func (s *Session) Locate(ctx context.Context, paths []string) error {
+	return s.locate(ctx, paths, wire.Entries)
+}
+
 // Lstat is Resolve that doesn't follow a symlink at the end of a clean path.
 func (s *Session) Lstat(ctx context.Context, path string) (manifest.Entry, error) {
 	if err := s.locate(ctx, []string{path}, wire.Entries); err != nil {

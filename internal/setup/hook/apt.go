@@ -39,28 +39,27 @@ type aptPin struct {
 func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
 	m := &aptMethod{Run: r, sourcesDir: sourcesDir, out: out, pins: map[string]aptPin{}}
 	defer m.close()
-	err := writeAptMessage(out, "100 Capabilities", aptField{"Version", "1.0"},
+	err := writeAptMessage(out, "100 Capabilities", aptField{"Version", "1.0"}, aptField{"Pipeline", "true"},
 		aptField{"Single-Instance", "true"}, aptField{"Send-Config", "true"}, aptField{"Send-URI-Encoded", "true"})
 	if err != nil {
 		return err
 	}
-	for lines := newAptScanner(in); ; {
-		message, err := readAptMessage(lines)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
+	for batch, err := range aptBatches(in) {
 		if err != nil {
 			return err
 		}
-		switch message.code {
-		case "601":
-			m.config = parseAptConfig(message)
-		case "600":
-			if err := m.answer(ctx, message); err != nil {
-				return err
+		for i, message := range batch {
+			switch message.code {
+			case "601":
+				m.config = parseAptConfig(message)
+			case "600":
+				if err := m.answer(ctx, message, batch[i:]); err != nil {
+					return err
+				}
 			}
 		}
 	}
+	return nil
 }
 
 func (m *aptMethod) close() {
@@ -74,10 +73,25 @@ func (m *aptMethod) close() {
 	}
 }
 
-func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
+// target returns the source that a request names, and the escaped path in its folder.
+func (m aptMessage) target() (source, file string) {
+	source, file, _ = strings.Cut(strings.TrimPrefix(m.field("URI"), "slipway://"), "/")
+	return source, strings.TrimPrefix(file, "./") // as a flat repository's paths begin
+}
+
+func filesOf(source string, requests []aptMessage) (files []string) {
+	for _, request := range requests {
+		if name, file := request.target(); name == source {
+			files = append(files, unescape(file))
+		}
+	}
+	return files
+}
+
+// answer replies to one of the waiting requests. It looks all their packages up together, to save round trips.
+func (m *aptMethod) answer(ctx context.Context, request aptMessage, waiting []aptMessage) error {
 	uri := request.field("URI")
-	name, file, _ := strings.Cut(strings.TrimPrefix(uri, "slipway://"), "/")
-	file = strings.TrimPrefix(file, "./") // as a flat repository's paths begin
+	name, file := request.target()
 	pinned, known := m.pins[name]
 	if !known {
 		// Only an update asks for an index.
@@ -85,6 +99,7 @@ func (m *aptMethod) answer(ctx context.Context, request aptMessage) error {
 		m.pins[name] = pinned
 	}
 	if pinned.install != nil {
+		pinned.install.expect(ctx, filesOf(name, waiting))
 		pinned.List, pinned.err = pinned.install.listFor(ctx, unescape(file), request.field("Expected-SHA256"))
 	}
 	if errors.Is(pinned.err, errInNoPin) {

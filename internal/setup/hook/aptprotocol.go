@@ -3,13 +3,18 @@ package hook
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"io"
+	"iter"
 	"net/url"
 	"path/filepath"
 	"strings"
 )
 
-const maxAptLine = 1 << 20
+const (
+	maxAptLine  = 1 << 20
+	maxAptBatch = 64
+)
 
 // An aptMessage is a line with a code, and then fields up to an empty line.
 type aptMessage struct {
@@ -40,6 +45,42 @@ func readAptMessage(lines *bufio.Scanner) (aptMessage, error) {
 		}
 	}
 	return aptMessage{}, cmp.Or(lines.Err(), io.EOF)
+}
+
+// aptBatches yields, each time, all the messages that have come since the last.
+func aptBatches(r io.Reader) iter.Seq2[[]aptMessage, error] {
+	return func(yield func([]aptMessage, error) bool) {
+		messages, done := make(chan aptMessage, maxAptBatch), make(chan struct{})
+		defer close(done)
+		var failure error
+		go func() {
+			defer close(messages)
+			for lines := newAptScanner(r); ; {
+				message, err := readAptMessage(lines)
+				if err != nil {
+					failure = err
+					return
+				}
+				select {
+				case messages <- message:
+				case <-done:
+					return
+				}
+			}
+		}()
+		for first := range messages {
+			batch := []aptMessage{first}
+			for range len(messages) {
+				batch = append(batch, <-messages)
+			}
+			if !yield(batch, nil) {
+				return
+			}
+		}
+		if !errors.Is(failure, io.EOF) {
+			yield(nil, failure)
+		}
+	}
 }
 
 type aptField struct{ name, value string }

@@ -136,16 +136,40 @@ func (p *pinSearch) listFor(ctx context.Context, name, sha256 string) (pin.List,
 	return p.list, errInNoPin
 }
 
-func (p *pinSearch) has(ctx context.Context, version uint64, name, sha256 string) (bool, error) {
-	name = path.Join(p.path, name)
+// expect looks up, in one exchange, files that listFor is about to be asked for.
+func (p *pinSearch) expect(ctx context.Context, names []string) {
+	if p.unanswered {
+		return
+	}
+	var paths []string
+	for _, name := range names {
+		paths = append(paths, path.Join(p.path, name))
+	}
+	s, err := p.session(ctx, p.list.Version, paths...)
+	if err == nil {
+		err = s.Locate(ctx, paths)
+	}
+	p.unanswered = errors.Is(err, fail.ErrUnavailable)
+}
+
+func (p *pinSearch) session(ctx context.Context, version uint64, expected ...string) (*session.Session, error) {
 	if p.sessions[version] == nil {
-		s, err := p.folder.Reader.At(ctx, version, name)
+		s, err := p.folder.Reader.At(ctx, version, expected...)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		p.sessions[version] = s
 	}
-	item, err := p.sessions[version].Resolve(ctx, name)
+	return p.sessions[version], nil
+}
+
+func (p *pinSearch) has(ctx context.Context, version uint64, name, sha256 string) (bool, error) {
+	name = path.Join(p.path, name)
+	s, err := p.session(ctx, version, name)
+	if err != nil {
+		return false, err
+	}
+	item, err := s.Resolve(ctx, name)
 	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
 		return false, nil
 	}
