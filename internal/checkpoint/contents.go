@@ -29,7 +29,9 @@ const (
 	ids         section = 'i'
 	idsFrom     section = 'f'
 	members     section = 'm'
+	oldIDs      section = 'u'
 	recoveries  section = 'r'
+	revisions   section = 'o'
 	stages      section = 's'
 	stagings    section = 'e'
 	tags        section = 'n'
@@ -46,8 +48,9 @@ func (s section) numbered(n uint64) string { return string(binary.AppendUvarint(
 type Contents struct {
 	// Versions are the latest that led to the head, oldest first. The last is the head.
 	Versions []Version
-	// IDs are the latest that have landed, oldest first. None is missing from version IDsFrom on.
+	// IDs are the latest that have landed, oldest first, and OldIDs the rest. None is missing from version IDsFrom on.
 	IDs     []ID
+	OldIDs  Filter
 	IDsFrom uint64
 	// Grants are all that were ever made, by name and then by key.
 	Grants     []Grant
@@ -57,6 +60,8 @@ type Contents struct {
 	Tags       []Tag      // the deleted too
 	Dates      []Date     // in no order; [Draft.Add] leaves them out
 	Stages     []Stage    // that are spreading
+	// Revisions counts those of all the stages, spreading or not. Release 0.6.0 left it 0.
+	Revisions uint64
 	// Endings are the latest, oldest first. None is missing from version EndingsFrom on.
 	Endings     []Ending
 	EndingsFrom uint64
@@ -258,8 +263,12 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		switch section(r.key[0]) {
 		case dates:
 			all.Dates = append(all.Dates, parseDate(r.value))
+		case oldIDs:
+			all.OldIDs.readBlock(asNumber(r.key[1:]), in)
 		case idsFrom:
 			all.IDsFrom = in.number()
+		case revisions:
+			all.Revisions = in.number()
 		case endingsFrom:
 			all.EndingsFrom = in.number()
 		case grants:

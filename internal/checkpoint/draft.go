@@ -13,6 +13,8 @@ type Draft struct {
 	base    *Checkpoint
 	head    Version
 	changes map[string]string
+
+	keepsOldIDs bool
 }
 
 // Next begins the checkpoint that follows c. If c is nil, it is the first.
@@ -53,6 +55,7 @@ func (d *Draft) Add(all Contents) {
 		d.AddVersion(v)
 	}
 	d.raise(idsFrom, all.IDsFrom)
+	d.AddOldIDs(all.OldIDs)
 	for _, id := range all.IDs {
 		d.AddID(id)
 	}
@@ -68,6 +71,7 @@ func (d *Draft) Add(all Contents) {
 	}
 	d.SetCluster(all.Cluster)
 	d.SetStages(all.Stages)
+	d.SetRevisions(all.Revisions)
 	d.SetTakedowns(all.Takedowns)
 	for _, r := range all.Recoveries {
 		d.set(recoveries.numbered(r.Epoch), r.encode())
@@ -82,8 +86,17 @@ func (d *Draft) AddVersion(v Version) {
 
 // AddID adds a publish that has landed.
 func (d *Draft) AddID(id ID) {
-	if dropped := d.push(ids, id.encode()); dropped != "" {
-		d.raise(idsFrom, readID(&reader{data: []byte(dropped)}).Version+1)
+	dropped := d.push(ids, id.encode())
+	if dropped == "" {
+		return
+	}
+	old := readID(&reader{data: []byte(dropped)})
+	if !d.keepsOldIDs {
+		d.raise(idsFrom, old.Version+1)
+		return
+	}
+	for at, bit := range probes(old.Key(), old.Doubtful) {
+		d.mergeOldIDs(at, []byte{bit})
 	}
 }
 

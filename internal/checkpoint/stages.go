@@ -29,6 +29,13 @@ func (d *Draft) SetStages(spreading []Stage) {
 	d.set(stages.key(), data)
 }
 
+// SetRevisions sets [Contents.Revisions].
+func (d *Draft) SetRevisions(count uint64) {
+	if count != asNumber(d.get(revisions.key())) {
+		d.setNumber(revisions.key(), count)
+	}
+}
+
 // NoteStaging makes this a new checkpoint, and tells no more of a stage under embargo than when one changed.
 // So a position also orders the stages of two logs or backups, and shows an origin that it has lost some.
 // The nonce sets two histories apart.

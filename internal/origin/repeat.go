@@ -60,7 +60,7 @@ func (p *publication) recall(ctx context.Context, forgotten state.Result) state.
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	if act.Version == 0 {
+	if act.Version == 0 || !view(p.replica, func(s *state.State) bool { return s.SurvivedRecoveries(act.Version) }) {
 		return forgotten
 	}
 	root, _ := p.replica.root(act.Version)

@@ -51,6 +51,8 @@ type Report struct {
 	// Stages are kept. LostStages were spreading, at revisions that no log or backup has.
 	Stages     []string `json:"stages,omitempty"`
 	LostStages []string `json:"lost_stages,omitempty"`
+	// LostRevisions counts the revisions that are known to be lost, of any stage.
+	LostRevisions uint64 `json:"lost_revisions,omitempty"`
 	// PartialStages may lack their first revisions, which landed in a version that was given up.
 	PartialStages []string `json:"partial_stages,omitempty"`
 	// RenamedStages are the names of the kept stages whose own were taken.
@@ -107,7 +109,7 @@ func (r *run) describe(p plan.Plan, lostFiles []string, head uint64) Report {
 	if p.UnmirroredBehind {
 		report.Behind = slices.Sorted(maps.Values(state.UnmirroredKinds))
 	}
-	report.Lost = p.Lost
+	report.Lost, report.LostRevisions = p.Lost, p.LostRevisions
 	for _, stage := range p.Unmirrored.Stages.Open {
 		report.Stages = append(report.Stages, fmt.Sprint(stage.Name, "@", stage.Last))
 	}
@@ -208,6 +210,7 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(r.IDsGuarded && r.Version > 0, "End each new job's id in @%d.", r.Version)
 	text.addIf(r.KeysBehind, `No checkpoint came with version %d, as from a mirror on 0.5.0. Publishers and mirrors that "slipway grants" doesn't list need new keys.`, r.From)
 	text.addIf(len(r.Behind) > 0, "Mirrors never have %s, so only as much is kept as a log or a backup had.", strings.Join(r.Behind, " or "))
+	text.addIf(r.LostRevisions > 0, "Staged revisions that are lost, spreading or not: at least %d. Have their builders stage them again.", r.LostRevisions)
 	text.addIf(len(r.LostStages) > 0, "No log or backup has these stages as they last were, so stage their changes again: %s. Any that was not spreading is unknown.", strings.Join(r.LostStages, ", "))
 	text.addIf(len(r.PartialStages) > 0, "The first revisions of these stages may have been given up with their landing, so stage those changes again: %s.", strings.Join(r.PartialStages, ", "))
 	text.addIf(len(r.Lost) > 0, "Nobody had all of %s, which was given up.", strings.Join(r.Lost, " or "))

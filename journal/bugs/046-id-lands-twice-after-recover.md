@@ -1,6 +1,6 @@
 # 46. After `recover`, an `--id` lands twice
 
-State: fixed, except for a lost id that runs again over a week later, or that is older than a checkpoint's 10,000
+State: fixed, except for an id that no surviving log or checkpoint has, for which no fix is possible
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -43,3 +43,25 @@ make a version, whatever its bytes, unless it ends in `@` and that recovery's ve
 
 **Test** `TestAnIDThatNoCheckpointHasDoesNotLandAgain`, which was an expected failure, and `TestUnknownIDsAreRefusedForAWeekIfRecentOnesWereLost`. Seen to fail without the fix.
 Of the tests named above, those with a mirror that drops the ids went with the old mechanism.
+
+## In 0.7.0
+
+Two kinds of id still landed again at once: one older than the checkpoint's 10,000, and one that had waited in a stage for 20,000 requests.
+
+**Fix** An id that leaves the ring goes into a Bloom filter in the checkpoint, and `recover` adds every checkpoint's filter to the origin's. A landing takes the ids from its revisions if their outcomes are forgotten.
+The upgrade fills the filter from the origin's own. The permanent record answers for such an id only if no recovery gave its version up or left files out.
+
+| Option | Verdict |
+|---|---|
+| Every id, exactly | 40 bytes each reaches the checkpoint's limit. |
+| A filter with all of an id's bits in one block | One changed record a publish, not eight. But the ids that 0.6.0 has forgotten exist only in its filter, which can't be converted. |
+| **The origin's own filter, in blocks of 64 bytes** | Chosen. |
+
+A thief could sign a full filter, which would refuse every new id. So a doubted one counts only while the result is under a third full.
+
+**Test** `TestAnOldIDDoesNotLandAgainAfterARecovery`, seen to fail without the fix.
+
+**Cost** Beyond 10,000 ids, up to 600 more bytes in an announcement, and up to 1.2 MB in a checkpoint.
+
+**What remains** An id that survives nowhere: the newest versions came only from mirrors of 0.5.0, or the origin was lost while on 0.6.0 with over 10,000 ids. `recover` counts those versions.
+[No rule is right](../recovery.md#ids-that-a-recovery-loses) there. A command to end the refusals would only move the week's end, since the admin can't know either whether a job will run again.

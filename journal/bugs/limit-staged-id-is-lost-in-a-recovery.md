@@ -14,6 +14,6 @@ In the week after a recovery that lost ids, an unknown id can't change a stage e
 
 **Test** The three in `e2e/stagedid_test.go`, each seen to fail without the fix.
 
-**Cost** Each addition takes one of the checkpoint's 10,000 places, and a landing sends them all at once. One that waits in its stage for over 20,000 requests gets none. In that week, the job of a lost stage needs the recovery's ending on its id.
+**Cost** Each addition takes one of the checkpoint's 10,000 places, and a landing sends them all at once. One that waited in its stage for over 20,000 requests got none [until 0.7.0](046-id-lands-twice-after-recover.md#in-070). In that week, the job of a lost stage needs the recovery's ending on its id.
 
 **Wrong guess** That 50,000 revisions needed 50,000 places. Ordinary ids have the same limit.

@@ -57,9 +57,38 @@ func (s *State) restartCheckpoints(r Restart) error {
 	return s.signFirst(r)
 }
 
+func (s *State) nextCheckpoint() *checkpoint.Draft {
+	draft := s.checkpoint.Next()
+	if s.AtVersion7() {
+		draft.KeepOldIDs()
+	}
+	return draft
+}
+
+// addDisplacedIDs gives an upgraded origin's checkpoint the ids that release 0.6.0 had left out.
+func (s *State) addDisplacedIDs(draft *checkpoint.Draft) error {
+	last, err := s.checkpoint.Contents()
+	if err != nil {
+		return err
+	}
+	listed := map[string]bool{}
+	for _, id := range last.IDs {
+		listed[id.Key()] = true
+	}
+	old := slices.Clone(s.Requests.Spent)
+	for _, id := range s.Requests.idsSince(0) {
+		if !listed[id.Key()] {
+			old.Add(id.Key(), id.Doubtful)
+		}
+	}
+	draft.AddOldIDs(old)
+	draft.HasIDsFrom(s.beforeCheckpoints().IDsFrom)
+	return nil
+}
+
 func (s *State) signFirst(r Restart) error {
 	s.checkpoint = nil
-	draft := s.checkpoint.Next()
+	draft := s.nextCheckpoint()
 	draft.Add(s.firstContents(r))
 	for _, date := range r.Dates {
 		draft.SetOldDate(date)
@@ -72,6 +101,9 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 		IDs: byVersion(s.Requests.idsSince(0)), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
 		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
 		Endings: r.Endings, EndingsFrom: r.EndingsFrom,
+	}
+	if s.AtVersion7() {
+		all.OldIDs, all.IDsFrom, all.Revisions = s.Requests.Spent, r.IDsFrom, uint64(s.Staged.Revisions())
 	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
@@ -116,7 +148,12 @@ func (s *State) signChanges(c Command) error {
 	if s.checkpoint == nil {
 		return s.signFirst(s.beforeCheckpoints())
 	}
-	draft := s.checkpoint.Next()
+	draft := s.nextCheckpoint()
+	if c.Raise == Version7 && s.AtVersion7() {
+		if err := s.addDisplacedIDs(draft); err != nil {
+			return err
+		}
+	}
 	first, _ := s.findRoot(s.checkpoint.Signed().Version + 1)
 	for _, root := range s.roots[first:] {
 		draft.AddVersion(checkpoint.Version{Number: root.Version, Root: root.ID()})
@@ -143,6 +180,9 @@ func (s *State) signChanges(c Command) error {
 	}
 	for _, e := range changed.endings {
 		draft.AddEnding(e)
+	}
+	if s.AtVersion7() {
+		draft.SetRevisions(uint64(s.Staged.Revisions()))
 	}
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)

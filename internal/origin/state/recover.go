@@ -41,7 +41,8 @@ type Recover struct {
 	// Descent says which of the log's requests the content includes.
 	Descent Descent
 	// IDs are others that it includes, or may.
-	IDs []checkpoint.ID
+	IDs    []checkpoint.ID
+	OldIDs checkpoint.Filter `json:",omitempty"`
 
 	// These replace the state's.
 	Takedowns  []trust.Order
@@ -172,6 +173,10 @@ func (s *State) restoreRequests(r Recover) {
 	if s.AtVersion7() && r.Descent.Of(r.Content.Version) != Included {
 		q.UnloggedBefore = keys.Epoch()
 	}
+	if s.AtVersion7() && r.Pruned {
+		q.PrunedBefore = keys.Epoch()
+	}
+	q.Spent = q.Spent.With(r.OldIDs)
 	numberOf := func(version uint64) uint64 {
 		if (version > r.Certain && len(r.Adopted) == 0) || keys.Before(version+1) != version {
 			return s.Head().Version // its own is no longer its
@@ -204,6 +209,11 @@ func (s *State) restoreRequests(r Recover) {
 			q.restore(id, decision{Version: numberOf(id.Version), Made: id.Made})
 		}
 	}
+}
+
+// SurvivedRecoveries reports whether every recovery since a version has kept its number and all its files.
+func (s *State) SurvivedRecoveries(version uint64) bool {
+	return s.chain.Latest().Before(version+1) == version && trust.Epoch(version) >= s.Requests.PrunedBefore
 }
 
 // setVersion says which version has the changes of a request that has landed.

@@ -4,9 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
-	"iter"
 	"strconv"
 	"strings"
 
@@ -21,27 +19,22 @@ const (
 	MaxRequests = 20_000
 	// maxRefusal bounds the text kept of a refusal, for a retry to read.
 	maxRefusal = 200
-
-	// The names of forgotten requests go into a Bloom filter of 1 MiB. After
-	// 500,000 of them it mistakes one new name in 2,000 for a used one.
-	filterBits   = 8 << 20
-	filterProbes = 8
-	// doubted ends a second entry in the filter, for a name whose fate a recovery couldn't tell.
-	doubted = "?"
 )
 
 // requests remembers what became of the latest requests. Nothing that it
 // forgets can land again: an id says how many requests had been decided when
 // it was issued, a renewal how many by then, and a name leaves a trace in Spent.
 type requests struct {
-	Decisions []*decision `json:"records"` // oldest first
-	Forgotten uint64      `json:"forgotten"`
-	Spent     []byte      `json:"spent,omitempty"`
+	Decisions []*decision       `json:"records"` // oldest first
+	Forgotten uint64            `json:"forgotten"`
+	Spent     checkpoint.Filter `json:"spent,omitempty"`
 	// Renewed has the count at each slow request's last renewal, by the digest of its id.
 	Renewed map[string]uint64 `json:"renewed,omitempty"`
 
 	// UnloggedBefore is the epoch of the last recovery that kept what its log lacked, and so lost requests that had landed.
 	UnloggedBefore uint64 `json:"unlogged_before,omitempty"`
+	// PrunedBefore is the epoch of the last recovery that left files out, which any earlier request may have brought.
+	PrunedBefore uint64 `json:"pruned_before,omitempty"`
 
 	byDigest map[string]*decision
 }
@@ -143,11 +136,11 @@ func (q *requests) find(publisher, id, name string) (r *decision, byName bool, e
 		if r := q.byDigest[key]; r != nil {
 			return r, true, nil
 		}
-		if q.spent(key) && q.spent(key+doubted) { // the permanent record would call it landed
+		if q.Spent.Has(key, true) { // the permanent record would call it landed
 			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
 		}
-		if q.spent(key) {
-			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, MaxRequests)
+		if q.Spent.Has(key, false) {
+			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, checkpoint.Recent)
 		}
 	}
 	since, err := q.openAt(publisher, id)
@@ -224,10 +217,7 @@ func (q *requests) add(r *decision) {
 	delete(q.byDigest, oldest.ID)
 	if oldest.Name != "" {
 		delete(q.byDigest, oldest.Name)
-		q.spend(oldest.Name)
-	}
-	if oldest.Name != "" && oldest.Refusal != nil {
-		q.spend(oldest.Name + doubted)
+		q.Spent.Add(oldest.Name, oldest.Refusal != nil)
 	}
 }
 
@@ -244,35 +234,5 @@ func (q *requests) index(r *decision) {
 func (q *requests) reindex() {
 	for _, r := range q.Decisions {
 		q.index(r)
-	}
-}
-
-func (q *requests) spend(name string) {
-	if q.Spent == nil {
-		q.Spent = make([]byte, filterBits/8)
-	}
-	for at, bit := range probes(name) {
-		q.Spent[at] |= bit
-	}
-}
-
-func (q *requests) spent(name string) bool {
-	for at, bit := range probes(name) {
-		if q.Spent == nil || q.Spent[at]&bit == 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// probes yields the filter's bytes and bits that stand for a name.
-func probes(name string) iter.Seq2[uint32, byte] {
-	return func(yield func(uint32, byte) bool) {
-		sum := sha256.Sum256([]byte(name))
-		for i := range filterProbes {
-			if n := binary.BigEndian.Uint32(sum[4*i:]) % filterBits; !yield(n/8, 1<<(n%8)) {
-				return
-			}
-		}
 	}
 }

@@ -130,13 +130,18 @@ func (all Stages) CheckRoom(name string, more int) error {
 	if _, open := all.search(name); !open && len(all.Open) >= checkpoint.MaxStages {
 		return fail.As(fail.ErrUsage, "nothing was staged: the origin has %d stages, which is the limit; land or drop one", len(all.Open))
 	}
-	for _, stage := range all.Open {
-		more += len(stage.Revisions)
-	}
-	if more > MaxRevisions {
+	if all.Revisions()+more > MaxRevisions {
 		return fail.As(fail.ErrUsage, "nothing was staged: the stages hold %d revisions, which is the limit; land or drop some", MaxRevisions)
 	}
 	return nil
+}
+
+// Revisions counts those of all the stages.
+func (all Stages) Revisions() (count int) {
+	for _, stage := range all.Open {
+		count += len(stage.Revisions)
+	}
+	return count
 }
 
 // Trees returns those that the stages need.
@@ -251,6 +256,10 @@ func (s *State) land(l Landing) {
 	stage := s.Staged.Find(l.Name)
 	for _, r := range stage.Revisions[:l.Count] {
 		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version})
+		if s.AtVersion7() && r.Name != "" && s.Requests.byDigest[r.Name] == nil { // it has waited for longer than outcomes are kept
+			at := &control.StageRevision{Name: l.Name, Revision: r.Number}
+			s.unsigned.landed = append(s.unsigned.landed, &decision{Name: r.Name, Made: true, Staged: at, LandedIn: s.Head().Version})
+		}
 	}
 	landed := Landed{l.Name, stage.Revisions[0].Number, l.Revision, s.Head().Version}
 	stage.Revisions = slices.Clone(stage.Revisions[l.Count:])

@@ -19,11 +19,16 @@ func (d *decision) mergeIDs() {
 		p.Descent.Through = 0
 	}
 	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
-	knownOrAged := slices.Clone(known) // a checkpoint lets go of old ids, which no better mirror would have either
+	knownOrAged := slices.Clone(known) // a checkpoint of release 0.6.0 lets go of old ids, which no better mirror would have either
 	ids := idSet{}
 	for _, w := range slices.Backward(d.witnesses()) {
 		descent := d.descentFrom(w.Versions)
 		listed := span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)}
+		if old := p.OldIDs.With(w.OldIDs); w.believed || !old.IsCrowded() {
+			p.OldIDs = old
+		} else if len(w.OldIDs) > 0 && len(w.IDs) > 0 { // a thief's could refuse every new id
+			listed.first = max(listed.first, w.IDs[0].Version+1)
+		}
 		known = append(known, listed)
 		if w.Seq > 0 {
 			listed.first = 1

@@ -31,6 +31,8 @@ type Plan struct {
 	Lost []string
 	// LostStages were spreading, and are at revisions that no log or backup has.
 	LostStages []checkpoint.Stage
+	// LostRevisions is how many were open at the newest checkpoint, and aren't kept. It may be too low.
+	LostRevisions uint64
 	// PartialStages are kept, but their first revisions may have landed in a version that is given up.
 	PartialStages []string
 	// RenamedStages are the names of the kept stages whose own were taken.

@@ -21,7 +21,7 @@ type endings struct {
 
 // mergeStages keeps each revision of every log and backup, unless it is known to have ended.
 // The chosen account's stages have first claim to their names.
-func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (questions []Question) {
+func (d *decision) mergeStages(chosen, newest Account) (questions []Question) {
 	p := &d.plan
 	ended := d.mergeEndings()
 	p.Checkpoint.EndingsFrom = ended.from
@@ -29,7 +29,7 @@ func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (qu
 		return cmp.Or(cmp.Compare(a.Version, b.Version), bytes.Compare(a.Revision[:], b.Revision[:]))
 	})
 
-	p.LostStages = slices.Clone(spreading)
+	p.LostStages = slices.Clone(newest.Stages)
 	kept := map[checkpoint.RevisionHash]bool{}
 	all := d.logAndBackups(chosen)
 	for _, saved := range all {
@@ -61,6 +61,10 @@ func (d *decision) mergeStages(chosen Account, spreading []checkpoint.Stage) (qu
 			}
 		}
 	}
+	for _, e := range newest.Endings {
+		delete(kept, e.Revision)
+	}
+	p.LostRevisions = newest.Revisions - min(newest.Revisions, uint64(len(kept)))
 	return questions
 }
 

@@ -196,3 +196,16 @@ func (d *disaster) checkStages(p plan.Plan, after origin) error {
 	}
 	return nil
 }
+
+func TestLostRevisionsAreCountedEvenUnderEmbargo(t *testing.T) {
+	saved := newOrigin(true).publish().staged(2, 1)
+	later := saved.staged(3, 2)
+	rows{
+		"the log has all":        {onBackup(later).withMirror(later, 1), "0"},
+		"only a mirror":          {onBackup(later.empty()).withMirror(later, 1), "5"},
+		"a backup has some":      {onBackup(saved).withMirror(later, 1), "3"},
+		"those have landed":      {onBackup(saved).withMirror(later.landed(2), 2), "3"},
+		"in a version given up":  {onBackup(saved).withMirror(later.landed(2), 2).with("--up-to", "1"), "3"},
+		"the lost ones have too": {onBackup(saved).withMirror(later.landed(0), 2), "0"},
+	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.LostRevisions) })
+}

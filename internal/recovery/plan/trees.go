@@ -99,7 +99,7 @@ func (d *decision) chooseUnmirrored() []Question {
 		p.Recorded.Head = p.Certain
 	}
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
-	return append(d.keepRecord(from), d.mergeStages(from, newest.Stages)...)
+	return append(d.keepRecord(from), d.mergeStages(from, newest)...)
 }
 
 // keepRecord takes an account's permanent record. If its archive is damaged, the longest whole one takes its place.
