@@ -134,6 +134,11 @@ func TestOneBadBitInTheOnlyBackupCostsOneFile(t *testing.T) {
 		if !slices.Equal(done.LostFiles, []control.Path{"pool/a/bad"}) {
 			t.Errorf("it lost %q", done.LostFiles)
 		}
+		for act := range r.Admin.Record(t.Context(), control.RecordQuery{}) {
+			if act.Action == control.Recovered && (act.PathsUnknown || !slices.Equal(act.Paths, done.LostFiles)) {
+				t.Errorf("the record has %+v", act)
+			}
+		}
 		r.wantFiles(done.Version, files{"pool/a/bad": "", "pool/a/good": "1", "pool/b": "2", "index": "3"})
 		r.wantFiles(r.Publish(files{"pool/a/bad": bad}), files{"pool/a/bad": bad})
 	})

@@ -22,6 +22,8 @@ const (
 	// segmentActs is how many acts make a segment worth writing.
 	segmentActs    = 64
 	maxSegmentActs = 2048
+	// loggedPathBytes is how much of the pending acts' paths the log takes when disks are full.
+	loggedPathBytes = 128 << 10
 )
 
 // record returns the state's record. Until its first segment, the retained
@@ -92,19 +94,23 @@ type archiver struct {
 }
 
 // archive moves the pending acts to the record's tree, if that is due. The leader
-// calls it before each tick, since only a tick expires a version.
-func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
+// calls it before each tick, since only a tick expires a version. If it fails, it
+// returns the paths for the tick to carry. So it is also due once they are too many for that.
+func (a *archiver) archive(ctx context.Context, tick time.Duration) ([]state.Changed, error) {
 	for {
 		current := a.replica.record()
-		due := view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) })
-		if !due {
-			return nil
+		changed, allFit, _ := record.ListChanges(ctx, a.replica.store.Nodes(), current.Pending, loggedPathBytes) // the segment meets the same error
+		if allFit && !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) }) {
+			return nil, nil
+		}
+		if a.replica.clusterVersion() < state.Version7 {
+			changed = nil
 		}
 		if err := a.archiveSegment(ctx, current); err != nil {
-			return err
+			return changed, err
 		}
 		if len(current.Pending) <= maxSegmentActs {
-			return nil
+			return nil, nil
 		}
 	}
 }

@@ -124,3 +124,28 @@ func TestRecoveryOnASurvivorThatIsBehindKeepsTakedownsAndTheRecord(t *testing.T)
 		wantActs(t, origin, control.RecordQuery{Path: "worse"}, `admin publish 2 "" [worse]`, `admin takedown 0 "order 2 o" [worse]`)
 	})
 }
+
+func TestTheRecordKeepsThePathsOfVersionsThatExpireWhileDisksAreFull(t *testing.T) {
+	t.Parallel()
+	options := withDisks(3)
+	options.Retention = 5 * time.Minute
+	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
+		many := files{}
+		for i := range 700 { // more than the log would take
+			many[fmt.Sprintf("many/%0200d", i)] = "x"
+		}
+		c.Publish(many)
+		time.Sleep(2 * time.Minute)
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"g": "two"})
+		for _, n := range c.Nodes {
+			diskOf(n).noNewPacks.Store(true)
+			defer diskOf(n).noNewPacks.Store(false)
+		}
+		time.Sleep(2 * options.Retention)
+		if status, _ := get(c.Leader().URL + "/v/2/f"); status != http.StatusGone {
+			t.Fatalf("version 2 gave %d, so has not expired", status)
+		}
+		wantActs(t, c, control.RecordQuery{Path: "f"}, `admin publish 2 "" [f]`)
+	})
+}

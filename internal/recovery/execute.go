@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/internal/admin"
@@ -49,6 +51,11 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 			return Report{}, fmt.Errorf("save the changes up to the other version %d: %w", export.Head.Version, err)
 		}
 	}
+	for _, other := range p.OtherRecords {
+		if err := writeRecord(ctx, trees, other.Record, r.recordFile(other)); err != nil {
+			return Report{}, fmt.Errorf("save the record of the other version %d: %w", other.Head.Number, err)
+		}
+	}
 	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return Report{}, err
 	}
@@ -64,6 +71,11 @@ func pruneContent(ctx context.Context, p *plan.Plan, trees *salvage) (lost []str
 	rest, lost, err := trees.prune(ctx, p.Content.Tree, p.Stamp)
 	if err != nil {
 		return nil, err
+	}
+	if !slices.ContainsFunc(lost, func(path string) bool { return strings.HasSuffix(path, "/") }) {
+		for _, path := range lost {
+			p.LeftOut = append(p.LeftOut, control.Path(path))
+		}
 	}
 	for i, export := range p.Exports {
 		if export.Base.Tree == p.Content.Tree {

@@ -1,6 +1,6 @@
 # The record says that a recovery which left files out changed nothing
 
-State: the record no longer misleads, but still lacks the paths
+State: fixed
 
 **Found by** a model that tested the operator's tools, in changes made since 0.6.0.
 
@@ -8,8 +8,8 @@ State: the record no longer misleads, but still lacks the paths
 
 **Cause.** The act compared the pruned tree with itself.
 
-**Fix.** The act says that its paths are unknown, so a search for any path shows it. The damaged tree isn't kept, so the record can't list them.
+**Fix.** The act lists the paths that `recover` left out. The first fix only called them unknown, on the wrong guess that listing them needed the damaged tree. They are still unknown if a folder's listing was lost, since the names went with it.
 
-**Test.** `TestARecoveryThatLeftFilesOutDoesNotSayThatItChangedNothing`.
+**Test.** `TestOneBadBitInTheOnlyBackupCostsOneFile` and `TestARecoveryThatLeftFilesOutDoesNotSayThatItChangedNothing`.
 
 **Cost.** None.

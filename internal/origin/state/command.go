@@ -140,6 +140,8 @@ type Tick struct {
 	Since   uint64        `json:"since"`
 	Elapsed time.Duration `json:"elapsed"`
 	Holds   []uint64      `json:"holds,omitempty"`
+	// Changed has the paths of versions that could not be archived, and that may expire. It needs [Version7].
+	Changed []Changed `json:"changed,omitempty"`
 }
 
 // Encode returns the command as the log stores it.

@@ -39,6 +39,21 @@ type Archive struct {
 	Through uint64    `json:"through"`
 }
 
+// Changed lists the paths that a version changed.
+type Changed struct {
+	Version uint64         `json:"v"`
+	Paths   []control.Path `json:"paths"`
+}
+
+// keepPaths makes pending acts independent of their versions' trees.
+func (r *Record) keepPaths(lists []Changed) {
+	for _, list := range lists {
+		if i := slices.IndexFunc(r.Pending, func(e Entry) bool { return e.Version == list.Version && e.From != e.To }); i >= 0 {
+			r.Pending[i].Paths, r.Pending[i].From = list.Paths, r.Pending[i].To
+		}
+	}
+}
+
 func (r *Record) add(index uint64, acts ...control.Act) {
 	for _, act := range acts {
 		r.Pending = append(r.Pending, Entry{Index: index, Act: act})

@@ -31,6 +31,8 @@ type Recover struct {
 	Stamp   int64
 	// Pruned says that the tree is that version's less what nobody had of it.
 	Pruned bool `json:",omitempty"`
+	// LeftOut are those paths, unless they aren't all known.
+	LeftOut []control.Path `json:",omitempty"`
 	// Certain is the last of the log's versions that may keep its number.
 	Certain uint64
 	// Adopted are the later versions of the content's history that others had, oldest first.

@@ -27,7 +27,8 @@ func (r Recover) describe(entry *Entry, logHead uint64) {
 	if r.Descent.Of(logHead) != Dropped {
 		entry.From = r.Content.Tree
 	}
-	if r.Pruned || r.Recorded.Head > max(logHead, r.Content.Version) { // it gives up trees that are not at hand
+	entry.Paths = r.LeftOut
+	if (r.Pruned && len(r.LeftOut) == 0) || r.Recorded.Head > max(logHead, r.Content.Version) { // it gives up trees that are not at hand
 		entry.From = entry.To
 		entry.PathsUnknown = true
 	}

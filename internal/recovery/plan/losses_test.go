@@ -233,3 +233,17 @@ func TestKnownALateCheckpointDeletesATag(t *testing.T) {
 	}
 	testbug.Known(t, "late-mirror-leaves-a-deleted-tag-in-force", fault)
 }
+
+func TestTheRecordOfAForksOtherSideIsSaved(t *testing.T) {
+	a, b := twoHistories()
+	rows{
+		"the log's is dropped":    {onBackup(a[3]).withBackup(b[4]).with("--adopt", "4"), "3"},
+		"the backup's is dropped": {onOwnDisks(a[5]).withBackup(b[4]), "4"},
+		"there is no fork":        {onBackup(a[3]).withBackup(a[4]), ""},
+	}.check(t, func(p plan.Plan, _ origin) (heads string) {
+		for _, other := range p.OtherRecords {
+			heads += fmt.Sprint(other.Head.Number)
+		}
+		return heads
+	})
+}

@@ -41,6 +41,8 @@ type Plan struct {
 	LostTags []checkpoint.Tag
 	// Exports are the histories whose changes are left out of the head.
 	Exports []Export
+	// OtherRecords have acts that the kept record lacks, since they are of another history.
+	OtherRecords []OtherRecord
 
 	// Seen is the newest version that is known to have existed.
 	Seen uint64

@@ -24,6 +24,9 @@ func (p Plan) Refs() []refs.Ref {
 	for _, export := range p.Exports {
 		all = append(all, refs.Hashed(refs.Entry, export.Head.Tree), refs.Hashed(refs.Entry, export.Base.Tree))
 	}
+	for _, other := range p.OtherRecords {
+		all = append(all, refs.Hashed(refs.Record, other.Tree))
+	}
 	return slices.DeleteFunc(all, func(ref refs.Ref) bool { return ref.Tree.IsZero() })
 }
 
@@ -99,7 +102,38 @@ func (d *decision) chooseUnmirrored() []Question {
 		p.Recorded.Head = p.Certain
 	}
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
-	return append(d.keepRecord(from), d.mergeStages(from, newest)...)
+	return slices.Concat(d.keepRecord(from), d.keepOtherRecords(from), d.mergeStages(from, newest))
+}
+
+// An OtherRecord is the permanent record of a history up to Head.
+type OtherRecord struct {
+	Head version
+	state.Record
+}
+
+// keepOtherRecords notes those of the log and the backups whose history parts from the kept record's.
+func (d *decision) keepOtherRecords(kept Account) (questions []Question) {
+	p := &d.plan
+	if p.Forked == 0 && len(d.cutOffByRotation()) == 0 { // a log's end may differ, if it was never committed
+		return nil
+	}
+	roots := map[uint64]object.ID{}
+	for _, v := range kept.Versions {
+		roots[v.Number] = v.Root
+	}
+	parts := func(v version) bool { return !roots[v.Number].IsZero() && roots[v.Number] != v.Root }
+	for _, a := range append([]Account{d.log.Account}, d.Accounts...) {
+		if a.Unmirrored == nil || !slices.ContainsFunc(a.Versions, parts) {
+			continue
+		}
+		other := OtherRecord{last(a.Versions), a.Unmirrored.Record}
+		if !d.isWhole(other.Tree) {
+			other.Record = state.Record{Pending: other.Pending}
+			questions = append(questions, p.lose("the other history's record"))
+		}
+		p.OtherRecords = append(p.OtherRecords, other)
+	}
+	return questions
 }
 
 // keepRecord takes an account's permanent record. If its archive is damaged, the longest whole one takes its place.
