@@ -2,7 +2,10 @@ package control
 
 import (
 	"context"
+	"io"
+	"net/http"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/fleet"
 )
 
@@ -27,4 +30,25 @@ type PledgeRequest struct {
 // PledgeReply has the ID of the pledge that stands: the one held, a new one, or none.
 type PledgeReply struct {
 	ID string `json:"id,omitempty"`
+}
+
+// WantsLate asks whether the origin has yet to read a checkpoint from before a recovery.
+const WantsLate Call[checkpoint.Position, bool] = "/v1/late/wanted"
+
+const latePath = "/v1/late"
+
+// SendLate gives the origin such a checkpoint, if it wants it.
+func (c *Client) SendLate(ctx context.Context, late *checkpoint.Checkpoint) error {
+	wanted, err := WantsLate.Do(ctx, c, late.Position())
+	if !wanted {
+		return err
+	}
+	return c.do(ctx, latePath, fromBytes(late.Encode(0)), &None{})
+}
+
+// HandleLate serves [Client.SendLate] on mux.
+func HandleLate(mux *http.ServeMux, serve func(context.Context, Caller, io.Reader) error) {
+	handle(mux, latePath, func(r *http.Request, from Caller) (any, error) {
+		return None{}, serve(r.Context(), from, io.LimitReader(r.Body, checkpoint.MaxSize))
+	})
 }

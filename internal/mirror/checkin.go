@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fetch"
@@ -137,6 +138,11 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		planWait = firstAdviceWait
 	}
 	defer time.AfterFunc(planWait, f.markPlanned).Stop()
+	unreached := make(chan struct{}, 1)
+	var sending sync.WaitGroup
+	sending.Go(func() { m.sendDisplaced(ctx, unreached) })
+	defer sending.Wait()
+	defer close(unreached)
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
 	for timeoutFactor := 1; ; {
 		began := time.Now()
@@ -161,6 +167,9 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			m.applyPlacement(advice)
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
+		if (report.URL == "" || advice.Unlisted != "") && len(unreached) == 0 {
+			unreached <- struct{}{}
+		}
 		f.markAdvised()
 		if hadPlan || !advice.Forming {
 			f.markPlanned()
@@ -175,6 +184,25 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// sendDisplaced offers the origin a checkpoint from before a recovery, once under each of its
+// keys. It tries after each check-in from which the origin could not fetch that itself.
+func (m *Mirror) sendDisplaced(ctx context.Context, unreached <-chan struct{}) {
+	var sent checkpoint.Position
+	var sentUnder uint64
+	for range unreached {
+		state := m.board.State()
+		at, keys := state.Displaced.Position(), state.Checkpoint.Position().KeySeq
+		if at.Seq == 0 || at.KeySeq >= keys || (at == sent && keys == sentUnder) {
+			continue
+		}
+		if err := m.fleet.origin.SendLate(ctx, state.Displaced); err != nil {
+			m.log.Debug("the origin didn't take the checkpoint from before its recovery", "cause", err)
+			continue
+		}
+		sent, sentUnder = at, keys
 	}
 }
 

@@ -2,10 +2,15 @@ package origin
 
 import (
 	"context"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -23,7 +28,8 @@ type lateReader struct {
 	replica *replica
 	shown   chan lateOffer
 
-	fetching sync.Map   // by URL, so that a mirror which stalls holds up only itself
+	uploads  atomic.Int32
+	fetching sync.Map   // by URL or uploader, so that a mirror which stalls holds up only itself
 	done     sync.Map   // by position
 	applying sync.Mutex // one checkpoint at a time
 }
@@ -43,7 +49,7 @@ func (l *lateReader) consider(url string, e evidence) {
 	for _, note := range [][]byte{e.checkpoint, e.displaced} {
 		signed, _ := l.replica.keys().OpenCheckpoint(note) // or none
 		at := checkpoint.PositionOf(signed.Checkpoint)
-		if _, done := l.done.Load(at); done || !view(l.replica, func(s *state.State) bool { return s.Heeds(at) }) {
+		if !l.wants(at) {
 			continue
 		}
 		if _, busy := l.fetching.LoadOrStore(url, true); busy {
@@ -55,6 +61,61 @@ func (l *lateReader) consider(url string, e evidence) {
 			l.fetching.Delete(url)
 		}
 	}
+}
+
+func (l *lateReader) wants(at checkpoint.Position) bool {
+	_, done := l.done.Load(at)
+	return !done && l.expected() && view(l.replica, func(s *state.State) bool { return s.Heeds(at) })
+}
+
+// admit lets in a mirror whose grant is unknown too, since that may be in its checkpoint.
+func (l *lateReader) admit(from control.Caller) error {
+	if l.gateway.leader.Load() == nil {
+		return l.gateway.redirect(errNotLeader)
+	}
+	if from.Role != credential.Mirror || view(l.replica, func(s *state.State) bool { return s.Revoked(from.Identity) }) {
+		return fail.As(control.ErrDenied, "only a mirror whose key isn't revoked may send a checkpoint")
+	}
+	return nil
+}
+
+// serveWanted serves [control.WantsLate].
+func (l *lateReader) serveWanted(_ context.Context, from control.Caller, at checkpoint.Position) (bool, error) {
+	if err := l.admit(from); err != nil {
+		return false, err
+	}
+	return l.wants(at), nil
+}
+
+// receive takes a checkpoint from a mirror that the origin can't reach.
+func (l *lateReader) receive(ctx context.Context, from control.Caller, body io.Reader) error {
+	if err := l.admit(from); err != nil {
+		return err
+	}
+	if !l.expected() {
+		return nil
+	}
+	busy := &control.RetryError{Reason: "other checkpoints are being read"}
+	if _, sending := l.fetching.LoadOrStore(from.Identity, true); sending {
+		return busy
+	}
+	defer l.fetching.Delete(from.Identity)
+	defer l.uploads.Add(-1)
+	if l.uploads.Add(1) > lateFetches {
+		return busy
+	}
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	found, err := checkpoint.Open(l.replica.keys(), nil, data)
+	if err != nil {
+		return err
+	}
+	if !l.wants(found.Position()) {
+		return nil
+	}
+	return l.apply(ctx, from.Name, found)
 }
 
 // expected reports whether any such checkpoint would count now.
@@ -91,6 +152,10 @@ func (l *lateReader) read(ctx context.Context, offer lateOffer) error {
 	if err != nil {
 		return err
 	}
+	return l.apply(ctx, offer.url, found)
+}
+
+func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint.Checkpoint) error {
 	contents, err := found.Contents()
 	if err != nil {
 		return err
@@ -100,7 +165,7 @@ func (l *lateReader) read(ctx context.Context, offer lateOffer) error {
 	commands := view(l.replica, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) })
 	if len(commands) > 0 {
 		l.replica.log.Warn("a mirror has keys or takedowns that the recovery missed; they come into force, and slipway log --all lists them",
-			"mirror", offer.url, "changes", len(commands))
+			"mirror", mirror, "changes", len(commands))
 	}
 	for _, command := range commands {
 		if err := l.execute(ctx, command); err != nil {

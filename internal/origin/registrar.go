@@ -9,13 +9,11 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/mirrorcheck"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -98,8 +96,7 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 		return fleet.Advice{}, err
 	}
 	r.replica.noteIfCutOff(report.Root)
-	revoked := view(r.replica, func(s *state.State) bool { return s.Revoked(from.Identity) })
-	if r.gateway.leader.Load() != nil && from.Role == credential.Mirror && !revoked {
+	if r.late.admit(from) == nil {
 		r.late.consider(report.URL, shown)
 	}
 	leader, grant, err := r.gateway.admit(ctx, from, control.MayCheckIn)

@@ -42,6 +42,8 @@ func (n *node) routes() http.Handler {
 	control.Tag.Handle(mux, n.gateway.tag)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
 	control.Pledge.Handle(mux, n.gateway.pledge)
+	control.WantsLate.Handle(mux, n.registrar.late.serveWanted)
+	control.HandleLate(mux, n.registrar.late.receive)
 
 	control.AddGrant.Handle(mux, n.admin.addGrant)
 	control.AddLimitedGrant.Handle(mux, n.admin.addGrant)

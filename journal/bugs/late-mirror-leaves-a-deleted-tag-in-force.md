@@ -1,15 +1,17 @@
-# A tag's deletion that only a late mirror knows of is undone
+# A tag's deletion that only a late mirror knew of was undone
 
-State: open
+State: fixed
 
 **Found by** a model that tested the operator's tools.
 
 **How it showed.** A tag was deleted after the last backup, and `recover` ran without the one mirror that had heard. When that returned, the tag stayed.
 
-**Cause.** `lateTags` passes over a tag whose version agrees.
+**Cause.** `lateTags` passed over a tag whose version agreed.
 
-**Fix.** None yet. To obey would let whoever has the retired key free every tagged release. To try: withhold the name and keep the version until the admin decides, as for a late takedown.
+**Fix.** The tag is deleted, but its version first gets the tag `N.recovered-1`, and the state refuses a late command that would take a version's last tag. An ordinary tag needs no new state, reaches backups, and ends with `tag --delete`.
 
-**Test.** `TestKnownALateCheckpointDeletesATag`, expected to fail.
+This had been left open because obeying would let the retired key free tagged releases. That key already could, by giving a tag's name to another version. The same rule closes that.
 
-**Cost.** None.
+**Test.** `TestALateCheckpointEndsATagButFreesNoVersion`, which was an expected failure.
+
+**Cost.** The version takes room until the admin deletes the new tag.

@@ -80,20 +80,44 @@ func (s *State) deleteTag(name string) (version uint64, _ error) {
 	return tag.Number, nil
 }
 
-// lateTags returns those of a late checkpoint's tags for which [State.takeLateTag] has work.
-func (s *State) lateTags(found []checkpoint.Tag) []checkpoint.Tag {
-	return slices.DeleteFunc(slices.Clone(found), func(t checkpoint.Tag) bool {
-		own, _ := s.checkpoint.Tag(t.Name)
-		return own.Deleted || own.Version == t.Version
-	})
+// lateTags returns the work that a late checkpoint's tags give [State.takeLateTag].
+func (s *State) lateTags(found []checkpoint.Tag) (work []checkpoint.Tag) {
+	for _, t := range found {
+		switch own, taken := s.checkpoint.Tag(t.Name); {
+		case !taken:
+			work = append(work, t)
+		case !own.Deleted && s.endsTag(t, own):
+			work = append(work, s.substituteFor(own), t)
+		}
+	}
+	return work
 }
 
-// takeLateTag takes a name that a recovery missed. If that has since gone to another version, it ceases to mean either.
+// endsTag reports whether a late checkpoint has deleted a tag, or given its name to another version.
+func (s *State) endsTag(late, own checkpoint.Tag) bool {
+	return own.Version != late.Version || (late.Deleted && s.AtVersion7())
+}
+
+// substituteFor returns a tag to keep the version of one that ends on a retired key's word.
+func (s *State) substituteFor(t checkpoint.Tag) checkpoint.Tag {
+	for n := 1; ; n++ {
+		t.Name = fmt.Sprintf("%d.recovered-%d", t.Number, n)
+		if other, taken := s.checkpoint.Tag(t.Name); !taken || (!other.Deleted && other.Version == t.Version) {
+			return t
+		}
+	}
+}
+
+// takeLateTag takes a name or a deletion that a recovery missed. If the name has since gone to another version,
+// it ceases to mean either. It never takes a version's last tag, since whoever has the retired key could then free any.
 func (s *State) takeLateTag(t checkpoint.Tag) {
 	own, taken := s.checkpoint.Tag(t.Name)
+	alsoKeeps := func(other checkpoint.Tag) bool { return !other.Deleted && other.Name != t.Name }
 	switch {
-	case taken && own.Version != t.Version:
-		_, _ = s.deleteTag(t.Name) // which is there
+	case taken && s.endsTag(t, own):
+		if !s.AtVersion7() || slices.ContainsFunc(s.checkpoint.TagsOf(own.Number), alsoKeeps) {
+			_, _ = s.deleteTag(t.Name) // which is there
+		}
 	case !taken && len(s.checkpoint.Tags()) < checkpoint.MaxTags && checkpoint.CheckTagName(t.Name) == nil:
 		root, retained := s.Root(t.Number)
 		t.Deleted = t.Deleted || !retained || root.ID() != t.Root

@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/recovery/plan"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 const doubts = "asks [{--without doubted-checkpoints} {--trust-checkpoints }]"
@@ -221,17 +220,20 @@ func TestAVersionThatOnlyATagKeptStaysSoAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestKnownALateCheckpointDeletesATag(t *testing.T) {
-	backup := newOrigin(true).publish().tagged("x", 1)
-	later, after := backup.tagged("x", 0), onBackup(backup).recovered(t)
-	for _, c := range after.LateCommands(later.Checkpoint().Position(), must(later.Contents())) {
-		after.do(c)
+func TestALateCheckpointEndsATagButFreesNoVersion(t *testing.T) {
+	start := newOrigin(true).publish().publish()
+	backup := start.tagged("x", 1)
+	for name, later := range map[string]origin{"a deletion": backup.tagged("x", 0), "another meaning": start.tagged("x", 2)} {
+		after := onBackup(backup).recovered(t)
+		for range 2 {
+			for _, c := range after.LateCommands(later.Checkpoint().Position(), must(later.Contents())) {
+				after.do(c)
+			}
+		}
+		if tag, _ := after.Checkpoint().Tag("x"); !tag.Deleted || !after.Checkpoint().Keeps(1) || len(after.Checkpoint().Tags()) != 2 {
+			t.Errorf("%s left %+v", name, after.Checkpoint().Tags())
+		}
 	}
-	var fault error
-	if tag, _ := after.Checkpoint().Tag("x"); !tag.Deleted {
-		fault = errors.New("the deleted tag is in force")
-	}
-	testbug.Known(t, "late-mirror-leaves-a-deleted-tag-in-force", fault)
 }
 
 func TestTheRecordOfAForksOtherSideIsSaved(t *testing.T) {
