@@ -48,7 +48,7 @@ func (c *Checkpoint) Date(version uint64) (_ Date, found bool) {
 }
 
 // DateOf returns the date of a recent or a tagged version, and otherwise its stamp. That is
-// right unless a record has been displaced, since release 0.6.0 wrote none where the two were equal.
+// right unless a record has been displaced or a recovery has lost it, since release 0.6.0 wrote none where the two were equal.
 func (c *Checkpoint) DateOf(root trust.Root) (_ Date, known bool) {
 	if date, found := c.Date(root.Version); found {
 		return date, true
@@ -59,7 +59,7 @@ func (c *Checkpoint) DateOf(root trust.Root) (_ Date, known bool) {
 		}
 	}
 	displaced := parseDate(c.table().get(dates.numbered(root.Version % Recent))).Version
-	return Date{Version: root.Version, Unix: root.Stamp}, displaced < root.Version || trust.Epoch(displaced) != trust.Epoch(root.Version)
+	return Date{Version: root.Version, Unix: root.Stamp}, displaced < root.Version && trust.Epoch(c.Signed().Version) <= trust.Epoch(root.Version)
 }
 
 // PublishedAt returns the best guess at a version's date, in Unix time.

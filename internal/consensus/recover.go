@@ -85,8 +85,10 @@ type Choice struct {
 	// Commit is the last index that is known to have been committed.
 	Commit uint64
 	// Elected says that the logs were a majority's. The chosen node could then
-	// have won an election, so no other entry was committed at any of its indexes.
+	// have won an election, unless disks were rolled back unnoticed.
 	Elected bool
+	// Sole says that the chosen node was the only voter, so that no other can have overruled its entries.
+	Sole bool
 	// Complete says that none of that majority is known to be a copy either. The chosen log
 	// then has every entry that was ever committed, unless disks were rolled back unnoticed.
 	Complete bool
@@ -160,6 +162,7 @@ func (s Survivors) Choose(own Log) (Log, Choice) {
 	best, choice := choose(append([]Log{own}, s.Logs...), cmp.Or(s.Cluster, own.Cluster))
 	choice.Cut = best.cut || (best.Empty() && own.cut)
 	choice.Complete = choice.Elected && (len(best.Voters) > 1 || !best.Copied)
+	choice.Sole = choice.Elected && len(best.Voters) == 1 && len(best.committed.Voters) == 1
 	return best, choice
 }
 
@@ -183,7 +186,28 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 		missing := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return sound[id] })
 		return 2*len(missing) < len(voters)
 	}
-	return best, Choice{Commit: best.image.Commit, Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+	return best, Choice{Commit: max(best.image.Commit, best.sharedEnd(logs)), Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+}
+
+// sharedEnd returns the last of l's entries that a majority had stored while its term lasted, or 0.
+// That committed it, however old the logs are.
+func (l Log) sharedEnd(logs []Log) uint64 {
+	term := l.image.Position().LastTerm
+	stored := map[uint64]uint64{}
+	for _, log := range logs {
+		if at := log.image.Position(); log.Cluster == l.Cluster && !log.damaged && !log.image.Taint.Forked && at.Term == term && at.LastTerm == term {
+			stored[log.Node] = max(stored[log.Node], at.LastIndex)
+		}
+	}
+	if len(l.Voters) < 2 || !slices.Equal(l.Voters, l.committed.Voters) {
+		return 0
+	}
+	var ends []uint64
+	for _, id := range l.Voters {
+		ends = append(ends, stored[id])
+	}
+	slices.Sort(ends)
+	return ends[(len(ends)-1)/2]
 }
 
 func (l Log) isBetterThan(other Log) bool {

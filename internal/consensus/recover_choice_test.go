@@ -28,3 +28,25 @@ func TestOnlySoundLogsOfTheChosenLogsVotersElect(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnmarkedEntryIsCommittedOnlyIfAMajorityStoredItInItsTerm(t *testing.T) {
+	logOf := func(node, last, lastTerm, term uint64) Log {
+		roster := replica.Roster{Voters: []uint64{1, 2, 3}}
+		image := replica.Image{HardState: replica.HardState{Term: term, Commit: 3}, Entries: []*pb.Entry{{Index: &last, Term: &lastTerm}}}
+		return Log{Node: node, Cluster: "c", Roster: roster, committed: roster, image: image}
+	}
+	for name, test := range map[string]struct {
+		other  Log
+		commit uint64
+	}{
+		"both have it":           {logOf(2, 9, 2, 2), 9},
+		"one is a snapshot":      {logOf(2, 5, 2, 2), 5},
+		"of an earlier term":     {logOf(2, 5, 1, 2), 3},
+		"a later leader sent it": {logOf(2, 9, 2, 4), 3},
+		"a node and its backup":  {logOf(1, 9, 2, 2), 3},
+	} {
+		if _, choice := choose([]Log{logOf(1, 9, 2, 2), test.other}, "c"); choice.Commit != test.commit {
+			t.Errorf("%s: committed up to %d", name, choice.Commit)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # `recover` counts a backup's log as a vote
 
-State: fixed (but for a snapshot of a whole volume, which passes for the node's own folder)
+State: fixed
 
 **Found by** a model's reading of the code, and then shown in a simulated cluster.
 
@@ -15,3 +15,13 @@ State: fixed (but for a snapshot of a whole volume, which passes for the node's 
 **Cost** A recovery on a fresh copy of a survivor's folder may [let the last numbers expire](030-acknowledged-number-lost.md), where it kept them. Their changes stay.
 
 **For the changelog** Nothing.
+
+## In 0.7.0
+
+A snapshot of a whole volume passes for the node's own folder, so it still counted as a vote.
+
+**Fix** That a log could win an election no longer keeps its numbers. An unmarked entry counts as committed only if a majority's logs have it and are still in its term, which no rollback can make false. A sole voter's log counts as before.
+
+**Test** `TestAnUnmarkedEntryIsCommittedOnlyIfAMajorityStoredItInItsTerm`, and the row "an end beside a snapshot" of `TestWhichVersionsAreKept`, which had asserted the faulty rule.
+
+**Cost** If two logs of three survive, and only one has the last version, its number expires unless some root or checkpoint shows it. Its changes stay.

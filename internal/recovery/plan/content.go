@@ -33,7 +33,7 @@ func (d *decision) chooseContent() error {
 		d.ancestors = d.graph.lineageOf(versionOf(later))
 	} else {
 		p.Content = last(upTo(d.own, d.Limit()))
-		if d.Log.Elected {
+		if d.Log.Elected && d.Log.Sole {
 			p.Certain = last(d.own).Version
 			d.graph.addHistory(d.logHistory(p.Certain)...)
 		}

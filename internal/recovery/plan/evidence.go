@@ -81,8 +81,8 @@ type Log struct {
 	Committed LogState
 	// Ends are its states before each later rotation, and at its end.
 	Ends []LogState
-	// Elected, Complete and Cut are as in consensus.Choice.
-	Elected, Complete, Cut bool
+	// Elected, Sole, Complete and Cut are as in consensus.Choice.
+	Elected, Sole, Complete, Cut bool
 	// RestoredAt, unless 0, was the head when a one-node origin was started on a copy of its folder.
 	RestoredAt uint64
 }

@@ -48,7 +48,16 @@ func (d *decision) noteDates(dates map[uint64]checkpoint.Date, from checkpoint.C
 	for _, v := range from.Versions {
 		isAncestor[v.Number] = d.ancestors[v.Number] == v.Root
 	}
+	own := map[uint64]checkpoint.Date{}
+	for _, root := range d.plan.Kept {
+		if trust.Epoch(root.Version) == trust.Epoch(last(from.Versions).Number) { // release 0.6.0 left these implicit
+			own[root.Version] = checkpoint.Date{Version: root.Version, Unix: root.Stamp}
+		}
+	}
 	for _, date := range from.Dates {
+		own[date.Version] = date
+	}
+	for _, date := range own {
 		if isAncestor[date.Version] && date.Unix > dates[date.Version].Unix {
 			dates[date.Version] = date
 		}
