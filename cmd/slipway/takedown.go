@@ -103,6 +103,12 @@ func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) e
 		cmd.PrintErrln(describeOrder(order, report))
 		cmd.PrintErrln(describeCompliance(report.Servers))
 	}
+	if !a.HasNoted(order) {
+		if mirror, listed := a.AwaitMirrored(cmd.Context(), mirroredWait); mirror == "" && listed {
+			return fail.As(fail.ErrUnavailable, "takedown %d is in force, but neither a mirror nor the admin's notes have it, "+
+				"so losing the origin's disks could undo it: run this again, or make a backup", order.ID)
+		}
+	}
 	return printResult(cmd, struct {
 		trust.Order
 		Servers []control.ServerCompliance `json:"servers"`

@@ -71,6 +71,12 @@ func (a *Admin) noteOrders(ctx context.Context) {
 	})
 }
 
+// HasNoted reports whether the notes have an order.
+func (a *Admin) HasNoted(order trust.Order) bool {
+	notes, _ := readNotes(noteFile(a.keyFile, notesSuffix)) // or none
+	return slices.ContainsFunc(notes.Orders, func(noted trust.Order) bool { return noted.File == order.File && !noted.Lifted })
+}
+
 // noteRevoked notes nothing for a registrar, since a recovery looks only beside the admin's key.
 func (a *Admin) noteRevoked(keys ...string) {
 	if len(keys) == 0 || a.key.Role != credential.Admin {

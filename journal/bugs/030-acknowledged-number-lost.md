@@ -19,3 +19,10 @@ and `recover` share a state folder. `TestAnAcknowledgedNumberIsKeptThoughNothing
 **Cost** None.
 
 **For the changelog** `recover --state DIR`, with the last publisher's state folder, keeps the numbers of the last versions.
+
+## In 0.7.0
+
+The rest has no fix. To acknowledge only once a majority has stored the commit would add a round to each publish, and the one survivor may still be outside that majority.
+To wait for every node would stop publishing when one is cut off. A survivor that was cut off just after it stored the entry has the same disk, whether the others then committed or replaced it.
+
+Logs that are copies now count as evidence too, [where a majority stored the entry in its term](new-backups-log-counts-as-vote.md#in-070).

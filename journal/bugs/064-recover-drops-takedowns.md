@@ -25,3 +25,12 @@ signature, so there is no safe default.
 
 **For the changelog** `recover` keeps every takedown that a log, a server, the state folder or `admin.key.takedowns` has, and asks about those that a thief may have signed. After
 a recovery with 0.4.0, check that your takedowns are still listed.
+
+## In 0.7.0
+
+`takedown` exited 0 even if its note couldn't be written and no mirror had the order. It now exits 6 then, if mirrors are listed (`TestATakedownSucceedsOnlyWithACopyOutsideTheOrigin`).
+A mirror behind NAT now [hands in](late-checkpoint-behind-nat-is-ignored.md) an order that the recovery missed.
+
+No fix is possible for the rest. If every copy is lost, `recover` has the same input as if no order had been given.
+Mirrors could keep each order until a root-signed list drops it by name. But after `rotate` an order that only mirrors have looks just like a thief's, and a thief can give each mirror other orders, which the admin could never list.
+A rotation would then no longer end a theft.

@@ -24,3 +24,13 @@ operator's word.
 That two histories look the same is a reason to ask, not to pick the worse one. `recover` [asks for `--adopt N` or `--up-to N`](../recovery-plan.md#when-to-ask-about-a-version-that-the-log-lacks)
 if a majority's logs lack the version, the origin has halted, or there is a fork. The cost is one question after a volume's snapshot was restored.
 The tests are `TestARecoveryAsksAboutVersionsThatACompleteLogLacks`, rows of `TestWhichVersionsAreKept`, and the model test.
+
+## In 0.7.0
+
+No fix is possible that leaves the ordinary recovery as it is. Take two histories that end with every disk lost: in one the origin signed version N, in the other a thief did, with the same key. Every surviving byte is the same,
+and N must be kept in the first and dropped in the second.
+
+| Option | Why not |
+|---|---|
+| Always need `--adopt N` | It refuses the manual's ordinary command, and gives the admin no new fact. One who knows of the theft already has `--stolen`. |
+| The publisher signs each root too | The origin makes the root, by rebasing the change onto its head. Grants are under the online key, so a thief would grant a key of his own. And mirrors skip versions, so no chain of signed changes could be checked. |

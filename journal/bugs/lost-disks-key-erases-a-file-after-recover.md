@@ -13,3 +13,6 @@ State: fixed
 **Test.** `TestALateTakedownErasesNothingUntilTheAdminGivesItAgain`.
 
 **Cost.** If the order was a true one that the admin's notes lacked too, the file can be fetched by hash until the admin acts, and a mirror that had erased it fetches it again. The retired key can still revoke keys.
+
+**What remains, and why.** That key could also free a tagged version, [which is fixed](late-mirror-leaves-a-deleted-tag-in-force.md). A false revocation has the same signature as a true one that the recovery missed, so either both end the key or neither does.
+To suspend it instead would stop the publisher just the same, and would put a key that had really leaked on the list that the admin is resuming that week. A false one costs a new grant.
