@@ -3,8 +3,6 @@ package e2e
 import (
 	"strings"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // awaitCheckpoint waits until a mirror has the checkpoint of every origin node.
@@ -82,12 +80,12 @@ func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {
 	}
 }
 
-func TestKnownALateCheckpointBehindANATComesIntoForce(t *testing.T) {
+func TestALateCheckpointBehindANATComesIntoForce(t *testing.T) {
 	d := newDrill(t)
 	d.sh("cp m1.key site.key")
 	d.recoverWithoutTheLastActs()
 	d.serve("slipway mirror --repo safe/repo.toml --data m1 --key site.key --listen %s", d.mirrors[1])
 	d.awaitLatest(d.mirrors[1], 1000000001)
-	_, fault := d.try("for i in $(seq 10); do slipway grants | grep -q builder || exit 0; sleep 0.5; done; exit 1")
-	testbug.Known(t, "late-checkpoint-behind-nat-is-ignored", fault)
+	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")
+	d.sh("! slipway grants | grep builder")
 }

@@ -14,14 +14,17 @@ import (
 )
 
 // A backup may have missed the election of a leader that gave the entry's number to other content.
+// So may a folder that seems to be the node's own, since a volume's snapshot does too.
 func TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted(t *testing.T) {
 	for name, test := range map[string]struct {
-		ownIsCopy, otherIsCopy bool
-		renumbered             uint64
+		ownIsCopy, otherIsCopy, bothHaveIt bool
+		renumbered                         uint64
 	}{
-		"both folders are the nodes' own": {false, false, 0},
-		"the recovered one is a copy":     {true, false, 2},
-		"the running one is a copy":       {false, true, 2},
+		"both folders are the nodes' own": {false, false, false, 2},
+		"both have the entry":             {false, false, true, 0},
+		"even if one is a copy":           {true, false, true, 0},
+		"the recovered one is a copy":     {true, false, false, 2},
+		"the running one is a copy":       {false, true, false, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, c *cluster) {
@@ -29,15 +32,29 @@ func TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted(t *testing.T) {
 				own, other := othersThan(c, leader)[0], othersThan(c, leader)[1]
 				own.AwaitVersion(c.Publish(files{"f": "one"}))
 				other.AwaitVersion(1)
-				other.Reboot()
+				restoreOther := backUp(t, other)
+				if !test.bothHaveIt {
+					other.Reboot()
+				}
 				restore := backUp(t, own)
 				emptied := change{Request: request{Name: "job", Message: "last words", Overwrite: true, AllowMassDelete: true}, Delete: []string{"f"}}
 				testrepo.Must(emptied.Send(t.Context(), c.Client(c.AdminKey)))
+				var otherLog []byte
+				if test.bothHaveIt {
+					own.AwaitVersion(2)
+					other.AwaitVersion(2)
+					other.Reboot()
+					otherLog = logThrough(t, other, "last words")
+					restoreOther()
+				}
 				leader.Wipe()
 				own.Stop()
 				log := logThrough(t, own, "last words")
 				restore()
 				check(t, os.WriteFile(filepath.Join(own.Dir, origin.LogPath), log, 0o600))
+				if test.bothHaveIt {
+					check(t, os.WriteFile(filepath.Join(other.Dir, origin.LogPath), otherLog, 0o600))
+				}
 				if test.ownIsCopy {
 					replaceByCopy(t, own)
 				}
