@@ -134,8 +134,8 @@ func TestOneBadBitInTheOnlyBackupCostsOneFile(t *testing.T) {
 		if !slices.Equal(done.LostFiles, []control.Path{"pool/a/bad"}) {
 			t.Errorf("it lost %q", done.LostFiles)
 		}
-		for act := range r.Admin.Record(t.Context(), control.RecordQuery{}) {
-			if act.Action == control.Recovered && (act.PathsUnknown || !slices.Equal(act.Paths, done.LostFiles)) {
+		for act, err := range r.Admin.Record(t.Context(), control.RecordQuery{}) {
+			if must(act, err).Action == control.Recovered && (act.PathsUnknown || !slices.Equal(act.Paths, done.LostFiles)) {
 				t.Errorf("the record has %+v", act)
 			}
 		}

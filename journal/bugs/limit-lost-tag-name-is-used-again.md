@@ -1,0 +1,24 @@
+# A tag's name that survives nowhere can be used again
+
+State: no fix is possible
+
+**Found by** a model that read the manual.
+
+**How it showed.** It was not run. A recovery whose sources all predate a tag lets its name go to another version. And a mirror that is behind still resolves a deleted tag.
+
+**Cause.** Nothing that is left has the name. The mirror hasn't heard of the deletion.
+
+**Fix.** None is possible. Two histories that differ only in the lost tag leave the same bytes, and `tag NAME` must be refused in one and succeed in the other.
+A mirror that is cut off must go on serving, and what it gives under the name is still that tag's one version.
+
+| Option, weighed but not built | Why not |
+|---|---|
+| Acknowledge a tag only once a mirror has it, as `revoke` does | It narrows the case, but that mirror may be lost too. Tags are made by release jobs, which would then fail whenever they can reach no mirror. |
+| After a doubtful recovery, need a flag for a new name | Whoever gives the flag knows no more than the origin does. |
+| Clients ask the origin about each tag | Tags would stop working while it is down. |
+
+A mirror that shows the name within a week does end its second meaning, now [also from behind NAT](late-checkpoint-behind-nat-is-ignored.md).
+
+**Test.** `TestALateCheckpointEndsATagButFreesNoVersion` covers the late mirror.
+
+**Cost.** None.
