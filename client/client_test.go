@@ -154,3 +154,19 @@ func TestImpossibleNamesAreAbsent(t *testing.T) {
 		}
 	})
 }
+
+func TestNoErrorShowsAMirrorsPassword(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		for _, mirror := range []string{"http://me:opensesame@127.0.0.77:9", "ftp://me:opensesame@127.0.0.77:9", "http://me:opensesame@127.0.0.77:x"} {
+			c, err := client.Open(repo.File(), client.Options{StateDir: t.TempDir(), Mirrors: []string{mirror}, HTTPClient: repo.HTTPClient})
+			if err == nil {
+				_, err = c.Pin(t.Context())
+				err = errors.Join(err, c.Close())
+			}
+			if err == nil || strings.Contains(err.Error(), "opensesame") {
+				t.Errorf("the error is %v", err)
+			}
+		}
+	})
+}

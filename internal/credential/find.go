@@ -2,6 +2,7 @@ package credential
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
@@ -29,6 +30,10 @@ func FindSecret(text []byte) string {
 	if bytes.HasPrefix(text, []byte{0xff, 0xfe}) || bytes.HasPrefix(text, []byte{0xfe, 0xff}) { // UTF-16
 		text, _ = io.ReadAll(config.Text(bytes.NewReader(text))) // what isn't UTF-16 is replaced
 	}
+	return cmp.Or(findPlainSecret(text), findEncodedSecret(text))
+}
+
+func findPlainSecret(text []byte) string {
 	if !bytes.Contains(text, []byte("PRIVATE")) {
 		return ""
 	}

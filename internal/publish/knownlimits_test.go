@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"strings"
 	"testing"
@@ -29,7 +29,7 @@ func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 	secret, _, err := trust.GenerateKey("example-root")
 	check(t, err)
 	var fault error
-	encoded := base64.StdEncoding.EncodeToString([]byte(secret))
+	encoded := hex.EncodeToString([]byte(secret))
 	if _, err := buildPublic("secret.yaml", strings.NewReader(encoded), manifest.Discard); err == nil {
 		fault = errors.New("it would be published")
 	}

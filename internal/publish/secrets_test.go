@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 func compress(t testing.TB, codec, text string) string {
@@ -79,4 +81,19 @@ func TestTheSearchChangesNoFile(t *testing.T) {
 			t.Errorf("%s: a failed read gave %v", name, err)
 		}
 	}
+}
+
+func TestASecretInBase64IsRefused(t *testing.T) {
+	t.Parallel()
+	secret, _, err := trust.GenerateKey("example-root")
+	check(t, err)
+	for _, before := range []string{"", "\n", "#\n"} {
+		encoded := base64.StdEncoding.EncodeToString([]byte(before + secret))
+		for _, text := range []string{encoded, "data:\n  key: " + encoded, "my key is\n  " + encoded[:76] + "\r\n  " + encoded[76:]} {
+			if err := search(text); !errors.Is(err, fail.ErrUsage) {
+				t.Errorf("%.12q after %q: got %v", text, before, err)
+			}
+		}
+	}
+	check(t, search(base64.StdEncoding.EncodeToString([]byte(strings.Repeat("PRIVATE property ", 9000)))))
 }

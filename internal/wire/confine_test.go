@@ -78,7 +78,9 @@ func TestAConfinedClientKeepsItsProxy(t *testing.T) {
 		{nil, "http://127.0.0.1:1", false},
 	} {
 		asked.Store(0)
-		err := askForList(t, c.url, Confine(hc, c.origins, nil))
+		confined := Confine(hc, c.origins, nil)
+		confined.Transport.(*confinedTransport).lookUp = func(string) []netip.Addr { return nil }
+		err := askForList(t, c.url, confined)
 		if (err == nil) != c.allowed || (asked.Load() > 0) != c.allowed {
 			t.Errorf("%+v: %v, after %d requests", c, err, asked.Load())
 		}
@@ -187,6 +189,20 @@ func TestAConfinedClientReusesTheConnectionsThatItMayDial(t *testing.T) {
 		opened.Store(0)
 		if err := errors.Join(askForList(t, url, hc), askForList(t, url, hc)); err != nil || opened.Load() != 1 {
 			t.Errorf("%s: %v, over %d connections", url, err, opened.Load())
+		}
+	}
+}
+
+func TestANameIsJudgedBehindAProxyAndByAnyClient(t *testing.T) {
+	local, asked := counting(t)
+	proxy, err := url.Parse(local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hc := range []*http.Client{NewProxiedHTTPClient(http.ProxyURL(proxy)), {Transport: &http.Transport{}}} {
+		err := askForList(t, strings.Replace(local, "127.0.0.1", "localhost", 1), Confine(hc, publicOrigin, nil))
+		if !errors.Is(err, ErrBadAddress) || asked.Load() != 0 {
+			t.Errorf("%v, after %d requests", err, asked.Load())
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # 69. Slipway's own keys can be published
 
-State: partly fixed (a key in another encoding, such as base64 or 7z, isn't found, nor since 0.6.0 a compressed one [in a large file](../key-search.md))
+State: partly fixed (a key in another encoding, such as hex or 7z, isn't found, nor one [far into an xz stream](key-in-a-larger-archive-is-published.md))
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -10,7 +10,7 @@ State: partly fixed (a key in another encoding, such as base64 or 7z, isn't foun
 
 **Fix** The whole file is searched, and so is what it decodes to under gzip, bzip2, xz or zstd. Bytes are uploaded only once searched. In such a stream, and in
 an archive or a package, further streams are found by their magic numbers, three deep. That needs no parser for each format. A private key counts if a
-Slipway certificate near it has its public key. No search can find every encoding, and a private key alone looks like any other. Any one more encoding, such as base64, could be added, and none was tried.
+Slipway certificate near it has its public key. No search can find every encoding, and a private key alone looks like any other. Since 0.7.0 base64 is decoded too, around each place that spells `PRIVATE` in it (`TestASecretInBase64IsRefused`). That costs three more passes over the bytes, and misses a signing key if a line ends inside that word.
 
 **Test** `TestASecretIsRefusedBeforeItIsSent` and `TestASecretInACompressedMemberIsRefused`, each seen to fail without its fix, and
 `TestTheSearchOfAnArchiveThatExpandsWithoutBoundEnds`. `TestKnownASecretInAnotherEncodingIsRefused` shows what remains. The case secret-guard-holes passes, and so did

@@ -10,6 +10,9 @@ State: fixed
 
 **Test** `TestATakedownCutsDownloadsBeforeItsErasureBegins`, seen to fail without the fix.
 
-**What is left** A response whose end is in the kernel's buffers can't be cut once its connection has closed or moved on to the next request.
+**The rest, in 0.7.0** A response whose end was in the kernel's buffers couldn't be cut once its connection had closed, or moved on to the next request as apt's do. A connection now remembers its last 32 responses,
+and after its FIN stays in the table until its bytes have arrived. `TestATakedownCutsAResponseThatOnlyTheKernelStillHas` was seen to fail without that. It costs a descriptor for a round trip more, and a full table still closes such a connection.
+
+A download from an export is not cut. Truncating the file would do that, but `cp` would then save a short file and exit 0, which is a wrong answer. A mount's mapped pages are already on the reader's machine.
 
 **For the changelog** Nothing: it was never released.
