@@ -15,7 +15,6 @@ import (
 
 	"github.com/harborline/slipway/internal/config"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/redact"
 	"github.com/harborline/slipway/internal/session"
 )
 
@@ -60,12 +59,9 @@ type Client struct{ reader *session.Reader }
 // Open returns a client for the repository that a repo.toml describes. It
 // contacts no server.
 func Open(repoFile string, o Options) (*Client, error) {
-	for _, mirror := range o.Mirrors {
-		redact.Learn(mirror)
-	}
 	repo, err := config.LoadRepo(repoFile)
 	if err != nil {
-		return nil, redact.Error(err)
+		return nil, err
 	}
 	reader, err := session.Open(session.Options{
 		Repo:       repo,
@@ -76,7 +72,7 @@ func Open(repoFile string, o Options) (*Client, error) {
 		Logger:     cmp.Or(o.Logger, slog.Default()),
 	})
 	if err != nil {
-		return nil, redact.Error(err)
+		return nil, err
 	}
 	return &Client{reader}, nil
 }

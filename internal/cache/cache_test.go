@@ -501,7 +501,7 @@ func TestAnObjectOnItsWayDuringATakedownIsNotKept(t *testing.T) {
 	chunk, asked := object.New([]byte("bad")), o.currentGeneration()
 	o.forget()
 	o.put(chunk, asked, false)
-	if err := o.erase(); err != nil {
+	if err := o.erase(salvage{}); err != nil {
 		t.Fatal(err)
 	}
 	o.put(chunk, asked, false)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -67,6 +68,18 @@ func (c *Cache) listen(ctx context.Context) {
 	for delay.For(ctx, askEvery) {
 		c.reader.AskForTakedowns(ctx)
 		c.obey(ctx)
+		if c.followProblem.Load() == nil {
+			c.dropContained()
+		}
+	}
+}
+
+// dropContained has the sources asked again for each withdrawn file that is a part of another, which may have expired.
+func (c *Cache) dropContained() {
+	for id, order := range takedown.ByObject(c.board.State().Takedowns.Orders) {
+		if !order.Lifted {
+			c.objects.remove(id)
+		}
 	}
 }
 

@@ -224,7 +224,7 @@ func (f savedFile) record(id object.ID, buf []byte) (_ object.Record, length int
 	return record, n - len(rest), err
 }
 
-// drop removes an entry whose file can't be read, unless it has gone already.
+// drop removes an entry and its file, unless it has gone already.
 func (o *objects) drop(e *entry) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
@@ -236,6 +236,17 @@ func (o *objects) drop(e *entry) {
 	o.mu.Unlock()
 	if present {
 		_ = os.Remove(o.path(e)) // one that stays is written over, or erased with the rest
+	}
+}
+
+// remove drops an object, if it is at hand.
+func (o *objects) remove(id object.ID) {
+	o.mu.Lock()
+	e := o.policy.entries[id]
+	o.unsaved.Remove(id)
+	o.mu.Unlock()
+	if e != nil {
+		o.drop(e)
 	}
 }
 
@@ -368,8 +379,8 @@ func (o *objects) setAside(generation uint64) error {
 	return nil
 }
 
-// erase durably deletes the files that were forgotten.
-func (o *objects) erase() error {
+// erase durably deletes the files that were forgotten, but for those to salvage.
+func (o *objects) erase(s salvage) error {
 	o.writing.Lock()
 	err := o.setAside(o.currentGeneration())
 	o.writing.Unlock()
@@ -379,6 +390,7 @@ func (o *objects) erase() error {
 		if !strings.HasPrefix(path, o.dir+forgottenSuffix) {
 			return nil
 		}
+		o.takeBack(path, s)
 		return errors.Join(os.RemoveAll(path), durable.SyncDir(parent))
 	}), err)
 }

@@ -47,11 +47,11 @@ func (c content) NewSharedCursor(int, time.Duration) store.Cursor { return c }
 
 func (c content) Nodes() manifest.Loader { return c.fetcher }
 
-// A cache can't tell which other files need an object that an order names, so it gives that
-// to nobody by hash. All else that it has came from a source that had the order.
+// A cache counts no references. All that it has came from a source that had the orders, or is in another
+// file. So it gives by hash even an object that an order names, for as long as its sources do.
 
-func (content) Needed(object.ID) bool         { return false }
-func (content) Contained(object.ID) bool      { return false }
+func (c content) Needed(id object.ID) bool    { return c.objects.has(id, false) }
+func (content) Contained(object.ID) bool      { return true }
 func (content) MayBeWithdrawn(object.ID) bool { return false }
 func (content) Sealed(object.ID) bool         { return true }
 
@@ -96,6 +96,7 @@ type documents struct {
 	mu sync.Mutex
 	// forgotten is the digest of the orders since which every object at hand has come.
 	forgotten []byte
+	withdrawn map[object.ID]bool // those orders' files
 }
 
 func (d *documents) path(key string) string { return filepath.Join(d.dir, url.PathEscape(key)) }
@@ -136,14 +137,16 @@ func (d *documents) Put(o object.Object) error {
 }
 
 // Withhold forgets every object at each new order. An order names no chunks, and
-// the sources have erased the list of them.
+// the sources have erased the list of them. Erase takes back what other files need.
 func (d *documents) Withhold(t trust.Takedowns) {
 	if len(t.Orders) > 0 { // a rotation alone raises the serial too
 		d.serial.Store(t.Serial) // first, or an object could come in between from a source that lacks it
 	}
 	var files []byte
+	withdrawn := map[object.ID]bool{}
 	for _, order := range t.Orders {
 		files = append(files, order.File[:]...)
+		withdrawn[order.File] = true
 	}
 	digest := object.Sum(files)
 	d.mu.Lock()
@@ -152,16 +155,19 @@ func (d *documents) Withhold(t trust.Takedowns) {
 		d.objects.forget()
 	}
 	d.forgotten = digest[:] // also with no orders, since one that was dropped may be given again
+	d.withdrawn = withdrawn
 }
 
 func (*documents) Withdraw([]trust.Order) error { return nil }
 
 // Erase deletes what Withhold forgot, and then notes that it has.
 func (d *documents) Erase(context.Context) error {
+	newest, _ := d.Newest()
 	d.mu.Lock()
 	forgotten := d.forgotten
+	others := salvage{newest.Tree, d.withdrawn, d.objects.currentGeneration()}
 	d.mu.Unlock() // the next order must not wait for this one's erasure
-	if err := d.objects.erase(); err != nil {
+	if err := d.objects.erase(others); err != nil {
 		return err
 	}
 	if erased, _ := d.Meta(erasedKey); bytes.Equal(erased, forgotten) {

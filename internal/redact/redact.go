@@ -45,14 +45,6 @@ func Learn(input string) { process.learn(input) }
 // Writer hides secrets in what is written to w. Each write must be a whole message.
 func Writer(w io.Writer) io.Writer { return writer{w} }
 
-// Error hides secrets in the text of an error, which must not be nil.
-func Error(err error) error { return hiddenError{err} }
-
-type hiddenError struct{ cause error }
-
-func (e hiddenError) Error() string { return process.hide(e.cause.Error()) }
-func (e hiddenError) Unwrap() error { return e.cause }
-
 type writer struct{ to io.Writer }
 
 func (w writer) Write(message []byte) (int, error) {

@@ -92,6 +92,13 @@ func (rd *storeReader) want(ids ...object.ID) {
 	}
 }
 
+// fetchContained has a cache ask for an object that an order names. Its sources give that only if another file needs it.
+func (rd *storeReader) fetchContained(ctx context.Context, id object.ID) {
+	if rd.fetcher != nil && rd.gate.checkObject(id) != nil {
+		_ = rd.store.Await(ctx, id) // the gate then refuses it
+	}
+}
+
 // wantFirst has a cache fetch as many of some objects as fit in so many bytes, and returns those.
 func (rd *storeReader) wantFirst(refs []manifest.Ref, bytes uint64) []manifest.Ref {
 	if rd.fetcher == nil {

@@ -21,6 +21,7 @@ func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length
 			return false, err
 		}
 	}
+	s.reader.fetchContained(s.ctx, id)
 	var first uint32
 	err = s.send(func(buf []byte) (piece, error) {
 		if err := s.reader.gate.beginObject(s.reply, id); err != nil {

@@ -94,6 +94,9 @@ func CheckURL(address string) error {
 	if err := checkLength("a server's URL", address, MaxURL); err != nil {
 		return err
 	}
+	if strings.ContainsAny(address, "@?") { // so it isn't quoted, since it may hold a secret
+		return errors.New("one with a user or a query is not a plain URL like https://HOST[:PORT][/PATH]")
+	}
 	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~:/[]%+"
 	u, err := url.Parse(address)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || strings.Trim(address, allowed) != "" {

@@ -1,15 +1,15 @@
-# Slipway's client can't read through a cache a file that contains a taken-down one
+# Slipway's client couldn't read through a cache a file that contains a taken-down one
 
-State: open
+State: fixed
 
 **Found by** the project's own manual.
 
-**How it showed.** The read fails with an error, though the file can be had by its path.
+**How it showed.** The read failed with an error, though the file could be had by its path.
 
-**Cause.** One of its chunks is the withdrawn file, which the cache won't give by hash. A cache counts no references, so it can't tell that another file needs it.
+**Cause.** One of its chunks is the withdrawn file, which the cache wouldn't give by hash. A cache counts no references, so it can't tell that another file needs it.
 
-**Fix.** None was tried. The client could ask for that range by path, and verify it.
+**Fix.** Its sources can. The cache asks them, and passes the chunk on if one that obeys the order gives it. While a source answers, it drops its copy every 5 s, so that doesn't outlast the larger file. A fallback by path in the client would have been needed in each way of reading, and would not have helped older clients.
 
-**Test.** `TestKnownAFileThatContainsATakenDownOneCanBeRead`, expected to fail.
+**Test.** `TestAFileThatContainsATakenDownOneCanBeRead`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** That larger file usually can't be read while all sources are down. A mirror or an origin node still refuses the chunk for the seconds in which it reads its manifests, since it can't yet tell.

@@ -32,5 +32,5 @@ Of 153,037 paths under a Debian machine's `/usr`, 0.7% look random, such as `Mac
 
 **Cost** 11 microseconds for a log line. What `--check` and `--run` print isn't filtered, nor are errors that the Go package returns to its caller.
 
-**In 0.7.0** `client.Open` filters its errors too: it quoted a mirror's password (`TestNoErrorShowsAMirrorsPassword`, seen to fail). No later call is given a secret, since such a URL is refused.
+**In 0.7.0** a URL with a user or a query is refused without being quoted, since `client.Open` returned a mirror's password (`TestNoErrorShowsAMirrorsPassword`, seen to fail). No later call is given a secret, since such a URL is refused.
 The output of `--check` and `--run` stays unfiltered. It is the user's own program's, and a pipe would take its terminal away, and kill or wait for whatever it leaves running.
