@@ -20,6 +20,9 @@ func init() { register(newTakedownCommand) }
 // complianceWait is how long a takedown waits for the servers that are in touch.
 const complianceWait = time.Minute
 
+const uncounted = `not counted: caches, exports, redirectors and mirrors with no key, which obey once they hear of it
+not reached: CDNs, backups until their next run, and the files that recover saved`
+
 func newTakedownCommand() *cobra.Command {
 	var request control.Takedown
 	var lift uint64
@@ -102,6 +105,7 @@ func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) e
 	if !shared.json {
 		cmd.PrintErrln(describeOrder(order, report))
 		cmd.PrintErrln(describeCompliance(report.Servers))
+		cmd.PrintErrln(uncounted)
 	}
 	if !a.HasNoted(order) {
 		if mirror, listed := a.AwaitMirrored(cmd.Context(), mirroredWait); mirror == "" && listed {
