@@ -3,12 +3,15 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testfs"
+	"github.com/harborline/slipway/internal/units"
 )
 
 func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {
@@ -110,4 +113,40 @@ func TestAStoreClosesOnAFullDiskAndKeepsWhatItPromised(t *testing.T) {
 	s = open(t, roomy(fs))
 	defer kill(s)
 	wantReadable(t, s, release(t, 1))
+}
+
+func TestCleanUpRefillsTheReserveOnlyWithinTheDiskLimit(t *testing.T) {
+	t.Parallel()
+	fs := plainFS()
+	s := open(t, setup{Options{FS: testfs.Wrap(fs)}, 1 << 20})
+	defer kill(s)
+	publish(t, s, 1, build(t, files{"file": noise(0, 1<<20)}))
+	check(t, errors.Join(s.checkpoint(), s.reserve.Release()))
+	limit := fs.used("/") + s.reserveNeed()/2
+	s.SetDiskLimit(units.Bytes(limit))
+	check(t, s.Collect(ctx))
+	if used := fs.used("/"); used > limit {
+		t.Errorf("clean-up took the store to %d bytes of %d", used, limit)
+	}
+}
+
+func TestWritersThatWaitForTheDiskShareTheRoomUnderItsLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 3 << 20
+	fs := plainFS()
+	s := open(t, setup{Options{FS: testfs.Wrap(fs), DiskLimit: limit}, 1 << 20})
+	defer kill(s)
+	check(t, errors.Join(s.Lease("writers"), s.Put(object.New(noise(0, 10)))))
+	fs.onWrites(func(string, string) error {
+		time.Sleep(10 * time.Millisecond)
+		return nil
+	})
+	var writers sync.WaitGroup
+	for i := range 100 {
+		writers.Go(func() { _ = s.Put(object.New(noise(i, 60_000))) }) // most find no room
+	}
+	writers.Wait()
+	if used := fs.used("/"); used > limit {
+		t.Errorf("the writers took the store to %d bytes", used)
+	}
 }

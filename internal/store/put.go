@@ -170,7 +170,9 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 	defer s.endChange()
 	// A batch that only repairs damaged objects is let in even when the store is full.
 	if slices.ContainsFunc(objects.objects, func(o batchEntry) bool { return !o.Exists() }) {
-		if err := s.admit(len(objects.Bytes)); err != nil {
+		size := int64(len(objects.Bytes))
+		defer s.unwritten.Add(-size)
+		if err := s.admit(s.unwritten.Add(size)); err != nil {
 			return err
 		}
 	}
@@ -187,10 +189,10 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 }
 
 // admit decides whether that many bytes of new objects may be written.
-func (s *Store) admit(size int) error {
+func (s *Store) admit(size int64) error {
 	err := s.checkpointIfDue()
-	used := s.diskBytes() + s.unsavedRun.Load() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
-	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+int64(size) > int64(limit) {
+	used := s.diskBytes() + s.unfinishedRuns() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
+	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+size > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
 	if err == nil {

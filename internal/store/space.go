@@ -26,6 +26,7 @@ type diskSpace struct {
 	reserve    *disk.Reserve
 	diskLimit  atomic.Int64 // 0 for none
 	unsavedRun atomic.Int64 // the size of the index run that is being written
+	unwritten  atomic.Int64 // the size of the new objects that are on their way to packs
 	full       atomic.Bool  // the last new object found no room
 }
 
@@ -47,7 +48,7 @@ func (sp *diskSpace) roomUnderLimit() int64 {
 	if limit == 0 {
 		return math.MaxInt64
 	}
-	return limit - sp.diskBytes() - sp.catalog.Footprint() - sp.reserve.Size()
+	return limit - sp.diskBytes() - sp.unfinishedRuns() - sp.catalog.Footprint() - sp.reserve.Size()
 }
 
 // makeRoomUnderLimit spends the reserve if clean-up needs that to write so many bytes, as it
@@ -60,6 +61,8 @@ func (sp *diskSpace) makeRoomUnderLimit(size int64) error {
 }
 
 func (sp *diskSpace) diskBytes() int64 { return sp.entries.packs.bytes.Load() + sp.index.Size() }
+
+func (sp *diskSpace) unfinishedRuns() int64 { return sp.unsavedRun.Load() + sp.index.MergingSize() }
 
 // leanIndexSize is an upper bound on the index with nothing in it to merge away.
 func (sp *diskSpace) leanIndexSize() int64 {
@@ -78,8 +81,12 @@ func ReserveFor(size uint64) uint64 { return uint64(packSizeFor(int64(size), min
 // reserveStep is what the reserve is raised to, since the store is growing.
 func (sp *diskSpace) reserveStep() int64 { return sp.reserveNeed() * 5 / 4 }
 
+// fillReserve raises the reserve, if the limit allows that. New objects leave room for it either way.
 func (sp *diskSpace) fillReserve() error {
 	if sp.options.NoReserve {
+		return nil
+	}
+	if sp.reserveStep()-sp.reserve.Size() > sp.roomUnderLimit() {
 		return nil
 	}
 	return sp.reserve.Fill(sp.reserveNeed(), sp.reserveStep())

@@ -33,11 +33,12 @@ type Index struct {
 	superseded atomic.Bool // see [Index.Supersede]
 	saves      uint32      // rises with each Save that adds a run
 
-	merging  sync.Mutex // held while runs are read in bulk, so that they stay open
-	saving   sync.Mutex
-	freezing sync.Mutex // keeps the table from becoming a run while it is copied
-	lastRun  atomic.Int64
-	state    []byte // the caller's, as last saved
+	merging     sync.Mutex // held while runs are read in bulk, so that they stay open
+	saving      sync.Mutex
+	freezing    sync.Mutex // keeps the table from becoming a run while it is copied
+	lastRun     atomic.Int64
+	mergingSize atomic.Int64
+	state       []byte // the caller's, as last saved
 }
 
 func (x *Index) shard(id *object.ID) *shard { return &x.shards[id[0]>>(8-shardBits)] }

@@ -55,12 +55,19 @@ func mergeable(runs []*run, room int64) (n int) {
 	return n
 }
 
+// MergingSize is the most that a merge under way adds to [Index.Size] on the disk.
+func (x *Index) MergingSize() int64 { return x.mergingSize.Load() }
+
 // merge replaces the first n runs by one.
 func (x *Index) merge(runs []*run, n int) (done bool, err error) {
 	items := 0
+	var size int64
 	for _, r := range runs[:n] {
 		items += r.Items
+		size += r.size()
 	}
+	x.mergingSize.Store(size)
+	defer x.mergingSize.Store(0)
 	next := overlayRuns(runs[0].cursor(), runs[1:n])
 	rows, err := overlayRows(nil, runs[:n])
 	if err != nil {
