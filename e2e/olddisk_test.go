@@ -52,6 +52,21 @@ func TestAnEmptyFolderIsFoundedOnceAndOnlyOnTheAdminsWord(t *testing.T) {
 	s.sh("slipway member vouch %s; slipway found; echo 2 >tree/f; test $(slipway publish tree) = 2", addrs[0])
 }
 
+func TestNobodyWhoHasSeenAVersionFoundsTheOriginAgain(t *testing.T) {
+	s, addrs := newUnfounded(t, 1)
+	s.sh("cp -r keys backup")
+	stop := s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume")
+	s.sh("echo 1 >tree/f; slipway publish tree")
+	stop()
+	s.sh("rm -r marks")
+	s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data unmounted")
+	s.awaitOutput("disks are empty", "curl -s http://%s/status", addrs[0])
+	for _, command := range []string{"grant publisher p -o p.key --key backup/admin.key", "found"} {
+		s.sh("if slipway %s --timeout 3s; then exit 1; fi", command)
+	}
+	s.awaitOutput("disks are empty", "curl -s http://%s/status", addrs[0])
+}
+
 func TestAnOriginIsFoundedByCommandIfTheTokenIsNotAtHand(t *testing.T) {
 	s, addrs := newUnfounded(t, 3)
 	for i := range addrs {

@@ -67,11 +67,8 @@ still gave files by hash, though it gets no more takedowns. The first draft also
 
 ## What remains
 
-- Memory that is restored with its disk can't be told from a pause.
-- A mark folder on a disk, rolled back to a snapshot under 70 s old; or two nodes of five that return to machines they left under 70 s ago.
-- A clone of a whole machine that is vouched for within 70 s of the original's stop, if the original then starts again within that time.
-- A lone node on a snapshot, if the lost change reached none of the mirrors that answer.
-- An unspent copy of the token, on its first day, beside empty disks.
+As of 0.7.0: [memory that is restored](bugs/026-mark-restored-with-log.md#in-070) where no clock shows it, and [a wrong word](bugs/wrong-word-starts-a-second-history.md) with no witness.
+Clones, marks on disks, and lone nodes on snapshots [were closed](bugs/003-old-folder-keeps-its-mark.md#in-070) in that release.
 
 ## Checks
 

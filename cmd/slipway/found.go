@@ -1,9 +1,16 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/control"
 )
 
 func init() { register(newFoundCommand) }
@@ -20,10 +27,53 @@ beside admin.key in a folder that can be written to. Otherwise, run this.
 Never run it for an origin that has lost its disks: that needs slipway recover.`,
 		Args: cobra.NoArgs,
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, _ []string) error {
-			if err := a.Found(cmd.Context()); err != nil {
+			if err := foundOnce(cmd.Context(), a); err != nil {
 				return err
 			}
 			return printResult(cmd, map[string]bool{"founded": true}, "the origin is founded")
 		}),
 	}
+}
+
+func foundOnce(ctx context.Context, a *admin.Admin) error {
+	if !hasSeenAVersion() {
+		return a.Found(ctx)
+	}
+	if err := a.AwaitLeader(ctx); err != nil {
+		return fmt.Errorf("the state folder has seen a version of this repository, so it must not be founded again: "+
+			"start the nodes on their own disks, or run slipway recover: %w", err)
+	}
+	return nil
+}
+
+// discardStaleToken deletes a founding token that is known to be a copy of a spent one.
+func discardStaleToken() {
+	key, err := keyPath()
+	if err != nil {
+		return
+	}
+	token := filepath.Join(filepath.Dir(key), control.FoundingTokenFile)
+	if _, err := os.Lstat(token); err == nil && hasSeenAVersion() && isKeyOfRepo(key) {
+		_ = os.Remove(token) // one that can't be deleted is never spent
+	}
+}
+
+// hasSeenAVersion reports whether the state folder has a signed root of the repository.
+func hasSeenAVersion() bool {
+	path, _ := repoPath()
+	repo, err := config.LoadRepo(path)
+	if err != nil {
+		return false // the command reports that, if it needs one
+	}
+	saved, _ := savedNotes(repo) // a folder that can't be read shows nothing
+	return len(saved.Root) > 0
+}
+
+func isKeyOfRepo(key string) bool {
+	repo, _ := repoPath()
+	a, err := admin.Open(repo, key, timeout())
+	if err == nil {
+		a.Close()
+	}
+	return err == nil
 }

@@ -62,6 +62,7 @@ func run(args []string) int {
 				signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			} else {
 				err = errors.Join(err, checkSharedFlags(cmd))
+				discardStaleToken()
 			}
 			argsValid = err == nil
 			return err

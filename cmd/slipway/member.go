@@ -52,7 +52,7 @@ This gives your word that the node's disk has not been replaced, restored or
 rolled back since status last showed the node as leader or follower. Then
 nothing is lost. If the disk is old after all, acknowledged publishes may be.
 
-A node whose folder has been moved takes it 75 s after its start. This waits.`,
+A node that has rebooted or moved takes it 75 s after its start. This waits.`,
 		Args: cobra.ExactArgs(1),
 		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			a.OnWait(func(reason string) { fmt.Fprintln(cmd.ErrOrStderr(), "slipway: waiting:", reason) })

@@ -16,8 +16,7 @@ import (
 // A place is where a node keeps its mark. The log's folder records the last one at which
 // the log was current, in the file "place". Releases up to 0.5.0 recorded none.
 type place struct {
-	Machine string `json:"machine"` // its host name and machine id
-	Boot    string `json:"boot"`    // the kernel's boot id
+	Boot    string `json:"boot"` // the kernel's boot id
 	MarkDir string `json:"mark_dir,omitempty"`
 	// Recovered says that [Recover] wrote the log there, and so has left no mark.
 	Recovered bool `json:"recovered,omitempty"`
@@ -25,10 +24,8 @@ type place struct {
 
 // thisMachine returns a place with no MarkDir. What the system doesn't say is left blank.
 func thisMachine() place {
-	name, _ := os.Hostname()
-	id, _ := os.ReadFile("/etc/machine-id")
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return place{Machine: strings.TrimSpace(name + " " + string(id)), Boot: strings.TrimSpace(string(boot))}
+	return place{Boot: strings.TrimSpace(string(boot))}
 }
 
 func (l *logFile) placePath() string { return filepath.Join(filepath.Dir(l.path), "place") }
@@ -40,7 +37,7 @@ func (l *logFile) readPlace() (last place) {
 		return place{}
 	}
 	if json.Unmarshal(data, &last) != nil {
-		return place{Machine: "unknown"}
+		return place{Boot: "unknown"}
 	}
 	return last
 }
@@ -82,7 +79,7 @@ func (n *Node) gatherEvidence(cfg Config, contents logContents) (replica.Evidenc
 	if err != nil {
 		return evidence, fmt.Errorf("erase the mark: %w", err)
 	}
-	evidence.Moved = !sameMarkDir || (!sameBoot && last.Machine != here.Machine)
+	evidence.Moved = !sameMarkDir || !sameBoot // a clone of the machine looks like a reboot
 	// Once it has run on a recovered log it has a mark, which outlasts a rollback as long as the boot id does.
 	justRecovered := last.Recovered && sameBoot && !found
 	evidence.Trusted = cfg.TrustOwnDisk || justRecovered

@@ -48,6 +48,16 @@ func (h host) save(w replica.Write) error {
 	return h.node.mark.set(w.MarkAfter())
 }
 
+func (h host) VoidMark(lineage replica.Lineage) {
+	h.node.workers.Go(func() {
+		err := h.node.mark.void(lineage)
+		h.node.logger.Warn("this node has missed over a minute, as one that is resumed from a snapshot does; catching up before voting or answering")
+		if err != nil {
+			h.node.logger.Warn("can't erase the mark", "error", err)
+		}
+	})
+}
+
 func (h host) Apply(index uint64, data []byte, done func(any, error)) {
 	var result any
 	h.run(func() (err error) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ type markFile struct {
 	mu      sync.Mutex
 	current *replica.Mark // the mark that was set last, if any
 	seal    seal          // its seal
+	voided  []uint32      // lineages
 }
 
 type storedMark struct {
@@ -156,6 +158,17 @@ func (m *markFile) set(mark replica.Mark) error {
 	return m.store()
 }
 
+// void ends the proof of a lineage's marks, now and later.
+func (m *markFile) void(lineage replica.Lineage) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.voided = append(m.voided, lineage.ID)
+	if m.current == nil {
+		return nil
+	}
+	return m.store()
+}
+
 // keepRenewing keeps the mark from lapsing until ctx ends.
 func (m *markFile) keepRenewing(ctx context.Context) {
 	for delay.For(ctx, renewMarkEvery) {
@@ -186,7 +199,7 @@ func (m *markFile) write(mark replica.Mark) error {
 			return err
 		}
 	}
-	mark.Void = mark.Void || !durable.InMemory(m.sealDir)
+	mark.Void = mark.Void || !durable.InMemory(m.sealDir) || slices.Contains(m.voided, mark.Lineage.ID)
 	empty, err := os.CreateTemp(m.sealDir, m.sealPattern())
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type Node struct {
 	logger   *slog.Logger
 	log      *logFile
 	mark     *markFile
+	marked   bool // at the start
 
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
@@ -93,6 +94,7 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.marked = evidence.Marked
 	n.replica, err = replica.New(replica.Config{
 		ID:          cfg.ID,
 		Boot:        rand.Uint64(),
@@ -106,6 +108,9 @@ func (n *Node) open(cfg Config, sm StateMachine) (err error) {
 	}
 	return err
 }
+
+// QuickRestart reports whether a mark proved the disk at the start.
+func (n *Node) QuickRestart() bool { return n.marked }
 
 // Found takes the admin's word that the cluster has never acknowledged anything. Empty nodes elect nobody without it.
 func (n *Node) Found() { n.do((*replica.Replica).Found) }
@@ -150,6 +155,7 @@ func (n *Node) do(f func(*replica.Replica)) bool {
 	if n.ctx.Err() != nil {
 		return false
 	}
+	n.replica.SetUptime(time.Duration(now().Monotonic))
 	f(n.replica)
 	n.publishStatus()
 	return true

@@ -91,26 +91,17 @@ func TestANodeThatWasVouchedForElsewhereDoesNotCountOnTheMachineThatItLeft(t *te
 	})
 }
 
-func TestAVouchWaitsOnlyIfTheFolderLastRanOnAnotherMachine(t *testing.T) {
-	for name, moved := range map[string]bool{"rebooted": false, "moved": true} {
-		t.Run(name, func(t *testing.T) {
-			onCluster(t, 1, func(t *testing.T, c *cluster) {
-				m, _ := c.commit("a")
-				c.reboot(m)
-				c.editPlace(m, func(last *place) {
-					last.Boot = "an earlier one"
-					if moved {
-						last.Machine = "another"
-					}
-				})
-				c.start(m)
-				if waited := c.vouch(m); (waited > replica.MarkLifetime) != moved || (waited > 0) != moved {
-					t.Errorf("the vouch took %v", waited)
-				}
-				c.expect("a")
-			})
-		})
-	}
+func TestAVouchOnACloneOfTheMachineOutwaitsTheOriginalsMark(t *testing.T) {
+	onCluster(t, 1, func(t *testing.T, c *cluster) {
+		m, _ := c.commit("a")
+		c.reboot(m)
+		c.editPlace(m, func(last *place) { last.Boot = "the original's" })
+		c.start(m)
+		if waited := c.vouch(m); waited <= replica.MarkLifetime {
+			t.Errorf("the vouch took %v", waited)
+		}
+		c.expect("a")
+	})
 }
 
 func (c *cluster) editPlace(m *machine, edit func(*place)) {

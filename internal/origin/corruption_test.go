@@ -3,11 +3,32 @@ package origin_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-// A start reads no content, so nothing tells the operator that only one sound copy is left.
+func TestARebootedNodeFindsAndMendsItsRot(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		version := c.Publish(files{"f": content})
+		for _, n := range c.Nodes[1:] {
+			n.AwaitVersion(version)
+			n.Stop()
+			rot(t, n, content)
+		}
+		time.Sleep(80 * time.Second)
+		c.Nodes[1].Start()
+		c.Nodes[2].Start()
+		time.Sleep(5 * time.Second)
+		c.Nodes[0].Stop()
+		if _, body := get(c.Nodes[1].URL + "/v/1/f"); body != content {
+			t.Error("two nodes count as sound, and neither has the file")
+		}
+	})
+}
+
+// A quick restart reads no content, so nothing tells the operator that only one sound copy is left.
 func TestNodesWithRottenCopiesDoNotAllCountAsSound(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		content := noise(1, 1000)

@@ -96,6 +96,7 @@ type node struct {
 	leadership  *leadership
 	housekeeper *housekeeper
 	orders      *orderWatcher
+	diskCheck   *diskCheck
 
 	public        *serve.Server
 	toPeers       http.Handler  // the other nodes' own reader, which the public can't crowd
@@ -172,6 +173,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		r.patches.Run,
 		r.enforceTakedowns,
 		r.repair,
+		n.diskCheck.run,
 		n.publishes.possession.ForgetEnded,
 	}
 	for _, loop := range loops {
@@ -234,6 +236,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
+	n.diskCheck = &diskCheck{replica: r, needed: !raft.QuickRestart()}
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
 

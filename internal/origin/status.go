@@ -78,6 +78,9 @@ func (n *node) Status() wire.Status {
 	if len(view(n.replica, (*state.State).Unconfirmed)) > 0 && cluster.Leading {
 		status.Problems = append(status.Problems, `a takedown from before the recovery erases nothing until the admin gives it again: run "slipway takedown"`)
 	}
+	if n.diskCheck.isUnderWay() {
+		status.Problems = append(status.Problems, checkingDisk)
+	}
 	if behind != nil {
 		status.Problems = append(status.Problems, behind.Error())
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -107,6 +108,14 @@ func (sc *scrubber) scrub(ctx context.Context, limiter *rate.Limiter) error {
 	now := time.Now().UTC().AppendFormat(nil, time.RFC3339)
 	_ = sc.gate.change(func() error { return sc.space.writeCatalog(sc.catalog.SetLazily, scrubbedKey, now) }) // not worth another pass
 	return nil
+}
+
+// ScrubNow hashes every object at a rate in bytes a second, whatever the slow scrub is doing. What is damaged is then repaired like any other.
+func (sc *scrubber) ScrubNow(ctx context.Context, speed rate.Limit) error {
+	limiter := rate.NewLimiter(speed, 2*object.MaxSize)
+	pace := func(item pack.Item) error { return limiter.WaitN(ctx, min(int(item.Length), limiter.Burst())) }
+	unsound := slices.DeleteFunc(slices.Clone(sc.entries.packs.all()), func(p *packFile) bool { return sc.isSound(p, pace) })
+	return sc.inspectUnsound(ctx, unsound)
 }
 
 func (sc *scrubber) scrubbedAt() time.Time {

@@ -1,6 +1,6 @@
 # 3. An old data folder keeps a mark of its own
 
-State: fixed (but for two nodes of five that both return within 70 s)
+State: fixed
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -40,3 +40,15 @@ The text above was wrong that the vouched history can't be closed. A model repro
 **Test** `TestAMarkProvesNothingOnceTheNodeWasVouchedForElsewhere`, `TestRandomHistoriesWithVouchedMoves` and `TestANodeThatWasVouchedForElsewhereDoesNotCountOnTheMachineThatItLeft`, each seen to fail without the fix.
 
 **Cost** A stop of over a minute counts as a reboot. A moved node's vouch takes 75 s.
+
+## In 0.7.0
+
+**Two nodes of five** can't lose a publish, though this page said so. A model wrote a fix first: the leader would name a second lineage only once every voter had stored the first. But its test passed without it, as did 600 random histories with two travellers, so the fix was dropped.
+The reason: take whichever of the two was proven first on its new machine. The entry that named it was stored by three of the other four, and the second traveller can only have been among them on its old disk. Any majority with the first therefore has a disk with that entry, and so has whoever it elects.
+The claim was true only while a vouch could prove a moved node at once.
+
+**A clone of a whole machine** had the same host name and machine id, so it took a vouch at once, while the original's mark was still good. Now any change of the kernel's boot makes a vouch wait, and the names are gone from `log/place`.
+
+**Test** `TestTwoNodesOfFiveReturnToTheMachinesThatTheyLeft`, in which stock Raft loses an entry, and `TestRandomHistoriesWithSeveralSpareMachines`. `TestAVouchOnACloneOfTheMachineOutwaitsTheOriginalsMark` is the opposite of a test that 0.6.0 passed.
+
+**Cost** After a reboot, a vouch is taken no sooner than 75 s after the node's start.

@@ -1,6 +1,6 @@
 # 26. A mark that was restored with its log proves an old disk
 
-State: partly fixed (not for restored memory, nor for a mark on a disk that is rolled back to a snapshot under 70 s old)
+State: partly fixed (not where no monotonic clock shows that over 70 s were missed)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -23,3 +23,23 @@ No fix is possible among the nodes: a machine that is paused and resumed has the
 ## In 0.6.0
 
 A mark [lapses](../old-disks.md) 70 s after it was last renewed, by the wall clock or the monotonic one. So a snapshot of a mark folder proves nothing once it is older than that. `TestAMarkLapsesByEitherClock` was seen to fail without the lapse.
+
+## In 0.7.0
+
+A mark on a disk [has its seal in memory](mark-on-a-rolled-back-disk-loses-a-publish.md).
+
+"A paused machine must go on" was a choice. A model changed it: a running node that has missed over 70 s voids its mark and goes on as an unproven boot (`replica/lapse.go`), just as one that was stopped so long.
+
+| How to notice | Verdict |
+|---|---|
+| The wall clock jumps | It is often stepped only after the node has voted, and a mere step beside a dead node would stop publishing. |
+| The VM generation id | We know of no way for a service to read it on the kernels that we support. Not tried. |
+| The monotonic clock jumps | Built. Not every hypervisor moves it. |
+| A peer's monotonic clock has gained on its own | Built. Each envelope carries one. It is comparable across a peer's quick restarts, and the laggard that would make the majority brings it with its first message. |
+
+It remains if the snapshot is under 70 s old; or if the clock stood still, and either the process restarts before it hears a peer, or that peer has begun a new lineage since the snapshot. A sole voter is exempt, since nobody could prove it again.
+No real snapshot was tried, only the simulator.
+
+**Test** `TestANodeThatMissedOverAMinuteMakesNoMajorityForALaggard`, seen to fail without it; `TestLongPausesNeedNoCommand`.
+
+**Cost** Eight bytes an envelope. A node that is paused for over 70 s beside a dead one needs a vouch.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Outside the restart rule a node can commit entries that the others never had: a
@@ -76,6 +77,8 @@ type Sample struct {
 	Unvouchable bool
 	// Superseded says that the sender's log has left the lineage of the receiver's boot behind.
 	Superseded bool
+	// Uptime is the sender's monotonic clock. Release 0.6.0 sends none.
+	Uptime time.Duration
 }
 
 // membershipIndex is the index as of which r.membership stands.

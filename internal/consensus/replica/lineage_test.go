@@ -56,6 +56,29 @@ func TestAMarkProvesNothingOnceTheNodeHasRunElsewhere(t *testing.T) {
 	}
 }
 
+func TestTwoNodesOfFiveReturnToTheMachinesThatTheyLeft(t *testing.T) {
+	run(t, 5, true, func(w *world) {
+		n := w.found()
+		holders, movers, laggard := n[:2], n[2:4], n[4]
+		laggard.crash()
+		var movesBack []func()
+		for _, moved := range movers {
+			movesBack = append(movesBack, moved.moveAway())
+			moved.start()
+			w.wait(3 * second)
+		}
+		w.commit(second)
+		for i := range 2 {
+			holders[i].crash()
+			movesBack[i]()
+			movers[i].start()
+		}
+		laggard.start()
+		w.wait(10 * second)
+		w.heal(5 * second)
+	})
+}
+
 // The old disk catches up as far as the laggard, and could then be the candidate.
 func TestANodeThatLearnsItHasRunElsewhereStopsCountingItself(t *testing.T) {
 	run(t, 3, false, func(w *world) {
@@ -190,6 +213,42 @@ func TestRandomHistoriesWithASpareMachine(t *testing.T) {
 			report(t, problems)
 		})
 	}
+}
+
+// A whole minority goes to and fro, while the others crash or are cut off.
+func TestRandomHistoriesWithSeveralSpareMachines(t *testing.T) {
+	problems, _ := forSeeds(*seeds, 5, func(w *world) {
+		nodes := w.found()
+		busy := true
+		w.load(pick(w, 100*time.Millisecond, second), &busy)
+		var movesBack [2][]func()
+		for range 30 {
+			switch i := w.random.IntN(2); w.random.IntN(4) {
+			case 0:
+				movesBack[i] = append(movesBack[i], nodes[i].moveAway())
+			case 1:
+				for i, left := range movesBack {
+					if len(left) > 0 {
+						pick(w, left...)()
+					}
+					movesBack[i] = nil
+				}
+				fallthrough
+			default:
+				clear(w.cut)
+				others := slices.Clone(nodes[2:])
+				w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+				w.isolate(others[:w.random.IntN(3)]...)
+			}
+			for _, n := range nodes {
+				n.start()
+			}
+			w.wait(w.upTo(pick(w, tick, 4*second, 4*second)))
+		}
+		busy = false
+		w.heal(20 * second)
+	})
+	report(t, problems)
 }
 
 func TestANodeThatAFollowerKnowsToHaveRunElsewhereDoesNotAnswer(t *testing.T) {

@@ -35,7 +35,7 @@ type Evidence struct {
 	// Copied says that the folder is a copy of the node's, and so may be a backup. The host
 	// says so at every start, until a [Write] that is Marked.
 	Copied bool
-	// Moved says that the node last ran on another machine, or kept its mark in another place.
+	// Moved says that the node may last have run on another machine, or kept its mark in another place.
 	// The host says so for as long as it would say Copied.
 	Moved bool
 	// Trusted says that a sole voter may take its disk to be current, if nothing speaks against that.

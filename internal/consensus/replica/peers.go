@@ -21,6 +21,7 @@ type peer struct {
 	id        uint64
 	addr      string // as it gave it
 	challenge uint64
+	clock     peerClock
 
 	// The rest is about the boot that was accepted last.
 	boot         uint64 // zero until there is one
@@ -119,6 +120,9 @@ func (r *Replica) admit(e Envelope) *peer {
 			return nil
 		}
 	}
+	if r.sleptThrough(p, e.Sample.Uptime) && r.lapse() {
+		return nil
+	}
 	p.heard = r.now
 	p.last = e.Header
 	p.pace.note(r.now, e.Commit, r.hard.Commit)
@@ -144,7 +148,7 @@ func (r *Replica) admit(e Envelope) *peer {
 
 // acceptBoot forgets all that the peer's previous boot said or was owed.
 func (r *Replica) acceptBoot(p *peer, boot uint64) {
-	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1}
+	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1, clock: p.clock}
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}
@@ -196,6 +200,7 @@ func (r *Replica) envelope(to *peer, boot uint64, m *pb.Message) Envelope {
 	h.Echo = to.last.Challenge
 	sample := r.sample(to.id, boot, to.last.Commit)
 	sample.Differs = to.forked
+	sample.Uptime = r.uptime
 	return Envelope{Header: h, Addr: r.locate(r.id).Addr, Sample: sample, Message: m}
 }
 

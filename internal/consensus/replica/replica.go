@@ -4,6 +4,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,8 @@ type Host interface {
 	// Send may lose, delay, reorder or repeat the envelope.
 	Send(to Member, e Envelope)
 	Save(w Write, done func(error))
+	// VoidMark sees that no mark of a lineage proves anything, not even one that a Save under way sets.
+	VoidMark(Lineage)
 	Apply(index uint64, data []byte, done func(result any, err error))
 	Snapshot(done func(state []byte, err error))
 	Restore(index uint64, state []byte, done func(error))
@@ -50,7 +53,8 @@ type Replica struct {
 	keepEntries uint64
 	host        Host
 	random      *rand.Rand
-	now         int64 // ticks since the start
+	now         int64         // ticks since the start
+	uptime      time.Duration // see lapse.go
 
 	raft *raft.RawNode
 	// log takes entries as soon as raft hands them over, ahead of the disk. Raft

@@ -142,7 +142,7 @@ func (r *Replica) runDisk() {
 		d.commit = w.Commit
 		d.failed = Position{}
 		r.deliver(replies)
-		if w.Marked && !r.proof.marked {
+		if w.Marked && !r.proof.marked && w.lineage.ID == r.proof.lineage.ID {
 			r.proof.marked = true
 			r.greetPeers()
 		}

@@ -30,6 +30,8 @@ type node struct {
 	mark                 *Mark
 	stoppedAt            time.Duration // when the mark was last renewed, while the node is down
 	moved, trusted       bool          // see [Evidence]
+	voided               []uint32
+	uptimeAhead          time.Duration // of the world's clock
 	backups              []backup
 	rolledBack           bool   // and not yet proven again
 	owedProof            bool   // it was proven when it stopped, and has lost nothing
@@ -67,7 +69,7 @@ func (n *node) start() {
 	var evidence Evidence
 	if n.mark != nil {
 		mark := *n.mark
-		if n.now-n.stoppedAt > MarkLifetime {
+		if n.now-n.stoppedAt > MarkLifetime || slices.Contains(n.voided, mark.Lineage.ID) {
 			mark.Void, n.owedProof = true, false
 		}
 		evidence, mark = mark.Check(n.disk)
@@ -111,6 +113,7 @@ func (n *node) call(r *Replica, f func()) {
 		n.backlog = append(n.backlog, func() { n.call(r, f) })
 	default:
 		members := r.members()
+		r.SetUptime(time.Hour + n.now + n.uptimeAhead)
 		f()
 		if n.replica == r {
 			n.check(members)
@@ -228,6 +231,8 @@ func (n *node) read() (passed *bool) {
 }
 
 func (n *node) Send(to Member, e Envelope) { n.carry(to.ID, e) }
+
+func (n *node) VoidMark(l Lineage) { n.voided = append(n.voided, l.ID) }
 
 func (n *node) Save(w Write, done func(error)) {
 	if n.writing != nil {

@@ -54,8 +54,8 @@ func (r *Replica) Vouch() error {
 		return fail.As(fail.ErrUsage, "this node found its log empty, damaged or not as it left it, and has not caught up since, "+
 			"so it may have forgotten acknowledged publishes")
 	case r.mayHaveMarkElsewhere():
-		return fail.As(fail.ErrUnavailable, "this node's folder has been moved or copied, so it takes a vouch in %d s, "+
-			"when the machine that it left can no longer start it unchecked", (moveTicks-r.now)/ticksPerSecond+1)
+		return fail.As(fail.ErrUnavailable, "this node has rebooted, or its folder has been moved or copied, so it takes a vouch in %d s, "+
+			"when any machine that it left can no longer start it unchecked", (moveTicks-r.now)/ticksPerSecond+1)
 	}
 	r.trustLog()
 	return nil
@@ -105,7 +105,7 @@ func (r *Replica) awaitsWord() bool {
 
 func (r *Replica) awaitsMirrors() bool {
 	replayed := r.machine.applied >= r.replayGoal
-	return r.awaitsWord() && r.alone() && replayed && !r.proof.suspect() && !r.mayHaveMarkElsewhere()
+	return r.awaitsWord() && r.alone() && replayed && !r.proof.suspect()
 }
 
 // missingWord says what a sole voter waits for, if it awaitsWord.

@@ -1,0 +1,17 @@
+# A wrong `found` or vouch starts a second history
+
+State: partly fixed (not where nothing speaks against the word)
+
+**Found by** a model that read 0.6.0's journal.
+
+**How it showed.** With the disks unmounted, `slipway found` founded the origin again. On the first day so did any admin command that used a backup of `init`'s files.
+
+**Cause.** Neither looked at what the admin's machine already knew.
+
+**Fix.** If the state folder has a root of the repository, a command deletes the token, and `found` only waits for a leader. Dropping the token altogether would break every script that follows the manual.
+
+A vouch is not checked against the state folder: an honest follower may lack the newest version. After a wrong one, publishing stops as soon as a mirror or a publisher shows a later version. A false word with no witness can't be caught, since the nodes then have exactly what they would have if it were true.
+
+**Test.** `TestNobodyWhoHasSeenAVersionFoundsTheOriginAgain`.
+
+**Cost.** To start a repository afresh, run `init` again.
