@@ -5,10 +5,18 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
-    rules: [{ path: internal/testutil/testnet/bubble.go, linters: [forbidigo] }]
+    rules:
+      - { path: 'internal/testutil/(testnet/bubble.go|testbug|testhost)', linters: [forbidigo] }
+      # The only other skips: a model's step that doesn't apply, and these reasons.
+      - { path: 'internal/store/.*(model|private)_test.go', linters: [forbidigo], text: Skip }
+      - linters: [forbidigo]
+        source: "give -release|lacks release|too new for Debian|libtorrent|root reads everything|lead out of the root\
+          |only Linux|only there do|this kernel|and tc|times of creation|on no disk|can't mount (%s|a disk image)"
   settings:
     forbidigo:
-      forbid: [{ pattern: '^synctest\.Test$', msg: "use testnet.Bubble, which doesn't crash the race detector" }]
+      forbid:
+        - { pattern: '^synctest\.Test$', msg: "use testnet.Bubble, which doesn't crash the race detector" }
+        - { pattern: '\bt\.Skip(f|Now)?$', msg: "use testhost.Lacks or testbug.Known, so that CI skips nothing unseen" }
     depguard:
       # The layers of docs/architecture.md. A package may import its own layer and
       # those below. One that is not listed here can be imported only by programs.

@@ -3,6 +3,8 @@ package e2e
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // A checkoutStep is the one system call by which a checkout of version 2 changes the file f.
@@ -23,7 +25,7 @@ func (step checkoutStep) start(t *testing.T, tamper string) (_ *site, kill func(
 	need(t, "strace")
 	s := newLoneSite(t, time.Hour)
 	if out, err := s.try("strace -o /dev/null true"); err != nil {
-		t.Skip("strace can't trace here: ", out)
+		testhost.Lacks(t, "strace can't trace here: ", out)
 	}
 	s.sh("touch tree/a tree/b; %s; slipway publish tree --state publisher; slipway checkout copy", step.before)
 	s.sh("%s; slipway publish tree --state publisher", step.edit)

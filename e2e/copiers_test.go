@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -64,7 +65,7 @@ func TestRsyncDaemonGivesOneVersionPerConnection(t *testing.T) {
 	need(t, "rsync")
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		testhost.Lacks(t, err)
 	}
 	device.Close()
 	s := newSite(t, time.Hour)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -166,7 +167,7 @@ func TestAnRsyncTransferHoldsItsTree(t *testing.T) {
 func TestAnExportOnAFullDisk(t *testing.T) {
 	s := newExportSite(t)
 	if out, err := s.try("mount -t tmpfs -o size=5m,mode=777 none srv"); err != nil {
-		t.Skip(out)
+		testhost.Lacks(t, out)
 	}
 	t.Cleanup(func() { _ = s.command(context.Background(), "umount srv").Run() })
 	release := func(n int) {
@@ -200,7 +201,7 @@ func TestAnExportOnAFullDisk(t *testing.T) {
 func TestAnExportAfterAPowerCut(t *testing.T) {
 	s := newExportSite(t, "mkfs.ext4")
 	if out, err := s.try("truncate -s 64M disk; mkfs.ext4 -q disk; mkdir after; mount -o loop,commit=600,noauto_da_alloc disk srv"); err != nil {
-		t.Skip(out)
+		testhost.Lacks(t, out)
 	}
 	t.Cleanup(func() { _ = s.command(context.Background(), "umount after || true; umount srv").Run() })
 	for version, files := range []int{600, 3, 3, 600} { // few are synced one by one, and many all at once

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -15,7 +16,7 @@ import (
 // mountOrSkip runs a script that mounts something on a new folder, until the test ends.
 func (s *site) mountOrSkip(folder, script string) {
 	if out, err := s.try("mkdir %s; %s %[1]s", folder, script); err != nil {
-		s.t.Skip(out)
+		testhost.Lacks(s.t, out)
 	}
 	s.t.Cleanup(func() { _ = s.command(context.Background(), "umount -l "+folder).Run() })
 }

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -25,7 +26,7 @@ func newMountSite(t *testing.T, programs ...string) *site {
 	need(t, append(programs, "curl")...)
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		testhost.Lacks(t, err)
 	}
 	device.Close()
 	s := newLoneSite(t, time.Hour)
@@ -149,7 +150,7 @@ func TestCopiersOutlastTheDeletionOfTheirRecord(t *testing.T) {
 func TestAMountOpensNothingInItself(t *testing.T) {
 	s := newMountSite(t)
 	if out, err := s.try("strace -o /dev/null true"); err != nil {
-		t.Skip(out)
+		testhost.Lacks(t, out)
 	}
 	s.serve("strace -f -e trace=open,openat -o trace slipway mount --unpinned $W/mnt")
 	s.awaitOutput("1", "cat mnt/latest/f")
@@ -217,7 +218,7 @@ func TestAShellThatIsOlderThanTheMountCanBecomeACopier(t *testing.T) {
 func TestACopierKeepsItsVersionWithTheStateDiskFull(t *testing.T) {
 	s := newMountSite(t)
 	if out, err := s.try("mkdir state; mount -t tmpfs -o size=1m tmpfs state"); err != nil {
-		t.Skip(out)
+		testhost.Lacks(t, out)
 	}
 	t.Cleanup(func() { _ = exec.Command("umount", "-l", s.dir+"/state").Run() })
 	stop := s.serve("slipway mount --unpinned mnt --state state")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/wire"
 )
@@ -84,7 +85,7 @@ func TestAnOriginIsFoundedByCommandIfTheTokenIsNotAtHand(t *testing.T) {
 func TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode(t *testing.T) {
 	s, addrs := newUnfounded(t, 3)
 	if out, err := s.try("unshare -m true"); err != nil {
-		t.Skip("no mount namespace can be made: ", out)
+		testhost.Lacks(t, "no mount namespace can be made: ", out)
 	}
 	hosts := s.sh("mktemp -dp /dev/shm") // a mark counts only in memory
 	t.Cleanup(func() { _ = os.RemoveAll(hosts) })

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -83,7 +84,7 @@ var managers = map[string]manager{
 		programs: []string{"pacman", "tar"},
 		setUp: func(s *site) {
 			if os.Geteuid() != 0 {
-				s.t.Skip("pacman installs only as root")
+				testhost.Lacks(s.t, "pacman installs only as root")
 			}
 			s.sh("mkdir root/cache; ln -s root/usr/local/bin/pacman .")
 			s.setup("pacman harborline --path repo --unsigned --offline")
@@ -140,7 +141,7 @@ func (s *site) confineApt() {
 
 func setUpDnf(s *site) {
 	if os.Geteuid() != 0 {
-		s.t.Skip("dnf installs only as root")
+		testhost.Lacks(s.t, "dnf installs only as root")
 	}
 	s.setup("dnf harborline --path '$first${second}po' --unsigned --offline")
 	s.env = append(s.env, "DNF_VAR_first=r", "DNF_VAR_second=e", "LIBDNF_PLUGINS_CONFIG_DIR="+s.dir+"/root/etc/dnf/libdnf5-plugins")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // outdatedPacmanSite has the database of release 1, which release 2 has replaced.
@@ -20,7 +21,7 @@ func outdatedPacmanSite(t *testing.T) (manager, *site) {
 
 func (s *site) needOwnMounts() {
 	if out, err := s.try("unshare -m true"); err != nil {
-		s.t.Skip("the machine's folders can't be hidden: ", out)
+		testhost.Lacks(s.t, "the machine's folders can't be hidden: ", out)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -135,7 +136,7 @@ func TestPacmanRefreshesAnotherDatabaseForAServiceWithNoHome(t *testing.T) {
 	s := m.site(t, time.Hour)
 	m.publish(s, 1)
 	if out, err := s.try("unshare -m true"); err != nil {
-		t.Skip("root's state folder can't be hidden: ", out)
+		testhost.Lacks(t, "root's state folder can't be hidden: ", out)
 	}
 	got := s.sh(`unset HOME SLIPWAY_STATE XDG_STATE_HOME; mkdir db lib
 		unshare -m sh -ec 'mount --bind lib /var/lib; sh pacman --config pacman.conf -Syb $W/db; sh pacman --config pacman.conf -Slb $W/db'`)

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -47,10 +48,10 @@ func must[T any](value T, err error) T { return testrepo.Must(value, err) }
 func need(t *testing.T, programs ...string) {
 	for _, program := range programs {
 		_, err := exec.LookPath(program)
-		if err != nil && os.Getenv("SLIPWAY_TEST_TOOLS") == "installed" && program != "dnf5" && program != "wget2" { // too new for Debian 12
-			t.Fatal("add its package to .ci/run: ", err)
+		if err != nil && (program == "dnf5" || program == "wget2") {
+			t.Skip("too new for Debian 12: ", err)
 		} else if err != nil {
-			t.Skip(err)
+			testhost.Lacks(t, err)
 		}
 	}
 	t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
@@ -202,7 +203,7 @@ func TestASourceKeepsTheTimeoutThatItWasSetUpWith(t *testing.T) {
 
 func TestAnyUserDownloadsFromAnExpiredPin(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can be another user")
+		testhost.Lacks(t, "only root can be another user")
 	}
 	s := expiredSite(t, managers["apt"])
 	s.sh(`chmod 755 .. .; mkdir -m 777 home; cp $(command -v slipway) home; cd home; unset SLIPWAY_STATE

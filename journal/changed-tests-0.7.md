@@ -26,6 +26,7 @@ A model that wrote none of the changes read every test, script, model and judge 
 | Two tests of known limits; `TestOnlyASmallArchiveIsSearchedInside`; the carried disk | They no longer accept the limit | Stricter |
 | `revert_run` | A rerun with another command exits 10 | As strict: the same command still exits 0, and isn't run |
 | The fault runner's publishers | After a recovery without the whole log, one that is told that its outcome is unknown goes on with an `--id` | As strict, now that `LogSurvives` ends the excuse in `survivors`, the only drill that is sure of its whole log. There the refusal fails as a stall. In the others it is right, though the lab doesn't check that this very request was missing from the log. |
+| The judge, in 4759839f | Read by a second model | Stricter |
 | `TestASmallStageOvertakesALargeOne` | It adds a second revision, and allows 30 MB for both, where the first had 20 | Was weaker: the first could come after nearly all of the large stage. Its 20 MB are checked again. |
 | `TestARestoredMirrorBelievesNoServerThatIsBehindToo` | The mirror with one sound source also names one in doubt. A quorum's case is new. | Was slightly weaker: a lone sound source was no longer tried. That line is back. Every 503 is still wanted. |
 | `TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode` | The host's `/dev/shm` is in memory, and no longer a folder of the test | The old setup was wrong, since a mark counts only in memory. The steps and checks are the same. |
@@ -48,7 +49,7 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | `TestStagesAgainstAModel` gave a full disk room while its node stopped | **Restored,** now that a store closes on a full disk |
 | The package managers' tests gave 3 minutes, so none updated with the default of 3 s | **Mostly restored.** `TestASourceUpdatesWithinTheDefaultTimeout` has several tries, so a hook that is always slow fails, and one that is sometimes slow passes. |
 | Five commands in `e2e` are run again if nothing answered | **Mostly restored.** On the simulated clock, a rebooted, copied, wiped or unfounded origin must give its reason at each of 20 tries, as a suspended key already did at its first. `--when-spread` has no such test. |
-| CI skipped tests whose tools it didn't install | **Partly.** It also lacked `xfsprogs` and `zip`. A missing program now fails `e2e` there. **Open:** dnf 5 and Wget2 (Debian 12's 1.99 lacks the recipe's options), and skips for want of root, FUSE or namespaces. A chroot of Debian sid would change under CI from day to day. |
+| CI skipped tests whose tools it didn't install | **Restored,** but for dnf 5 and Wget2 (Debian 12's 1.99 lacks the recipe's options). It also lacked `xfsprogs`, `zip`, `pigz` and `libdeflate-tools`. A skip for want of a program, root, FUSE or namespaces now fails there, and the linter allows only listed others.
 | An unchecked clock ended keys after 10 s, and the test passed even if the wrong node never led | **Fixed:** such a leader proposes nothing, and the test now wants that node to lead. `TestALeaderThatReadsNoOtherClockEndsNoKey` has a minute's silence. |
 | The fault runner's last audit asks for 16 files at a time, not one | **Not restored.** It checks the same bytes, and each request has 3 s for its headers, but a server that is slow throughout can pass. One at a time failed on busy machines. |
 | With far nodes, publishes may wait over 5 s after a failover, and CI has no such run | **Open.** |

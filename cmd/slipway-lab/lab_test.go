@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // startWatcher watches a server from any free port. It returns the URL of a
@@ -91,7 +92,7 @@ func TestCommands(t *testing.T) {
 	// that a busy machine loses.
 	t.Run("faults", func(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "rule", "add", "ipproto", "tcp", "dport", "1", "blackhole").Run() != nil {
-			t.Skip("needs root, namespaces and ip")
+			testhost.Lacks(t, "needs root, namespaces and ip")
 		}
 		faults := func(flags string) {
 			t.Helper()
@@ -109,7 +110,7 @@ func TestCommands(t *testing.T) {
 
 	t.Run("farm", func(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "tuntap", "add", "mode", "tun").Run() != nil {
-			t.Skip("needs root, namespaces, ip and TUN devices")
+			testhost.Lacks(t, "needs root, namespaces, ip and TUN devices")
 		}
 		// No publish is acknowledged in less than the round trip to the nearer follower.
 		shell(t, `
@@ -129,7 +130,7 @@ func TestCommands(t *testing.T) {
 		}
 
 		if _, err := os.Stat("/dev/net/tun"); err != nil {
-			t.Skip("the Internet fleet needs TUN devices")
+			testhost.Lacks(t, "the Internet fleet needs TUN devices")
 		}
 		// Nothing reaches asia in less than half a round trip, or a round trip and a half if it must be asked for.
 		wantFar := func(out string, least float64) {

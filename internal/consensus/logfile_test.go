@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/store/disk"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func entries(first, last, term uint64) (all []*pb.Entry) {
@@ -102,7 +103,7 @@ func TestAppendReportsAFullDiskAndAFailedSync(t *testing.T) {
 		log, files := newLog(t), &deviceFS{FS: disk.OS}
 		log.use(files)
 		if _, err := os.Stat(path); err != nil {
-			t.Skip(err)
+			testhost.Lacks(t, err)
 		}
 		device, err := disk.OS.Update(path, 0)
 		if err = errors.Join(err, log.replace(replica.Image{})); err != nil {

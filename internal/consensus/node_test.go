@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func TestCommitsAndRestarts(t *testing.T) {
@@ -147,7 +148,7 @@ func TestLogStaysWritableOnAFullDisk(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		small := t.TempDir()
 		if err := syscall.Mount("tmpfs", small, "tmpfs", 0, "size=12m"); err != nil {
-			t.Skipf("can't mount a small file system: %v", err)
+			testhost.Lacks(t, "can't mount a small file system: ", err)
 		}
 		t.Cleanup(func() { _ = syscall.Unmount(small, syscall.MNT_DETACH) })
 		m := c.machines[0]

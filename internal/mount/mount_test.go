@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -62,7 +63,7 @@ func mounted(t *testing.T, repo *testrepo.Repo, state string) string {
 func mountedWith(t *testing.T, reader session.Options) string {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		testhost.Lacks(t, err)
 	}
 	device.Close()
 	dir, ready, listed, ended := t.TempDir(), make(chan struct{}), make(chan struct{}), make(chan error)

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestStoppingAMountLeavesItsSuccessor(t *testing.T) {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		testhost.Lacks(t, err)
 	}
 	device.Close()
 	repo := testrepo.New(t)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func filterOf(t *testing.T, files map[string]string, commandLine ...string) *Filter {
@@ -49,7 +51,7 @@ func TestPatternsThatMatchNothingAreRefused(t *testing.T) {
 
 func TestPatternsMeanWhatTheyDoInGit(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("needs git")
+		testhost.Lacks(t, "needs git")
 	}
 	repo := t.TempDir()
 	git := func(args ...string) string {

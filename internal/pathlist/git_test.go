@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 var ignoreFiles = flag.Uint64("ignore-files", 10, "how many batches of random ignore files to compare with git")
@@ -22,7 +23,7 @@ var starsAfterText = regexp.MustCompile(`^!?[^*?\[\\]*[^*?\[\\/!]\*\*`)
 
 func TestOddPatternsMeanWhatTheyDoInGit(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("needs git")
+		testhost.Lacks(t, "needs git")
 	}
 	known := []string{"***/a", "caf?", "caf??", "Icon\r\r", "Icon[\r]", `a\\ `, "d/d[+-9]a", "d/d[[:punct:]]a", "[[:space:]]", "[é]?", "[a-b-d]"}
 	tokens := []string{

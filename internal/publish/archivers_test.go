@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func TestWhatTarProgramsWriteIsAccepted(t *testing.T) {
@@ -32,7 +34,7 @@ func TestWhatTarProgramsWriteIsAccepted(t *testing.T) {
 			words := strings.Fields(line)
 			archive, err := exec.Command(words[0], append(words[1:], "-cf", "-", "-C", u.dir, ".")...).Output()
 			if err != nil {
-				t.Skipf("this machine can't write it: %v", err)
+				testhost.Lacks(t, "this machine can't write it: ", err)
 			}
 			got, err := unpack(t, t.TempDir(), archive)
 			if diff := cmp.Diff(want, got); err != nil || diff != "" {

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // copiesOnTwoDisks returns a copy on an ordinary disk, and one of the same version on exFAT, which ignores case.
@@ -20,7 +23,7 @@ func copiesOnTwoDisks(t *testing.T) (author, u *user) {
 		loop=$(losetup -f --show exfat); trap 'losetup -d $loop' EXIT; mount.exfat-fuse $loop tree`)
 	mount.Dir = u.dir
 	if out, err := mount.CombinedOutput(); err != nil {
-		t.Skipf("can't mount exFAT: %v: %s", err, out)
+		testhost.Lacks(t, fmt.Sprintf("can't mount exFAT: %v: %s", err, out))
 	}
 	u.dir = filepath.Join(u.dir, "tree")
 	t.Cleanup(func() { check(t, unix.Unmount(u.dir, unix.MNT_DETACH)) })

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // followed does something as soon as the origin has answered a publish.
@@ -31,7 +32,7 @@ func (o followed) Publish(ctx context.Context, request control.Request, all chan
 func userWithSmallState(t *testing.T) *user {
 	u := &user{rig: newRig(t), t: t, state: t.TempDir()}
 	if err := unix.Mount("tmpfs", u.state, "tmpfs", 0, "size=1m"); err != nil {
-		t.Skip("can't mount a small file system: ", err)
+		testhost.Lacks(t, "can't mount a small file system: ", err)
 	}
 	t.Cleanup(func() { check(t, unix.Unmount(u.state, unix.MNT_DETACH)) })
 	var err error

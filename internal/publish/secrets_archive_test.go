@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -118,7 +119,7 @@ func TestAFolderOfKeysIsRefusedWhateverPackedIt(t *testing.T) {
 			cmd.Dir = u.dir
 			archive, err := cmd.Output()
 			if err != nil {
-				t.Skipf("this machine can't write it: %v", err)
+				testhost.Lacks(t, "this machine can't write it: ", err)
 			}
 			if err := search(string(archive)); !errors.Is(err, fail.ErrUsage) {
 				t.Errorf("got %v", err)

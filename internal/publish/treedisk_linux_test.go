@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/workcopy"
 )
 
@@ -55,7 +56,7 @@ func TestATokenThatCouldNotBeRenewedProvesNothing(t *testing.T) {
 	check(t, u.checkout(steady()))
 	u.write("fix", "1")
 	if err := unix.Mount(u.dir, u.dir, "", unix.MS_BIND, ""); err != nil {
-		t.Skip("can't mount a folder: ", err)
+		testhost.Lacks(t, "can't mount a folder: ", err)
 	}
 	err := unix.Mount("", u.dir, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, "")
 	_, publishErr := u.publish(nil)

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func TestStockToolsCopyAFolderExactlyUnderAPrefix(t *testing.T) {
@@ -44,7 +46,7 @@ func TestStockToolsCopyAFolderExactlyUnderAPrefix(t *testing.T) {
 	} {
 		t.Run(command[0], func(t *testing.T) {
 			if _, err := exec.LookPath(command[0]); err != nil {
-				t.Skip(err)
+				testhost.Lacks(t, err)
 			}
 			run := exec.CommandContext(t.Context(), command[0], command[1:]...)
 			run.Dir, run.Env = t.TempDir(), []string{"LC_ALL=C.UTF-8", "HOME=" + t.TempDir()}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -18,7 +20,7 @@ import (
 func smallDisk(t *testing.T, size string) string {
 	dir := t.TempDir()
 	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size="+size); err != nil {
-		t.Skip("can't mount a tmpfs:", err)
+		testhost.Lacks(t, "can't mount a tmpfs:", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 	return dir
@@ -54,7 +56,7 @@ func caseFoldingDisk(t *testing.T) string {
 		device=$(losetup -f --show image); trap 'losetup -d $device' EXIT; mount.exfat-fuse $device disk`)
 	setUp.Dir = dir
 	if out, err := setUp.CombinedOutput(); err != nil {
-		t.Skipf("can't mount exFAT: %v: %s", err, out)
+		testhost.Lacks(t, fmt.Sprintf("can't mount exFAT: %v: %s", err, out))
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir+"/disk", unix.MNT_DETACH) })
 	return dir + "/disk"

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -108,7 +109,7 @@ func TestAPrivateFleetsMirrorIsReachedByItsHostsOwnName(t *testing.T) {
 	server.Listener.Close()
 	var err error
 	if server.Listener, err = net.Listen("tcp", "127.0.1.1:0"); err != nil {
-		t.Skip(err)
+		testhost.Lacks(t, err)
 	}
 	server.Start()
 	defer server.Close()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 func TestAnEditThroughAMappingIsSeen(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAnEditThroughAMappingIsSeen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tree, err := os.MkdirTemp(parent, "slipway-") //nolint:usetesting // the file system matters
 			if err != nil {
-				t.Skip(err)
+				testhost.Lacks(t, err)
 			}
 			defer os.RemoveAll(tree)
 			editThroughMapping(t, tree)

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 var roomy = Limits{Tokens: 1 << 24, Blocks: 1 << 16}
@@ -102,7 +104,7 @@ func TestOtherCompressorsFilesAreMadeAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if _, err := exec.LookPath(c.command[0]); err != nil {
-				t.Skip(err)
+				testhost.Lacks(t, err)
 			}
 			command := exec.Command(c.command[0], c.command[1:]...)
 			command.Stdin = bytes.NewReader(slices.Concat(mixture(1, 400_000), mixture(2, 400_000), mixture(3, 400_000)))

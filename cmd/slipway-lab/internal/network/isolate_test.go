@@ -8,12 +8,14 @@ import (
 	"testing"
 
 	"github.com/gofrs/flock"
+
+	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
 // Isolate runs this test again, so it must stay the only one in the package.
 func TestNoDescendantOutlivesAnIsolatedRun(t *testing.T) {
 	if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "ip", "link", "set", "lo", "up").Run() != nil {
-		t.Skip("needs root, namespaces and ip")
+		testhost.Lacks(t, "needs root, namespaces and ip")
 	}
 	const variable = "SLIPWAY_TEST_LOCK"
 	if os.Getenv(variable) == "" {
