@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
-	need(t, "curl", "wget", "aria2c")
+// changedLinkSite has a redirector at $LINK for stable.iso and daily.iso. The file "begun" is the start of an earlier daily.iso.
+func changedLinkSite(t *testing.T) *site {
 	s := newSite(t, time.Hour)
 	s.write("tree/iso/stable.iso", testrepo.Binary(1, 3<<20))
 	s.write("tree/iso/daily.iso", testrepo.Binary(2, 3<<20))
@@ -23,13 +23,38 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 	s.write("tree/iso/daily.iso", testrepo.Binary(3, 3<<20))
 	s.publish()
 	s.awaitOutput("/v/2/", "curl -sI $LINK/daily.iso")
+	return s
+}
 
+func TestAria2SavesNoMetalinkUnderTheImagesName(t *testing.T) {
+	need(t, "curl", "aria2c")
+	changedLinkSite(t).sh("aria2c --no-conf -q $LINK/daily.iso?metalink; for f in *.iso; do cmp $f tree/iso/daily.iso; done")
+}
+
+func TestWget2FetchesAChangedFileAndFailsToResumeIt(t *testing.T) {
+	wget2 := newerTool("WGET2", "wget2")
+	need(t, "curl", wget2)
+	s := changedLinkSite(t)
+	for _, args := range []string{"$LINK/daily.iso?metalink", "--chunk-size=1M $LINK/daily.iso", "--trust-server-names $LINK/daily.iso"} {
+		s.sh("timeout 60 %s -q %s; cmp *daily.iso tree/iso/daily.iso; rm *daily.iso", wget2, args)
+	}
+	for _, flag := range []string{"", "--chunk-size=1M", "--content-disposition"} {
+		if _, err := s.try("cp begun daily.iso; %s -qc %s $LINK/daily.iso", wget2, flag); err == nil {
+			t.Errorf("a resume with %q exited 0", flag)
+		}
+		s.sh("cmp begun daily.iso")
+	}
+}
+
+func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
+	need(t, "curl", "wget", "aria2c")
+	s := changedLinkSite(t)
 	s.sh("wget -q --trust-server-names $LINK/daily.iso; cmp daily.iso tree/iso/daily.iso")
 	const aria2 = "aria2c --no-conf -q -c -x4 -k1M "
 	for _, download := range []string{"curl -fsSLO -C - $LINK/$F", "wget -qc $LINK/$F", "wget -qc --trust-server-names $LINK/$F", "wget -qc --content-disposition $LINK/$F", aria2 + "$LINK/$F", aria2 + "--follow-metalink=mem $LINK/$F?metalink"} {
 		saved := "$F"
 		if strings.HasSuffix(download, "?metalink") {
-			saved = "$(find . -name $F ! -path './tree/*' -size +1024k)"
+			saved = "$(find . -name \"*$F\" ! -path './tree/*' -size +1024k)"
 		}
 		s.sh("F=daily.iso; rm -f *.iso *.aria2; %s; cmp %s tree/iso/$F; rm %[2]s", download, saved)
 		s.sh("F=stable.iso; head -c 1048576 tree/iso/$F > $F; %s; cmp $F tree/iso/$F", download)

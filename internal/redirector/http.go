@@ -63,7 +63,11 @@ func (r *Redirector) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case errors.Is(err, fail.ErrTakenDown):
 		r.refuse(w, request, http.StatusUnavailableForLegalReasons, err.Error())
 	case errors.Is(err, errChanged):
-		http.Error(w, "this file has changed, so a resumed download could mix versions: fetch it whole", http.StatusPreconditionFailed)
+		status := http.StatusPreconditionFailed
+		if isWget2(request) {
+			status = http.StatusNotFound // after any other 4xx it exits 0, and the partial file passes for whole
+		}
+		http.Error(w, "this file has changed, so a resumed download could mix versions: fetch it whole", status)
 	default:
 		quoted := fmt.Sprintf("%+.200q", err.Error())
 		h.Set(wire.HeaderReason, quoted[1:len(quoted)-1])
@@ -142,7 +146,8 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 		return err
 	}
 	// wget resumes at the mirror only after a HEAD, and with --trust-server-names it would save the query in the file's name.
-	if request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/1.") {
+	// Wget2 brings every resume here, and would ask the mirror for a refused chunk for ever.
+	if isWget2(request) || (request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/1.")) {
 		query = ""
 	}
 	h := w.Header()
@@ -152,6 +157,8 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 	w.WriteHeader(http.StatusFound)
 	return nil
 }
+
+func isWget2(request *http.Request) bool { return strings.HasPrefix(request.UserAgent(), "Wget/2.") }
 
 func (f *file) urlOn(server string) string { return strings.TrimRight(server, "/") + f.pinned }
 
@@ -229,8 +236,8 @@ func sendMetalink(w http.ResponseWriter, f *file, mayHaveChanged bool, servers [
 	about := &document.File
 	about.Name, about.Size = path.Base(f.Path), f.Size
 	if mayHaveChanged {
-		// aria2 asks for ranges even for a new download, so the servers can't refuse them. It keeps each content apart instead.
-		about.Name = f.Sum.String()[:12] + "/" + about.Name
+		// aria2 asks for ranges even for a new download, so the servers can't refuse them. Each content gets a name of its own instead.
+		about.Name = f.Sum.String()[:12] + "-" + about.Name
 	}
 	about.Hash.Type, about.Hash.Value = "sha-256", f.Sum.String()
 	for i, server := range servers {

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A Metalink's servers must give ranges, and the saved name was the same for both contents.
 
-**Fix.** Unless the path is shown to have had no other content, the Metalink's name begins with a folder named by the hash. `?no-resume` URLs were tried first, and broke new downloads. Piece hashes were not tried: the redirector would have to download each whole image to make them.
+**Fix.** Unless the path is shown to have had no other content, the Metalink's name begins with the hash. A folder of that name [broke two clients](aria2-saves-the-metalink-as-the-iso.md). `?no-resume` URLs were tried first, and broke new downloads. Piece hashes were not tried: the redirector would have to download each whole image to make them.
 
 **Test.** `TestDownloadersFollowALastingLinkAndNeverSplice`, which no longer excuses Metalinks.
 
-**Cost.** Such a download is saved as `HASH/NAME`.
+**Cost.** Such a download is saved as `HASH-NAME`.
