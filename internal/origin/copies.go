@@ -35,6 +35,7 @@ func (p *publication) expandCopies(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing can be copied: %w", err)
 	}
+	p.copiedFrom = root.Tree
 	sorter := &chargedSorter{Sorter: spill.New(p.spoolDir), charge: p.chargeSpool}
 	from := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}
 	if p.expansion, err = commit.Expand(ctx, from, p.Intent, sorter); err != nil {

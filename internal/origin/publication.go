@@ -41,9 +41,10 @@ type publication struct {
 	digest  string // see [publication.takeDigest]
 
 	// uploaded are those of the changes that bring content. The others are the expansion's, which may be nil.
-	uploaded  func(context.Context) changeSeq
-	expansion *commit.Expansion
-	unproven  map[object.ID]bool // see [publication.noteUnproven]
+	uploaded   func(context.Context) changeSeq
+	expansion  *commit.Expansion
+	copiedFrom object.ID          // the tree that it was expanded from
+	unproven   map[object.ID]bool // see [publication.noteUnproven]
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing

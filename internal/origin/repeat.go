@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -20,13 +22,16 @@ import (
 
 // checkNew says why a request with no outcome yet may not change anything at Unix time now: its job may have landed before.
 func (p *publication) checkNew(ctx context.Context, now int64) error {
-	// The digest of a revert or a landing doesn't say what it changes.
-	knownByDigest := p.Name == "" && p.digest != "" && p.Undoes == "" && p.FromStage.Name == ""
+	knownByDigest := p.Name == "" && p.digest != "" && p.FromStage.Name == "" // a landing's doesn't say what it changes
 	onlySpreads := p.Intent != nil && p.Intent.SpreadOnly
 	if !knownByDigest || onlySpreads || p.AllowUndo {
 		return view(p.replica, func(s *state.State) error { return s.CheckNewName(p.Name, now) })
 	}
 	reverted := view(p.replica, func(s *state.State) state.Reverted { return s.FindReverted(p.digest) })
+	if p.Undoes != "" && reverted.Version != 0 { // whatever it would change now was published after it
+		return fmt.Errorf("nothing was published, because this key made this very revert as version %d, and to repeat it would undo what was published since; "+
+			"if you mean that, give a new --id or --allow-undo", reverted.Version)
+	}
 	if len(reverted.Folders) == 0 {
 		return nil
 	}
@@ -98,8 +103,31 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	} else if err := p.writeAsked(ctx, hash); err != nil {
 		return err
 	}
-	p.digest = state.RequestDigest(p.by.Name, hash.Sum(nil))
+	digest := state.RequestDigest(p.by.Name, hash.Sum(nil))
+	if p.Name != "" && p.expansion != nil {
+		sources, err := p.newJudge(nil).SumSources(ctx, p.copiedFrom)
+		if err != nil {
+			return err
+		}
+		digest = withSources(digest, sources.Copied)
+	}
+	p.digest = digest
 	return nil
+}
+
+// The digest of a named request with copies has what it asked for in this many characters. The rest stand for what its sources held.
+const askedLength = 12
+
+func withSources(digest string, sources object.ID) string {
+	return digest[:askedLength] + state.RequestDigest("", sources[:])[askedLength:]
+}
+
+// asksTheSame compares the request with an earlier one's digest, whatever the sources of its copies hold.
+func (p *publication) asksTheSame(digest string) bool {
+	if p.hasCopies() && p.digest != "" {
+		return strings.HasPrefix(digest, p.digest[:askedLength])
+	}
+	return digest != "" && digest == p.digest
 }
 
 func (p *publication) writeAsked(ctx context.Context, w io.Writer) error {
@@ -151,32 +179,35 @@ func (p *publication) checkRepeat(ctx context.Context, body io.Reader, earlier s
 	if err := p.takeDigest(ctx); err != nil {
 		return false, err
 	}
-	if earlier.Digest == "" || earlier.Digest != p.digest {
+	if !p.asksTheSame(earlier.Digest) {
 		if saved, err = p.compareWithEarlier(ctx, earlier); !saved {
 			return false, err
 		}
 	}
-	return p.namesTheSame(ctx, earlier.Outcome)
+	return p.namesTheSame(ctx, earlier)
 }
 
 // namesTheSame reports whether the stage and the sources that the request only names have gained nothing since an outcome.
-func (p *publication) namesTheSame(ctx context.Context, earlier control.Outcome) (bool, error) {
+func (p *publication) namesTheSame(ctx context.Context, earlier state.Result) (bool, error) {
 	if p.FromStage.Name != "" && p.FromStage.Revision == 0 {
 		if view(p.replica, func(s *state.State) bool { return len(s.Stages().Find(p.FromStage.Name).Revisions) > 0 }) {
 			return false, nil
 		}
 	}
 	source := cmp.Or(p.Base, p.replica.head().Version)
-	if !p.hasCopies() || p.Intent.Copies.Version != 0 || source <= earlier.Version {
+	if !p.hasCopies() || p.Intent.Copies.Version != 0 || source <= earlier.Outcome.Version {
 		return true, nil
 	}
 	now, err := p.acquire(ctx, source)
 	if err != nil {
 		return false, err
 	}
-	// Of an expired version, the nearest that is left is the oldest one after it.
-	next := view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(earlier.Version) })
-	then, err := p.acquire(ctx, next)
+	then, err := p.acquire(ctx, earlier.Outcome.Version)
+	if errors.Is(err, fail.ErrExpired) {
+		sources, err := p.newJudge(nil).SumSources(ctx, now.Tree)
+		unchanged := p.digest != "" && earlier.Digest == withSources(p.digest, sources.Copied)
+		return !sources.AnyToMove && (unchanged || !sources.AnyToCopy), err
+	}
 	if err != nil {
 		return false, err
 	}

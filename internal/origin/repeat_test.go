@@ -68,3 +68,20 @@ func TestACopyIsKnownByItsIDOnceItsVersionExpires(t *testing.T) {
 		t.Errorf("the same job got %+v, %v", again, err)
 	}
 }
+
+func TestACopysIDDoesNotStandForWhatItsSourceGainedBeforeAnyRetainedVersion(t *testing.T) {
+	t.Parallel()
+	for _, move := range []bool{false, true} {
+		testcluster.Simulate(t, testcluster.Options{Retention: 2 * time.Second}, func(t *testing.T, c *cluster) {
+			client := c.Client(c.AdminKey)
+			c.Publish(files{"testing/old": "1"})
+			job := change{Request: request{Name: "promote", TakesRebuilt: true, Intent: copying(0, control.Copy{Source: "testing", Dest: "stable", Move: move})}}
+			testrepo.Must(job.Send(t.Context(), client))
+			c.Publish(files{"testing/new": "2"})
+			awaitExpiryOf(t, client, 2)
+			if again, err := job.Send(t.Context(), client); err != nil || again.Version != 2 || !again.Rebuilt {
+				t.Errorf("the job got version %d, rebuilt %v, %v", again.Version, again.Rebuilt, err)
+			}
+		})
+	}
+}

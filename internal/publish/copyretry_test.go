@@ -31,3 +31,36 @@ func TestAnInterruptedCopyIsKnownAgain(t *testing.T) {
 		t.Errorf("a copy that has since been replaced gave version %d", outcome.Version)
 	}
 }
+
+func TestAnInterruptedMovesIDDoesNotStandForWhatItsSourceHasGained(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	w := control.NewCopyWriter()
+	check(t, w.Add(control.Copy{Source: "testing", Dest: "stable", Move: true}))
+	list, err := w.Finish()
+	check(t, err)
+	moving := func(p *Publisher) { p.Copies = &control.Copies{List: list} }
+	u.mustTar("testing/old=1")
+	_, err = u.tar(makeTar(t), moving, named("promote"), failing(loseReply))
+	wantUnknown(t, err)
+	u.mustTar("testing/new=2")
+	if outcome, err := u.tar(makeTar(t), moving, named("promote")); err == nil || !outcome.Rebuilt {
+		t.Errorf("got version %d and %v, though testing/new was not moved", outcome.Version, err)
+	}
+}
+
+func TestAnInterruptedBuildersIDIsKnownAfterARevert(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	staging := func(p *Publisher) { p.Request.Stage = "incoming" }
+	u.mustTar("a=")
+	_, err := u.tar(makeTar(t, "pkg=bad"), staging, named("build"), failing(loseReply))
+	wantUnknown(t, err)
+	_, err = u.tar(makeTar(t), func(p *Publisher) { p.Request.FromStage.Name = "incoming" })
+	check(t, err)
+	_, err = u.revert(2)
+	check(t, err)
+	if outcome, err := u.tar(makeTar(t, "pkg=bad"), staging, named("build")); err != nil || !outcome.Repeated {
+		t.Errorf("the rerun got %v, and was taken for a repeat: %v", err, outcome.Repeated)
+	}
+}

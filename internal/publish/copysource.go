@@ -37,7 +37,7 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 		}
 	}
 	if wc.Recorded() && !s.Request.AllowUndo {
-		if err := wc.GuardUndo(d.edits); err != nil {
+		if err := wc.GuardUndo(d.edits, s.Request.KeepTimes); err != nil {
 			return err
 		}
 	}

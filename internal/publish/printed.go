@@ -41,6 +41,9 @@ func (p *Publisher) notePrinted(outcome control.Outcome, publisher string) error
 		how = printedAsMade
 	}
 	source := workcopy.ShortHash(fmt.Sprintf("%q %q %q", publisher, p.Request.Scope, p.treeName))
+	if p.reversal != nil {
+		source = p.revertSource()
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -52,6 +55,14 @@ func (p *Publisher) notePrinted(outcome control.Outcome, publisher string) error
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, old.Name())))
 	}
 	return err
+}
+
+func (p *Publisher) revertSource() string { return workcopy.ShortHash("revert " + p.revertKey) }
+
+// revertedBefore reports whether this state folder has seen the same revert through, so that to ask again is no retry.
+func (p *Publisher) revertedBefore() bool {
+	notes, _ := fs.Glob(os.DirFS(p.printedDir()), "*."+p.revertSource()+printedAsMade) // the pattern is sound
+	return len(notes) > 0
 }
 
 // refuseRevertingOthers refuses a version whose number was printed for a source that didn't make it.

@@ -91,6 +91,10 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, d *dr
 	if err != nil {
 		return nil, err
 	}
+	if earlier.Landed != nil && box.Request.Name != "" && earlier.Publisher == ticket.Publisher {
+		box.adopted = false // the origin knows the name, and alone can tell whether this run asks for more
+		return nil, nil
+	}
 	if earlier.Landed != nil {
 		sameTerms := earlier.Terms.IsZero() || earlier.Terms == digests.terms
 		return earlier.Landed, box.checkRetry(ctx, ticket, d, *earlier.Landed, sameTerms)

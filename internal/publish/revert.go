@@ -51,9 +51,13 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 		prefix = *p.Prefix
 	}
 	p.Request.UndoesIn, p.Request.Amended = control.Path(prefix), control.Path(r.AmendText)
+	if r.AmendIn != "" {
+		p.Request.Amended += control.Path("\x00" + r.AmendIn)
+	}
 	if r.Since || prefix != "" {
 		p.revertKey += fmt.Sprintf(" %v %q", r.Since, prefix)
 	}
+	p.Request.AllowUndo = p.Request.AllowUndo || p.revertedBefore()
 	box, err := p.newReceiptOutbox()
 	if err != nil {
 		return err

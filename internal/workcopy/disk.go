@@ -28,7 +28,9 @@ func fingerprintOf(st *unix.Stat_t) fingerprint {
 	return fingerprint{uint64(st.Ctim.Nano()), uint64(st.Mtim.Nano()), st.Ino, uint64(st.Size)}
 }
 
-func (f fingerprint) inode() uint64 { return f[2] }
+func (f fingerprint) changed() int64  { return int64(f[0]) }
+func (f fingerprint) modified() int64 { return int64(f[1]) }
+func (f fingerprint) inode() uint64   { return f[2] }
 
 // sameButForLinks ignores the change time, which also moves when a file gains or loses a name.
 func (f fingerprint) sameButForLinks(other fingerprint) bool {
@@ -45,7 +47,7 @@ const (
 // settlesIn is how long it will be until any write must change the fingerprint.
 // It reports false for a time in the future, of which nothing can be said.
 func (f fingerprint) settlesIn(now time.Time) (time.Duration, bool) {
-	changed := time.Unix(0, int64(f[0]))
+	changed := time.Unix(0, f.changed())
 	tick := fineTick
 	if changed.Nanosecond() == 0 {
 		tick = coarseTick

@@ -2,6 +2,7 @@ package workcopy
 
 import (
 	"fmt"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -51,4 +52,11 @@ func folderIdentity(dir string) string {
 	var st unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &st) // what isn't known stays zero
 	return fmt.Sprint(st.Ino, st.Btime.Sec, st.Btime.Nsec)
+}
+
+// birthTime returns when a path was made, in Unix nanoseconds, or 0 if that isn't known.
+func birthTime(path string) int64 {
+	var st unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &st)
+	return time.Unix(st.Btime.Sec, int64(st.Btime.Nsec)).UnixNano()
 }

@@ -21,3 +21,5 @@ func folderIdentity(dir string) string {
 	_ = unix.Stat(dir, &st) // what isn't known stays zero
 	return fmt.Sprint(st.Ino)
 }
+
+func birthTime(string) int64 { return 0 }

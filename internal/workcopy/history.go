@@ -41,7 +41,8 @@ func (c *cursor) departureOf(path string, e manifest.Entry) departure {
 }
 
 // GuardUndo refuses those of a scan's edits that would undo a publish, and may not be its user's doing.
-func (c *Copy) GuardUndo(edits *Edits) error {
+// ForeignTimes says that the files have another machine's times, which may go back.
+func (c *Copy) GuardUndo(edits *Edits, foreignTimes bool) (err error) {
 	stale, err := c.staleness()
 	if err != nil {
 		return err
@@ -52,17 +53,23 @@ func (c *Copy) GuardUndo(edits *Edits) error {
 	}
 	defer rec.close()
 	history := rec.cursor()
+	defer func() { err = cmp.Or(history.close(), err) }()
+	restored, err := c.looksRestored(rec, history, edits, foreignTimes)
+	if err != nil {
+		return err
+	}
 	deletes := func(e manifest.Change) bool { return e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent }
+	goesBack := func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) != neverLeft }
 	returns := func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) == byCheckout }
-	if stale == unproven {
-		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return deletes(e) || history.departureOf(e.Path, e.New) != neverLeft },
-			"nothing was published, because %q may be a new or restored folder (it has no current token in %s), and would delete these paths or take them back to older content; "+
+	if stale == unproven || restored {
+		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return deletes(e) || goesBack(e) },
+			"nothing was published, because %q may be a new or restored folder (no token in %s vouches for its files), and would delete these paths or take them back to older content; "+
 				"to delete nothing give --base N, to take the repository's run checkout --discard ., or if you mean it give --allow-undo", c.options.Tree, pathlist.TokenDir)
 	} else if err = Refuse(edits.Changes(""), returns, ""); errors.Is(err, ErrRefused) {
 		// To discard an index and keep a deletion would break a set.
 		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return returns(e) || deletes(e) },
-			"nothing was published, because these paths are back to what a checkout replaced, or are deleted with those, and may have been copied from an older tree; "+
+			"nothing was published, because these paths are back to what a checkout replaced (or a publish did), or are deleted with those, and may have been copied from an older tree; "+
 				"if you mean it give --allow-undo, or to take the repository's run checkout with --discard PATH for each")
 	}
-	return cmp.Or(history.close(), err)
+	return err
 }

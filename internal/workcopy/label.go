@@ -27,6 +27,8 @@ type label struct {
 	Tokens    tokens    `json:"tokens,omitempty"`
 	NextToken string    `json:"next_token,omitempty"`
 	Stale     staleness `json:"stale,omitempty"`
+	// TokenSeen is the token's fingerprint when it was written.
+	TokenSeen fingerprint `json:"token_seen,omitzero"`
 	// PublishedToken says that the token comes from a publish, and the tree has never been checked out.
 	PublishedToken bool `json:"published_token,omitempty"`
 	// OldToken says that the record has changed under this token, since the tree could not be written.

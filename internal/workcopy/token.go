@@ -105,6 +105,7 @@ func (c *Copy) renewToken(s stage, edits *Edits) error {
 	}
 	return c.relabel(func(l *label) {
 		l.Tokens = tokens{next}
+		l.TokenSeen = c.tokenFingerprint(l.Tokens)
 		l.NextToken = ""
 		l.OldToken = false
 	})

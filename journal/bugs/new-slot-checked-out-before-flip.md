@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: fixed, but for a refill that leaves the token as it was
+State: fixed, but for a restore that leaves the same disk as edits do
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -37,5 +37,17 @@ state folder was copied without its times, by which records were ordered.
 **Fix in 0.6.0** The disks were the same only because nothing of the record lay in the tree. A checked-out tree now has [a token](../copy-tokens.md), records are
 ordered by a counter, and the search is gone. `token.txt`, the two tests above and `TestALinkMayBePointedBackOnlyAtALaterRecord` were each seen to fail without their part.
 
-**What remains** A refill that neither brings a token nor removes one is an edit by hand, byte for byte: `cp -a OTHER/* TREE`, or one between trees that have only published.
-0.5.0's `checkout` guessed some of the first kind, and this one doesn't.
+**Fix in 0.7.0** A refill round the token leaves the same bytes as edits, but seldom the same inodes. `refill.go` looks for three signs, and then refuses deletions and returns to earlier content.
+
+| Sign | Catches | Why ordinary work lacks it |
+|---|---|---|
+| Each unchanged file lies under a name at the top that was born after the record saw the file, and the token is untouched | `rm -r TREE/*; cp -a OTHER/* TREE` | `chmod -R` and hard links move no birth time, and index tools leave the pool alone |
+| A file is back to earlier content with an earlier time, and unchanged files were written too | `cp -a OTHER/* TREE` | A rollback by hand or by rsync touches only what differs |
+| No token yet, a deletion, and a file older than the one that it replaces | A restore between the first two publishes | A regenerated index is newer |
+
+My first guess for the second sign was that all files would be touched, but those that the source lacks aren't. The first sign at first refused snapshots behind a repointed link.
+The origin's history adds nothing: it shows that a file was published, which the record knows. `refill_round_token.txt` fails without the change.
+It costs one `lstat` in most publishes and at most about 2,000. A job that empties its folder and builds it again now needs `--base` or `--allow-undo` to delete, as one that makes a new folder does.
+
+**What remains** `rsync -a --delete` from an older copy, with the token excluded or not yet written, can make just the calls that `rm fix.deb` makes. If the job then regenerates its index, no byte or time tells the two apart.
+To refuse one is to refuse the other, which is the manual's way to delete a file and to follow a master. No fix is possible for that. A refill of one folder, or on a disk that keeps no birth times, passes too.

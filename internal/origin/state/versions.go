@@ -34,14 +34,6 @@ func (v *retainedVersions) Root(version uint64) (trust.SignedRoot, bool) {
 	return v.roots[i], true
 }
 
-// RetainedFrom returns the first retained version that is no earlier than one, or else the head.
-func (v *retainedVersions) RetainedFrom(version uint64) uint64 {
-	if i, _ := v.findRoot(version); i < len(v.roots) {
-		return v.roots[i].Version
-	}
-	return v.Head().Version
-}
-
 func (v *retainedVersions) findRoot(version uint64) (int, bool) {
 	return slices.BinarySearchFunc(v.roots, version, func(r trust.SignedRoot, n uint64) int { return cmp.Compare(r.Version, n) })
 }
