@@ -83,6 +83,10 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	if !d.makesVersion() {
 		return nil
 	}
+	if err := d.awaitReverts(ctx); err != nil {
+		d.on = nil
+		return err
+	}
 	if err := d.checkNew(ctx, stamp); err != nil {
 		d.result = commit.Result{}
 		d.refusal = describeRefusal(err)

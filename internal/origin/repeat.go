@@ -47,6 +47,14 @@ func (p *publication) checkNew(ctx context.Context, now int64) error {
 	return nil
 }
 
+// awaitReverts lets the state reach the tip if this request has landed before, since the tip may have a revert of that.
+func (p *publication) awaitReverts(ctx context.Context) error {
+	if p.Name != "" || p.digest == "" || view(p.replica, func(s *state.State) uint64 { return s.FindReverted(p.digest).Version }) == 0 {
+		return nil
+	}
+	return p.gateway.sequencer.AwaitTip(ctx)
+}
+
 // undoneFolders returns those to which a revert is held, or none for the whole tree.
 func (p *publication) undoneFolders() []control.Path {
 	switch {

@@ -2,6 +2,8 @@ package origin_test
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,5 +85,30 @@ func TestACopysIDDoesNotStandForWhatItsSourceGainedBeforeAnyRetainedVersion(t *t
 				t.Errorf("the job got version %d, rebuilt %v, %v", again.Version, again.Rebuilt, err)
 			}
 		})
+	}
+}
+
+func TestARerunThatQueuesBehindItsRevertDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3})
+	client := c.Client(c.AdminKey)
+	c.Publish(files{"old": ""})
+	for i := range 20 {
+		job := change{Files: files{fmt.Sprint("bad", i): ""}}
+		first := testrepo.Must(job.Send(t.Context(), client))
+		var reruns sync.WaitGroup
+		for range 4 {
+			reruns.Go(func() {
+				again, err := first, error(nil)
+				for err == nil && again.Version == first.Version {
+					again, err = job.Send(t.Context(), client)
+				}
+				if err == nil {
+					t.Errorf("version %d undid the revert of %d", again.Version, first.Version)
+				}
+			})
+		}
+		testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), client))
+		reruns.Wait()
 	}
 }

@@ -57,7 +57,8 @@ func (r Reverted) Covers(c manifest.Change) bool {
 // FindReverted tells of the last request with a digest that made a version.
 func (s *State) FindReverted(digest string) Reverted {
 	for _, r := range slices.Backward(s.Requests.Decisions) {
-		if r.Made && r.Digest == digest {
+		idle := r.Staged != nil && r.Counts == Counts{} && len(r.Reverted) == 0 // a revision that only repeated what was there
+		if r.Made && r.Digest == digest && !idle {
 			return Reverted{r.madeVersion(), r.Reverted}
 		}
 	}
