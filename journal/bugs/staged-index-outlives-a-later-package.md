@@ -1,15 +1,15 @@
 # A staged index lands without a package that was staged after it
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [the same for an earlier package](staged-index-outlives-its-staged-package.md), by reading its fix.
 
-**How it showed.** Revision 1 has an index, and revision 2 its package. The second is dropped with `--revoked`, and the landing exits 0.
+**How it showed.** Revision 1 has an index, and revision 2 its package. The second is dropped with `--revoked`, and the landing exits 0. So did one whose package was a symlink, whose index only repeated a dropped one, or whose package was deleted before the version that it was staged on expired.
 
-**Cause.** The landing looks only for packages that were there when the index was staged.
+**Cause.** The landing searched a list only for what it knew to have gone, and nothing keeps a dropped revision or an expired tree.
 
-**Fix.** None was tried. To try: after a drop, parse the stage's lists and look each package up. An archive that is partial on purpose would then need `--allow-missing`.
+**Fix.** In those two cases it reads the list, and looks up each package and its SHA-256 (`indexfile.Lookup`). To do so always would cost every landing as much as its index is long. A revision now also records the packages that were staged as symlinks.
 
-**Test.** `TestKnownAnIndexDoesNotLandWithoutAPackageThatWasStagedAfterIt`.
+**Test.** `TestAnIndexDoesNotLandWithoutAPackageThatWasStagedAfterIt`, `TestAnIndexDoesNotLandWithoutAPackageOnceItsVersionHasExpired` and the script `named_staged_package`.
 
-**Cost.** None so far.
+**Cost.** Such a landing makes a few lookups for each package, once; that was not timed. An archive that is partial on purpose then needs `--allow-missing`, and so after a drop does a list that can't be read (only xz, or over 64 MiB). After an expiry alone such a list still passes unchecked, since that is every large release that has waited a day.

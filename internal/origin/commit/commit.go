@@ -140,12 +140,13 @@ type Commit struct {
 	// These are what earlier transactions found, which holds on any head.
 	lists    []control.Path // of packages, which the last one changed
 	unnamed  map[unnamed]bool
-	linkless map[object.ID]bool // the folders with no symlink beneath them that has a Release's name
+	lookedUp map[lookup]object.ID // the head on which each found all its packages
+	linkless map[object.ID]bool   // the folders with no symlink beneath them that has a Release's name
 }
 
 // New prepares a request.
 func New(store Store, request Request) *Commit {
-	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes()), unnamed: map[unnamed]bool{}, linkless: map[object.ID]bool{}}
+	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes()), unnamed: map[unnamed]bool{}, lookedUp: map[lookup]object.ID{}, linkless: map[object.ID]bool{}}
 	if request.Intent != nil {
 		c.intent = *request.Intent
 	}

@@ -24,6 +24,8 @@ type Stage interface {
 	Copies(context.Context) iter.Seq2[Copied, error]
 	// Packages yields, as Old, those that earlier revisions had staged when one changed a list.
 	Packages(ctx context.Context, revision uint64) Changes
+	// DroppedSince reports whether any revision has been dropped since one was made.
+	DroppedSince(revision uint64) bool
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
 	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
@@ -85,11 +86,56 @@ func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, he
 		if len(lists) == 0 {
 			continue
 		}
-		if err := t.refuseLost(ctx, c.Revision, lists, t.changesSinceStaged(ctx, c, head), after); err != nil {
+		if err := t.checkRevisionsLists(ctx, c, lists, head, after); err != nil {
 			return err
 		}
 	}
+	if !t.Staged.DroppedSince(0) {
+		return nil
+	}
+	var repeated []string // by revisions that found them in one that has been dropped
+	for _, path := range slices.Sorted(maps.Keys(unchecked)) {
+		_, held, err := t.Staged.Naming(ctx, path)
+		if err != nil {
+			return err
+		}
+		if held {
+			repeated = append(repeated, path)
+		}
+	}
+	return t.checkRevisionsLists(ctx, Condition{Head: head.Root}, repeated, head, after)
+}
+
+// checkRevisionsLists looks each package up if nothing tells what has gone: after a drop, or once the revision's version has expired.
+func (t *transaction) checkRevisionsLists(ctx context.Context, c Condition, lists []string, head, after manifest.Tree) error {
+	key := lookup{c.Revision, len(lists)}
+	on, lookedUp := t.lookedUp[key]
+	if lookedUp {
+		c.Head, c.EarlierEnded = on, false
+	}
+	err := t.refuseLost(ctx, c.Revision, lists, t.changesSinceStaged(ctx, c, head), after)
+	expired, dropped := errors.Is(err, errDamaged), t.Staged.DroppedSince(c.Revision)
+	if !expired && (err != nil || lookedUp || !dropped) {
+		return err
+	}
+	err = indexfile.Lookup{Strict: dropped, Open: t.opener(ctx, after), Sum: func(path string) (string, error) {
+		found, _, err := t.resolveVisible(ctx, after, path)
+		if found.Kind != manifest.File {
+			return "", err
+		}
+		return found.Sum.String(), err
+	}}.Check(lists, "stage the package or a new index, or add --allow-missing")
+	if err := asRefusal(ctx, err); err != nil {
+		return err
+	}
+	t.lookedUp[key] = head.Root
 	return nil
+}
+
+// A lookup is of so many of a revision's lists.
+type lookup struct {
+	revision uint64
+	lists    int
 }
 
 // changesSinceStaged yields, as Old, what a revision saw in the head or the stage that may have gone. They are in no order.
@@ -105,9 +151,6 @@ func (t *transaction) changesSinceStaged(ctx context.Context, c Condition, head 
 			}
 		}
 		for change, err := range t.changesBetween(ctx, c.Head, head.Root) {
-			if errors.Is(err, errDamaged) { // it may have expired
-				return
-			}
 			if (err != nil || !staged[change.Path]) && !yield(change, err) {
 				return
 			}
@@ -143,35 +186,43 @@ func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes [
 		if err != nil {
 			return err
 		}
-		if c.Old.Kind != manifest.File || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, revision, len(indexes)}] {
+		if !isLeaf(c.Old) || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, revision, len(indexes)}] {
 			continue
 		}
 		now, _, err := t.resolveVisible(ctx, after, c.Path)
 		if err != nil {
 			return err
 		}
-		if !c.Old.Same(now.Entry) {
+		if now.Kind == manifest.Absent || c.Old.Kind == manifest.File && !c.Old.Same(now.Entry) {
 			lost.Add(c.Path, now.Kind == manifest.Absent)
 			fresh = append(fresh[:min(len(fresh), maxIndexes)], c.Path)
 		}
 	}
-	err := lost.Check(indexes, func(path string) (io.ReadCloser, error) {
-		file, err := after.Find(ctx, path)
-		if err != nil {
-			return nil, err
-		}
-		return openFile(ctx, t.store.Files(), file), nil
-	}, advice)
-	if errors.Is(err, fail.ErrConflict) && ctx.Err() == nil {
-		return Refusal{err}
-	}
-	if err := cmp.Or(ctx.Err(), err); err != nil {
+	if err := asRefusal(ctx, lost.Check(indexes, t.opener(ctx, after), advice)); err != nil {
 		return err
 	}
 	for _, path := range fresh {
 		t.unnamed[unnamed{path, revision, len(indexes)}] = true
 	}
 	return nil
+}
+
+// asRefusal takes a search's error. One that was cancelled proves nothing.
+func asRefusal(ctx context.Context, err error) error {
+	if errors.Is(err, fail.ErrConflict) && ctx.Err() == nil {
+		return Refusal{err}
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (t *transaction) opener(ctx context.Context, tree manifest.Tree) func(string) (io.ReadCloser, error) {
+	return func(path string) (io.ReadCloser, error) {
+		file, err := tree.Find(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		return openFile(ctx, t.store.Files(), file), nil
+	}
 }
 
 // An unnamed is a lost path that so many of a request's indexes were found not to name.

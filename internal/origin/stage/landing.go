@@ -57,7 +57,7 @@ func (e Effect) earlierPackages(ctx context.Context, nodes manifest.Loader) comm
 	return func(yield func(manifest.Change, error) bool) {
 		staged, own := manifest.Diff(ctx, nodes, e.Head.Tree, e.Before), manifest.Diff(ctx, nodes, e.Before, e.After)
 		for c, err := range manifest.ChangesWithout(staged, own) {
-			isPackage := c.New.Kind == manifest.File && indexfile.IsPackage(c.Path)
+			isPackage := (c.New.Kind == manifest.File || c.New.Kind == manifest.Symlink) && indexfile.IsPackage(c.Path)
 			if (isPackage || err != nil) && !yield(manifest.Change{Path: c.Path, Old: c.New}, err) {
 				return
 			}
@@ -99,7 +99,7 @@ func (l *landing) Changes(ctx context.Context) commit.Changes { return l.objects
 func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, error] {
 	return readEach(ctx, l, conditionsDir, func(in *bufio.Reader, revision uint64) (commit.Condition, error) {
 		c := commit.Condition{Revision: revision}
-		c.EarlierEnded = l.stage.Revisions[0].Number != l.stage.Opened || revision < l.stage.ValidFrom
+		c.EarlierEnded = l.stage.Revisions[0].Number != l.stage.Opened || l.DroppedSince(revision)
 		line, err := in.ReadBytes('\n')
 		if err != nil {
 			return c, err
@@ -108,6 +108,8 @@ func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, er
 		return c, err
 	})
 }
+
+func (l *landing) DroppedSince(revision uint64) bool { return revision < l.stage.ValidFrom }
 
 func (l *landing) Copies(ctx context.Context) iter.Seq2[commit.Copied, error] {
 	return readEach(ctx, l, copiesDir, func(in *bufio.Reader, revision uint64) (commit.Copied, error) {
