@@ -70,3 +70,17 @@ func TestDnfsFormerKey(t *testing.T) {
 		}
 	}
 }
+
+func TestDnf4KeepsItsCachedIndexsVersionAfterAFailedRefresh(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh("%s", m.update)
+	m.publish(s, 2)
+	s.write("tree/repo/repodata/repomd.xml", "spoilt")
+	s.publish()
+	if out, err := s.try("%s --setopt skip_if_unavailable=0", m.update); err == nil {
+		t.Fatalf("the refresh succeeded:\n%s", out)
+	}
+	s.sh("%s -Cq repoquery --location demo | grep /v/1/", dnf)
+}

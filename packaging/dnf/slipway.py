@@ -12,6 +12,7 @@ reports an error instead of reading an old version.
 "slipway setup dnf" installs a copy for each repository. The newest serves them all.
 """
 
+import contextlib
 import fcntl
 import hashlib
 import json
@@ -56,6 +57,25 @@ class LocalKeyImport(dnf.callback.KeyImport):
 def write_list(path, urls):
     with open(path, "w") as out:
         out.writelines(url + "\n" for url in urls)
+
+
+def contents(path):
+    return path.read_bytes() if path.exists() else None
+
+
+@contextlib.contextmanager
+def cached_list(cache, urls):
+    """Replaces the mirrors that dnf uses with its cached index, and undoes that if a load fails and leaves the index."""
+    mirrors, index = cache / "mirrorlist", cache / "repodata" / "repomd.xml"
+    old_mirrors, old_index = contents(mirrors), contents(index)
+    if old_mirrors is not None:
+        write_list(mirrors, urls)
+    try:
+        yield
+    except BaseException:
+        if old_mirrors is not None and contents(index) == old_index:
+            mirrors.write_bytes(old_mirrors)
+        raise
 
 
 def root_key(repo_file):
@@ -129,18 +149,16 @@ class Slipway(dnf.Plugin):
         def pin_and_load():
             if all(key.startswith("file://") for key in repo.gpgkey):
                 repo._set_key_import(LocalKeyImport())
-            if not self.base.conf.cacheonly:
-                urls = self.pin(repo)
-                write_list(mirrorlist, urls)
-                # With its cached index, dnf takes its mirrors from the copy beside that.
-                cached = os.path.join(repo._repo.getCachedir(), "mirrorlist")
-                if os.path.exists(cached):
-                    write_list(cached, urls)
-                # The cached index is kept only if this version has the same one, also
-                # by commands such as "dnf search", which would take an expired one.
-                repo._repo.setSyncStrategy(dnf.repo.SYNC_TRY_CACHE)
-                repo._repo.expire()
-            return load()
+            if self.base.conf.cacheonly:
+                return load()
+            urls = self.pin(repo)
+            write_list(mirrorlist, urls)
+            # The cached index is kept only if this version has the same one, also
+            # by commands such as "dnf search", which would take an expired one.
+            repo._repo.setSyncStrategy(dnf.repo.SYNC_TRY_CACHE)
+            repo._repo.expire()
+            with cached_list(pathlib.Path(repo._repo.getCachedir()), urls):
+                return load()
 
         repo.load = pin_and_load
 
