@@ -119,3 +119,16 @@ func TestModulesAreFoundThroughIncludes(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAFollowerRestoresDeletedFiles(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		first, wantFirst := s.release(files{"kept": ""}), s.published()
+		tree := s.release(files{"a": "1", "d/e/b": "2"})
+		check(os.Remove(tree + "/a"))
+		check(os.Remove(tree + "/d/e/b"))
+		check(os.Chtimes(tree+"/d/e", time.Time{}, time.Unix(s.Head.Stamp, 0)))
+		s.followFor(5 * time.Minute)
+		s.wantTree(s.current(), s.published())
+		s.wantTree(first, wantFirst)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 const pinnedName = "pinned"
@@ -25,17 +26,21 @@ func (e *Export) offerPinned() error {
 	if err := durable.MkdirAll(versions, 0o755); err != nil {
 		return err
 	}
-	if err := errors.Join(removeDangling(versions), e.setSymlink(link, target), durable.SyncDir(versions)); err != nil {
+	if err := errors.Join(e.removeEnded(versions), e.setSymlink(link, target), durable.SyncDir(versions)); err != nil {
 		return err
 	}
 	return durable.WriteFile(latest, []byte(number+"\n"), 0o644)
 }
 
-func removeDangling(dir string) error {
+// removeEnded removes the symlinks of versions that no tree holds, or that a recovery gave up.
+func (e *Export) removeEnded(dir string) error {
+	keys := e.reader.Chain().Latest()
 	links, err := os.ReadDir(dir)
 	for _, link := range links {
 		path := filepath.Join(dir, link.Name())
-		if _, missing := os.Stat(path); errors.Is(missing, fs.ErrNotExist) {
+		version, _ := strconv.ParseUint(link.Name(), 10, 64)
+		givenUp := trust.Epoch(version) < keys.Epoch() && keys.Before(version+1) != version
+		if _, missing := os.Stat(path); givenUp || errors.Is(missing, fs.ErrNotExist) {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

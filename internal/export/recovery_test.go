@@ -48,3 +48,18 @@ func TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion(t *testing.T
 		}
 	})
 }
+
+func TestAVersionThatARecoveryGaveUpIsNoLongerOffered(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{"index": "1"})
+		s.update()
+		s.release(files{"index": "2"})
+		s.Recover(kept)
+		s.update()
+		for version, want := range map[string]bool{"1": true, "2": false, "1000000001": true} {
+			if _, err := os.Stat(s.Dir + "/pinned/v/" + version); (err == nil) != want {
+				t.Errorf("version %s is offered: %v", version, !want)
+			}
+		}
+	})
+}

@@ -36,7 +36,8 @@ type scrub struct {
 
 type suspect struct {
 	manifest.Item
-	inode inode
+	inode inode  // zero if the file is missing
+	since uint64 // the log's entry that brought it
 }
 
 func (s *scrub) stop() {
@@ -100,20 +101,30 @@ func (s *scrub) check(ctx context.Context, current string, file manifest.Item) e
 	if err != nil {
 		return err
 	}
-	// An update has replaced a file whose time is another whole second. A stray write leaves a fraction.
-	if replaced := here.stat.Mtim.Nsec == 0 && here.stat.Mtim.Nano() != file.Stamp*1e9; replaced || !here.isFile() {
-		return nil
-	}
-	sum, err := here.sum(ctx)
-	closed := here.stat.Mode&0o777 == 0 // by an earlier run
-	if !closed && (sum == file.Sum || (err != nil && !errors.Is(err, unix.EIO))) {
+	if wrong, err := seemsDamaged(ctx, here, file.Entry); !wrong {
 		return err
 	}
 	select {
-	case s.suspects <- suspect{file, here.inode()}:
+	case s.suspects <- suspect{Item: file, inode: here.inode()}:
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+func seemsDamaged(ctx context.Context, here *place, file manifest.Entry) (bool, error) {
+	if !here.exists() {
+		return true, nil
+	}
+	// An update has replaced a file whose time is another whole second. A stray write leaves a fraction.
+	if replaced := here.stat.Mtim.Nsec == 0 && here.stat.Mtim.Nano() != file.Stamp*1e9; replaced || !here.isFile() {
+		return false, nil
+	}
+	sum, err := here.sum(ctx)
+	closed := here.stat.Mode&0o777 == 0 // by an earlier run
+	if closed || errors.Is(err, unix.EIO) {
+		return true, nil
+	}
+	return err == nil && sum != file.Sum, err
 }
 
 // closeDamaged makes what the scrub has found unreadable. If it were absent, rsync --delete would remove good copies downstream.
@@ -126,10 +137,10 @@ func (e *Export) closeDamaged() error {
 		file := <-e.scrub.suspects
 		suspects[file.Path] = file
 	}
-	latest := map[string]manifest.Entry{}
+	latest := map[string]logged{}
 	err := e.log.scan(0, e.state.Head.Seq, func(l logged) error {
 		if _, suspected := suspects[l.Path]; suspected {
-			latest[l.Path] = l.Entry
+			latest[l.Path] = l
 		}
 		return nil
 	})
@@ -137,11 +148,15 @@ func (e *Export) closeDamaged() error {
 		return err
 	}
 	for path, file := range suspects {
-		if latest[path].Sum != file.Sum {
+		if latest[path].Sum != file.Sum || e.state.Orders.withholds(file.Entry) {
 			continue
 		}
-		e.logger.Warn("a file in service is damaged, and is fetched again", "path", path)
+		file.since = latest[path].seq
+		e.logger.Warn("a file in service is damaged or missing, and is fetched again", "path", path)
 		e.scrub.damaged = append(e.scrub.damaged, file)
+		if missing := (file.inode == inode{}); missing {
+			continue
+		}
 		err := e.eachLinkOf(file, func(here *place) error { return here.failure("close", unix.Fchmodat(here.dirfd, here.name, 0, 0)) })
 		if err != nil {
 			return err
@@ -208,10 +223,14 @@ func (e *Export) eachLinkOf(file suspect, use func(*place) error) error {
 	defer trees.close()
 	for _, t := range e.trees {
 		here, err := trees.at(manifest.Join(t.name(), file.Path))
-		if err == nil && here.inode() == file.inode {
-			err = use(here)
-		}
 		if err != nil {
+			return err
+		}
+		belongs := here.exists() || (t.role != work && t.seq >= file.since && here.dirfd >= 0)
+		if here.inode() != file.inode || !belongs {
+			continue
+		}
+		if err := use(here); err != nil {
 			return err
 		}
 	}
