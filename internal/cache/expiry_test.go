@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -26,5 +27,27 @@ func TestAVersionExpiresThoughTheMirrorThatGaveItHasLeft(t *testing.T) {
 			s.get("/v/1/a")
 		}
 		s.wantStatus("/v/1/a", http.StatusGone)
+	})
+}
+
+func TestAMissEndsInTimeThoughAMirrorGoesOnAnswering(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		mirror := s.NewMirror()
+		s.Publish(testrepo.Files{"a": "one", "b": testrepo.Binary(1, 1<<20)}, mirror)
+		s.List(mirror)
+		s.start()
+		s.wantFile("/v/1/a", "one")
+		s.Publish(testrepo.Files{"b": "two"}, mirror)
+		settle()
+		mirror.Expire(1)
+		s.Origin.Break(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		})
+		began := time.Now()
+		status, body := s.get("/v/1/b")
+		if took := time.Since(began); status < 400 || took > 3*s.config.Timeout {
+			t.Errorf("got %d after %v: %.200s", status, took, body)
+		}
 	})
 }

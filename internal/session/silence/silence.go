@@ -7,11 +7,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // ErrTimedOut is the cause with which a wait ends when its clock runs out.
@@ -37,20 +39,34 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		response.Body = notedBody{response.Body, t}
+		response.Body = notedBody{response.Body, t.progressOf(request)}
 	}
 	return response, nil
 }
 
+// progressOf returns what to call when part of a request's answer comes. Whoever follows
+// versions asks for news all the time, so that counts only for the read that asked.
+func (t *Transport) progressOf(request *http.Request) func() {
+	if !strings.HasSuffix(request.URL.Path, wire.PathHead) && !strings.HasSuffix(request.URL.Path, wire.PathWatch) {
+		return func() { t.at.Store(new(time.Now())) }
+	}
+	return func() {
+		if own := Of(request.Context()); own != nil {
+			own.Pause()
+			own.Resume()
+		}
+	}
+}
+
 type notedBody struct {
 	io.ReadCloser
-	last *Transport
+	progress func()
 }
 
 func (b notedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if n > 0 {
-		b.last.at.Store(new(time.Now()))
+		b.progress()
 	}
 	return n, err
 }
