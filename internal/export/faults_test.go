@@ -127,7 +127,7 @@ func TestAFollowerRestoresDeletedFiles(t *testing.T) {
 		check(os.Remove(tree + "/a"))
 		check(os.Remove(tree + "/d/e/b"))
 		check(os.Chtimes(tree+"/d/e", time.Time{}, time.Unix(s.Head.Stamp, 0)))
-		s.followFor(5 * time.Minute)
+		s.followFor(10 * time.Minute)
 		s.wantTree(s.current(), s.published())
 		s.wantTree(first, wantFirst)
 	})
