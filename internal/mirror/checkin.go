@@ -176,13 +176,31 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		} else if f.awaitsPlan() {
 			next = jitter(awaitingPlanEvery)
 		}
-
-		select {
-		case <-time.After(next):
-		case <-f.news:
-			delay.For(ctx, jitter(afterSwitch))
-		case <-ctx.Done():
+		if !m.awaitCheckIn(ctx, next, report.Withheld) {
 			return
+		}
+	}
+}
+
+// awaitCheckIn waits for next, or until there is news, as when a version that was withheld is on offer.
+// It returns false if ctx ends first.
+func (m *Mirror) awaitCheckIn(ctx context.Context, next time.Duration, withheld bool) bool {
+	var review <-chan time.Time
+	if withheld {
+		review = time.Tick(jitter(afterSwitch))
+	}
+	for due := time.After(next); ; {
+		select {
+		case <-due:
+			return true
+		case <-review:
+			if m.whyWithheld() == nil {
+				return true
+			}
+		case <-m.fleet.news:
+			return delay.For(ctx, jitter(afterSwitch))
+		case <-ctx.Done():
+			return false
 		}
 	}
 }
@@ -268,7 +286,7 @@ func (m *Mirror) whyWithheld() error {
 		return fmt.Errorf("version %d: %w", version, err)
 	}
 	release()
-	return m.checkNotCutOff()
+	return cmp.Or(m.checkNotCutOff(), m.pledger.whyLatestIsNot(version))
 }
 
 // applyAdvice takes from a check-in's reply whether the mirror is listed, and the highest

@@ -17,7 +17,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -274,10 +273,8 @@ func (n node) Status() wire.Status {
 		status.Sources = append(status.Sources, source.String())
 	}
 	if held := n.version(); held > 0 {
-		if latest, err := n.pledger.latest(); err != nil {
+		if err := n.pledger.whyLatestIsNot(held); err != nil {
 			status.Problems = append(status.Problems, err.Error())
-		} else if latest < held {
-			status.Problems = append(status.Problems, fmt.Sprintf("/latest stays on version %d until the origin answers", latest))
 		}
 	}
 	return status

@@ -52,6 +52,9 @@ func (n node) StockLatest(ctx context.Context) (uint64, error) {
 	if n.fleet != nil {
 		n.fleet.awaitFirstAdvice(ctx)
 	}
+	if n.pledges() {
+		<-n.pledger.asked // which takes no longer than that advice may
+	}
 	return n.pledger.latest()
 }
 

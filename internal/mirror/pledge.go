@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type pledge struct {
 // A pledger keeps a pledge while the mirror is far behind.
 type pledger struct {
 	*Mirror
+	asked   chan struct{}       // closed once the origin has been asked about a pledge on the disk, or is late
 	calling *semaphore.Weighted // held by whoever may change what follows
 
 	mu   sync.RWMutex
@@ -42,7 +44,7 @@ type pledger struct {
 
 // openPledger reads the pledge of an earlier run. A mirror that needs none, or couldn't end it, forgets it.
 func openPledger(m *Mirror) (*pledger, error) {
-	p := &pledger{Mirror: m, calling: semaphore.NewWeighted(1)}
+	p := &pledger{Mirror: m, asked: make(chan struct{}), calling: semaphore.NewWeighted(1)}
 	if err := loadMeta(m.store, pledgeKey, &p.held); err != nil || p.held.ID == "" {
 		return p, err
 	}
@@ -77,6 +79,15 @@ func (p *pledger) latest() (uint64, error) {
 	return p.held.Version, nil
 }
 
+// whyLatestIsNot returns nil if /latest names that version or a later one.
+func (p *pledger) whyLatestIsNot(version uint64) error {
+	latest, err := p.latest()
+	if err == nil && latest < version {
+		return fmt.Errorf("/latest stays on version %d until the origin answers", latest)
+	}
+	return err
+}
+
 func (p *pledger) current() pledge {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
@@ -85,6 +96,12 @@ func (p *pledger) current() pledge {
 
 // run makes, renews and ends pledges until ctx ends.
 func (p *pledger) run(ctx context.Context) {
+	asked := sync.OnceFunc(func() { close(p.asked) })
+	defer asked()
+	defer time.AfterFunc(firstAdviceWait, asked).Stop()
+	if p.current().ID == "" {
+		asked()
+	}
 	behind := func(s *bulletin.State) bool { return s.Whole > 0 && s.Newest.Version > s.Whole }
 	var renewed, behindSince time.Time
 	var behindOn uint64
@@ -106,7 +123,9 @@ func (p *pledger) run(ctx context.Context) {
 		if wanted && time.Since(renewed) < renewPledgeEvery {
 			continue
 		}
-		if p.update(ctx, wanted) != nil {
+		err := p.update(ctx, wanted)
+		asked()
+		if err != nil {
 			retry.pause(ctx)
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/admin"
 )
 
 // fallBehind publishes a version that takes the mirror 48 s, and returns the mirror's disk as it is 5 s later.
@@ -12,6 +14,12 @@ func (s stagingSite) fallBehind() Config {
 	time.Sleep(5 * time.Second)
 	s.mirror.stop()
 	return copyOf(s.t, s.mirror.settings) // which has no mark
+}
+
+func (s stagingSite) awaitSwitch(version uint64) {
+	for s.mirror.version() < version {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func simulateSlowMirror(t *testing.T, test func(*testing.T, stagingSite)) {
@@ -51,9 +59,7 @@ func TestAPledgeThatHasEndedProvesNoDisk(t *testing.T) {
 	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
 		snapshot := s.fallBehind()
 		s.mirror.start(t)
-		for s.mirror.version() < 2 {
-			time.Sleep(time.Millisecond)
-		}
+		s.awaitSwitch(2)
 		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
 		s.mirror.stop()
 		s.mirror.settings = snapshot
@@ -89,5 +95,47 @@ func TestLatestKeepsAPledgeUntilTheOriginEndsIt(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		slow.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func (s stagingSite) waitCounts(version uint64, within time.Duration) bool {
+	_, err := admin.AwaitFleet(s.t.Context(), s.Repo, admin.Goal{Version: version, Deadline: within}, within)
+	return err == nil
+}
+
+func TestAWaitLeavesOutARebootedMirrorThatWithholdsLatest(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.mirror.stop()
+		s.Publish(map[string]string{"large": string(noise(1, 6e6))})
+		s.mirror.settings = copyOf(t, s.mirror.settings)
+		s.mirror.start(t)
+		time.Sleep(3 * time.Second)
+		if s.waitCounts(1, 3*time.Second) {
+			t.Error("the wait counts a mirror whose /latest fails")
+		}
+		s.mirror.expect("/latest", http.StatusServiceUnavailable, nil)
+		s.awaitSwitch(2)
+		if !s.waitCounts(2, 3*time.Second) {
+			t.Error("the wait leaves out a mirror that has caught up")
+		}
+	})
+}
+
+func TestAWaitLeavesOutAMirrorThatAPledgeHoldsBack(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.Publish(map[string]string{"large": string(noise(1, 6e6))})
+		time.Sleep(10 * time.Second)
+		if !s.mirror.pledger.calling.TryAcquire(1) { // as a call that hangs does
+			t.Fatal("a call is under way")
+		}
+		s.awaitSwitch(2)
+		if s.waitCounts(2, 3*time.Second) {
+			t.Error("the wait counts a mirror whose /latest is older")
+		}
+		s.mirror.expect("/latest", http.StatusOK, []byte("1\n"))
+		s.mirror.pledger.calling.Release(1)
+		if !s.waitCounts(2, 3*time.Second) {
+			t.Error("the wait leaves out a mirror whose pledge has ended")
+		}
 	})
 }
