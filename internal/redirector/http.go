@@ -43,9 +43,11 @@ func (r *Redirector) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if request.TransferEncoding != nil || !request.ProtoAtLeast(1, 1) { // see serve.Server.ServeHTTP
 		h.Set("Connection", "close")
 	}
+	conn := conns.Of(request.Context())
+	request = conn.UntilGone(request)
 	var err error
 	switch {
-	case !conns.Of(request.Context()).Admit(request, client, uplink.Reading, r.Proxies.IsProxy(conns.AddressOf(request.RemoteAddr))):
+	case !conn.Admit(request, client, uplink.Reading, r.Proxies.IsProxy(conns.AddressOf(request.RemoteAddr))):
 		h.Set("Connection", "close")
 		err = errBusy
 	case request.Method != http.MethodGet && request.Method != http.MethodHead:

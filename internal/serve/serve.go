@@ -225,7 +225,11 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		w.conditions = r.Header
 	}
 	s.gate.mentionTakedowns(w.Header())
-	err := s.admit(w, r, rt.classFor(r))
+	class := rt.classFor(r)
+	if w.conn != nil && mayHalfClose(r, class) {
+		r = w.conn.UntilGone(r)
+	}
+	err := s.admit(w, r, class)
 	if err == nil {
 		err = s.dispatch(rt, w, r, rest)
 	}
@@ -240,6 +244,11 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		s.Logger.Debug("response cut off", "path", r.URL.Path, "err", err)
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// mayHalfClose is false for Slipway's own programs, which never do, and whose long polls must end when they hang up.
+func mayHalfClose(r *http.Request, class uplink.Class) bool {
+	return r.Header[wire.HeaderProtocol] == nil && (class == uplink.Reading || class == uplink.Monitoring)
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {

@@ -17,8 +17,9 @@ import (
 func TestATakedownCutsAResponseThatOnlyTheKernelStillHas(t *testing.T) {
 	const request = "GET /v/1/%s HTTP/1.1\r\nHost: x\r\nConnection: %s\r\n\r\n"
 	for name, requests := range map[string]string{
-		"closed":    fmt.Sprintf(request, "bad", "close"),
-		"pipelined": fmt.Sprintf(request+request, "bad", "keep-alive", "good", "keep-alive"),
+		"closed":      fmt.Sprintf(request, "bad", "close"),
+		"half-closed": fmt.Sprintf(request, "bad", "close"),
+		"pipelined":   fmt.Sprintf(request+request, "bad", "keep-alive", "good", "keep-alive"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, bad := newSite(t), noise(8000)
@@ -29,6 +30,9 @@ func TestATakedownCutsAResponseThatOnlyTheKernelStillHas(t *testing.T) {
 			c := must(narrow.Dial("tcp", strings.TrimPrefix(s.url, "http://")))
 			defer c.Close()
 			must(io.WriteString(c, requests))
+			if name == "half-closed" {
+				check(c.(*net.TCPConn).CloseWrite())
+			}
 			must(c.Read(make([]byte, 1)))
 			time.Sleep(200 * time.Millisecond) // if the responses haven't ended by then, they are cut all the same
 			sum := object.Sum([]byte(bad))

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/serve/uplink"
 )
 
@@ -80,6 +81,12 @@ func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, pro
 	return true
 }
 
+// UntilGone gives a request a context that lasts while its client may read. That of
+// net/http ends as soon as the client has closed its sending half.
+func (c *Conn) UntilGone(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(c.flow.Context(), connKey{}, c))
+}
+
 // Class returns that of the response under way.
 func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 
@@ -103,7 +110,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.closing.Load() {
 		return 0, net.ErrClosed
 	}
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, io.EOF) {
+		c.flow.NoteEOF()
+	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.flow.Abandon()
 	}
 	if isPlainHTTP(err) {
@@ -187,12 +196,21 @@ func (c *Conn) linger() {
 	}
 	_ = c.CloseWrite() // a dead connection fails the read too
 	for began := time.Now(); c.flow.Undelivered() && time.Since(began) < idlePatience; {
-		_ = c.flow.SetReadDeadline(time.Now().Add(lingerCheck)) // a dead connection fails the read
-		if _, err := io.Copy(io.Discard, c.flow); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !c.discardAwhile() {
 			break
 		}
 	}
 	_ = c.closeNow() // nobody is left to tell
+}
+
+// discardAwhile takes lingerCheck, and reports whether the client may still be reading.
+func (c *Conn) discardAwhile() bool {
+	_ = c.flow.SetReadDeadline(time.Now().Add(lingerCheck)) // a dead connection fails the read
+	if _, err := io.Copy(io.Discard, c.flow); err != nil {
+		return errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	c.flow.NoteEOF()
+	return delay.For(c.flow.Context(), lingerCheck)
 }
 
 // Reset closes the connection and has the kernel drop what it has yet to send.

@@ -41,9 +41,7 @@ type Flow struct {
 	noted   atomic.Bool
 	closed  chan struct{}
 	closing sync.Once
-	// abandoned is closed once the client has hung up, or the flow is closed.
-	abandoned  chan struct{}
-	abandoning sync.Once
+	hangUp  hangUp
 }
 
 // sending describes the response under way. It is zero for one that was not admitted.
@@ -58,7 +56,7 @@ type sending struct {
 
 // Open puts a connection on the link.
 func (l *Link) Open(socket net.Conn) *Flow {
-	f := &Flow{Conn: socket, link: l, closed: make(chan struct{}), abandoned: make(chan struct{})}
+	f := &Flow{Conn: socket, link: l, closed: make(chan struct{}), hangUp: newHangUp()}
 	l.flows.add(f)
 	return f
 }
@@ -189,9 +187,6 @@ func (f *Flow) UndeliveredBefore(end uint64) bool {
 
 // Written counts the bytes so far.
 func (f *Flow) Written() uint64 { return f.written.Load() }
-
-// Abandon says that the client has hung up, so that its response waits for no more turns.
-func (f *Flow) Abandon() { f.abandoning.Do(func() { close(f.abandoned) }) }
 
 // SetWriteDeadline ignores net/http, which clears the deadline after each response.
 func (f *Flow) SetWriteDeadline(time.Time) error { return nil }

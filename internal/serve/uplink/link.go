@@ -138,8 +138,8 @@ func (l *Link) admit(f *Flow, want int) (int, error) {
 // each is worth as much as another host's, so that the host's share doesn't depend on how small its writes are.
 func (l *Link) admitInTurn(f *Flow, want int, pacers []*pacer) (int, error) {
 	h := f.sending.host
-	if !l.flows.awaitTurn(h, f.abandoned) {
-		return 0, net.ErrClosed
+	if !l.flows.awaitTurn(h, f.hangUp.interruption()) {
+		return f.hangUp.probe()
 	}
 	granted, othersWait := l.flows.takeCredit(h, want)
 	var err error

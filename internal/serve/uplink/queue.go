@@ -17,6 +17,7 @@ type tcpState struct {
 	outOfOrder          uint64 // bytes that have arrived beyond those
 	windowClosed        bool   // it waits for the client to read, and not for the link
 	inFlight            bool
+	ended               bool // by a reset, or by both sides
 	smoothedRTT, minRTT time.Duration
 	sinceSent, sinceAck time.Duration
 }
