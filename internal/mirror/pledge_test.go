@@ -98,7 +98,8 @@ func TestLatestKeepsAPledgeUntilTheOriginEndsIt(t *testing.T) {
 	})
 }
 
-func (s stagingSite) waitCounts(version uint64, within time.Duration) bool {
+func (s stagingSite) waitCounts(version uint64) bool {
+	const within = 3 * time.Second
 	_, err := admin.AwaitFleet(s.t.Context(), s.Repo, admin.Goal{Version: version, Deadline: within}, within)
 	return err == nil
 }
@@ -110,12 +111,12 @@ func TestAWaitLeavesOutARebootedMirrorThatWithholdsLatest(t *testing.T) {
 		s.mirror.settings = copyOf(t, s.mirror.settings)
 		s.mirror.start(t)
 		time.Sleep(3 * time.Second)
-		if s.waitCounts(1, 3*time.Second) {
+		if s.waitCounts(1) {
 			t.Error("the wait counts a mirror whose /latest fails")
 		}
 		s.mirror.expect("/latest", http.StatusServiceUnavailable, nil)
 		s.awaitSwitch(2)
-		if !s.waitCounts(2, 3*time.Second) {
+		if !s.waitCounts(2) {
 			t.Error("the wait leaves out a mirror that has caught up")
 		}
 	})
@@ -129,12 +130,12 @@ func TestAWaitLeavesOutAMirrorThatAPledgeHoldsBack(t *testing.T) {
 			t.Fatal("a call is under way")
 		}
 		s.awaitSwitch(2)
-		if s.waitCounts(2, 3*time.Second) {
+		if s.waitCounts(2) {
 			t.Error("the wait counts a mirror whose /latest is older")
 		}
 		s.mirror.expect("/latest", http.StatusOK, []byte("1\n"))
 		s.mirror.pledger.calling.Release(1)
-		if !s.waitCounts(2, 3*time.Second) {
+		if !s.waitCounts(2) {
 			t.Error("the wait leaves out a mirror whose pledge has ended")
 		}
 	})
