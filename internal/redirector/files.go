@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/pathlist"
 	"github.com/harborline/slipway/internal/serve/pages"
+	"github.com/harborline/slipway/internal/session"
 )
 
 // maxDetour is how many more names than a file's real path another may have, and be recorded.
@@ -59,25 +60,9 @@ func (r *Redirector) find(ctx context.Context, t *table, path string) (*file, er
 	if f, ok := t.files.Get(path); ok {
 		return f, nil
 	}
-	if manifest.CheckPath(path) != nil {
-		return nil, errNoSuchFile
-	}
-	if matches, _ := (&pathlist.Filter{Rules: r.paths}).Excludes(path, false); !matches { // only an ignore file can fail
-		return nil, errNoSuchFile
-	}
-	item, err := t.session.Resolve(ctx, path)
-	if _, absent := errors.AsType[*manifest.NoPathError](err); absent || (err == nil && item.Kind != manifest.File) {
-		return nil, errNoSuchFile
-	}
+	item, recorded, err := r.record(ctx, t.session, path)
 	if err != nil {
 		return nil, err
-	}
-	recorded := strings.Count(path, "/") <= strings.Count(item.Path, "/")+maxDetour
-	item.Path = path // so that a symlink's name is the download's
-	if recorded {
-		if _, err := r.served.update(item, func(*servedFile) {}); err != nil {
-			return nil, err
-		}
 	}
 	f := &file{
 		Item: item, version: t.version(), recorded: recorded,
@@ -88,6 +73,31 @@ func (r *Redirector) find(ctx context.Context, t *table, path string) (*file, er
 		return earlier, nil
 	}
 	return f, nil
+}
+
+// record notes what a path gives in a version, if it may be redirected.
+func (r *Redirector) record(ctx context.Context, s *session.Session, path string) (item manifest.Item, recorded bool, err error) {
+	if manifest.CheckPath(path) != nil {
+		return item, false, errNoSuchFile
+	}
+	if matches, _ := (&pathlist.Filter{Rules: r.paths}).Excludes(path, false); !matches { // only an ignore file can fail
+		return item, false, errNoSuchFile
+	}
+	item, err = s.Resolve(ctx, path)
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent || (err == nil && item.Kind != manifest.File) {
+		return item, false, errNoSuchFile
+	}
+	if err != nil {
+		return item, false, err
+	}
+	recorded = strings.Count(path, "/") <= strings.Count(item.Path, "/")+maxDetour
+	item.Path = path // so that a symlink's name is the download's
+	if recorded {
+		if _, err := r.served.update(item, func(*servedFile) {}); err != nil {
+			return item, false, err
+		}
+	}
+	return item, recorded, nil
 }
 
 // checkResume returns errChanged if a download that is being resumed may have begun with other content.

@@ -106,6 +106,7 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	r.searching = ctx
 	following.Go(func() { r.follow(ctx) })
+	following.Go(func() { r.recordReplaced(ctx) })
 	r.Logger.Info("redirector listening", "address", listener.Addr().String())
 	// Half of the files are left for surveys.
 	port := conns.NewPort(conns.Options{Connections: min(serve.OpenFileLimit()/2, maxConnections), HeadMemory: 4 << 20, Logger: r.Logger})

@@ -358,6 +358,21 @@ func TestExpiredVersionsStopNoResumeWhileTheOriginIsDown(t *testing.T) {
 	})
 }
 
+func TestAChangeIsRememberedThoughNobodyAskedHere(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.Publish(testrepo.Files{"iso/x.iso": "two", "iso/y.iso": "new", "latest.iso": "-> iso/y.iso"}, s.a, s.b)
+		settle()
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Expire(1)
+		}
+		s.wantStatus(http.StatusPreconditionFailed, "/iso/x.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusPreconditionFailed, "/latest.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/iso/y.iso", "Range", "bytes=1-")
+	})
+}
+
 func TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange(t *testing.T) {
 	var fault error
 	simulate(t, func(s *site) {
