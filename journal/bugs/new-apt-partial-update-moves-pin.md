@@ -18,3 +18,6 @@ since the last full update got 404. Nothing wrong is installed, and a full updat
 **Test** `TestAnUpdateOfAnotherSourceLeavesAptsPin`, and `TestAptsPinStaysWithItsLists`, which fails if the pin is kept anywhere else.
 
 **Cost** None. Machines that keep the old recipe keep what remained of the bug, since their own script moves the list and no release replaces it. `TestKnownTheOldAptRecipeKeepsItsPinWithItsLists` is expected to fail.
+
+**For those machines** three ways were weighed, and none was built. `pin` could refuse the old recipe outright, which would stop their unattended updates to prevent a 404.
+It could refuse only an update into another folder, but apt doesn't tell a hook its options. And `pin --renew` could search for the version of apt's lists, which is a second copy of `setup`'s method for a recipe that `setup` replaces.

@@ -21,3 +21,10 @@ State: fixed for `--sysroot`; open for programs that go round the wrapper
 | `XferCommand` | It is one setting for all repositories, may be the user's already, and belongs to pacman, not to libalpm. |
 | A local server that redirects | Every machine would need a service, and containers and chroots run none. |
 | Unpinned URLs for such programs | A database and its packages could come from two versions. |
+
+A model later tried two more with the real `/usr/bin/pacman`:
+
+| Way | Result |
+|---|---|
+| `/latest/` in the list of servers | Servers answer 400, since they give no file without a version. |
+| Moving the pin from outside, as a timer would | `-Sy` saw version 2. But once the pin had moved to 3, installing from that database got 404 for a retained package. That trades an old but whole version for a mixed session. |
