@@ -193,17 +193,20 @@ func (f *fileSystem) attr(number uint64, e manifest.Entry) fuse.Attr {
 	}
 }
 
-func attrTimeout(e manifest.Entry) time.Duration {
-	if e.Kind == manifest.File {
-		return fileAttrTimeout
+func (f *fileSystem) attrTimeout(e manifest.Entry) time.Duration {
+	switch {
+	case e.Kind != manifest.File:
+		return immutable
+	case f.versions.reader.KnownTakedowns().Check(e.Sum) != nil:
+		return 0 // or a stat would put off the check before the next read
 	}
-	return immutable
+	return fileAttrTimeout
 }
 
 func (f *fileSystem) describe(out *fuse.EntryOut, number uint64, e manifest.Entry) fuse.Status {
 	out.NodeId = number
 	out.Attr = f.attr(number, e)
-	out.SetAttrTimeout(attrTimeout(e))
+	out.SetAttrTimeout(f.attrTimeout(e))
 	out.SetEntryTimeout(immutable)
 	if number&rankMask == 0 {
 		out.SetEntryTimeout(revalidate)
@@ -296,7 +299,12 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 		return f.status(err)
 	}
 	out.Attr = f.attr(in.NodeId, e)
-	out.SetTimeout(attrTimeout(e))
+	out.SetTimeout(f.attrTimeout(e))
+	if e.Kind == manifest.File && in.NodeId>>rankBits != 0 {
+		if _, err := f.readable(in.NodeId); err != nil {
+			out.SetTimeout(0)
+		}
+	}
 	if in.NodeId == versionsInode { // a new time makes the kernel list it afresh
 		now := time.Now()
 		out.SetTimes(nil, &now, &now)

@@ -211,3 +211,22 @@ func TestAMountWithEverythingCachedStillHearsOfAnOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatDoesNotPutOffTheCheckOfATakenDownFile(t *testing.T) {
+	t.Parallel()
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(testrepo.Files{"f": "bad"})
+		k := newKernel(t, repo)
+		top, _ := k.lookup(versionsInode, "1")
+		file, _ := k.lookup(top, "f")
+		repo.TakeDown("bad", false)
+		time.Sleep(time.Minute)
+		var attr fuse.AttrOut
+		var entry fuse.EntryOut
+		stat := k.GetAttr(nil, &fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: file}}, &attr)
+		k.Lookup(nil, &fuse.InHeader{NodeId: top}, "f", &entry)
+		if stat != fuse.OK || attr.Timeout() > 0 || entry.AttrTimeout() > 0 {
+			t.Errorf("stat gives %v, and the kernel may keep that for %v, and a lookup's for %v", stat, attr.Timeout(), entry.AttrTimeout())
+		}
+	})
+}
