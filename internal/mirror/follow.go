@@ -128,7 +128,7 @@ func (f *follower) advance(ctx context.Context) error {
 		return err
 	}
 	if f.sources.fixed != nil || f.version() == 0 { // its source may go once it has the version
-		_ = transfer.Restore(ctx, f.store, f.sources.pool) // the repairs try again
+		_ = transfer.Restore(ctx, f.store, f.sources.pool, job.target.Tree) // the repairs try again
 	}
 	if err := f.board.PrepareCommit(); err != nil {
 		return err

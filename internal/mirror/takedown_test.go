@@ -253,3 +253,19 @@ func TestTakedownShredsThePatchThatBroughtTheFile(t *testing.T) {
 		a.served(r)
 	})
 }
+
+func TestAMirrorFetchesNoRestoredFileThatItsVersionsDoNotList(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		check(in.t, in.Admin.Lift(in.t.Context(), in.takeDown("bad").ID))
+		must(in.send(map[string]string{"again": string(malware)}))
+		time.Sleep(2 * time.Minute)
+		listing := in.follow(in.settings("listing"), in.Publish(nil, "again"))
+		listing.expect("/v/3/bad", http.StatusOK, malware)
+		in.Publish(map[string]string{"bad": "mended", "pool/copy": "mended", "relative": "mended"})
+		r := in.follow(in.settings("m"), 4)
+		time.Sleep(time.Minute)
+		if fetched := r.status().FetchedBytes; fetched > 100_000 {
+			in.t.Errorf("it fetched %d bytes", fetched)
+		}
+	})
+}

@@ -122,6 +122,8 @@ type Store struct {
 	catalog *catalog.Catalog
 	refs    *refs.List
 	index   *index.Index
+
+	searched searchedTrees
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes

@@ -15,9 +15,9 @@ import (
 const restoreLease = "restored files"
 
 // Restore fetches the files that were taken down and have been published anew, and gives them back to their old entries.
-// Until it succeeds the store's versions are whole without them.
-func Restore(ctx context.Context, s *store.Store, p Source) (failures error) {
-	for file, wanted := range s.WantedBack() {
+// Until it succeeds the store's versions are whole without them. coming are trees that it is about to hold.
+func Restore(ctx context.Context, s *store.Store, p Source, coming ...object.ID) (failures error) {
+	for file, wanted := range s.MissedFiles(ctx, coming...) {
 		if err := s.Lease(restoreLease); err != nil {
 			return err
 		}
