@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filefinder"
+	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
@@ -79,6 +80,12 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 	// Publishes wait only for the second search, of the trees made during the first.
 	if _, err := finder.Search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
 		return err
+	}
+	if takedown.Path == "" { // the finder knows a staged file only by its number
+		for _, open := range g.replica.stages().Open {
+			path := stage.Objects{Store: g.replica.store}.PathOf(ctx, open, takedown.Order.File)
+			takedown.Path = cmp.Or(takedown.Path, control.Path(path))
+		}
 	}
 	unlock, err := g.sequencer.Pause(ctx)
 	if err != nil {

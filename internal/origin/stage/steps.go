@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // A step is one of a revision's changes to the preview, with how that stood to the head.
@@ -139,6 +140,19 @@ func (o Objects) steps(ctx context.Context, tree object.ID, revision uint64, eac
 		}
 	}
 	return ctx.Err()
+}
+
+// PathOf returns one at which some revision of a stage brings a file, or "" if none that can be read does.
+func (o Objects) PathOf(ctx context.Context, found state.Stage, file object.ID) (path string) {
+	for _, revision := range found.Revisions {
+		_ = o.steps(ctx, found.Tree, revision.Number, func(s step) error { // the others may tell
+			if s.New.Sum == file {
+				path = s.Path
+			}
+			return nil
+		})
+	}
+	return path
 }
 
 // writeFacts also tells the preview of each step.
