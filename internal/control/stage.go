@@ -21,6 +21,14 @@ import (
 // MaxStageName is in bytes.
 const MaxStageName = 64
 
+// WhenSpreadStage names the stage through which --when-spread sends the changes with a digest.
+func WhenSpreadStage(digest object.ID) string { return "when-spread-" + digest.String()[:16] }
+
+var whenSpreadName = regexp.MustCompile(`^when-spread-[0-9a-f]{16}$`)
+
+// IsWhenSpread reports whether a stage is such a one, whose files are meant to be public at once.
+func IsWhenSpread(stage string) bool { return whenSpreadName.MatchString(stage) }
+
 var stageName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // CheckStageName refuses text that can't name a stage.

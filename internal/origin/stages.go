@@ -228,6 +228,14 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 		if seen.Revision < found.Opened {
 			return control.NoSuchStage(seen.String())
 		}
+		_, grant, err := s.gateway.admit(ctx, from, control.MayRunStages)
+		if err != nil {
+			return err
+		}
+		spreading := stageDisclosure{s, grant, control.StageRevision{Name: found.Name}, func(string) bool { return false }}
+		if err := spreading.check(ctx); err != nil {
+			return err
+		}
 		if !found.Spreading && found.Last > found.Opened { // a later revision may have taken files out
 			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {
 				return err

@@ -103,7 +103,7 @@ func (w *WhenSpread) stage(ctx context.Context, request control.Request, all cha
 	if err != nil {
 		return nil, err
 	}
-	name := "when-spread-" + digest.String()[:16]
+	name := control.WhenSpreadStage(digest)
 	if err := w.noteStage(name); err != nil {
 		return nil, err
 	}
@@ -145,11 +145,6 @@ func (w *WhenSpread) send(ctx context.Context, stage string, ticket control.Tick
 // rehearse sends a request as a dry run, which uses up its id, and returns a ticket with another.
 func (w *WhenSpread) rehearse(ctx context.Context, request control.Request, all changes) (control.Ticket, error) {
 	request.Name, request.DryRun = "", true
-	// An earlier run may have stopped before it spread its stage. Other stages' embargoes count when this is staged.
-	if request.TakesRebuilt { // which a leader on 0.6.0, with no such guard, is never sent
-		request.Intent = new(*request.Intent)
-		request.Intent.AllowStaged = []control.Path{request.Scope}
-	}
 	if _, err := w.Origin.Publish(ctx, request, all); err != nil {
 		return control.Ticket{}, err
 	}

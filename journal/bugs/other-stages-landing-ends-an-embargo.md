@@ -1,0 +1,15 @@
+# Landing one stage ended another's embargo
+
+State: fixed
+
+**Found by** a model that tested the core under load.
+
+**How it showed.** A builder's upload took an embargoed package along into the farm's stage. That landed with exit 0, and the package was public.
+
+**Cause.** The origin's guard let an addition to a private stage pass, and at a landing looked only at what the request itself uploaded.
+
+**Fix.** A landing, and a spread, are checked against the other stages under embargo, as far as that key may read them. The stage that had the file first may go, or two that share a source tarball would block each other. Refusing the addition would miss every builder whose key can't read the other stage.
+
+**Test.** `TestNoStageDisclosesAFileThatAnotherHadUnderEmbargoFirst`, seen to fail without the fix.
+
+**Cost.** One stray file holds the farm's landing up until it is taken out. Revisions are dated in whole seconds, and both ways of settling a tie failed tests. So the leader remembers their order; after a change of leader, a tie refuses both until `--allow-staged`. Two older tests landed the later of two stages with the same bytes, and were changed.
