@@ -202,14 +202,31 @@ type Recovery struct {
 	HeedsFrom uint64
 	// LostIDs says that it kept versions whose ids no log or checkpoint gave.
 	LostIDs bool
+	// WantsMissed says that it turned no version down. So any that it lacks is one that it didn't find.
+	WantsMissed bool
 }
 
 func (r Recovery) encode() []byte {
 	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom)
+	value = append(value, 0)
 	if r.LostIDs {
-		return append(value, 1)
+		value[len(value)-1] = 1
 	}
-	return append(value, 0)
+	if r.WantsMissed {
+		value = append(value, 1)
+	}
+	return value
+}
+
+func readRecovery(epoch uint64, in *reader) Recovery {
+	r := Recovery{Epoch: epoch, Stamp: int64(in.number()), HeedsFrom: in.number(), LostIDs: in.number() != 0}
+	r.WantsMissed = len(in.data) > 0 && in.number() != 0
+	return r
+}
+
+// WantsMissed returns [Recovery.WantsMissed] of the recovery that began an epoch.
+func (c *Checkpoint) WantsMissed(epoch uint64) bool {
+	return readRecovery(epoch, &reader{data: []byte(c.table().get(recoveries.numbered(epoch)))}).WantsMissed
 }
 
 // RecoveredAt returns the stamp of the first version of a version's epoch.
@@ -276,7 +293,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:
-			all.Recoveries = append(all.Recoveries, Recovery{asNumber(r.key[1:]), int64(in.number()), in.number(), in.number() != 0})
+			all.Recoveries = append(all.Recoveries, readRecovery(asNumber(r.key[1:]), in))
 		}
 		if in.err != nil {
 			return Contents{}, fmt.Errorf("the checkpoint's section %q: %w", r.key[0], in.err)

@@ -210,6 +210,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.pollForNews,
 		m.patches.Run,
 		m.enforceTakedowns,
+		m.keepSavingMissed,
 		m.applyReloads,
 		m.newHook().run,
 		m.newTagKeeper().run,

@@ -85,6 +85,7 @@ var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged object
 // cleanUpOnce counts the time that a run took towards retention, and frees the versions that no
 // reader can need.
 func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
+	m.trySavingMissed(ctx)
 	if err := errors.Join(m.expirer.advanceUnserved(elapsed), m.expirer.dropUnserved()); err != nil {
 		return err
 	}

@@ -19,3 +19,19 @@ The answer is `--mirror URL`, whose `/status` now gives its key's name, or `--wi
 **Cost** A key that was never used, or whose mirror is gone, needs `--without silent-mirrors`. So does an unlisted mirror on 0.5.0, which gives no name. `grant resume --all` then asks for names.
 
 **What remains** A mirror that is in no list, and has no key of its own or was granted after all the evidence, is known to nobody.
+
+## In 0.7.0
+
+Nobody can ask an unknown server. But such a mirror then let the only copy of those versions expire, and said nothing.
+
+**Fix** It writes their changes as a tar, and logs that. The checkpoint says whether the recovery turned versions down, so that 600 mirrors don't save a thief's.
+
+| Option | Verdict |
+|---|---|
+| Always ask before going on without a majority's logs | The admin already gives up each lost node by name, and could only say yes. |
+| Keep the versions until another `recover`, as after a `rotate` | A mirror with no key can't tell the origin, so it would keep an old tree for good. |
+| **A tar on the mirror** | Chosen. It is what forks and left-behind nodes give. |
+
+**Test** `TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed`, seen to fail without the fix.
+
+**Cost** The tar stays until the mirror's operator deletes it, and later takedowns don't reach it. Only that operator is told. A mirror without room, or that has erased one of the files for an order which the origin lost, logs an error instead.

@@ -29,6 +29,8 @@ type Restart struct {
 	IDsFrom uint64 `json:"ids_from,omitempty"`
 	// LostIDs is this recovery's [checkpoint.Recovery.LostIDs]. See lostids.go.
 	LostIDs bool `json:"lost_ids,omitempty"`
+	// WantsMissed is its [checkpoint.Recovery.WantsMissed].
+	WantsMissed bool `json:"wants_missed,omitempty"`
 	// Recoveries are the earlier ones.
 	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
 	// Cluster is the new one. The first leader corrects it.
@@ -52,7 +54,9 @@ func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
 	s.Late.KeySeq, s.Late.Since, s.Late.Running = r.HeedsFrom, s.Head().Stamp, false
-	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs})
+	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{
+		Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs, WantsMissed: r.WantsMissed,
+	})
 	s.LostIDs = lastToLoseIDs(r.Recoveries)
 	return s.signFirst(r)
 }

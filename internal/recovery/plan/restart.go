@@ -21,6 +21,7 @@ func (d *decision) describeFirstCheckpoint() {
 	if p.IDsUnknown > 0 {
 		first.IDsFrom = (trust.Epoch(p.Content.Version) + 1) * trust.EpochSize
 	}
+	first.WantsMissed = !d.Stolen && !p.Rekey.AllKeys
 	first.Recoveries = slices.Clone(d.log.Recoveries)
 	// What was turned down here must not come back with the same checkpoint later.
 	doubted := d.Stolen || len(d.DropOrders) > 0
