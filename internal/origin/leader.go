@@ -62,11 +62,14 @@ type leadership struct {
 
 	moves    *rate.Limiter // of the lead, towards the publishers
 	provenAt time.Time     // when this boot first was; set before it leads
+	early    earlySurveys
 }
 
 // run follows the log's status until ctx ends, and calls lead for each term in which this node is the leader.
 func (l *leadership) run(ctx context.Context) {
-	var leading sync.WaitGroup
+	var leading, surveying sync.WaitGroup
+	defer surveying.Wait()
+	surveying.Go(func() { l.surveyEarly(ctx) })
 	var ledTerm uint64 // 0 unless leading
 	stopLeading := func() {}
 	for ctx.Err() == nil {

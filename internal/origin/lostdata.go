@@ -43,13 +43,32 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 	defer cancel()
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	asking.Go(func() { l.gateway.fence.Ask(asked, members) })
+	early := l.early.with(patience)
+	for _, member := range members {
+		asking.Go(func() {
+			asked, cancel := early.limit(asked, member)
+			defer cancel()
+			l.gateway.fence.Ask(asked, []string{member})
+		})
+	}
 	return errors.Join(askMirrors(l, func(mirror *wire.Client) error {
+		url := mirror.String()
+		asked, cancel := early.limit(asked, url)
+		defer cancel()
 		e, _ := l.replica.askMirror(asked, mirror) // any part counts
-		l.gateway.fence.Observe(e.keyList)
-		l.registrar.late.consider(mirror.String(), e)
-		return l.gateway.haltIfLost(ctx, e)
+		err := l.weigh(ctx, url, e)
+		if part, late := early.silent.Load(url); late {
+			err = errors.Join(err, l.weigh(ctx, url, part.(evidence)))
+		}
+		return err
 	})...)
+}
+
+// weigh acts on what a mirror has shown.
+func (l *leadership) weigh(ctx context.Context, mirror string, e evidence) error {
+	l.gateway.fence.Observe(e.keyList)
+	l.registrar.late.consider(mirror, e)
+	return l.gateway.haltIfLost(ctx, e)
 }
 
 // askMirrors puts a question to some mirrors at once.

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // vouchForOldMajority starts two nodes on disks that lack version 2, which a mirror has.
@@ -61,5 +63,46 @@ func TestALeaderThatMissesAMemberSoonHearsADistantMirror(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		wantNoPublish(t, c)
 		awaitProblem(t, old[0], "shown a signed version 2")
+	})
+}
+
+func TestASilentMirrorsTimePassesWhileRestartedNodesElect(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		freeze := listMirror(t, c, c.Publish(files{"f": "one"}), time.Minute)
+		time.Sleep(time.Minute)
+		freeze()
+		for _, n := range c.Nodes {
+			n.Reboot()
+			n.Distance(75 * time.Millisecond)
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		began := time.Now()
+		begin(t, c.Client(c.AdminKey))
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("publishing resumed after %v", took)
+		}
+	})
+}
+
+func TestASilentMirrorsTimePassesWhileANewLeadersFollowerCatchesUp(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		freeze := listMirror(t, c, c.Publish(files{"f": "one"}), time.Minute)
+		time.Sleep(time.Minute)
+		freeze()
+		old := c.Leader()
+		behind := otherNodes(c, old)[0]
+		behind.Stop()
+		c.Publish(files{"a/b/c/d": "two"})
+		old.Stop()
+		behind.Distance(75 * time.Millisecond)
+		behind.Start()
+		c.Leader()
+		began := time.Now()
+		testrepo.Must(control.Leads.Do(t.Context(), c.Client(c.AdminKey), control.None{}))
+		if took := time.Since(began); took > 1600*time.Millisecond { // the catch-up takes 1.3 s
+			t.Errorf("it took calls %v after its election", took)
+		}
 	})
 }

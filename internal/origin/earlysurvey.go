@@ -1,0 +1,117 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/wire"
+)
+
+// earlySurveyLife is how long after its start an earlySurvey counts.
+const earlySurveyLife = 4 * time.Second
+
+// An earlySurvey lets the time of a silent server pass while the nodes elect a leader and catch up. It begins when
+// the leader's first survey would have, if those took no time. That survey asks everyone again, and
+// gives its full time to any server that answered or refused here.
+type earlySurvey struct {
+	began  time.Time
+	silent sync.Map // by URL, the part of its evidence that each late server gave
+	ended  chan struct{}
+}
+
+// earlySurveys holds the latest of each kind.
+type earlySurveys struct {
+	sinceTogether atomic.Pointer[earlySurvey] // lasts startSurvey
+	sinceElected  atomic.Pointer[earlySurvey] // lasts briefSurvey
+}
+
+// with returns the one that had this patience, or an empty one.
+func (s *earlySurveys) with(patience time.Duration) *earlySurvey {
+	var survey *earlySurvey
+	switch patience {
+	case startSurvey:
+		survey = s.sinceTogether.Load()
+	case briefSurvey:
+		survey = s.sinceElected.Load()
+	}
+	if survey == nil || time.Since(survey.began) > earlySurveyLife {
+		return &earlySurvey{}
+	}
+	return survey
+}
+
+// limit returns a context for asking a server again, which ends once that has had its time here.
+func (s *earlySurvey) limit(ctx context.Context, url string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-s.ended:
+			if _, silent := s.silent.Load(url); silent {
+				cancel()
+			}
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+// surveyEarly makes early surveys until ctx ends: whenever this node is elected, and whenever all the members come together until it is proven.
+func (l *leadership) surveyEarly(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	whenever := func(during context.Context, met func(consensus.Status) bool, latest *atomic.Pointer[earlySurvey], patience time.Duration) {
+		for l.members.Await(during, met); during.Err() == nil; l.members.Await(during, met) {
+			survey := &earlySurvey{began: time.Now(), ended: make(chan struct{})}
+			latest.Store(survey)
+			running.Go(func() { l.findSilent(ctx, survey, patience) })
+			l.members.Await(during, func(s consensus.Status) bool { return !met(s) })
+		}
+	}
+	elected := func(s consensus.Status) bool { return s.Leader.ID == l.members.Self && len(s.Members) > 1 }
+	running.Go(func() { whenever(ctx, elected, &l.early.sinceElected, briefSurvey) })
+
+	starting, started := context.WithCancel(ctx)
+	defer started()
+	running.Go(func() { whenever(starting, allTogether, &l.early.sinceTogether, startSurvey) })
+	l.members.Await(ctx, func(s consensus.Status) bool { return s.Proven })
+	delay.For(ctx, justProven)
+}
+
+func allTogether(status consensus.Status) bool {
+	for _, m := range status.Members {
+		if !m.Reachable {
+			return false
+		}
+	}
+	return len(status.Members) > 1
+}
+
+func (l *leadership) findSilent(ctx context.Context, survey *earlySurvey, patience time.Duration) {
+	defer close(survey.ended)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	note := func(url string, e evidence) {
+		if ctx.Err() != nil {
+			survey.silent.Store(url, e)
+		}
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	if doubt := l.gateway.fence.Doubt(); doubt != nil {
+		for _, member := range doubt.Absent {
+			asking.Go(func() {
+				l.gateway.fence.Ask(ctx, []string{member})
+				note(member, evidence{})
+			})
+		}
+	}
+	askMirrors(l, func(mirror *wire.Client) error {
+		e, err := l.replica.askMirror(ctx, mirror)
+		note(mirror.String(), e)
+		return err
+	})
+}
