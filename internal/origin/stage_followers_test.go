@@ -109,3 +109,50 @@ func TestNoStagePausesJustAfterAFailover(t *testing.T) {
 		}
 	})
 }
+
+// timeAddition returns how long it takes to add so many bytes to a stage.
+func timeAddition(t *testing.T, c *cluster, size int) time.Duration {
+	client := c.Client(c.AdminKey)
+	began := time.Now()
+	id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+	testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: files{"g": noise(1, size)}}.Send(t.Context(), client))
+	return time.Since(began)
+}
+
+// The throttle stands for the slow start of the followers' own connections.
+func TestALoneBuildersUploadTakesIdleLanes(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		c.Leader().Distance(roundTrip / 2)
+		for _, n := range otherNodes(c, c.Leader()) {
+			n.Throttle(20_000)
+		}
+		time.Sleep(20 * time.Second) // for the leader to notice
+		if took := timeAddition(t, c, 3_000_000); took > 2*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestASlowFollowerThatNeverStallsHoldsNoBuilderForFiveSeconds(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		otherNodes(c, c.Leader())[1].Throttle(100_000)
+		client := c.Client(c.AdminKey)
+		began := time.Now()
+		id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		all := files{}
+		for i := range 8 { // so a batch arrives each second
+			name := fmt.Sprint("g", i)
+			all[name] = noise(byte(i), (i+1)*100_000)
+			records, _, err := change{Files: files{name: all[name]}}.Build()
+			check(t, err)
+			check(t, client.Upload(t.Context(), id, records))
+		}
+		testrepo.Must(change{Request: request{ID: id, Stage: "next"}, Files: all}.Send(t.Context(), client))
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -38,9 +38,12 @@ const (
 	maxStaged   = 192
 	// While the backlog has only fewBatches, the leader's link has room to send a stage's to every follower at once.
 	fewBatches = 4
+	// Up to pushedBacklog they take the lanes, where a fix waits behind no more than that.
+	pushedBacklog = 8
 	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits, unless they stall.
+	// The least leaves a small addition within the 5 s of a publish.
 	stragglerFactor = 3
-	minStraggling   = 10 * time.Second
+	minStraggling   = 3 * time.Second
 	maxStraggling   = 2 * time.Minute
 	// maxBacklog bounds one upload's waiting batches to 64 MiB of IDs. What doesn't
 	// fit goes with the tree, and the followers' links have no lack of work meanwhile.
@@ -170,7 +173,7 @@ func reachable(s consensus.Status, id uint64) bool {
 type Forwarder struct {
 	leader *Leader
 	upload string
-	staged bool // so it is in no hurry, and leaves the lanes to others
+	staged bool // so it makes way for versions
 
 	term        context.Context // ends when this node stops leading
 	sending     context.Context // of the batches in flight
@@ -190,7 +193,7 @@ type Forwarder struct {
 type window struct {
 	inFlight *semaphore.Weighted
 	owed     *semaphore.Weighted // those in flight, and those that wait for a turn or for the follower before
-	pushed   []object.ID         // of the batches that count in neither; guarded by the forwarder's mu
+	pushed   []object.ID         // of the batches that took the lanes; guarded by the forwarder's mu
 	failed   atomic.Bool
 }
 
@@ -199,6 +202,7 @@ type hop struct {
 	to     consensus.Member
 	window *window
 	pushed bool
+	owed   bool // it counts in the window's owed
 }
 
 // NewForwarder returns the forwarder of the named upload. Its work ends with term, or soon after ctx.
@@ -234,17 +238,18 @@ func withGrace(term, work context.Context) context.Context {
 func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.pending.IDs) == 0 {
+	if len(f.pending.IDs) == 0 || f.staged {
 		f.pushTo = f.choosePushed()
 	}
 	f.bytes += stored.Bytes
 	f.pending.Add(stored.Bytes, stored.IDs...)
 	f.unpushed.Add(stored.Bytes, stored.IDs...)
 	enough := BatchBytes
-	if lastOfCall && len(f.pushTo) == 0 {
+	if lastOfCall && (f.staged || len(f.pushTo) == 0) {
 		enough = minBatchBytes
 	}
-	if f.unpushed.Full(minBatchBytes) || f.pending.Full(enough) {
+	// A stage's batch goes whole, as the backlog doesn't count those that many builders are still filling.
+	if (f.unpushed.Full(minBatchBytes) && !f.staged) || f.pending.Full(enough) {
 		f.push()
 	}
 	if !f.pending.Full(enough) {
@@ -260,14 +265,14 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	var hops []hop
 	for _, m := range chain {
 		window := f.window(m.ID)
-		if f.pushTo[m.ID] != nil {
-			hops = append(hops, hop{m, window, true})
-		} else if window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
-			hops = append(hops, hop{m, window, false})
+		pushed := f.pushTo[m.ID] != nil
+		owed := f.staged || !pushed
+		if !owed || window.owed.TryAcquire(1) { // this also fails once SendTree is about to take over
+			hops = append(hops, hop{m, window, pushed, owed})
 		}
 	}
 	send := f.sendBatch
-	if backlog := f.leader.backlog.Add(1); f.staged && backlog <= fewBatches {
+	if backlog := f.leader.backlog.Add(1); f.staged && (backlog <= fewBatches || len(f.pushTo) > 0) {
 		send = f.sendToAll
 	}
 	f.leader.Go(func() {
@@ -278,7 +283,7 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 
 // choosePushed returns the far followers' lanes, if the upload is still young. Mirrors wait for those that the commit doesn't. It needs mu.
 func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
-	if f.staged || f.bytes >= pushedBytes {
+	if f.bytes >= pushedBytes || (f.staged && f.leader.backlog.Load() >= pushedBacklog) {
 		return nil
 	}
 	routes := map[uint64]*bulkRoute{}
@@ -338,7 +343,7 @@ func (f *Forwarder) sendToAll(batch Batch, hops []hop) {
 
 // sendHop adds a batch to a request, and has a follower carry that out.
 func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
-	if !hop.pushed {
+	if hop.owed {
 		defer hop.window.owed.Release(1)
 	}
 	defer func() {
@@ -351,14 +356,14 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
 	if hop.pushed {
 		request.Pushed = batch.IDs
 		request.PushedBytes = batch.Bytes
-		return f.leader.send(f.sending, hop.to, request)
+		return f.send(hop.to, request)
 	}
 	if err := hop.window.inFlight.Acquire(f.queueing, 1); err != nil {
 		return err
 	}
 	defer hop.window.inFlight.Release(1)
 	if !f.staged {
-		return f.leader.send(f.sending, hop.to, request)
+		return f.send(hop.to, request)
 	}
 	shared := f.leader.stagedWindow(hop.to.ID)
 	if err := shared.Acquire(f.queueing, 1); err != nil {
@@ -366,8 +371,16 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
 	}
 	defer shared.Release(1)
 	f.leader.Priority.Wait(f.queueing)
+	return f.send(hop.to, request)
+}
+
+// send returns once a follower has a batch.
+func (f *Forwarder) send(to consensus.Member, request Request) error {
+	if !f.staged {
+		return f.leader.send(f.sending, to, request)
+	}
 	request.Staged = true
-	return f.leader.progressOf(hop.to.ID).track(func() error { return f.leader.send(f.sending, hop.to, request) })
+	return f.leader.progressOf(to.ID).track(func() error { return f.leader.send(f.sending, to, request) })
 }
 
 func (l *Leader) progressOf(follower uint64) *progress {

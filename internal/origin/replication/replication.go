@@ -20,7 +20,7 @@
 // Both prefetches use chain replication: the leader sends each follower a
 // [Request] to fetch from the follower before it, so the leader's link carries
 // only one copy. The nearest comes first. Far ones are instead all pushed an upload's first
-// batches, over lanes ([BulkCall]), unless it is for a stage. A stage's batches go round a
+// batches, over lanes ([BulkCall]), though a stage's only while few wait. Those go round a
 // follower that has stalled (progress.go).
 package replication
 
