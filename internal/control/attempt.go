@@ -37,6 +37,7 @@ type attempt struct {
 	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
+	late         func() // called in its own goroutine when a keep-alive is overdue
 	quiet        func() // called in its own goroutine when most of replyTimeout has passed
 
 	// These tell of the last post.
@@ -49,6 +50,9 @@ type streamedReply func(io.Reader) error
 
 var errSilent = errors.New("the node stopped answering")
 
+// lateAfter is when a keep-alive is overdue.
+const lateAfter = keepAliveEvery * 5 / 4
+
 // quietAfter leaves enough of a timeout to reach another node, which by then has missed a silent leader too.
 func quietAfter(timeout time.Duration) time.Duration { return timeout * 3 / 4 }
 
@@ -60,7 +64,10 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	defer silent.Stop()
 	quiet := time.AfterFunc(quietAfter(a.replyTimeout), a.quiet)
 	defer quiet.Stop()
+	late := time.AfterFunc(lateAfter, a.late)
+	defer late.Stop()
 	heard := func() {
+		late.Reset(lateAfter)
 		silent.Reset(a.replyTimeout)
 		quiet.Reset(quietAfter(a.replyTimeout))
 	}
@@ -100,6 +107,7 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	}
 	defer response.Body.Close()
 	quiet.Stop()
+	late.Stop()
 	a.ids.Store(cmp.Or(a.via, a.node), credential.Peer(*response.TLS).Name)
 	silent.Reset(5 * a.replyTimeout)
 	if a.doubt, err = doubtOf(response); err != nil {

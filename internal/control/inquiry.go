@@ -35,6 +35,7 @@ type inquirer struct {
 	keys *trust.Chain // for the root key; with none it asks nobody
 
 	running context.Context // ends when the client is closed
+	keySeq  atomic.Uint64   // of the last ticket; zero if there is none, or it didn't say
 
 	mu        sync.Mutex
 	known     *signedKeyList
@@ -167,6 +168,22 @@ func (i *inquirer) inquire(try *attempt, doubt *Doubt) (questions []*question) {
 		questions = append(questions, q)
 	}
 	return questions
+}
+
+// askLate asks a leader whose word is overdue, in case the next one misses it. If it has been paused, its
+// slowLinkTimeout then passes while the call times out, and not after that. Nobody waits for this question unless a doubt names it.
+func (i *inquirer) askLate(leader string) {
+	about := topic{"http://" + leader, i.keySeq.Load()}
+	if i.keys == nil || about.keySeq == 0 {
+		return
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if q, isNew := i.questions[about].renewed(); isNew {
+		i.questions[about] = q
+		only := []string{about.server}
+		go i.ask(q, about, wire.Guard{Origins: only, Trusted: only}, q.began.Add(slowLinkTimeout))
+	}
 }
 
 // ask gives a server that takes the connection as long as its link needs, and at least until openUntil.

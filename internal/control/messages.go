@@ -58,6 +58,8 @@ type Ticket struct {
 	Prefixes  []Path `json:"prefixes,omitempty"` // none: the whole tree
 	AddOnly   bool   `json:"add_only,omitempty"`
 	Doubt     *Doubt `json:"doubt,omitempty"`
+	// KeySeq is what a doubt would have, for asking this leader if it falls silent.
+	KeySeq uint64 `json:"key_seq,omitempty"`
 	// Unconfirmed says that no quorum was asked, as it is far away. Version may then be behind.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Lanes is how many connections the request may open for [UploadPiece].

@@ -40,6 +40,7 @@ func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error)
 	if err != nil {
 		return Ticket{}, err
 	}
+	c.news.keySeq.Store(ticket.KeySeq)
 	c.issuers.Store(ticket.ID, leader)
 	context.AfterFunc(ctx, func() { c.issuers.Delete(ticket.ID) })
 	c.widen(ctx, leader, ticket)

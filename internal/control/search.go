@@ -83,6 +83,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		}
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
+		try.late = func() { c.news.askLate(try.node) }
 		try.quiet = func() { c.askOthers(ctx, try.node) }
 		err := call(try)
 		retry, again := errors.AsType[*RetryError](err)
@@ -186,7 +187,7 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
 	return &attempt{
 		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances,
-		route: to, replyTimeout: silence, advanced: func() {}, quiet: func() {},
+		route: to, replyTimeout: silence, advanced: func() {}, late: func() {}, quiet: func() {},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/control/stripe"
+	"github.com/harborline/slipway/internal/delay"
 	"github.com/harborline/slipway/internal/object"
 )
 
@@ -56,6 +57,13 @@ func (c *Client) UploadWide(ctx context.Context, request string, records []objec
 	}
 	quiet := time.AfterFunc(quietAfter(firstReplyTimeout), func() { c.askOthers(ctx, w.node) })
 	defer quiet.Stop()
+	sending, sent := context.WithCancel(ctx)
+	defer sent()
+	go func() {
+		for delay.For(sending, lateAfter) { // lanes have no keep-alives
+			c.news.askLate(w.node)
+		}
+	}()
 	unsent := w.SendRecords(ctx, records)
 	if errors.Is(context.Cause(w.Context()), stripe.ErrGaveUp) && c.wide.CompareAndDelete(request, w) {
 		c.leader.CompareAndSwap(leader, nil) // it may be silent, and the next call would wait as long again

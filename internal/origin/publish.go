@@ -128,6 +128,7 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 	}
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
+	ticket.KeySeq = current.Chain().Seq()
 	// The request is new, so only its name can have been decided.
 	_, ticket.NameUsed = current.Decision(from.Identity, ticket.ID, opening.Name)
 	return ticket, current.MayPublish(from.Identity)

@@ -284,3 +284,32 @@ func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *test
 		}
 	})
 }
+
+// The leader takes connections, as a paused one does. So it has 4 s to tell of a recovery, from when it is asked.
+func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		leader := c.Leader()
+		client := c.Client(c.AdminKey)
+		records, changes, err := change{Files: files{"g": "second"}}.Build()
+		check(t, err)
+		id := begin(t, client)
+		voter := follower(c)
+		voter.Stop()
+		silence(t, leader)
+		time.Sleep(time.Second) // for the client to see its connection close
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(2 * time.Second) // as long as it takes to miss a paused leader, and elect a far one
+			voter.Start()
+		})
+		began := time.Now()
+		check(t, client.Upload(t.Context(), id, records))
+		testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
+		if took := time.Since(began); took < 4*time.Second || took > 4700*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
