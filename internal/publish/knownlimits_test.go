@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -34,4 +35,13 @@ func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 		fault = errors.New("it would be published")
 	}
 	testbug.Known(t, "069-secret-guard-holes", fault)
+}
+
+func TestKnownASecretFarIntoAnXZStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	var fault error
+	if search(compress(t, "xz", testrepo.Binary(1, 100_000)+repeatedKey(t))) == nil {
+		fault = errors.New("it would be published")
+	}
+	testbug.Known(t, "key-in-a-larger-archive-is-published", fault)
 }

@@ -54,3 +54,12 @@ func TestKnownAnUnknownPieceIsWithheldDuringARecount(t *testing.T) {
 	}
 	testbug.Known(t, "pieces-given-during-a-recount", fault)
 }
+
+func TestKnownABadSectorThatNobodyCanMendHoldsUpNoTakedown(t *testing.T) {
+	t.Parallel()
+	options, _, _ := scratched(t, false)
+	s := open(t, options)
+	defer kill(s)
+	check(t, errors.Join(s.scrub(ctx, unthrottled), s.Withdraw([]trust.Order{orderAgainst(t, noise(2, 3000))})))
+	testbug.Known(t, "unreadable-object-keeps-withdrawn-bytes", s.Erase(ctx))
+}

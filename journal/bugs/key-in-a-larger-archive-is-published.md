@@ -1,6 +1,6 @@
 # A key in a larger archive was published
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the faults that the journal and manual record.
 
