@@ -53,6 +53,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	m.health.report(cleanUp, m.lease.release()) // a run may have been killed just after its switch
 	unrepaired := transfer.RepairAll(ctx, m.store, repairSource{m}, m.log)
 	tagErr := m.newTagKeeper().fetchAll(ctx)
+	_ = transfer.Restore(ctx, m.store, m.sources.pool) // for the tagged versions, which are whole without those files
 	cleanUpBegan := time.Now()
 	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
 	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone
