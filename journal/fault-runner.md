@@ -231,6 +231,15 @@ A deletion that had landed would then find nothing to change, and print the curr
 It now accepts the absence if one run of a deletion began before a recovery and was answered after it. That this is what happened in that run is inferred, not seen.
 A second model saw a landed deletion print the fresh number when it was run again after such a recovery, and deletions span the recovery in four drills of eight. It had the allowance narrowed to versions after the deletion's base.
 
+For 0.7.0 a model ran the drill with twelve deleters and with no such allowance: seeds 1 to 10 on 0.6.0, and on the new code seeds 1 to 20, and seed 4 ten more times. None of the 40 runs had a violation.
+
+| | Runs | Deletions that began before the recovery, and printed a later number | Those of them that a root shows to have landed before it |
+|---|---|---|---|
+| 0.6.0 | 10 | 33 | 1 |
+| 0.7.0 | 30 | 66 | 0 |
+
+So the inferred cause does occur on 0.6.0, though no read met it here. The origin now says that it no longer knows whether such a request landed. The one failure itself was not repeated.
+
 ## Gaps in the runner
 
 | Gap | Cause | Change | Result |
