@@ -211,9 +211,13 @@ func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspe
 	if err != nil {
 		return err
 	}
-	if p.landing != nil && p.landing.Name == found.Name {
-		found.Revisions = slices.DeleteFunc(slices.Clone(found.Revisions), func(r state.Revision) bool { return r.Number > p.landing.Revision })
-		landing, err := p.stagedAmong(ctx, p.grant, found, staged)
+	if p.landing != nil && len(staged) > 0 { // whose own files [stageDisclosure] judges
+		from, release, err := p.replica.acquireStage(p.landing.StageRevision)
+		if err != nil {
+			return err
+		}
+		defer release()
+		landing, err := p.stagedAmong(ctx, p.grant, from, staged)
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 func (p *Publisher) addUnlessLanding(ctx context.Context, list workcopy.StagedList, waiting, into *workcopy.Edits) error {
 	landing := workcopy.NewEdits(p.StateDir)
 	defer landing.Close()
-	if list.Stage == p.Request.FromStage.Name && waiting.Changed() {
+	if p.Request.FromStage.Name != "" && waiting.Changed() {
 		err := p.Origin.ReadStage(ctx, p.Request.FromStage, func(_ control.Stage, staged changes) error {
 			return addBeneath(landing, list.Prefix, staged)
 		})

@@ -66,8 +66,17 @@ func (c *Copy) GuardUndo(edits *Edits, foreignTimes bool) (err error) {
 			"nothing was published, because %q may be a new or restored folder (no token in %s vouches for its files), and would delete these paths or take them back to older content; "+
 				"to delete nothing give --base N, to take the repository's run checkout --discard ., or if you mean it give --allow-undo", c.options.Tree, pathlist.TokenDir)
 	} else if err = Refuse(edits.Changes(""), returns, ""); errors.Is(err, ErrRefused) {
-		// To discard an index and keep a deletion would break a set.
-		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return returns(e) || deletes(e) },
+		// To discard an index and keep a deletion would break a set. The list may be cut short, so the cause comes first.
+		causeFirst := func(yield func(manifest.Change, error) bool) {
+			for _, matters := range []func(manifest.Change) bool{returns, deletes} {
+				for e, err := range edits.Changes("") {
+					if (err != nil || matters(e)) && !yield(e, err) {
+						return
+					}
+				}
+			}
+		}
+		err = Refuse(causeFirst, func(manifest.Change) bool { return true },
 			"nothing was published, because these paths are back to what a checkout replaced (or a publish did), or are deleted with those, and may have been copied from an older tree; "+
 				"if you mean it give --allow-undo, or to take the repository's run checkout with --discard PATH for each")
 	}

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It waits for the tip first.
 
-**Test.** Only the case: the simulated cluster has no way yet to hold back a leader's apply alone.
+**Test.** `TestALargePublishIsJudgedAfterTheVersionsThatAreUnderWay`, which fails without the wait. The simulated cluster can't hold back a leader's apply alone, so it delays the whole commit.
 
 **Cost.** One commit at most.

@@ -1,6 +1,6 @@
 # A folder that is closed to others is published without a word
 
-State: fixed
+State: partly fixed (a closed file, and a source that is closed throughout, still pass)
 
 **Found by** a model that tried 0.5.0 as a release engineer would.
 
@@ -22,3 +22,5 @@ refused before any upload. `--allow-private PATH` is the way on. A source in whi
 **Test** `private_folder.txt` tries every way in, and `TestNothingInAClosedFolderIsUploaded`. Both were seen to fail without the fix.
 
 **Cost** A tar with a closed folder and an open member is read once more. A tar with no members for its folders doesn't say their modes, and passes.
+
+**What remains** For 0.7.0 a model weighed asking for `--allow-private` for a closed file or source, and built neither. The first would stop every job whose index comes from `mkstemp`, and the second every job under umask 077. Both would learn to pass `--allow-private .`, and lose the guard on folders too. `TestKnownAFileThatIsClosedToOthersIsRefused` shows it.

@@ -1,6 +1,6 @@
 # 34. pip can't read a published Python index
 
-State: fixed
+State: partly fixed (pip before 22.2 still gets the listing)
 
 **Found by** a model's test of 0.5.0.
 
@@ -14,3 +14,5 @@ Giving the page to everyone, as a plain web server does, was weighed and not bui
 The price is that a pip older than 22.2, which asks only for `text/html`, still gets the listing.
 
 **Test** `TestPipGetsAFoldersIndexPageAndCopiersItsListing`, seen to fail without the fix. The real pip was run against it too.
+
+**What remains** `TestKnownAnOldPipGetsAFoldersIndexPage`. To know that pip by its user agent was weighed and not built: it takes only `text/html`, and a CDN that ignores `Vary: User-Agent` would hand that page to browsers.
