@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -35,7 +36,7 @@ func TestWget2FetchesAChangedFileAndFailsToResumeIt(t *testing.T) {
 	wget2 := newerTool("WGET2", "wget2")
 	need(t, "curl", wget2)
 	s := changedLinkSite(t)
-	for _, args := range []string{"$LINK/daily.iso?metalink", "--chunk-size=1M $LINK/daily.iso", "--trust-server-names $LINK/daily.iso"} {
+	for _, args := range []string{"$LINK/daily.iso?metalink", "--trust-server-names $LINK/daily.iso"} {
 		s.sh("timeout 60 %s -q %s; cmp *daily.iso tree/iso/daily.iso; rm *daily.iso", wget2, args)
 	}
 	for _, flag := range []string{"", "--chunk-size=1M", "--content-disposition"} {
@@ -44,6 +45,17 @@ func TestWget2FetchesAChangedFileAndFailsToResumeIt(t *testing.T) {
 		}
 		s.sh("cmp begun daily.iso")
 	}
+	s.sh("timeout 60 %s -q --chunk-size=1M $LINK/stable.iso; cmp stable.iso tree/iso/stable.iso", wget2)
+	if status := s.sh("timeout 60 %s -q --chunk-size=1M $LINK/daily.iso || echo $?", wget2); status != "8" {
+		t.Errorf("chunks over an older file ended with %q, not as a server's error", status)
+	}
+}
+
+func TestKnownWget2sChunksLeaveNoMixedFile(t *testing.T) {
+	wget2 := newerTool("WGET2", "wget2")
+	need(t, "curl", wget2)
+	_, fault := changedLinkSite(t).try("cp begun daily.iso; %s -q --chunk-size=1M $LINK/daily.iso || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso", wget2)
+	testbug.Known(t, "wget2-chunks-mix-two-versions", fault)
 }
 
 func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {

@@ -147,9 +147,14 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 	if err != nil {
 		return err
 	}
+	// "wget2 --chunk-size" keeps the chunks of any file that it has, and only its HEAD gives it away.
+	// It goes on whatever the answer, but a refusal keeps it from exiting 0.
+	if query != "" && request.Method == http.MethodHead && isWget2(request) {
+		return errChanged
+	}
 	// wget resumes at the mirror only after a HEAD, and with --trust-server-names it would save the query in the file's name.
-	// Wget2 brings every resume here, and would ask the mirror for a refused chunk for ever.
-	if isWget2(request) || (request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/1.")) {
+	// Wget2 would ask for a refused chunk for ever.
+	if request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/") {
 		query = ""
 	}
 	h := w.Header()

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Wget2 2.2.0 makes no folder for a Metalink's file, and repeats a refused chunk without limit. Of the 4xx statuses tried (400, 403, 404, 409, 410, 412, 451), only 404 makes a GET fail.
 
-**Fix.** By a model. [The name has no folder](aria2-saves-the-metalink-as-the-iso.md). Wget2 gets no `?no-resume`, since it brings each resume to the redirector, which refuses that with 404. Mirrors keep their statuses, since a cache might give one client's 404 to all.
+**Fix.** By a model. [The name has no folder](aria2-saves-the-metalink-as-the-iso.md). Wget2 gets no `?no-resume`, since it brings `-c` to the redirector, which refuses that with 404. [Its chunks](wget2-chunks-mix-two-versions.md) are another matter. Mirrors keep their statuses, since a cache might give one client's 404 to all.
 
 **Test.** `TestWget2FetchesAChangedFileAndFailsToResumeIt`, seen to fail without the fix.
 
