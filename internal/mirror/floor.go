@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +32,8 @@ type floor struct {
 	log  *slog.Logger
 	mu   sync.Mutex // held while the floor rises
 	mark string     // the file's path; empty if there can be none
+	// pledged is the version on which a [pledge] holds /latest, or 0.
+	pledged uint64
 }
 
 // openFloor reads the mark of the copy of that repository in that folder.
@@ -51,7 +52,7 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
 	var version, possible uint64
-	if read, _ := fmt.Sscan(string(text), &version, &possible); read == 0 {
+	if read, _ := fmt.Sscan(string(text), &version, &possible, &f.pledged); read == 0 {
 		return f
 	}
 	f.version.Store(version)
@@ -79,14 +80,18 @@ func (f *floor) noteHeld(version uint64) {
 	f.save(version)
 }
 
+func (f *floor) notePledge(version uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pledged = version
+	f.save(version)
+}
+
 // save raises the floor and writes the mark. The caller holds mu.
 func (f *floor) save(version uint64) {
 	version = max(version, f.version.Load())
 	if !f.unknown.Load() && f.mark != "" {
-		text := strconv.AppendUint(nil, version, 10)
-		if possible := f.possible.Load(); possible > version {
-			text = fmt.Append(text, " ", possible)
-		}
+		text := fmt.Append(nil, version, f.possible.Load(), f.pledged)
 		if err := durable.WriteFile(f.mark, text, 0o600); err != nil {
 			f.warn(err)
 			_ = os.Remove(f.mark) // an old one would vouch for an old disk

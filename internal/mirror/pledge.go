@@ -52,7 +52,7 @@ func openPledger(m *Mirror) (*pledger, error) {
 		p.held = pledge{}
 		return p, m.store.SetMeta(pledgeKey, nil)
 	}
-	p.unproven = !m.mayOffer(p.held.Version)
+	p.unproven = !m.mayOffer(p.held.Version) && m.floor.pledged != p.held.Version
 	return p, nil
 }
 
@@ -180,11 +180,11 @@ func (p *pledger) take(id string) pledge {
 	switch {
 	case id != "" && id == p.held.ID:
 		p.floor.trustDisk()
-		p.floor.noteHeld(p.held.Version)
 	case id != "" && err == nil && p.mayOffer(version):
 		p.held = pledge{id, version}
 	default:
 		p.held = pledge{}
 	}
+	p.floor.notePledge(p.held.Version)
 	return p.held
 }

@@ -90,6 +90,9 @@ func TestLatestKeepsAPledgeUntilTheOriginEndsIt(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		slow.expect("/v/2/first", http.StatusOK, nil)
 		slow.expect("/latest", http.StatusOK, []byte("1\n"))
+		slow.stop()
+		slow = start(t, s.mirror.settings, peer.url)
+		slow.expect("/latest", http.StatusOK, []byte("1\n"))
 		for _, node := range s.Nodes {
 			node.Start()
 		}

@@ -1,6 +1,12 @@
 package publish
 
-import "github.com/harborline/slipway/internal/control"
+import (
+	"errors"
+	"strings"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+)
 
 // forPreviousRelease leaves out the fields that 0.6.0 refuses, since it may lead during an upgrade. Its own rules then apply.
 func forPreviousRelease(r control.Request) control.Request {
@@ -20,4 +26,9 @@ func forPreviousRelease(r control.Request) control.Request {
 		intent.Exclusions.Skipped = nil
 	}
 	return r
+}
+
+// isFromPreviousRelease knows the refusal of a node on 0.6.0 that has taken the lead since the ticket.
+func isFromPreviousRelease(err error) bool {
+	return errors.Is(err, fail.ErrUsage) && strings.Contains(err.Error(), `malformed request: json: unknown field "`)
 }

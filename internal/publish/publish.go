@@ -399,6 +399,9 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 		body = p.changes(d.edits)
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)
+	if isFromPreviousRelease(err) {
+		outcome, err = p.Origin.Publish(ctx, forPreviousRelease(request), body)
+	}
 	if errors.Is(err, control.ErrNoSuchCall) { // the leader has changed since the ticket
 		return nil, errOldLeader
 	}
