@@ -48,11 +48,12 @@ const (
 
 // madeAgain reports whether the tree has been emptied and refilled round its token, as by rm -r TREE/* and cp -a OTHER/* TREE.
 // Edits leave some file alone. After a refill even the unchanged ones are new, and so are the names at the top that lead to them.
+// One of those must be a folder, since rsync and install make any file anew.
 func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 	top, beneath, changes := rec.cursor(), rec.cursor(), newQueue(edits)
 	defer changes.stop()
 	defer func() { err = cmp.Or(top.close(), beneath.close(), changes.err) }()
-	witnesses := 0
+	witnesses, inFolder := 0, false
 	for piece := range top.pages("") {
 		for child := range piece.children {
 			files := beneath.beneath(child.Name)
@@ -71,16 +72,17 @@ func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 				if now == was.seen || birthTime(filepath.Join(c.Tree, child.Name)) <= was.seen.changed() {
 					return false, nil
 				}
+				inFolder = inFolder || child.Kind == manifest.Dir
 				if witnesses++; witnesses == enough {
 					break
 				}
 			}
 			if witnesses >= maxWitnesses {
-				return true, nil
+				return inFolder, nil
 			}
 		}
 	}
-	return witnesses > 0, nil
+	return inFolder, nil
 }
 
 // tokenFingerprint is zero unless the tree has this one token.

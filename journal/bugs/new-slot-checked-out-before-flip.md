@@ -41,7 +41,7 @@ ordered by a counter, and the search is gone. `token.txt`, the two tests above a
 
 | Sign | Catches | Why ordinary work lacks it |
 |---|---|---|
-| Each unchanged file lies under a name at the top that was born after the record saw the file, and the token is untouched | `rm -r TREE/*; cp -a OTHER/* TREE` | `chmod -R` and hard links move no birth time, and index tools leave the pool alone |
+| Each unchanged file lies under a name at the top that was born after the record saw the file, one such name is a folder, and the token is untouched | `rm -r TREE/*; cp -a OTHER/* TREE` | `chmod -R` and hard links move no birth time, and index tools leave the pool alone |
 | A file is back to earlier content with an earlier time, and unchanged files were written too | `cp -a OTHER/* TREE` | A rollback by hand or by rsync touches only what differs |
 | No token yet, a deletion, and a file older than the one that it replaces | A restore between the first two publishes | A regenerated index is newer |
 
