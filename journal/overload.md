@@ -44,7 +44,7 @@ Our first profiles were of a build with cgo, in which Go's monitor can't be slow
 ## What is left
 
 - On a very busy host the origin learns of the overload only after 10 to 15 s, by when it has changed some plans.
-- Anyone who runs a fifth of the mirrors can keep the plans from changing. The schedulers still pass dead relays over.
+- Anyone who runs a fifth of the mirrors can keep the plans from changing for ten minutes at a time. The schedulers still pass dead relays over.
 - The cold start and 600 mirrors on 32 cores were not run again.
 - A long transfer's profile is flat. SHA-256 is 9%, writing packs 10%, reading them 7%, sockets' reads and writes 12%, Go's scheduler and monitor 15%, and our scheduler 2%. Nothing was changed for it.
 

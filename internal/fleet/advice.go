@@ -43,7 +43,7 @@ func (r *Register) advise(m *member, report Report, now time.Time) Advice {
 	}
 
 	advice := Advice{Told: m.told, Unlisted: m.whyUnlisted(), Next: intervalFor(r.size())}
-	if r.planner.overloaded && n.told != (Place{}) && report.Version > 0 {
+	if r.planner.frozen && n.told != (Place{}) && report.Version > 0 {
 		n.overdueAt = now.Add(advice.Next + lateAfter)
 		return advice
 	}

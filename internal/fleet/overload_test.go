@@ -30,3 +30,17 @@ func TestPlansStayWhileManyMirrorsAreOverloaded(t *testing.T) {
 		t.Error("a few mirrors kept the fleet on a dead holder")
 	}
 }
+
+func TestMirrorsThatAlwaysSayOverloadedCannotKeepPlansForGood(t *testing.T) {
+	w := settledWorld(t, 100)
+	for _, m := range w.mirrors[:30] {
+		m.Overloaded = true
+	}
+	holder := w.mirrors[slices.IndexFunc(w.mirrors, func(m *simulated) bool { return m.plan.Share() > 0 })]
+	w.run(checkInEvery + time.Second)
+	holder.dead = true
+	w.run(12 * time.Minute)
+	if slices.ContainsFunc(w.mirrors, func(m *simulated) bool { return slices.Contains(m.plan.Sources(), holder.URL) }) {
+		t.Error("the fleet still follows a dead holder")
+	}
+}

@@ -21,15 +21,16 @@ const (
 
 // The planner decides who feeds whom. See docs/register.md, and journal/who-feeds-whom.md for the reasons.
 type planner struct {
-	nodes      map[string]*node // by name
-	sorted     []*node          // the same, in order of name
-	centres    centres
-	regions    []*region        // one for each centre
-	byURL      map[string]*node // the relays in use
-	round      time.Duration    // in which every mirror reports
-	overloaded bool             // see [planner.isOverloaded]
-	arranged   time.Time
-	stale      bool // a relay has come, gone or lagged since
+	nodes    map[string]*node // by name
+	sorted   []*node          // the same, in order of name
+	centres  centres
+	regions  []*region        // one for each centre
+	byURL    map[string]*node // the relays in use
+	round    time.Duration    // in which every mirror reports
+	frozen   bool             // see [planner.reviewFreeze]
+	calmAt   time.Time        // when the fleet was last not overloaded
+	arranged time.Time
+	stale    bool // a relay has come, gone or lagged since
 }
 
 // A node is what the planner knows of a mirror.
@@ -160,7 +161,7 @@ func (p *planner) due(now time.Time) bool {
 // the version that every mirror has had time to get.
 func (p *planner) arrange(due uint64, round time.Duration, now time.Time) {
 	p.arranged, p.stale, p.round = now, false, round
-	p.overloaded = p.isOverloaded(now)
+	p.reviewFreeze(now)
 	relays := p.findRelays(now)
 	old := p.regions
 	p.centres = findCentres(mapped(relays, func(n *node) time.Duration { return n.roundTrip }), p.centres)
@@ -184,6 +185,18 @@ func (p *planner) arrange(due uint64, round time.Duration, now time.Time) {
 	for i, groups := range dealGroups(p.regions) {
 		p.regions[i].arrange(groups, due, round, now)
 	}
+}
+
+// longestFreeze is twice as long as a mirror says that one transfer is overloaded.
+const longestFreeze = 10 * time.Minute
+
+// reviewFreeze keeps an overloaded fleet's plans. That rests on the mirrors' word, so plans may change for two rounds after each longestFreeze.
+func (p *planner) reviewFreeze(now time.Time) {
+	if !p.isOverloaded(now) {
+		p.frozen, p.calmAt = false, now
+		return
+	}
+	p.frozen = now.Sub(p.calmAt)%(longestFreeze+2*p.round) < longestFreeze
 }
 
 // isOverloaded reports whether a fifth of the mirrors have lately said that the fleet is. Slow relays then look dead,

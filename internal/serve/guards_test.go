@@ -144,11 +144,25 @@ func TestSlowWatchersHoldBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestSlowReadersOfTheFleetAreFew(t *testing.T) {
+func TestSlowReadersOfTheFleetShareOneBodyAndKeepNobodyOut(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, func(c *Config) { c.Fleet = func(context.Context) (fleet.View, error) { return fleet.View{}, nil } })
-	if n := len(s.stall(2*maxPages, func(int) string { return "/fleet" })); n != maxPages {
-		t.Errorf("%d replies were under way", n)
+	var views atomic.Int32
+	s := newSite(t, func(c *Config) {
+		c.Fleet = func(context.Context) (fleet.View, error) { views.Add(1); return fleet.View{}, nil }
+	})
+	const readers = 2 * maxPages
+	lengths := s.stall(readers, func(i int) string {
+		bodies, counted := s.server.limits.fleets.senders, 0
+		for _, senders := range bodies {
+			counted += senders
+		}
+		if counted != i || len(bodies) > int(views.Load()) {
+			t.Errorf("of %d replies %d are counted, with %d bodies for %d views", i, counted, len(bodies), views.Load())
+		}
+		return "/fleet"
+	})
+	if len(lengths) != readers {
+		t.Errorf("%d replies were under way", len(lengths))
 	}
 }
 

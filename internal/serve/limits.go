@@ -48,6 +48,7 @@ type limits struct {
 
 	nodeSets *sharedBodies // that follow announcements
 	lists    *sharedBodies // of mirrors
+	fleets   *sharedBodies // views of the fleet
 
 	writing atomic.Int64 // responses that have a buffer
 }
@@ -66,6 +67,7 @@ func newLimits(s size) *limits {
 		gzippers:   semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
 		scans:      conns.NewPool(2),
 		nodeSets:   newSharedBodies(int(scale) * 8 << 20),
+		fleets:     newSharedBodies(int(scale) << 20),
 		lists:      newSharedBodies(int(scale) * 4 << 20),
 	}
 	for class := range l.loads {

@@ -7,10 +7,8 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -68,12 +66,7 @@ func (n *noteHandler) mirrors(w *reply, r *http.Request, _ string) error {
 	if note == nil {
 		return unavailable{errors.New("no mirror list has been heard yet")}
 	}
-	if n.limits.lists.reserve(note) {
-		defer n.limits.lists.release(note)
-	} else if w.conn != nil {
-		// Readers who never finish are keeping earlier lists, and this one must not join them.
-		defer time.AfterFunc(uplink.WritePatience, w.conn.Reset).Stop()
-	}
+	defer n.limits.lists.hold(note, w)()
 	return w.sendText(r, plainText, note)
 }
 

@@ -1,6 +1,11 @@
 package serve
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/serve/uplink"
+)
 
 // sharedBodies bounds the memory of bodies that many responses send at once. Each
 // counts once, for as long as any response has it.
@@ -29,6 +34,19 @@ func (s *sharedBodies) reserve(body []byte) bool {
 	}
 	s.senders[&body[0]]++
 	return true
+}
+
+// hold is reserve for a body that must be sent. If readers who never finish are keeping
+// earlier ones, this reply gets a time limit, so that it can't join them.
+func (s *sharedBodies) hold(body []byte, w *reply) (release func()) {
+	if s.reserve(body) {
+		return func() { s.release(body) }
+	}
+	if w.conn == nil {
+		return func() {}
+	}
+	limit := time.AfterFunc(uplink.WritePatience, w.conn.Reset)
+	return func() { limit.Stop() }
 }
 
 func (s *sharedBodies) release(body []byte) {

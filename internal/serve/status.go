@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -97,16 +98,13 @@ func (s *statusHandler) fleetJSON(w *reply, r *http.Request, _ string) error {
 	if s.fleet == nil {
 		return refusal{http.StatusNotFound, "only an origin node knows the fleet"}
 	}
-	release, err := s.limits.acquirePage(r.Context())
-	if err != nil {
-		return err
-	}
-	defer release()
-	view, err := s.fleet.get()
+	body, err := s.fleet.asJSON()
 	if err != nil {
 		return unavailable{err}
 	}
-	return w.sendJSON(r, view)
+	defer s.limits.fleets.hold(body, w)()
+	w.speakProtocol()
+	return w.sendText(r, jsonType, body)
 }
 
 // fleetCache keeps strangers' page loads from becoming work for the leader. Only an origin node has one.
@@ -118,19 +116,40 @@ type fleetCache struct {
 	at   time.Time
 	view fleet.View
 	err  error
+	body []byte // view as JSON, once that has been asked for
 }
 
 // get returns a recent view of the fleet, which callers must not change.
 func (c *fleetCache) get() (fleet.View, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.refresh()
+	return c.view, c.err
+}
+
+// asJSON is get for replies, which share one body.
+func (c *fleetCache) asJSON() ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refresh(); c.err != nil || c.body != nil {
+		return c.body, c.err
+	}
+	body, err := json.Marshal(c.view)
+	if err != nil {
+		return nil, err
+	}
+	c.body = append(body, '\n')
+	return c.body, nil
+}
+
+// refresh needs mu.
+func (c *fleetCache) refresh() {
 	if time.Since(c.at) > time.Second {
 		ctx, cancel := context.WithTimeout(c.stopping, latestPatience)
 		defer cancel()
 		c.view, c.err = c.ask(ctx)
-		c.at = time.Now()
+		c.at, c.body = time.Now(), nil
 	}
-	return c.view, c.err
 }
 
 func (s *statusHandler) healthz(w *reply, r *http.Request, _ string) error {

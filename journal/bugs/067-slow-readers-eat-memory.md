@@ -15,6 +15,7 @@ a lookup's list of what it had sent had no bound but the reply's, and slow reade
 **Test** `TestSlowWatchersHoldBoundedMemory`, `TestSlowReadersOfTheFleetAreFew`, and the three of `serve/memory_test.go`. Seen to fail without the fix. The cases pass, at 104 MiB on the
 mirror and 255 and 200 MiB on the origin node.
 
-**Cost** Two hosts that read slowly can now make `/fleet` answer 503, as they could the status page.
+**Cost** Two hosts that read slowly could then make `/fleet` answer 503, and so fail `status` and `watch`. Since 0.7.0 its replies share one body a second and take no place. Past 1 MiB of old bodies for each
+200 MiB of memory, a reply gets a minute. `TestSlowReadersOfTheFleetShareOneBodyAndKeepNobodyOut` replaces `TestSlowReadersOfTheFleetAreFew`, which required the 17th reader to be refused.
 
 **For the changelog** Slow readers of `/watch` and `/fleet` could exhaust a server's memory.

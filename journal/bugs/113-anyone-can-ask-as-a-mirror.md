@@ -12,6 +12,8 @@ of this release a second or two, and one of 0.4.0 up to minutes.
 Behind a proxy a server can't see the link's queue, since the proxy owns the sockets. The promise there has always needed `upload_limit`. Without it a lasting crowd is slowed
 only once a version is being passed on, so a publish can wait behind what the proxy has buffered. Nothing is lost or answered wrongly.
 
-**Fix** None.
+**Fix** None for the asker's word. A token from a check-in was weighed, and not built: mirrors with no key and those on 0.6.0 have none, so they would fetch behind readers and outside the ration.
+Two related faults are fixed: [slow readers of `/fleet`](067-slow-readers-eat-memory.md), and mirrors that froze all plans for good by saying `overloaded`. Plans may now change for two rounds
+after each ten minutes, which a fleet that is overloaded for that long pays for in moves. `TestMirrorsThatAlwaysSayOverloadedCannotKeepPlansForGood` failed before.
 
 **Test** `TestReadersBehindAProxyMakeWayBriefly`, which has its first limit again: readers are slowed in vain for at most 2,050 ticks of 10,000.
