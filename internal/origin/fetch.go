@@ -59,7 +59,7 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 		if err != nil {
 			return err
 		}
-		commands = append(commands, loggedCommand{command, e.Index})
+		commands = append(commands, loggedCommand{command, e.Index, e.Committed})
 	}
 	var fetching errgroup.Group
 	fetching.Go(func() error { return r.fetchArchives(ctx, commands) })
@@ -69,7 +69,8 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 
 type loggedCommand struct {
 	state.Command
-	index uint64
+	index     uint64
+	committed bool
 }
 
 func (r *replica) fetchArchives(ctx context.Context, entries []loggedCommand) error {
@@ -112,7 +113,7 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 	if len(entries) == 1 { // any more have waited already
 		r.inbox.AwaitTree(ctx, time.Second, trees[len(trees)-1])
 	}
-	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), last)
+	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1])
 	r.noteFetch(err, uploads...)
 	if err != nil {
 		return err
@@ -123,8 +124,8 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 	return nil
 }
 
-// fetchPublished makes trees whole, given the serial of the orders that they were checked against, and keeps them until a log index.
-func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, trees []object.ID, orders, until uint64) error {
+// fetchPublished makes trees whole, given the serial of the orders that they were checked against, and keeps them until the last entry is applied.
+func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, trees []object.ID, orders uint64, last loggedCommand) error {
 	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
 	}
@@ -135,11 +136,15 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 		}
 	}
 	for _, tree := range lacking {
-		if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
+		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
+		if replication.Refusals(err) > 0 && last.committed {
+			err = r.fetchCommitted(ctx, tree)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if err := r.entryRefs.KeepUntil(until, trees...); err != nil {
+	if err := r.entryRefs.KeepUntil(last.index, trees...); err != nil {
 		return err
 	}
 	return r.replaceDamaged(ctx, leader)
@@ -273,7 +278,7 @@ const (
 func (r *replica) fetchHistory(ctx context.Context, roots []trust.SignedRoot) error {
 	fetchEach := func(ctx context.Context, roots []trust.SignedRoot) error {
 		for _, root := range roots {
-			if err := r.fetchTree(ctx, root.Tree, r.peers.Pool); err != nil {
+			if err := r.fetchCommitted(ctx, root.Tree); err != nil {
 				return fmt.Errorf("fetch version %d: %w", root.Version, err)
 			}
 		}

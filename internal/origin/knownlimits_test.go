@@ -3,11 +3,14 @@ package origin_test
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -78,24 +81,6 @@ func TestMembersNewerThanTheBackupAcknowledgeNothingUnderTheNewRepoToml(t *testi
 	})
 }
 
-func TestKnownANodeJoinsPastAnObjectThatNobodyHas(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		content := noise(1, 1000)
-		c.Publish(files{"f": content})
-		c.Publish(files{"f": "sound"})
-		c.Nodes[0].Stop()
-		rot(t, c.Nodes[0], content)
-		c.Nodes[0].Start()
-		added := c.AddMember()
-		time.Sleep(time.Minute)
-		var fault error
-		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
-			fault = fmt.Errorf("the new node answers %d", status)
-		}
-		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
-	})
-}
-
 func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		var version uint64
@@ -109,5 +94,52 @@ func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
 			fault = fmt.Errorf("version %d is %v ahead", version, ahead)
 		}
 		testbug.Known(t, "runaway-stamps-have-no-way-back", fault)
+	})
+}
+
+func TestKnownANodeJoinsPastADamagedRecord(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"f": "two"})
+		time.Sleep(time.Minute)
+		for _, n := range c.Nodes {
+			n.Stop()
+			objects := testrepo.Must(store.Open(filepath.Join(n.Dir, store.DirName), store.Options{}))
+			top := testrepo.Must(objects.Get(t.Context(), objects.Refs(refs.Record)[0].Tree))
+			check(t, objects.Close())
+			rot(t, n, string(top.Data))
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		added := c.AddMember()
+		time.Sleep(time.Minute)
+		var fault error
+		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
+			fault = fmt.Errorf("the new node answers %d", status)
+		}
+		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
+	})
+}
+
+func TestKnownAPowerCutBesideAFullNodeNeedsNoCommand(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "two"})
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		time.Sleep(80 * time.Second)
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		client := c.Client(c.AdminKey)
+		_, fault := change{Files: files{"g": "three"}}.Send(t.Context(), client)
+		for _, n := range otherNodes(c, stuck) {
+			check(t, client.Vouch(t.Context(), n.Address))
+		}
+		c.Publish(files{"h": "four"})
+		testbug.Known(t, "power-cut-beside-a-full-node", fault)
 	})
 }

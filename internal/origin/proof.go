@@ -50,7 +50,13 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if len(peers) == 0 {
 		return nil
 	}
-	return r.repairRefs(ctx, peers)
+	if err := r.listExcused(ctx); err != nil {
+		return err
+	}
+	if err := r.repairRefs(ctx, peers); err != nil {
+		return err
+	}
+	return r.checkHeadNotExcused()
 }
 
 // mayYetCome reports whether a fetch from so many voters has failed for now only. A majority held all that

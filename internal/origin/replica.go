@@ -69,6 +69,7 @@ type replica struct {
 	expiries       chan struct{} // signalled when expiredThrough rises
 
 	commits commitTimes // see dates.go
+	lost    lostObjects
 
 	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
 

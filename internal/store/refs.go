@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store/catalog"
@@ -52,7 +54,7 @@ func (s *Store) keep(trees []object.ID, name func() error) error {
 	return s.change(func() error {
 		defer s.refs.Hold(trees...)()
 		for _, tree := range trees {
-			if err := s.count(context.Background(), tree); err != nil {
+			if err := s.countOrExcuse(tree); err != nil {
 				return err
 			}
 		}
@@ -63,6 +65,28 @@ func (s *Store) keep(trees []object.ID, name func() error) error {
 		defer s.checkpointIfReplayIsSlow()
 		return name()
 	})
+}
+
+// Excuse lets a tree be given refs, until the store is closed, though it lacks objects. They are then
+// among the [Store.IncompleteRefs], as if the objects had been lost afterwards.
+func (s *Store) Excuse(tree object.ID) { s.excused.Store(tree, true) }
+
+func (s *Store) countOrExcuse(tree object.ID) error {
+	err := s.count(context.Background(), tree)
+	_, incomplete := errors.AsType[*MissingError](err)
+	if _, excused := s.excused.Load(tree); !incomplete || !excused {
+		return err
+	}
+	t := s.entryTable
+	t.noteLacking(tree)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.Contains(t.maybeUncounted, tree) {
+		t.maybeUncounted = append(t.maybeUncounted, tree)
+	}
+	t.spares.current = false
+	t.gate.wakeMaintenance()
+	return nil
 }
 
 // reservedCatalog is the catalog, with writes that may spend the reserve.

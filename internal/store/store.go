@@ -30,6 +30,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
@@ -111,6 +112,8 @@ type Store struct {
 	*collector
 	*scrubber
 	*defragmenter
+
+	excused sync.Map // of trees: see [Store.Excuse]
 
 	// The settings and the open files, of which each part is given those that it needs.
 	options Options

@@ -19,8 +19,9 @@ type Fetch struct {
 
 // An Entry is a command for the state machine, and its place in the log.
 type Entry struct {
-	Index uint64
-	Data  []byte
+	Index     uint64
+	Data      []byte
+	Committed bool // as far as the leader has said
 }
 
 // FetchKind says which objects a [Fetch] is for.
@@ -78,7 +79,7 @@ func (g *gate) nextEntries() (entries []Entry) {
 			break
 		}
 		if data, isCommand := payload(e); isCommand {
-			entries = append(entries, Entry{Index: e.GetIndex(), Data: data})
+			entries = append(entries, Entry{Index: e.GetIndex(), Data: data, Committed: e.GetIndex() <= g.held.GetCommit()})
 		}
 	}
 	return entries

@@ -143,6 +143,18 @@ func (c *Clients) Any(test func(consensus.MemberStatus) bool) bool {
 	return slices.ContainsFunc(c.members, test)
 }
 
+// InTouch returns how many of the other members are reachable.
+func (c *Clients) InTouch() (count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.members {
+		if m.Reachable && m.ID != c.self {
+			count++
+		}
+	}
+	return count
+}
+
 // catchUpPools open up to eight connections each at first.
 const catchUpPools = 8
 

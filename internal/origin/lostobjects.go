@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/object"
+)
+
+// A node takes a version only once it is whole. But if a committed version has lost an object everywhere, no node could
+// then join, or replace its disk. So it takes what there is, and goes on as if it had lost that object itself: it keeps
+// the version without offering it, and keeps asking for the rest. It can't build on such a head, so that must be whole.
+
+const (
+	// lostAfter is how long a version must have been beyond fetching. One that has merely expired gives way to a snapshot sooner.
+	lostAfter = 10 * time.Second
+	// excusedKey is set in the store's metadata from when a version is taken so until the head is whole.
+	excusedKey = "excused"
+)
+
+// lostObjects remembers since when every member in touch has refused an object. The zero value is ready.
+type lostObjects struct {
+	mu      sync.Mutex
+	refused map[object.ID]refusals
+}
+
+type refusals struct{ first, last time.Time }
+
+// note takes objects that have just been refused, and reports whether one has been so for lostAfter.
+func (l *lostObjects) note(ids []object.ID) (lost bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.refused == nil {
+		l.refused = map[object.ID]refusals{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(l.refused, func(_ object.ID, r refusals) bool { return now.Sub(r.last) > time.Hour })
+	for _, id := range ids {
+		first := cmp.Or(l.refused[id].first, now)
+		l.refused[id] = refusals{first, now}
+		lost = lost || now.Sub(first) >= lostAfter
+	}
+	return lost
+}
+
+// fetchCommitted is fetchTree for a version that is known to be committed.
+func (r *replica) fetchCommitted(ctx context.Context, tree object.ID) error {
+	err := r.fetchTree(ctx, tree, r.peers.Pool)
+	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
+	if !ok || incomplete.Refusals < max(1, r.peers.InTouch()) || !r.lost.note(incomplete.IDs) {
+		return err
+	}
+	r.store.Excuse(tree)
+	return r.store.SetMeta(excusedKey, []byte("1"))
+}
+
+// listExcused has the store list what such versions lack, so that the rest of them is fetched like any damage.
+func (r *replica) listExcused(ctx context.Context) error {
+	if !r.hasExcused() {
+		return nil
+	}
+	return r.store.Recheck(ctx)
+}
+
+// checkHeadNotExcused keeps a node from counting that could store no later version.
+func (r *replica) checkHeadNotExcused() error {
+	if !r.hasExcused() {
+		return nil
+	}
+	if head := r.head().Version; slices.Contains(r.store.Incomplete(), head) {
+		return fmt.Errorf("no server has all of version %d, the newest: publish again, or delete, the files that slipway verify finds", head)
+	}
+	_ = r.store.SetMeta(excusedKey, nil) // or the next start does
+	return nil
+}
+
+func (r *replica) hasExcused() bool {
+	flag, _ := r.store.Meta(excusedKey) // the store is open
+	return len(flag) > 0
+}
