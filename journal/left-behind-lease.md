@@ -31,7 +31,7 @@ The witnesses can't be the current list, since a leader that is cut off soon lis
 With a voter and most mirrors down for 30 s, publishing stops until one is back or the voter is removed.
 Revoking the dead mirrors does too. `TestKnownPublishingOutlastsAVoterAndMostMirrors` shows this as an expected failure.
 
-A model that tested the first version found that a mirror which had only moved, or been revoked, also stopped publishing, since witnesses were URLs. They are now names, and one that is revoked or has stopped cleanly is left out (`TestAMirrorThatIsAccountedForIsNoSignOfACut`). Only the leader hears of a clean stop, so its successor may still wait.
+A model that tested the first version found that a mirror which had only moved, or been revoked, also stopped publishing, since witnesses were URLs. They are now names, and one that is revoked or has stopped cleanly is left out (`TestAMirrorThatIsAccountedForIsNoSignOfACut`). Only the leader hears of a clean stop, so followers [take its lease](bugs/replaced-mirror-stops-the-next-leader.md).
 
 ## A second reading
 

@@ -25,6 +25,7 @@ const (
 type clock struct {
 	own        func() time.Time
 	succession *succession.Succession
+	atStart    reading // of its own
 
 	mu     sync.Mutex
 	others map[*control.Client]reading
@@ -102,11 +103,16 @@ func (c *clock) readings() (readings []reading) {
 }
 
 // now returns the earliest that the time may be, since a stamp that is too early does no lasting harm.
-// The caller's clock, if it gave one, counts only where no member's does.
+// The caller's clock, if it gave one, counts only where no member's does, or where the members' have leapt
+// ahead of it since this node started, as when they share a bad time server.
 func (c *clock) now(caller reading) time.Time {
 	const callerTolerance = time.Minute // its request may have been long on the way
 	earliest, _ := c.span()
-	if !caller.showed.IsZero() && len(c.readings()) == 0 && earliest.Sub(caller.now()) > callerTolerance {
+	if caller.showed.IsZero() || earliest.Sub(caller.now()) <= callerTolerance {
+		return earliest
+	}
+	leapt := earliest.Sub(c.atStart.now()) > callerTolerance && c.atStart.now().Sub(caller.now()).Abs() <= callerTolerance
+	if leapt || len(c.readings()) == 0 {
 		return caller.now()
 	}
 	return earliest

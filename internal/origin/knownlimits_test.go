@@ -81,11 +81,28 @@ func TestMembersNewerThanTheBackupAcknowledgeNothingUnderTheNewRepoToml(t *testi
 	})
 }
 
+func TestALeapOfEveryNodesClockDatesNoFileInTheFuture(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		setClocks(c, year)
+		time.Sleep(20 * time.Second)
+		c.Publish(files{"f": "two"})
+		head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
+		if off := time.Until(time.Unix(head.Stamp, 0)); off.Abs() > 5*time.Second {
+			t.Errorf("the stamp is %v ahead", off)
+		}
+	})
+}
+
 func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		var version uint64
 		for i, wrongBy := range []time.Duration{0, year, 0} {
 			setClocks(c, wrongBy)
+			for _, n := range c.Nodes {
+				n.Stop()
+				n.Start()
+			}
 			time.Sleep(20 * time.Second)
 			version = c.Publish(files{"f": fmt.Sprint(i)})
 		}

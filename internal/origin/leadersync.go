@@ -3,9 +3,11 @@ package origin
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -26,6 +28,8 @@ type leaderNews struct {
 	Retained versionRanges `json:"retained,omitempty"`
 	// Successor is the follower that should stand first if the leader is lost, or 0.
 	Successor uint64 `json:"heir,omitempty"`
+	// Lease is nil from release 0.6.0.
+	Lease *fence.SharedLease `json:"lease,omitempty"`
 }
 
 // serveSync answers a follower's syncCall.
@@ -44,6 +48,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 		Uploads:   l.replica.leases.Largest(renewedUploads),
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
 		Successor: l.successor(),
+		Lease:     l.gateway.fence.ShareLease(),
 	}, nil
 }
 
@@ -57,6 +62,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			continue
 		}
 		holds := l.expirer.holds.take()
+		asked := time.Now()
 		news, err := syncCall.Do(ctx, l.replica.peers.Control(leader), holds)
 		if err != nil { // /status shows a leader that can't be reached
 			l.expirer.holds.add(holds...)
@@ -72,6 +78,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
 			_ = board.PostOriginsMirrors(news.Mirrors)
 		}
+		l.gateway.fence.AdoptLease(news.Lease, asked)
 		warn(ctx, l.replica.expireAhead(news.Retained, l.raft.Unapplied))
 	}
 }

@@ -128,6 +128,16 @@ func TestAMirrorThatIsAccountedForIsNoSignOfACut(t *testing.T) {
 	}
 }
 
+func TestTheNextLeaderDoesNotWaitForAMirrorThatStoppedCleanly(t *testing.T) {
+	simulate(t, 5, func(t *testing.T, c *cluster) {
+		check(t, publishAfterLosingAMirror(t, c, func(m *standIn) {
+			testrepo.Must(m.client.CheckIn(t.Context(), fleet.Report{URL: m.url, Version: 1, Leaving: true}))
+		}))
+		c.Leader().Stop()
+		c.Publish(files{"f": "three"})
+	})
+}
+
 func TestKnownPublishingOutlastsAVoterAndMostMirrors(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		testbug.Known(t, "one-node-and-most-mirrors-stop-publishing", publishAfterLosingAMirror(t, c, func(*standIn) {}))

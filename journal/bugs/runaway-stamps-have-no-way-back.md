@@ -13,3 +13,13 @@ State: open
 **Test.** `TestKnownStampsComeBackOnceTheClocksAreRight`
 
 **Cost.** None.
+
+## A second attempt
+
+**Fewer run away.** If the members' clocks leap while the leader runs, as under a bad time server, it now has two witnesses against them: the time that it has counted since its start, and the publisher's clock. If those agree, the stamp follows them (`TestALeapOfEveryNodesClockDatesNoFileInTheFuture`, seen to fail before).
+Neither will do alone. Counted time would never let a slow clock be corrected, and one publisher's slow clock would backdate its files. Refusing a leap until the admin confirms it would stop publishing after every long outage.
+The cost: a publisher whose clock is still as slow as the leader's was at its start gets early stamps.
+
+**Still open:** most nodes *start* with clocks in the future; and [one path that changes twice a second](../shared-stamps.md), where waiting for the next second would make the racers of a build farm miss their 5 s.
+
+**The way back** was worked through again, and not built. A takedown withdraws the entries up to its stamp, so every order made meanwhile would also withdraw what is published after a lift. And a tool or cache that holds the future time may take each new index for older until that date. So a way back trades a wrong date for stale content.

@@ -17,6 +17,7 @@ type election struct {
 	due       int64 // when to ask for votes
 	restUntil int64 // a leader that gave way does not stand before
 	failures  int64 // candidacies since there was last a leader
+	deferred  int64 // ticks since then for which it has let the proven stand
 	ballots   []ballot
 	lastLoss  string // see [Status]
 	successor uint64 // see [Replica.SetSuccessor]
@@ -44,6 +45,7 @@ func (r *Replica) noteContact(m *pb.Message) {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.contact = r.now
 		r.election.failures = 0
+		r.election.deferred = 0
 		r.election.regressed = false
 		r.election.due = r.soon() + silenceTicks
 	case pb.MsgVote:
@@ -104,6 +106,10 @@ func (r *Replica) tickElection() {
 	if r.leader == 0 && r.role != raft.StateCandidate {
 		r.learnCommits()
 	}
+	if r.defersToProven() {
+		r.election.deferred++
+		return
+	}
 	if r.now < r.election.due || r.now < r.election.restUntil {
 		return
 	}
@@ -116,6 +122,17 @@ func (r *Replica) tickElection() {
 	}
 	r.election.due = r.soon()
 	must(r.raft.Campaign())
+}
+
+// defersToProven reports whether this node should let a proven majority elect one of their own, since it may need long to
+// make its store whole. They get only a few seconds, in case they can't reach each other.
+func (r *Replica) defersToProven() bool {
+	return !r.proven() && r.election.deferred < 3*silenceTicks && r.quorum(func(id uint64) ack {
+		if p := r.peer(id); p != nil && r.reachable(p) && !p.disconnected {
+			return ack{upTo: 1, proven: p.proven()}
+		}
+		return ack{}
+	}) > 0
 }
 
 // learnCommits takes peers' word that entries in this log are committed. With
@@ -252,7 +269,7 @@ func (r *Replica) countVote(wasProven bool, m *pb.Message) {
 		return ack{upTo: 1, proven: ballots[i].proven && r.proven()}
 	}
 	// Its own vote comes once that is on disk, and must be among them.
-	if ackOf(r.id).upTo == 0 || r.quorum(ackOf) == 0 {
+	if ackOf(r.id).upTo == 0 || r.quorum(ackOf) == 0 || (role == raft.StatePreCandidate && r.defersToProven()) {
 		return
 	}
 	r.election.regressed = r.majorityHeldMore(ballots)

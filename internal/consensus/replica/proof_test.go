@@ -340,3 +340,26 @@ func TestAVouchIsRefusedForAnEmptyDiskThatHasBegunToFill(t *testing.T) {
 		w.heal(5 * second)
 	})
 }
+
+func TestAnUnprovenNodeLetsAProvenMajorityElectOneOfTheirOwn(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		nodes := w.found()
+		w.wait(second)
+		slow := w.nodes[0] // which wins a tie
+		for _, n := range nodes {
+			n.crash()
+		}
+		slow.reboot()
+		slow.start()
+		w.wait(10 * second)
+		for _, n := range nodes {
+			n.start()
+		}
+		w.await(3*second, "a leader", func() bool {
+			return slices.ContainsFunc(nodes, func(n *node) bool { return n.replica.leaderState != nil })
+		})
+		if slow.replica.leaderState != nil {
+			violated("the unproven node leads")
+		}
+	})
+}

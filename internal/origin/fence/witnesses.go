@@ -78,11 +78,39 @@ func (f *Fence) keepLease(ctx context.Context) {
 		if f.absentVoter() != "" && !f.halfAnswer(ctx, f.locate(held.Witnesses)) {
 			continue
 		}
-		f.lease.Store(next)
-		if len(held.Witnesses)+len(next.Witnesses) > 0 {
-			data, _ := json.Marshal(next)                // a time and strings can't fail
-			_ = f.node.Store.SetMeta(witnessesKey, data) // saved again at the next renewal
-		}
+		f.setLease(next)
+	}
+}
+
+func (f *Fence) setLease(next *lease) {
+	if held := f.lease.Swap(next); len(held.Witnesses)+len(next.Witnesses) > 0 {
+		data, _ := json.Marshal(next)                // a time and strings can't fail
+		_ = f.node.Store.SetMeta(witnessesKey, data) // saved again at the next renewal
+	}
+}
+
+// A SharedLease is a leader's lease, as it tells its followers. Only it hears of mirrors that stop.
+type SharedLease struct {
+	Age       time.Duration     `json:"age"`
+	Witnesses map[string]string `json:"witnesses,omitempty"`
+}
+
+// ShareLease returns this node's lease, or nil if that has run out.
+func (f *Fence) ShareLease() *SharedLease {
+	held := f.lease.Load()
+	if held.age() >= leaseTime {
+		return nil
+	}
+	return &SharedLease{Age: held.age(), Witnesses: held.Witnesses}
+}
+
+// AdoptLease takes the lease that the leader gave when asked, if it has renewed since this node failed to.
+func (f *Fence) AdoptLease(shared *SharedLease, asked time.Time) {
+	if shared == nil {
+		return
+	}
+	if next := (&lease{Renewed: asked.Add(-shared.Age), Witnesses: shared.Witnesses}); next.age()+renewEvery < f.lease.Load().age() {
+		f.setLease(next)
 	}
 }
 
