@@ -3,6 +3,7 @@ package origin
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/retention"
@@ -12,17 +13,17 @@ import (
 // must not wait behind such an entry: a takedown (orderwatcher.go), and the expiry that would make room for it.
 
 // expireAhead frees the versions that have expired in the leader's state, which holds only
-// what is committed. The store's newest stays, for readers and for the next to build on.
+// what is committed. The store's newest stays, for readers and for the next to build on, unless evenNewest.
 //
 // So do those that a tick in this node's own log may expire. It may have counted towards
 // that tick's commit without knowing of it. It could then be elected, and owe a laggard
 // the entries that name them.
-func (r *replica) expireAhead(retained versionRanges, unapplied func() ([][]byte, error)) error {
+func (r *replica) expireAhead(retained versionRanges, evenNewest bool, unapplied func() ([][]byte, error)) error {
 	held := r.store.VersionNumbers()
-	if len(held) == 0 {
-		return nil
+	if len(held) > 0 && !evenNewest {
+		held = held[:len(held)-1]
 	}
-	expired := slices.DeleteFunc(held[:len(held)-1], func(version uint64) bool { return !retained.skips(version) })
+	expired := slices.DeleteFunc(held, func(version uint64) bool { return !retained.skips(version) })
 	if len(expired) == 0 {
 		return nil
 	}
@@ -59,6 +60,23 @@ func (r *replica) expireAhead(retained versionRanges, unapplied func() ([][]byte
 		return err
 	}
 	return r.expire(expired...)
+}
+
+// crampedFor is how long a follower's last version must have been expired before it is given up. Freeing the others may suffice.
+const crampedFor = 30 * time.Second
+
+// hasOnlyExpired reports whether the newest version in the store has expired at the leader.
+func (r *replica) hasOnlyExpired(retained versionRanges) bool {
+	newest, held := r.store.Newest()
+	return held && retained.skips(newest.Version)
+}
+
+// isCramped reports whether all that the leader stores would fit on this full disk in place of its expired last version, but not
+// beside it. If something else has filled the disk, freeing that version would only leave the node with nothing to serve.
+func (r *replica) isCramped(stored int64) bool {
+	own := r.store.Stats()
+	free, err := r.disk.Free()
+	return own.Full && err == nil && int64(free) < stored && stored <= int64(free)+own.LiveBytes
 }
 
 // retainedAheadKey holds the leader's retained versions, as of the last that expireAhead freed.

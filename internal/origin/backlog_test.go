@@ -151,17 +151,25 @@ func TestAFollowerThatIsStuckOnAnEntryPassesHoldsOn(t *testing.T) {
 
 func TestAFollowerNeedsNoRoomForItsExpiredVersionBesideTheHead(t *testing.T) {
 	withShortRetention(t, func(t *testing.T, c *cluster) {
-		old := noise(1, 100)
-		c.Publish(files{"f": old})
+		old := noise(1, 50_000)
+		c.Publish(files{"f": old, "shared": "kept"})
 		stuck := stuckFollower(c)
+		diskOf(stuck).room.Store(0)
 		c.Publish(files{"f": "new"})
 		time.Sleep(time.Minute)
 		awaitStatus(t, c.Leader().URL+"/v/1/f", http.StatusGone)
-		var fault error
 		if status, _ := get(fmt.Sprint(stuck.URL, "/objects/", object.Sum([]byte(old)))); status == http.StatusOK {
-			fault = errors.New("a full follower keeps its last version, which has expired")
+			t.Error("a full follower keeps its last version, which has expired")
 		}
-		testbug.Known(t, "075-full-follower-never-frees", fault)
+		for range 2 {
+			awaitStatus(t, stuck.URL+"/v/1/f", http.StatusGone)
+			awaitStatus(t, stuck.URL+"/latest", http.StatusServiceUnavailable)
+			stuck.Stop()
+			stuck.Start()
+		}
+		diskOf(stuck).noNewPacks.Store(false)
+		diskOf(stuck).room.Store(1 << 40)
+		wantFiles(t, stuck, 2, files{"f": "new", "shared": "kept"})
 	})
 }
 

@@ -28,6 +28,8 @@ type leaderNews struct {
 	Retained versionRanges `json:"retained,omitempty"`
 	// Successor is the follower that should stand first if the leader is lost, or 0.
 	Successor uint64 `json:"heir,omitempty"`
+	// Stored is the size of all its objects. Release 0.6.0 gives none.
+	Stored int64 `json:"stored,omitempty"`
 	// Lease is nil from release 0.6.0.
 	Lease *fence.SharedLease `json:"lease,omitempty"`
 }
@@ -48,6 +50,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 		Uploads:   l.replica.leases.Largest(renewedUploads),
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
 		Successor: l.successor(),
+		Stored:    l.replica.store.Stats().LiveBytes,
 		Lease:     l.gateway.fence.ShareLease(),
 	}, nil
 }
@@ -56,6 +59,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 func (l *leadership) syncWithLeader(ctx context.Context) {
 	board := l.replica.board
 	warn := warnOnce(l.replica.log, "can't free the versions that have expired")
+	lastCurrent := time.Now()
 	for delay.For(ctx, min(l.expirer.tickEvery()/2, announceEvery)) {
 		leader, remote := l.members.RemoteLeader()
 		if !remote {
@@ -79,6 +83,10 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			_ = board.PostOriginsMirrors(news.Mirrors)
 		}
 		l.gateway.fence.AdoptLease(news.Lease, asked)
-		warn(ctx, l.replica.expireAhead(news.Retained, l.raft.Unapplied))
+		if !l.replica.hasOnlyExpired(news.Retained) {
+			lastCurrent = time.Now()
+		}
+		cramped := time.Since(lastCurrent) > crampedFor && l.replica.isCramped(news.Stored)
+		warn(ctx, l.replica.expireAhead(news.Retained, cramped, l.raft.Unapplied))
 	}
 }

@@ -38,6 +38,15 @@ func (g *changeGate) endChange() {
 	}
 }
 
+// IsRecounting reports whether changes must wait for a recount or a rebuild. It never blocks.
+func (g *changeGate) IsRecounting() bool {
+	if !g.changes.TryRLock() {
+		return true
+	}
+	g.changes.RUnlock()
+	return false
+}
+
 // change runs work between beginChange and endChange.
 func (g *changeGate) change(work func() error) error {
 	if err := g.beginChange(); err != nil {

@@ -1,6 +1,6 @@
 # 75. A follower whose disk fills never frees expired versions
 
-State: partly fixed (it keeps its last version, so it needs room for that beside the retained ones)
+State: fixed
 
 **Found by** a model's independent test of 0.4.0.
 
@@ -26,3 +26,10 @@ returning-node-needs-double-disk pass. `TestAFollowerNeedsNoRoomForItsExpiredVer
 **Cost** A new field that 0.4.0 ignores; it works once the leader is upgraded. A catch-up that meets a full disk may fetch some objects again.
 
 **For the changelog** An origin node whose disk had filled now frees expired versions and catches up by itself.
+
+## In 0.7.0
+
+The node can tell after all, if the leader says how much it stores. A follower that is full gives up its last version, 30 s after that has expired, if the leader's objects would fit in its place and not beside it.
+So one whose disk merely refuses writes, or is too small either way, still serves. `TestAFollowerNeedsNoRoomForItsExpiredVersionBesideTheHead` was the expected failure; its disk now also reports that it has no room.
+
+**Cost** The node serves nothing until it has caught up, and fetches again the files that the head shares. So did the empty folder that we used to advise.

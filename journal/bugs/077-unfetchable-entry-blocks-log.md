@@ -28,3 +28,14 @@ tree. Its checks are the same.
 majority has room.
 
 **For the changelog** A publish that no majority had room for blocked the origin for good. It now fails alone, with exit 6.
+
+## In 0.7.0
+
+A model weighed two more designs, and built neither.
+
+| Option | Why not |
+|---|---|
+| Two entries: any voter stores the first, and the second publishes or cancels it | The second names no objects, so it could commit on the leader and the full node. It is what the wait for a quorum's fetch already is, less the follower's check at the entry. The restart rule relies on that check: a follower that lost its disk after the fetch would leave the version on one. |
+| The leader appends a cancellation, and a follower that sees both skips the fetch | Followers learn commits in prefixes. One could apply the entry before the cancellation reaches it. |
+
+It takes one full node and one dead one, so most of three, and it ends when either is mended.

@@ -31,9 +31,10 @@ const (
 )
 
 var (
-	// ErrHung describes a disk that has not answered a probe. A store that is recounting or
-	// rebuilding its index looks the same, and can take publishes no better.
-	ErrHung = fmt.Errorf("one read or write of the store has taken over %v: its disk hangs, or its index is being recounted or rebuilt", hungAfter)
+	// ErrHung describes a disk that has not answered a probe.
+	ErrHung = fmt.Errorf("one read or write of the store has taken over %v: its disk hangs", hungAfter)
+	// ErrRecounting describes a store that has stalled a probe by its own work, which may take minutes.
+	ErrRecounting = errors.New("the store takes no writes while its index is recounted or rebuilt")
 	// ErrSlow describes one that is late with every answer.
 	ErrSlow = fmt.Errorf("each write to the store takes over %v", slowFrom)
 )
@@ -55,7 +56,8 @@ type Health struct {
 	fs  *watchedFS
 	dir string
 
-	probeBegan   atomic.Pointer[time.Time] // nil unless a probe is under way
+	probed       atomic.Pointer[store.Store] // nil before the first probe
+	probeBegan   atomic.Pointer[time.Time]   // nil unless a probe is under way
 	probes       atomic.Pointer[probes]
 	uploadFailed atomic.Pointer[time.Time] // when the disk last failed an upload
 	fetchFailed  atomic.Pointer[time.Time] // when it failed a log entry's fetch; nil once one succeeds
@@ -123,6 +125,8 @@ func (h *Health) Fast() bool {
 func (h *Health) Problem() error {
 	last := h.probes.Load()
 	switch {
+	case h.Stalled() && h.probed.Load().IsRecounting():
+		return ErrRecounting
 	case h.probingFor() >= hungAfter:
 		return ErrHung
 	case last.err != nil:
@@ -144,6 +148,7 @@ func (h *Health) Watch(ctx context.Context, s *store.Store) {
 
 func (h *Health) probe(s *store.Store) {
 	began := time.Now()
+	h.probed.Store(s)
 	h.probeBegan.Store(&began)
 	defer h.probeBegan.Store(nil)
 	var result probes
