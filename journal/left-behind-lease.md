@@ -65,7 +65,7 @@ A model then built the first two.
 
 The price is that old nodes which hear between 2 and 4 s serve, for that moment, a version that is never acknowledged.
 
-**Saving the versions.** The recovery's key list ends each old key at the last version that it kept. So a fenced node knows what is lost with no further message, and `fence/rescue.go` writes the difference to its folder, in the format of a fork.
+**Saving the versions.** A fenced node compares its roots with the recovered node's; [the key list alone was not enough](bugs/left-behind-node-misses-what-the-recovery-lacks.md). Then `fence/rescue.go` writes the difference to its folder, in the format of a fork.
 Until that is done, or if it fails, the node's refusal says to keep the folder. `TestANodeThatWasLeftBehindSavesTheVersionsThatTheRecoveryLacks` shows it.
 
 | Option | Verdict |

@@ -236,7 +236,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
-	n.diskCheck = &diskCheck{replica: r, needed: !raft.QuickRestart()}
+	n.diskCheck = newDiskCheck(r, raft.QuickRestart())
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
 

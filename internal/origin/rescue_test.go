@@ -3,13 +3,17 @@ package origin_test
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -41,6 +45,71 @@ func TestANodeThatWasLeftBehindSavesTheVersionsThatTheRecoveryLacks(t *testing.T
 			if deleted := testrepo.Must(os.ReadFile(file + ".deleted")); string(deleted) != "deleted\x00" {
 				t.Errorf("it lists the deletions %q", deleted)
 			}
+		}
+	})
+}
+
+// wantRescued starts a recovered node and one that was left behind, which must save some content.
+func wantRescued(t *testing.T, recovered, left *testcluster.Node, content string) {
+	t.Helper()
+	recovered.Start()
+	left.Start()
+	time.Sleep(10 * time.Second)
+	saved := testrepo.Must(filepath.Glob(filepath.Join(left.Dir, "dropped-*.tar")))
+	if len(saved) != 1 || !bytes.Contains(testrepo.Must(os.ReadFile(saved[0])), []byte(content)) {
+		t.Errorf("the file is not in %q", saved)
+	}
+}
+
+func TestANodeThatWasLeftBehindSavesAVersionWhoseNumberTheRecoveryHas(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader, client := c.Leader(), c.Client(c.AdminKey)
+		others := otherNodes(c, leader)
+		testrepo.Must(control.ReadKeys.Do(t.Context(), client, control.KeysQuery{})) // which holds the head for a second
+		for _, n := range others {
+			time.AfterFunc(999*time.Millisecond, n.Stop)
+		}
+		moment, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := change{Files: files{"g": "uncommitted"}}.Send(moment, client)
+		wantError(t, err, nil)
+		leader.Stop()
+		for _, n := range others {
+			n.Start()
+		}
+		others[0].AwaitVersion(c.Publish(files{"fix": "acknowledged"}))
+		for _, n := range others {
+			n.Stop()
+		}
+		if done := testrepo.Must(recoveryOf(c, leader).Run(t.Context())); done.Renumbered != 2 {
+			t.Fatalf("the leader's log had no uncommitted version: %+v", done)
+		}
+		wantRescued(t, leader, others[0], "acknowledged")
+	})
+}
+
+func TestANodeThatWasLeftBehindSavesAFileThatIsDamagedInTheRecovery(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		stopAll(c, c.Publish(files{"f": content}))
+		rot(t, c.Nodes[0], content)
+		options := recoveryOf(c, c.Nodes[0])
+		options.Without = append(options.Without, "damaged-files")
+		testrepo.Must(options.Run(t.Context()))
+		wantRescued(t, c.Nodes[0], c.Nodes[1], content)
+	})
+}
+
+func TestANodeThatWasLeftBehindWithNothingMoreSaysThatItsFolderMayGo(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"f": "one"}))
+		testrepo.Must(recoveryOf(c, c.Nodes[0]).Run(t.Context()))
+		c.Nodes[0].Start()
+		c.Nodes[1].Start()
+		time.Sleep(10 * time.Second)
+		if _, advice := get(c.Nodes[1].URL + "/status"); !strings.Contains(advice, "(key list 2): stop it") {
+			t.Errorf("it says: %s", advice)
 		}
 	})
 }
