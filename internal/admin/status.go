@@ -106,7 +106,15 @@ func (s Status) checkKept(ctx context.Context, repo config.Repo, version uint64)
 	if chain.Latest().Before(version+1) != version {
 		return fail.As(fail.ErrExpired, "the origin has been recovered without version %d, so no mirror will get it; publish its changes again", version)
 	}
-	return nil
+	// The range also covers the uncommitted end of the recovered log, whose numbers other nodes may have given to other changes. Those expire at once.
+	last := chain.Latest().Before((trust.Epoch(version)+1)*trust.EpochSize + 1)
+	for _, witness := range []uint64{version, last} {
+		if _, err := s.node.Root(ctx, witness); !errors.Is(err, fail.ErrExpired) {
+			return err
+		}
+	}
+	return fail.As(fail.ErrExpired, "version %d is from before a recovery and has expired, so nothing shows that it was kept: "+
+		"look for its changes in version %d, and wait for that", version, s.Version)
 }
 
 // unmet says how s falls short of the goal.

@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -86,6 +88,8 @@ func TestANodeThatWasLeftBehindSavesAVersionWhoseNumberTheRecoveryHas(t *testing
 			t.Fatalf("the leader's log had no uncommitted version: %+v", done)
 		}
 		wantRescued(t, leader, others[0], "acknowledged")
+		_, err = admin.AwaitFleet(t.Context(), c.Repo, admin.Goal{Version: 2}, time.Second)
+		wantError(t, err, fail.ErrExpired)
 	})
 }
 
