@@ -1,6 +1,6 @@
 # 25. A one-node origin on a backup uses numbers again
 
-State: fixed (unless the lost change reached none of the mirrors that answer)
+State: fixed (unless `trust_own_disk` is set)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -44,3 +44,7 @@ A change time would catch more, but `chown -R` and `cp -al` move it on the origi
 ## In 0.7.0
 
 The mirrors' word [no longer counts](snapshot-loses-what-the-mirror-missed.md). What remains is `trust_own_disk`.
+
+## In 0.7.0
+
+A sole voter with no mark always waits for a vouch; mirrors can only speak against its disk. See [that page](snapshot-loses-what-the-mirror-missed.md). `trust_own_disk` is a standing vouch, and a new range of numbers at each start would need the root key, which is offline.

@@ -1,6 +1,6 @@
 # 70. A removed node is still believed, and can get the new online key
 
-State: fixed, for a `repo.toml` that lists three nodes or more
+State: fixed
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -23,3 +23,7 @@ Remembering removals was weighed too: a new state folder has none, and a thief's
 ## In 0.7.0
 
 Half is [no longer enough](removed-half-acknowledges-a-publish.md).
+
+## In 0.7.0
+
+A removed node that is [half of a `repo.toml`](removed-half-acknowledges-a-publish.md) is no longer believed either.

@@ -19,3 +19,7 @@ and is expected to fail.
 **Cost** A store at its limit writes its reserve again after a compaction.
 
 **For the changelog** Rewriting a pack no longer takes a mirror past `--disk-limit`.
+
+## In 0.7.0
+
+A model went through it again, and built nothing. A catalog without copy-on-write would record the expiry, but compaction must write before it frees, and so must the origin's log. Refusing such volumes would stop stores that work today. If another program takes every freed block, as the test has it, no store can make progress.

@@ -12,3 +12,7 @@ keeps what it has, and 500 kB/s is nine times the rate at which the tree changes
 [floods it](081-starved-fleet-floods-origin.md).
 
 **Fix** None.
+
+## In 0.7.0
+
+At [170,000 versions](../group-commit.md#170000-versions), 300 times the stated load, a node had 826 MB and waits of 13 s. A cap would turn that into refusals for up to a retention, so none was built. The fix is to keep roots out of snapshots, which changes their format. `TestKnownASnapshotDoesNotGrowWithItsRoots` shows it.

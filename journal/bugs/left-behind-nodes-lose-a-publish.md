@@ -13,3 +13,7 @@ State: open
 **Test.** `TestAMajorityThatMissesAVoterPublishesOnlyWhileItsMirrorsAnswer`; `TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem` shows the rest.
 
 **Cost.** See the lease.
+
+## In 0.7.0
+
+The acknowledgement can't be prevented, but the nodes now [name and save](../left-behind-lease.md#the-two-fixes) what the recovery lacks once they hear of it. The case still fails, since someone has to publish that again.

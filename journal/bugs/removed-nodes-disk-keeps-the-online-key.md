@@ -1,0 +1,15 @@
+# A removed node's disk keeps the online key
+
+State: no fix possible
+
+**Found by** a model that read 0.6.0's manual.
+
+**How it showed.** After `member remove`, the key on that disk still signs valid roots, until `rotate`.
+
+**Cause.** Every node has the one online key, and only the root key can replace it.
+
+**Fix.** None without the root key. The removed disk has every secret that the other nodes have, so whatever they could sign to disown it, it could sign too. Needing the root key for a removal would make the replacement of a dead node wait for a safe. `member remove` says to run `rotate`. A standing problem in `status` would only be a warning, and a false one once the disk is wiped.
+
+**Test.** None.
+
+**Cost.** None.
