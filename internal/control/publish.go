@@ -138,6 +138,9 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		send := func() (err error) {
 			outcome = Outcome{}
 			whole, err = c.sendRequest(try, request, intent, changes, reply)
+			if isFromPreviousRelease(err) {
+				whole, err = c.sendToPreviousRelease(try, request, changes, reply)
+			}
 			return err
 		}
 		if request.DryRun { // whose reply is shown as it comes

@@ -390,7 +390,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	request.ID = ticket.ID
 	request.TakesRebuilt = true
 	if !ticket.KeepsEmbargo {
-		request = forPreviousRelease(request)
+		request = request.ForPreviousRelease()
 	}
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
@@ -399,9 +399,6 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 		body = p.changes(d.edits)
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)
-	if isFromPreviousRelease(err) {
-		outcome, err = p.Origin.Publish(ctx, forPreviousRelease(request), body)
-	}
 	if errors.Is(err, control.ErrNoSuchCall) { // the leader has changed since the ticket
 		return nil, errOldLeader
 	}
