@@ -34,13 +34,16 @@ type stagedSums struct {
 	arrivals arrivalLog
 }
 
-// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 30 bytes each.
+// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 40 bytes each.
 type sumSet struct {
 	first, through uint64 // the revisions that have been read
 
 	mu   sync.RWMutex
-	sums map[[8]byte]arrival // the first of each
+	sums map[[8]byte]arrivals
 }
+
+// arrivals are those of one file, which may have been taken out in between.
+type arrivals struct{ first, last arrival }
 
 func (s *sumSet) has(sum object.ID) bool {
 	s.mu.RLock()
@@ -52,21 +55,24 @@ func (s *sumSet) has(sum object.ID) bool {
 func (s *sumSet) add(sum object.ID, at arrival) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, found := s.sums[[8]byte(sum[:])]; !found {
-		s.sums[[8]byte(sum[:])] = at
+	known, found := s.sums[[8]byte(sum[:])]
+	if !found {
+		known.first = at
 	}
+	known.last = at
+	s.sums[[8]byte(sum[:])] = known
 }
 
 // laterThan returns those of its files that another set may have had first.
-func (s *sumSet) laterThan(other *sumSet) map[[8]byte]arrival {
+func (s *sumSet) laterThan(other *sumSet) map[[8]byte]arrivals {
 	s.mu.RLock()
 	later := maps.Clone(s.sums)
 	s.mu.RUnlock()
 	other.mu.RLock()
 	defer other.mu.RUnlock()
-	maps.DeleteFunc(later, func(sum [8]byte, at arrival) bool {
-		first, found := other.sums[sum]
-		return !found || at.isBefore(first)
+	maps.DeleteFunc(later, func(sum [8]byte, ours arrivals) bool {
+		theirs, found := other.sums[sum]
+		return !found || ours.last.isBefore(theirs.first)
 	})
 	return later
 }
@@ -81,7 +87,7 @@ func (all *stagedSums) of(ctx context.Context, objects stage.Objects, found stat
 	known, _ := all.byStage.Load(found.Name)
 	set, _ := known.(*sumSet)
 	if first := found.Revisions[0].Number; set == nil || set.first < first {
-		set = &sumSet{first: first, sums: map[[8]byte]arrival{}}
+		set = &sumSet{first: first, sums: map[[8]byte]arrivals{}}
 		all.byStage.Store(found.Name, set)
 	}
 	read := sort.Search(len(found.Revisions), func(i int) bool { return found.Revisions[i].Number > set.through })
@@ -128,6 +134,12 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 	stages := p.replica.stages()
 	embargoed := embargoedStages(stages)
 	p.stagedSums.keepOnly(embargoed)
+	if p.landing != nil && !p.allowsStaged("") { // its files may lie outside the scope
+		landing := stageDisclosure{p.publishService, p.grant, p.landing.StageRevision, p.allowsStaged}
+		if err := landing.check(ctx); err != nil {
+			return err
+		}
+	}
 	staysPrivate := p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && !stages.Find(p.Stage).Spreading
 	if staysPrivate || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
 		return nil
@@ -140,10 +152,7 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 			return explainUnread(name, err)
 		}
 	}
-	if p.landing == nil {
-		return nil
-	}
-	return stageDisclosure{p.publishService, p.grant, p.landing.StageRevision, p.allowsStaged}.check(ctx)
+	return nil
 }
 
 // explainUnread gives the way on, if the error is that a stage under embargo can't be read.

@@ -20,7 +20,7 @@ type stageDisclosure struct {
 }
 
 // check refuses it if another stage had one of those files first, and is under embargo.
-// So of two stages that share a file, one can go first.
+// Two that each had one first wait for each other, until someone says which may go.
 func (d stageDisclosure) check(ctx context.Context) error {
 	others := embargoedStages(d.replica.stages())
 	if len(others) < 2 || !slices.Contains(others, d.at.Name) { // any other was checked at each addition
@@ -58,7 +58,7 @@ func (d stageDisclosure) checkAgainst(ctx context.Context, own state.Stage, name
 		return err
 	}
 	return fail.As(fail.ErrConflict, "stage %s has these files, which are under embargo in stage %s; take them out of the first, "+
-		"or land or spread the second, or to publish them now land with --allow-staged PATH:%s", own.Name, name, listEmbargoed(staged, ""))
+		`or land or spread the second, or to disclose them now run "slipway stage spread %s --allow-staged":%s`, own.Name, name, own.Name, listEmbargoed(staged, ""))
 }
 
 // stagedLater returns a path for each private file that a stage would land, and that another may have had before it.
