@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
@@ -130,22 +131,46 @@ func TestTheRecordKeepsThePathsOfVersionsThatExpireWhileDisksAreFull(t *testing.
 	options := withDisks(3)
 	options.Retention = 5 * time.Minute
 	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
-		many := files{}
-		for i := range 700 { // more than the log would take
-			many[fmt.Sprintf("many/%0200d", i)] = "x"
-		}
-		c.Publish(many)
+		c.Publish(morePathsThanTheLogTakes())
 		time.Sleep(2 * time.Minute)
 		c.Publish(files{"f": "one"})
 		c.Publish(files{"g": "two"})
-		for _, n := range c.Nodes {
-			diskOf(n).noNewPacks.Store(true)
-			defer diskOf(n).noNewPacks.Store(false)
-		}
-		time.Sleep(2 * options.Retention)
+		stayFull(c, 2*options.Retention)
 		if status, _ := get(c.Leader().URL + "/v/2/f"); status != http.StatusGone {
 			t.Fatalf("version 2 gave %d, so has not expired", status)
 		}
 		wantActs(t, c, control.RecordQuery{Path: "f"}, `admin publish 2 "" [f]`)
 	})
+}
+
+func TestKnownTheRecordKeepsManyPathsIfDisksFillAtOnce(t *testing.T) {
+	t.Parallel()
+	options := withDisks(1)
+	options.Retention = time.Minute
+	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
+		c.Publish(morePathsThanTheLogTakes())
+		c.Publish(files{"f": "one"})
+		stayFull(c, 2*options.Retention)
+		var fault error
+		if acts := actsOf(t, c, control.RecordQuery{Path: "untouched"}); len(acts) > 0 {
+			fault = fmt.Errorf("the paths of %q are unknown", acts)
+		}
+		testbug.Known(t, "record-loses-paths-on-full-disks", fault)
+	})
+}
+
+func morePathsThanTheLogTakes() files {
+	many := files{}
+	for i := range 700 {
+		many[fmt.Sprintf("many/%0200d", i)] = "x"
+	}
+	return many
+}
+
+func stayFull(c *cluster, period time.Duration) {
+	for _, n := range c.Nodes {
+		diskOf(n).noNewPacks.Store(true)
+		defer diskOf(n).noNewPacks.Store(false)
+	}
+	time.Sleep(period)
 }
