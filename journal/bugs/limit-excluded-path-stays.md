@@ -1,6 +1,6 @@
 # An excluded path stays published, silently
 
-State: fixed
+State: partly fixed (a tar names no published path that it lacks)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 

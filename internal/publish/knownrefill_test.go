@@ -1,0 +1,43 @@
+package publish
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+)
+
+func TestKnownARefillOfOneFolderDeletesNothing(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	for _, path := range []string{"README", "pool/old", "pool/fix"} {
+		u.write(path, path)
+		_, err := u.publish(nil)
+		check(t, err)
+	}
+	check(t, os.RemoveAll(filepath.Join(u.dir, "pool")))
+	u.write("pool/old", "pool/old")
+	var fault error
+	if _, err := u.publish(nil); err == nil {
+		fault = errors.New("pool/fix was deleted")
+	}
+	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+}
+
+func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("passwords.db=")
+	rules, err := pathlist.NewRules([]string{"*.db"})
+	check(t, err)
+	outcome, err := u.tar(makeTar(t, "page="), func(p *Publisher) { p.Exclude = rules })
+	check(t, err)
+	var fault error
+	if outcome.Notes == nil {
+		fault = errors.New("nothing says that it is still public")
+	}
+	testbug.Known(t, "limit-excluded-path-stays", fault)
+}
