@@ -28,16 +28,11 @@ func (c *Copy) looksRestored(rec record, history *cursor, edits *Edits, foreignT
 	if again { // noted, since a publish of listed paths would wipe the signs
 		return true, c.relabel(func(l *label) { l.Stale = cmp.Or(l.Stale, unproven) })
 	}
-	// One older file may be its user's choice, so it takes a second sign.
-	switch {
-	case foreignTimes:
+	// One older file may be its user's choice, so unchanged files must have been written too.
+	if foreignTimes || edits.edits.Load() == edits.changes.Load() {
 		return false, nil
-	case len(l.Tokens) == 0 && edits.deleted.Load() > 0:
-		return backdates(history, edits, func(manifest.Change) bool { return true })
-	case edits.edits.Load() > edits.changes.Load(): // unchanged files were written too
-		return backdates(history, edits, func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) != neverLeft })
 	}
-	return false, nil
+	return backdates(history, edits)
 }
 
 // The files that stand for the rest: some under each name at the top of the tree.
@@ -102,8 +97,8 @@ func fingerprintAt(path string) fingerprint {
 	return fingerprintOf(&st)
 }
 
-// backdates reports whether an edit that matters replaces a file by one that was modified before it, as a restore does.
-func backdates(recorded *cursor, edits *Edits, matters func(manifest.Change) bool) (bool, error) {
+// backdates reports whether an edit takes a file back to earlier content with an earlier time, as a restore does.
+func backdates(recorded *cursor, edits *Edits) (bool, error) {
 	for e, err := range edits.all {
 		if err != nil {
 			return false, err
@@ -111,7 +106,7 @@ func backdates(recorded *cursor, edits *Edits, matters func(manifest.Change) boo
 		if e.Old.Kind != manifest.File || e.fingerprintOnly() || e.seen == (fingerprint{}) {
 			continue
 		}
-		if e.seen.modified() < recorded.get(e.Path).seen.modified() && matters(e.Change) {
+		if e.seen.modified() < recorded.get(e.Path).seen.modified() && recorded.departureOf(e.Path, e.New) != neverLeft {
 			return true, nil
 		}
 	}

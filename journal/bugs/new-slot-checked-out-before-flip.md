@@ -37,15 +37,15 @@ state folder was copied without its times, by which records were ordered.
 **Fix in 0.6.0** The disks were the same only because nothing of the record lay in the tree. A checked-out tree now has [a token](../copy-tokens.md), records are
 ordered by a counter, and the search is gone. `token.txt`, the two tests above and `TestALinkMayBePointedBackOnlyAtALaterRecord` were each seen to fail without their part.
 
-**Fix in 0.7.0** A refill round the token leaves the same bytes as edits, but seldom the same inodes. `refill.go` looks for three signs, and then refuses deletions and returns to earlier content.
+**Fix in 0.7.0** A refill round the token leaves the same bytes as edits, but seldom the same inodes. `refill.go` looks for two signs, and then refuses deletions and returns to earlier content.
 
 | Sign | Catches | Why ordinary work lacks it |
 |---|---|---|
 | Each unchanged file lies under a name at the top that was born after the record saw the file, one such name is a folder, and the token is untouched | `rm -r TREE/*; cp -a OTHER/* TREE` | `chmod -R` and hard links move no birth time, and index tools leave the pool alone |
 | A file is back to earlier content with an earlier time, and unchanged files were written too | `cp -a OTHER/* TREE` | A rollback by hand or by rsync touches only what differs |
-| No token yet, a deletion, and a file older than the one that it replaces | A restore between the first two publishes | A regenerated index is newer |
 
 My first guess for the second sign was that all files would be touched, but those that the source lacks aren't. The first sign at first refused snapshots behind a repointed link.
+A third sign was built and undone: no token yet, a deletion, and a file older than the one that it replaces. It caught a restore between a tree's first two publishes, but a tester showed that a second publish of an earlier build looks just the same.
 The origin's history adds nothing: it shows that a file was published, which the record knows. `refill_round_token.txt` fails without the change.
 It costs one `lstat` in most publishes and at most about 2,000. A job that empties its folder and builds it again now needs `--base` or `--allow-undo` to delete, as one that makes a new folder does.
 

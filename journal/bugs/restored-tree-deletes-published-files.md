@@ -12,4 +12,4 @@ State: fixed
 
 **Test** `fresh_folder.txt`.
 
-**Cost** An rsync master gains `.slipway-copy`, and a job that fills its tree by `rsync --delete` must exclude that. A restore in place between a tree's first and second publishes is caught only [by its files' times](new-slot-checked-out-before-flip.md).
+**Cost** An rsync master gains `.slipway-copy`, and a job that fills its tree by `rsync --delete` must exclude that. A restore in place between a tree's first and second publishes is caught only [if it makes the folders anew](new-slot-checked-out-before-flip.md).
