@@ -109,8 +109,10 @@ func (h *health) first(among ...activity) string {
 	return ""
 }
 
-func (h *health) describe(a activity) string {
-	return fmt.Sprintf("%s: %v", problemTexts[a].failing, h.problems[a].cause)
+func (h *health) describe(a activity) string { return a.failing(h.problems[a].cause) }
+
+func (a activity) failing(cause error) string {
+	return fmt.Sprintf("%s: %v", problemTexts[a].failing, cause)
 }
 
 // reportSync sorts the outcome of a sync into want of space and other trouble.

@@ -267,6 +267,10 @@ func (m *Mirror) offer() (uint64, error) {
 
 func (n node) Status() wire.Status {
 	status := n.health.status()
+	if err := n.store.WhyFull(); err != nil && status.Progress != nil && !status.DiskFull { // the sync has yet to end
+		status.DiskFull = true
+		status.Problems = append(status.Problems, storing.failing(err))
+	}
 	status.Role = "mirror"
 	status.Name = n.name
 	status.FetchedBytes = n.sources.pool.Received()

@@ -184,8 +184,25 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 			s.pointAt(old, stored)
 		}
 	})
-	s.full.Store(errors.Is(err, ErrFull))
+	s.full.Store(s.noteRefusal(err))
 	return err
+}
+
+// noteRefusal reports whether err is for want of room, and if so keeps it.
+func (s *Store) noteRefusal(err error) bool {
+	if !errors.Is(err, ErrFull) {
+		return false
+	}
+	s.refusal.Store(new(err))
+	return true
+}
+
+// WhyFull says why the last new object found no room, or returns nil if it did.
+func (s *Store) WhyFull() error {
+	if !s.full.Load() {
+		return nil
+	}
+	return *s.refusal.Load()
 }
 
 // admit decides whether that many bytes of new objects may be written.
@@ -198,7 +215,7 @@ func (s *Store) admit(size int64) error {
 	if err == nil {
 		err = wrapStep("reserve room for clean-up", s.fillReserve())
 	}
-	if errors.Is(err, ErrFull) && !s.full.Swap(true) {
+	if s.noteRefusal(err) && !s.full.Swap(true) {
 		s.wakeMaintenance()
 	}
 	return err

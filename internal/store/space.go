@@ -24,10 +24,11 @@ type diskSpace struct {
 	refs    *refs.List
 
 	reserve    *disk.Reserve
-	diskLimit  atomic.Int64 // 0 for none
-	unsavedRun atomic.Int64 // the size of the index run that is being written
-	unwritten  atomic.Int64 // the size of the new objects that are on their way to packs
-	full       atomic.Bool  // the last new object found no room
+	diskLimit  atomic.Int64          // 0 for none
+	unsavedRun atomic.Int64          // the size of the index run that is being written
+	unwritten  atomic.Int64          // the size of the new objects that are on their way to packs
+	full       atomic.Bool           // the last new object found no room
+	refusal    atomic.Pointer[error] // the latest for want of room, which is set before full
 }
 
 // SetDiskLimit replaces [Options.DiskLimit].
