@@ -48,3 +48,19 @@ func TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) 
 		testbug.Known(t, "rebooted-slow-mirror-serves-no-latest", fault)
 	})
 }
+
+func TestKnownAMirrorWithRoomForOneVersionTakesTheNext(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.DiskLimit = smallDisk
+		m := start(t, c)
+		m.await(u.publish(files{"file": noise(1, 5<<20)}))
+		next := u.publish(files{"file": noise(2, 5<<20)})
+		time.Sleep(5 * time.Minute)
+		var fault error
+		if m.version() < next {
+			fault = fmt.Errorf("it stays on version %d", m.version())
+		}
+		testbug.Known(t, "mirror-needs-room-for-two-versions", fault)
+	})
+}

@@ -11,3 +11,4 @@ State: fixed, but for SIGKILL
 **The fix** The disk's commands ignore an interrupt. The test is `TestAnInterruptedBenchStillRunsItsDisksCommands`. The real bench wasn't interrupted again, since the machine was shared.
 
 **What is left** SIGKILL can probably do the same. Aborting the bench's connection in `fusectl` ends the hang.
+A second process that keeps the mount namespace until the bench has gone should prevent it. That wasn't built, since a test of it can hang a shared machine's loop devices.
