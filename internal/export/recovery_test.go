@@ -32,6 +32,17 @@ func TestANewExportDatesNothingBeforeARecovery(t *testing.T) {
 	})
 }
 
+func TestANewExportOfARecoverysOwnVersionIsLaterThanTheLostOne(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{"index": "1"})
+		lost := s.Publish(files{"index": "2"})
+		s.Recover(kept)
+		if must(os.Stat(s.update()+"/index")).ModTime().Unix() <= lost.Stamp {
+			t.Error("the index is no newer than the lost one")
+		}
+	})
+}
+
 // A client may have had the lost list from another server.
 func TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion(t *testing.T) {
 	simulate(t, func(t *testing.T, s *site) {

@@ -91,8 +91,10 @@ func TestTheReportIsPendingUntilAnAbandonedUploadIsErased(t *testing.T) {
 		check(t, err)
 		check(t, client.Upload(t.Context(), begin(t, client), records[:1]))
 		takeDownBad(t, c)
-		if report := testrepo.Must(c.Admin.Compliance(t.Context(), 2*time.Second)); report.Servers[0].State != control.Pending || !report.Servers[0].AwaitsUploads {
-			t.Errorf("the report is %+v", report.Servers)
+		began := time.Now()
+		report := testrepo.Must(c.Admin.Compliance(t.Context(), 2*time.Second))
+		if own := report.Servers[0]; own.State != control.Pending || !own.AwaitsUploads || time.Since(began) > 5*time.Second {
+			t.Errorf("after %v the report is %+v", time.Since(began), report.Servers)
 		}
 		if !packsHave(node, bad[1:64]) || packsHave(node, bad[len(bad)-64:]) {
 			t.Error("the erasure took the upload, or waited for it")

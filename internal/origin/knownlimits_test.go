@@ -84,12 +84,14 @@ func TestMembersNewerThanTheBackupAcknowledgeNothingUnderTheNewRepoToml(t *testi
 func TestALeapOfEveryNodesClockDatesNoFileInTheFuture(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
-		setClocks(c, year)
-		time.Sleep(20 * time.Second)
-		c.Publish(files{"f": "two"})
-		head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
-		if off := time.Until(time.Unix(head.Stamp, 0)); off.Abs() > 5*time.Second {
-			t.Errorf("the stamp is %v ahead", off)
+		for _, wrongBy := range []time.Duration{year, 0} {
+			setClocks(c, wrongBy)
+			time.Sleep(20 * time.Second)
+			c.Publish(files{"f": wrongBy.String()})
+			head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
+			if off := time.Until(time.Unix(head.Stamp, 0)); off.Abs() > 5*time.Second {
+				t.Errorf("with clocks %v ahead, the stamp is %v ahead", wrongBy, off)
+			}
 		}
 	})
 }

@@ -52,3 +52,5 @@ The claim was true only while a vouch could prove a moved node at once.
 **Test** `TestTwoNodesOfFiveReturnToTheMachinesThatTheyLeft`, in which stock Raft loses an entry, and `TestRandomHistoriesWithSeveralSpareMachines`. `TestAVouchOnACloneOfTheMachineOutwaitsTheOriginalsMark` is the opposite of a test that 0.6.0 passed.
 
 **Cost** After a reboot, a vouch is taken no sooner than 75 s after the node's start.
+
+**A second reading,** by a model that wrote none of this: the argument about two nodes of five holds. `superseded` heeds the entry even before it is known to be committed, and a node that has it gives no vote to one that lacks it. It rests on no vouch being taken while an old mark lives.

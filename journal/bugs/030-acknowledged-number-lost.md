@@ -26,3 +26,5 @@ The rest has no fix. To acknowledge only once a majority has stored the commit w
 To wait for every node would stop publishing when one is cut off. A survivor that was cut off just after it stored the entry has the same disk, whether the others then committed or replaced it.
 
 Logs that are copies now count as evidence too, [where a majority stored the entry in its term](new-backups-log-counts-as-vote.md#in-070).
+
+**A second reading,** by a model that wrote none of this: it holds for a lone survivor that was cut off, but not for one that was in touch, nor where a majority's logs survive. Left to try: acknowledge only once a majority, and every other node that is in touch, has stored the commit. That costs each publish a round, which is a price and no proof.

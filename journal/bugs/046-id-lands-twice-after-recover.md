@@ -65,3 +65,5 @@ A thief could sign a full filter, which would refuse every new id. So a doubted 
 
 **What remains** An id that survives nowhere: the newest versions came only from mirrors of 0.5.0, or the origin was lost while on 0.6.0 with over 10,000 ids. `recover` counts those versions.
 [No rule is right](../recovery.md#ids-that-a-recovery-loses) there. A command to end the refusals would only move the week's end, since the admin can't know either whether a job will run again.
+
+**A second reading,** by a model that wrote none of this: it holds, since an endless refusal would end the manual's plain `--id`, and an old job that is given the ending still lands. One narrowing is left to try, found by reading only. `CheckNewName` counts the week from the recovery's stamp, which `late.go` says may be far too early; it could count from when the origin first runs, as that file does.

@@ -34,3 +34,5 @@ A mirror behind NAT now [hands in](late-checkpoint-behind-nat-is-ignored.md) an 
 No fix is possible for the rest. If every copy is lost, `recover` has the same input as if no order had been given.
 Mirrors could keep each order until a root-signed list drops it by name. But after `rotate` an order that only mirrors have looks just like a thief's, and a thief can give each mirror other orders, which the admin could never list.
 A rotation would then no longer end a theft.
+
+**A second reading,** by a model that wrote none of this: it holds if every copy is lost. For an order that a mirror still has it holds only because the online key alone signs orders. Left to try: the admin key signs each order and lift, so that a mirror can keep a true one through any rotation, and a thief of the online key can make none.

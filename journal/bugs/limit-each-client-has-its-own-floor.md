@@ -35,3 +35,5 @@ It has a part of the first fix's cost: until one of its mirrors has a new versio
 - With the origin out of reach, the client gets the very bytes that an honest mirror gives during an outage. To refuse the one is to refuse the other, and one live mirror is promised to be enough.
 
 A job that must see every acknowledged publish has `pin --origin`.
+
+**A second reading,** by a model that wrote none of this: it holds while the origin is out of reach. With the origin in reach it shows a cost, not an impossibility, since the first fix worked. Left to try: a client with no floor asks the origin only for its number, and then treats a mirror with less as the third fix does.

@@ -22,3 +22,5 @@ A mirror that shows the name within a week does end its second meaning, now [als
 **Test.** `TestALateCheckpointEndsATagButFreesNoVersion` covers the late mirror.
 
 **Cost.** None.
+
+**A second reading,** by a model that wrote none of this: it holds for a name that survives nowhere, and for the mirror that is cut off. But `tag` still succeeds with no copy outside the origin. Left to try: note the name beside the key, for `recover` to read, and exit 6 only if neither that note nor a mirror has it, as `takedown` does.

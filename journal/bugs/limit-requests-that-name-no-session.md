@@ -17,3 +17,5 @@ The argument was wrong for `cp`, which the mount can name: [that is fixed](new-r
 the way on.
 
 **Test** `TestNoFileCanBeReadThroughLatest`. With the flags, `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail.
+
+**A second reading,** by a model that wrote none of this: it holds. The same two requests may be one reader's, which must get one version, or two readers', of whom the second must at some time get a newer one. Only removing the flags would end that.

@@ -16,3 +16,5 @@ State: fixed
 
 **What remains, and why.** That key could also free a tagged version, [which is fixed](late-mirror-leaves-a-deleted-tag-in-force.md). A false revocation has the same signature as a true one that the recovery missed, so either both end the key or neither does.
 To suspend it instead would stop the publisher just the same, and would put a key that had really leaked on the list that the admin is resuming that week. A false one costs a new grant.
+
+**A second reading,** by a model that wrote none of this: it holds only for today's format, in which the online key alone signs a revocation. The admin's and registrars' keys need be on no node's disk. Left to try: whoever revokes signs that, the checkpoint carries the signature, and a late revocation counts only with it.

@@ -13,3 +13,5 @@ State: fixed, as far as a client can
 **Test.** `TestANameIsJudgedBehindAProxyAndByAnyClient`, seen to fail without the fix.
 
 **Cost.** One lookup for each mirror every 30 s, which takes half a second where the name server is silent.
+
+**A second reading,** by a model that wrote none of this: it holds. A client can bind the proxy only by giving it an address, which it doesn't have where only the proxy can resolve names.

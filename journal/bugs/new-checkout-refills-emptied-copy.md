@@ -16,3 +16,5 @@ empty the repository, and refusing would stop every job that cleans its folder. 
 **Cost** None.
 
 **For the changelog** Nothing.
+
+**A second reading,** by a model that wrote none of this: it holds. The token tells an emptied copy from a new folder, but `rm -rf tree/*` leaves it too, so to keep or refuse the deletions would break the fresh start that the manual offers.

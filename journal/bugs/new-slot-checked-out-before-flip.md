@@ -51,3 +51,5 @@ It costs one `lstat` in most publishes and at most about 2,000. A job that empti
 
 **What remains** `rsync -a --delete` from an older copy, with the token excluded or not yet written, can make just the calls that `rm fix.deb` makes. If the job then regenerates its index, no byte or time tells the two apart.
 To refuse one is to refuse the other, which is the manual's way to delete a file and to follow a master. No fix is possible for that. A refill of one folder, or on a disk that keeps no birth times, passes too.
+
+**A second reading,** by a model that wrote none of this: it holds where the token is excluded, since the restore then is an `rm`. It doesn't where the token is not yet written. Left to try: have the first publish write one, which such a restore would remove, at the price of a hidden folder in every imported tree.

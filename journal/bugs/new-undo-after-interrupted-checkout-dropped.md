@@ -47,3 +47,5 @@ tells that from one that was never reached, no bytes are lost, and the refusal s
 
 `TestNothingIsPublishedUntilACheckoutThatLostPowerIsFinished` and `TestAFileThatIsPutBackAfterAPowerCutIsNotTakenAwayAgain` were seen to fail without it. They empty the log; no real power was cut.
 The price is that SIGKILL counts as a power cut. A checkout that succeeds pays nothing.
+
+**A second reading,** by a model that wrote none of this: that nothing can tell a deleted file from one never reached holds only for a log that isn't synced, which was a choice for speed. Left to try: sync the tree and then the log after each batch of steps. Only the last batch is then in doubt, and a checkout can refuse its missing files by name, with `--discard` as the way on.

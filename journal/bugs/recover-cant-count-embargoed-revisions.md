@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestLostRevisionsAreCountedEvenUnderEmbargo`, seen to fail without the fix.
 
 **Cost.** The count is public. Anyone could already see when a stage changed.
+
+**A second reading,** by a model that wrote none of this: it holds. Bytes whose every copy is lost can't come back, and a revision is promised to outlast only a minority of the disks.

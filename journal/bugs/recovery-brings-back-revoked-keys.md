@@ -13,3 +13,5 @@ State: fixed
 **Test.** The drill of `revoke` in `e2e/drill_test.go`.
 
 **Cost.** An admin whose machine can reach no mirror always gets exit 6.
+
+**A second reading,** by a model that wrote none of this: it holds that a revocation which no log, backup, mirror or admin's note has can't be known. Resuming every key by name, mirrors' too, would only put the question to the admin's memory, and would refuse the manual's `grant resume --all`.

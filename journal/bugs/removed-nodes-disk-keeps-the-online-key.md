@@ -13,3 +13,5 @@ State: no fix possible
 **Test.** None.
 
 **Cost.** None.
+
+**A second reading,** by a model that wrote none of this: it holds for today's format only. `member remove` runs with the admin key, which the removed disk lacks. Left to try: the root key delegates a plain rotation to the admin key, so that a removal rotates too; readers would need a new format of key list first.

@@ -16,3 +16,5 @@ and after its FIN stays in the table until its bytes have arrived. `TestATakedow
 A download from an export is not cut. Truncating the file would do that, but `cp` would then save a short file and exit 0, which is a wrong answer. A mount's mapped pages are already on the reader's machine.
 
 **For the changelog** Nothing: it was never released.
+
+**A second reading,** by a model that wrote none of this: it holds for the export. It doesn't for mapped pages, which are in the kernel's cache and not yet the reader's, and the mount never tells the kernel to drop any. Left to try: invalidate the file's inode through FUSE on hearing the order, so that the next touch of a page fails.

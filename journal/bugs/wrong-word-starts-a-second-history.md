@@ -15,3 +15,5 @@ A vouch is not checked against the state folder: an honest follower may lack the
 **Test.** `TestNobodyWhoHasSeenAVersionFoundsTheOriginAgain`.
 
 **Cost.** To start a repository afresh, run `init` again.
+
+**A second reading,** by a model that wrote none of this: it holds where there is no witness at all. But `found` consults only the state folder, so on a new machine it gives the word though a mirror in `repo.toml` has versions. Left to try: ask those mirrors first, and refuse if one shows a signed root.
