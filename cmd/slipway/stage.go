@@ -67,8 +67,7 @@ func newStageShowCommand() *cobra.Command {
 }
 
 func newStageSpreadCommand() *cobra.Command {
-	var allowStaged bool
-	cmd := &cobra.Command{
+	return &cobra.Command{
 		Use:   "spread NAME",
 		Short: "Let mirrors fetch a stage, now and as it grows",
 		Long: `Let mirrors fetch a stage, now and as it grows. No path or listing shows it until
@@ -80,8 +79,7 @@ it lands, but anyone can then fetch its files by hash: this ends an embargo.`,
 				if err != nil {
 					return err
 				}
-				spread := control.StageSpread{StageRevision: stage.StageRevision, AllowStaged: allowStaged}
-				if _, err := control.SpreadStageWith.Do(cmd.Context(), s.origin, spread); err != nil {
+				if _, err := control.SpreadStage.Do(cmd.Context(), s.origin, stage.StageRevision); err != nil {
 					return err
 				}
 				stage.Spreading = true
@@ -89,8 +87,6 @@ it lands, but anyone can then fetch its files by hash: this ends an embargo.`,
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&allowStaged, "allow-staged", false, "spread it even if another stage has some of its files under embargo")
-	return cmd
 }
 
 func newStageDropCommand() *cobra.Command {

@@ -100,16 +100,6 @@ const (
 	ResumeStage Call[StageRevision, None] = "/v1/stage/resume"
 )
 
-// SpreadStageWith is [SpreadStage] with its option.
-const SpreadStageWith = Call[StageSpread, None](SpreadStage)
-
-// A StageSpread names a stage to spread.
-type StageSpread struct {
-	StageRevision
-	// AllowStaged lets it disclose files that another stage has under embargo.
-	AllowStaged bool `json:"allow_staged,omitempty"`
-}
-
 // FindStage describes a stage as it is now.
 func (c *Client) FindStage(ctx context.Context, name string) (Stage, error) {
 	if err := CheckStageName(name); err != nil {

@@ -29,21 +29,17 @@ const (
 
 // stagedSums remember which files each stage may have, so that a publish which has none of them reads no stage. The zero value is ready.
 type stagedSums struct {
-	reading  keylock.Set[string]
-	byStage  sync.Map // of *sumSet
-	arrivals arrivalLog
+	reading keylock.Set[string]
+	byStage sync.Map // of *sumSet
 }
 
-// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 40 bytes each.
+// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 20 bytes each.
 type sumSet struct {
 	first, through uint64 // the revisions that have been read
 
 	mu   sync.RWMutex
-	sums map[[8]byte]arrivals
+	sums map[[8]byte]struct{}
 }
-
-// arrivals are those of one file, which may have been taken out in between.
-type arrivals struct{ first, last arrival }
 
 func (s *sumSet) has(sum object.ID) bool {
 	s.mu.RLock()
@@ -52,29 +48,10 @@ func (s *sumSet) has(sum object.ID) bool {
 	return found
 }
 
-func (s *sumSet) add(sum object.ID, at arrival) {
+func (s *sumSet) add(sum object.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	known, found := s.sums[[8]byte(sum[:])]
-	if !found {
-		known.first = at
-	}
-	known.last = at
-	s.sums[[8]byte(sum[:])] = known
-}
-
-// laterThan returns those of its files that another set may have had first.
-func (s *sumSet) laterThan(other *sumSet) map[[8]byte]arrivals {
-	s.mu.RLock()
-	later := maps.Clone(s.sums)
-	s.mu.RUnlock()
-	other.mu.RLock()
-	defer other.mu.RUnlock()
-	maps.DeleteFunc(later, func(sum [8]byte, ours arrivals) bool {
-		theirs, found := other.sums[sum]
-		return !found || ours.last.isBefore(theirs.first)
-	})
-	return later
+	s.sums[[8]byte(sum[:])] = struct{}{}
 }
 
 // of reads only the revisions that are new. The caller keeps the stage's tree.
@@ -87,7 +64,7 @@ func (all *stagedSums) of(ctx context.Context, objects stage.Objects, found stat
 	known, _ := all.byStage.Load(found.Name)
 	set, _ := known.(*sumSet)
 	if first := found.Revisions[0].Number; set == nil || set.first < first {
-		set = &sumSet{first: first, sums: map[[8]byte]arrivals{}}
+		set = &sumSet{first: first, sums: map[[8]byte]struct{}{}}
 		all.byStage.Store(found.Name, set)
 	}
 	read := sort.Search(len(found.Revisions), func(i int) bool { return found.Revisions[i].Number > set.through })
@@ -97,12 +74,11 @@ func (all *stagedSums) of(ctx context.Context, objects stage.Objects, found stat
 		return nil, err
 	}
 	for i, content := range contents {
-		at := all.arrivals.of(found.Name, found.Revisions[i])
 		for file, err := range objects.Files(ctx, content) {
 			if err != nil {
 				return nil, err
 			}
-			set.add(file.Sum, at)
+			set.add(file.Sum)
 		}
 		set.through = found.Revisions[i].Number
 	}
@@ -118,28 +94,17 @@ func (all *stagedSums) keepOnly(names []string) {
 	}
 }
 
-// embargoedStages names those whose files are meant to stay private.
-func embargoedStages(stages state.Stages) (names []string) {
-	for _, open := range stages.Open {
-		if !open.Spreading && !control.IsWhenSpread(open.Name) {
-			names = append(names, open.Name)
-		}
-	}
-	return names
-}
-
 // checkEmbargo refuses a request that would make public a file which only a stage under embargo has.
 // It heeds only the staged paths that the publisher may read, or a refusal would confirm a guess.
 func (p *publication) checkEmbargo(ctx context.Context) error {
 	stages := p.replica.stages()
-	embargoed := embargoedStages(stages)
-	p.stagedSums.keepOnly(embargoed)
-	if p.landing != nil && !p.allowsStaged("") { // its files may lie outside the scope
-		landing := stageDisclosure{p.publishService, p.grant, p.landing.StageRevision, p.allowsStaged}
-		if err := landing.check(ctx); err != nil {
-			return err
+	var embargoed []string
+	for _, open := range stages.Open {
+		if !open.Spreading && !control.IsWhenSpread(open.Name) {
+			embargoed = append(embargoed, open.Name)
 		}
 	}
+	p.stagedSums.keepOnly(embargoed)
 	staysPrivate := p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && !stages.Find(p.Stage).Spreading
 	if staysPrivate || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
 		return nil
@@ -148,19 +113,15 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 		if name == p.Stage {
 			continue
 		}
-		if err := p.checkEmbargoOf(ctx, name); err != nil {
-			return explainUnread(name, err)
+		err := p.checkEmbargoOf(ctx, name)
+		if retry, unread := errors.AsType[*control.RetryError](err); unread {
+			return &control.RetryError{Reason: fmt.Sprintf("stage %s can't be read, so this could end its embargo (if that lasts, drop it or give --allow-staged .): %s", name, retry.Reason)}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// explainUnread gives the way on, if the error is that a stage under embargo can't be read.
-func explainUnread(name string, err error) error {
-	if retry, unread := errors.AsType[*control.RetryError](err); unread {
-		return &control.RetryError{Reason: fmt.Sprintf("stage %s can't be read, so this could end its embargo (if that lasts, drop it or give --allow-staged .): %s", name, retry.Reason)}
-	}
-	return err
 }
 
 func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
@@ -182,7 +143,7 @@ func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || !p.isSecret(ctx, c.New) {
+		if ref, _ := c.New.Ref(); !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || p.replica.store.IsPublic(ref.ID) || p.holdsNothing(ctx, c.New) {
 			continue
 		}
 		if suspects[c.New.Sum] = c.Path; len(suspects) == maxComparedEmbargoed {
@@ -198,16 +159,16 @@ func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
 // maxEmptyStream is more than any compressor makes of an empty file, with its name.
 const maxEmptyStream = 256
 
-// isSecret reports whether a file is private, and not an empty one, compressed. Every suite's unused indexes are, so that discloses nothing.
-func (s *publishService) isSecret(ctx context.Context, file manifest.Entry) bool {
-	if ref, _ := file.Ref(); s.replica.store.IsPublic(ref.ID) {
+// holdsNothing reports whether a file is an empty one, compressed. Every suite's unused indexes are, so it discloses nothing.
+func (p *publication) holdsNothing(ctx context.Context, file manifest.Entry) bool {
+	if file.Size > maxEmptyStream {
 		return false
 	}
-	if file.Size > maxEmptyStream {
-		return true
+	stored, err := p.replica.store.Get(ctx, file.Sum)
+	if err != nil {
+		return false
 	}
-	stored, err := s.replica.store.Get(ctx, file.Sum)
-	return err != nil || !decompress.IsEmpty(stored.Plain)
+	return decompress.IsEmpty(stored.Plain)
 }
 
 func (p *publication) allowsStaged(path string) bool {
@@ -216,17 +177,17 @@ func (p *publication) allowsStaged(path string) bool {
 
 // refuseStaged names those of some files that a stage would land, and that this request doesn't land from it.
 func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspects map[object.ID]string) error {
-	staged, err := p.stagedAmong(ctx, p.grant, found, suspects)
+	staged, err := p.stagedAmong(ctx, found, suspects)
 	if err != nil {
 		return err
 	}
-	if p.landing != nil && len(staged) > 0 { // whose own files [stageDisclosure] judges
+	if p.landing != nil && len(staged) > 0 { // whose own files it discloses anyway
 		from, release, err := p.replica.acquireStage(p.landing.StageRevision)
 		if err != nil {
 			return err
 		}
 		defer release()
-		landing, err := p.stagedAmong(ctx, p.grant, from, staged)
+		landing, err := p.stagedAmong(ctx, from, staged)
 		if err != nil {
 			return err
 		}
@@ -237,33 +198,29 @@ func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspe
 	if len(staged) == 0 {
 		return nil
 	}
-	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
-		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, listEmbargoed(staged, string(p.Scope)))
-}
-
-func listEmbargoed(staged map[object.ID]string, scope string) string {
 	var listed strings.Builder
 	for _, path := range slices.Sorted(maps.Values(staged))[:min(len(staged), maxNamedEmbargoed)] {
-		fmt.Fprintf(&listed, "\n  %q", strings.TrimPrefix(path, scope+"/"))
+		fmt.Fprintf(&listed, "\n  %q", strings.TrimPrefix(path, string(p.Scope)+"/"))
 	}
 	if more := len(staged) - maxNamedEmbargoed; more > 0 {
 		fmt.Fprintf(&listed, "\n  and %d more", more)
 	}
-	return listed.String()
+	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
+		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, &listed)
 }
 
 // stagedAmong leaves out the files that are taken down, which the rules refuse.
-func (s *publishService) stagedAmong(ctx context.Context, grant control.Grant, found state.Stage, files map[object.ID]string) (map[object.ID]string, error) {
+func (p *publication) stagedAmong(ctx context.Context, found state.Stage, files map[object.ID]string) (map[object.ID]string, error) {
 	staged := map[object.ID]string{}
 	if len(files) == 0 {
 		return staged, nil
 	}
-	for c, err := range s.stageObjects().Changes(ctx, found) {
+	for c, err := range p.stageObjects().Changes(ctx, found) {
 		if err != nil {
 			return nil, err
 		}
 		ref, _ := c.New.Ref()
-		if path, listed := files[c.New.Sum]; listed && commit.MayRead(grant, c) && !s.replica.store.Withdrawn(ref) {
+		if path, listed := files[c.New.Sum]; listed && commit.MayRead(p.grant, c) && !p.replica.store.Withdrawn(ref) {
 			staged[c.New.Sum] = path
 		}
 	}

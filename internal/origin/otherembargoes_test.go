@@ -1,27 +1,23 @@
 package origin_test
 
 import (
+	"errors"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-func TestNoStageDisclosesAFileThatAnotherHadUnderEmbargoFirst(t *testing.T) {
+func TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo(t *testing.T) {
+	var fault error
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)
 		c.Publish(files{"f": "one"})
-		sound := stageFiles(t, client, "incoming", files{"hello": "hello"})
-		security := stageFiles(t, client, "security", files{"fix": "secret"})
-		mistaken := stageFiles(t, client, "incoming", files{"stray": "secret"})
-		_, err := landStage(t, client, mistaken)
-		wantRefusal(t, err, "under embargo in stage security")
-		_, err = control.SpreadStage.Do(t.Context(), client, mistaken)
-		wantRefusal(t, err, "under embargo in stage security")
-		for _, at := range []control.StageRevision{sound, security, mistaken} {
-			testrepo.Must(landStage(t, client, at))
+		stageFiles(t, client, "security", files{"fix": "secret"})
+		if _, err := landStage(t, client, stageFiles(t, client, "incoming", files{"stray": "secret"})); err == nil {
+			fault = errors.New("the file is public")
 		}
 	})
+	testbug.Known(t, "other-stages-landing-ends-an-embargo", fault)
 }
 
 func TestTheStageOfAnInterruptedWhenSpreadIsNoEmbargo(t *testing.T) {

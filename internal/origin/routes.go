@@ -37,7 +37,7 @@ func (n *node) routes() http.Handler {
 	control.HandleReadStage(mux, n.publishes.readStage)
 	control.HandleStagedObjects(mux, n.uploads.stages.readObjects)
 	control.ResumeStage.Handle(mux, n.publishes.resumeStage)
-	control.SpreadStageWith.Handle(mux, n.publishes.spreadStage)
+	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
 	control.DropStage.Handle(mux, n.publishes.dropStage)
 	control.Tag.Handle(mux, n.gateway.tag)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)

@@ -320,7 +320,6 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 		}
 		staging.To = to
 	}
-	g.stagedSums.arrivals.note(g.name, current.Last+1, len(g.revisions))
 	result := g.gateway.propose(state.Command{Staging: &staging})
 	if result.Err == nil {
 		g.preview.Stage = cmp.Or(staging.To.Tree, current.Tree)

@@ -223,20 +223,10 @@ func (s *publishService) withStage(ctx context.Context, from control.Caller, at 
 }
 
 // spreadStage serves [control.SpreadStage].
-func (s *publishService) spreadStage(ctx context.Context, from control.Caller, seen control.StageSpread) (control.None, error) {
+func (s *publishService) spreadStage(ctx context.Context, from control.Caller, seen control.StageRevision) (control.None, error) {
 	return control.None{}, s.controlStage(ctx, from, seen.Name, func(leader *leaderState, found state.Stage) error {
 		if seen.Revision < found.Opened {
 			return control.NoSuchStage(seen.String())
-		}
-		_, grant, err := s.gateway.admit(ctx, from, control.MayRunStages)
-		if err != nil {
-			return err
-		}
-		if !seen.AllowStaged {
-			spreading := stageDisclosure{s, grant, control.StageRevision{Name: found.Name}, func(string) bool { return false }}
-			if err := spreading.check(ctx); err != nil {
-				return err
-			}
 		}
 		if !found.Spreading && found.Last > found.Opened { // a later revision may have taken files out
 			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {
