@@ -33,6 +33,24 @@ A model that wrote none of the changes read every test, script, model and judge 
 | `TestAMajorityThatMissesAVoter…`; `TestAMirrorWithRoomForTwoVersionsBecomesCurrent` | Shared functions; it runs in parallel | As strict, with the same times and seeds |
 | Tests of `backup`, `mirror`, `session`, `store/index` and `workcopy` | New signatures | No assertion changed |
 
+## Changed after 49ef79fd
+Another model, which wrote none of these changes either, read them in the same way.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Skips in many packages; `.ci/run`; `.golangci.yml` | A missing tool fails on a complete host, where the drills now run too | Stricter there. On a host without FUSE, TUN, loop devices or namespaces, a missing program in `e2e` now skips, where it failed. |
+| `TestTheReportIsPendingUntilAnAbandonedUploadIsErased` | It asks for a report within 2 s, since a minute's now outwaits the upload | **Slightly weaker:** its limit of 5 s was gone, and is back. The minute's report has its own test. |
+| `TestKnownStampsComeBackOnceTheClocksAreRight` | The nodes restart. A leap while they run has a new test. | **Weaker:** that test never put the clocks right again. It does now. |
+| `TestANewExportDatesNothingBeforeARecovery` | No longer an expected failure, and it wants the exact time | **Weaker in one way:** it no longer exported the recovery's own version. That is back, as a test of its own. |
+| `TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted`, `TestWhichVersionsAreKept` | An entry that only one log of two has loses its number | The old rows were wrong, since either folder may be a snapshot. As strict: new rows want the number kept where both have it, and for a sole voter. |
+| `TestAVouchWaitsOnlyIfTheFolderLastRanOnAnotherMachine` | Replaced by the test of a clone, which wants the wait after any new boot | Stricter. The machine's name, which its other half changed, is no longer stored. |
+| `TestSlowReadersOfTheFleetAreFew` | Replaced by one that refuses no reader, and counts their bodies | The old test required the bug. As strict: the time limit beyond the bound on memory is shared with `/mirrors`, and tested there. |
+| The expected failures of a full follower, a lost object, a contained file, a staged index, a late tag and NAT | Now ordinary tests | Stricter |
+| Those of a rebooted mirror, a shared key and an encoded secret | They show what remains | Stricter: each part that was fixed has an ordinary test |
+| The probes of `serve`; `TestALeaderOn060IsSentNoFieldThatItRefuses` | Moved | As strict, with one more probe |
+| The consensus simulator's node | It gives its uptime, and voids a mark when told to | As strict, with the same checks and seeds. A voided mark is excused from proving its node, as a lapsed one was. |
+| The downloaders; `TestAConfinedClientKeepsItsProxy`; helpers and literals in six packages | A Metalink's new name, a stubbed lookup, new signatures | No assertion changed |
+
 ## New tests that nobody had seen fail
 The fixes of reruns, working copies and large publishes came with 10 scripts and 12 Go tests. Each was run on the code of 0.6.0, less the flags and fields that it lacks. All 22 fail there, each on the behaviour that it names.
 
