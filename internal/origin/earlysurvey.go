@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,12 +16,12 @@ import (
 const earlySurveyLife = 4 * time.Second
 
 // An earlySurvey lets the time of a silent server pass while the nodes elect a leader and catch up. It begins when
-// the leader's first survey would have, if those took no time. That survey asks everyone again, and
-// gives its full time to any server that answered or refused here.
+// the leader's first survey would have, if those took no time. That survey weighs what this one got, and
+// waits only for the servers that refused here, or weren't asked.
 type earlySurvey struct {
-	began  time.Time
-	silent sync.Map // by URL, the part of its evidence that each late server gave
-	ended  chan struct{}
+	began time.Time
+	heard sync.Map // by URL, the evidence of each server that has answered or had its time
+	ended chan struct{}
 }
 
 // earlySurveys holds the latest of each kind.
@@ -44,13 +45,13 @@ func (s *earlySurveys) with(patience time.Duration) *earlySurvey {
 	return survey
 }
 
-// limit returns a context for asking a server again, which ends once that has had its time here.
+// limit returns a context for asking a server again, which ends once that has answered here, or had its time.
 func (s *earlySurvey) limit(ctx context.Context, url string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		select {
 		case <-s.ended:
-			if _, silent := s.silent.Load(url); silent {
+			if _, heard := s.heard.Load(url); heard {
 				cancel()
 			}
 		case <-ctx.Done():
@@ -67,7 +68,7 @@ func (l *leadership) surveyEarly(ctx context.Context) {
 		for l.members.Await(during, met); during.Err() == nil; l.members.Await(during, met) {
 			survey := &earlySurvey{began: time.Now(), ended: make(chan struct{})}
 			latest.Store(survey)
-			running.Go(func() { l.findSilent(ctx, survey, patience) })
+			running.Go(func() { l.runEarlySurvey(ctx, survey, patience) })
 			l.members.Await(during, func(s consensus.Status) bool { return !met(s) })
 		}
 	}
@@ -90,28 +91,27 @@ func allTogether(status consensus.Status) bool {
 	return len(status.Members) > 1
 }
 
-func (l *leadership) findSilent(ctx context.Context, survey *earlySurvey, patience time.Duration) {
+func (l *leadership) runEarlySurvey(ctx context.Context, survey *earlySurvey, patience time.Duration) {
 	defer close(survey.ended)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	note := func(url string, e evidence) {
-		if ctx.Err() != nil {
-			survey.silent.Store(url, e)
-		}
-	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	if doubt := l.gateway.fence.Doubt(); doubt != nil {
-		for _, member := range doubt.Absent {
+		for _, member := range doubt.Members {
 			asking.Go(func() {
 				l.gateway.fence.Ask(ctx, []string{member})
-				note(member, evidence{})
+				if ctx.Err() != nil || !slices.Contains(doubt.Absent, member) {
+					survey.heard.Store(member, evidence{})
+				}
 			})
 		}
 	}
 	askMirrors(l, func(mirror *wire.Client) error {
 		e, err := l.replica.askMirror(ctx, mirror)
-		note(mirror.String(), e)
+		if err == nil || ctx.Err() != nil {
+			survey.heard.Store(mirror.String(), e)
+		}
 		return err
 	})
 }

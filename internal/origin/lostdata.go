@@ -57,8 +57,8 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 		defer cancel()
 		e, _ := l.replica.askMirror(asked, mirror) // any part counts
 		err := l.weigh(ctx, url, e)
-		if part, late := early.silent.Load(url); late {
-			err = errors.Join(err, l.weigh(ctx, url, part.(evidence)))
+		if earlier, heard := early.heard.Load(url); heard {
+			err = errors.Join(err, l.weigh(ctx, url, earlier.(evidence)))
 		}
 		return err
 	})...)

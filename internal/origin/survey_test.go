@@ -1,12 +1,16 @@
 package origin_test
 
 import (
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // vouchForOldMajority starts two nodes on disks that lack version 2, which a mirror has.
@@ -103,6 +107,47 @@ func TestASilentMirrorsTimePassesWhileANewLeadersFollowerCatchesUp(t *testing.T)
 		testrepo.Must(control.Leads.Do(t.Context(), c.Client(c.AdminKey), control.None{}))
 		if took := time.Since(began); took > 1600*time.Millisecond { // the catch-up takes 1.3 s
 			t.Errorf("it took calls %v after its election", took)
+		}
+	})
+}
+
+func TestAMirrorThatFallsSilentAfterAnsweringRestartedNodesCostsNothing(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		var silentFrom atomic.Pointer[time.Time]
+		version := c.Publish(files{"f": "one"})
+		c.Nodes[0].AwaitVersion(version)
+		_, head := get(c.Nodes[0].URL + wire.PathHead)
+		mirror := newStandIn(t, c, "fickle", c.Nodes[0], func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+				switch from := silentFrom.Load(); {
+				case from == nil:
+					next.ServeHTTP(w, r)
+				case time.Now().After(*from):
+					<-r.Context().Done()
+				case r.URL.Path == wire.PathHead:
+					_, _ = io.WriteString(w, head)
+				default:
+					http.NotFound(w, r)
+				}
+			})
+		})
+		for range 60 { // until the list is saved
+			mirror.checkIn(version)
+			time.Sleep(time.Second)
+		}
+		for _, n := range c.Nodes {
+			n.Reboot()
+			n.Distance(75 * time.Millisecond)
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		began := time.Now()
+		silentFrom.Store(new(began.Add(time.Second)))
+		begin(t, c.Client(c.AdminKey))
+		if took := time.Since(began); took > 2500*time.Millisecond {
+			t.Errorf("publishing resumed after %v", took)
 		}
 	})
 }
