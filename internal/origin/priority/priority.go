@@ -47,7 +47,7 @@ func NewGate() *Gate {
 }
 
 // First passes on a version's records, and pauses the stages for them.
-func (g *Gate) First(records Records) Records { return inSteps(records, g.pauseFor) }
+func (g *Gate) First(records Records) Records { return inSteps(records, g.PauseFor) }
 
 // Last passes on a stage's records, and yields between them.
 func (g *Gate) Last(ctx context.Context, records Records) Records {
@@ -69,7 +69,8 @@ func inSteps(records Records, step func(bytes int)) Records {
 	}
 }
 
-func (g *Gate) pauseFor(bytes int) {
+// PauseFor pauses the stages for so many bytes of a version.
+func (g *Gate) PauseFor(bytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()

@@ -53,6 +53,9 @@ func (f *Follower) Prefetch(ctx context.Context, request Request) error {
 	})
 	defer cancel()
 
+	if !request.Staged {
+		f.Inbox.Priority.PauseFor(request.PushedBytes)
+	}
 	var sources []fetch.Source
 	for _, id := range request.From {
 		if m, known := f.Members.Lookup(id); known {

@@ -19,7 +19,7 @@ import (
 type Inbox struct {
 	Store    *store.Store
 	Leases   *lease.Table
-	Priority *priority.Gate
+	Priority *priority.Gate // paused by the requests for what is pushed, since only they tell a version's from a stage's
 
 	calls    atomic.Int64  // open now
 	received atomic.Uint64 // bytes of objects
@@ -40,7 +40,7 @@ func (in *Inbox) Receive(_ context.Context, _ control.Caller, records iter.Seq2[
 
 // ReceiveBulk takes a blob of a [BulkCall].
 func (in *Inbox) ReceiveBulk(_ context.Context, _ control.Caller, _ string, records iter.Seq2[object.Record, error]) error {
-	next, stop := iter.Pull2(in.Priority.First(records))
+	next, stop := iter.Pull2(records)
 	defer stop()
 	if err := in.receiveBatch(next); !errors.Is(err, io.EOF) {
 		return err

@@ -39,7 +39,7 @@ const (
 	// While the backlog has only fewBatches, the leader's link has room to send a stage's to every follower at once.
 	fewBatches = 4
 	// Up to pushedBacklog they take the lanes, where a fix waits behind no more than that.
-	pushedBacklog = 8
+	pushedBacklog = pushedBytes / BatchBytes
 	// The slower followers get stragglerFactor times as long again as the quorum took, within these limits, unless they stall.
 	// The least leaves a small addition within the 5 s of a publish.
 	stragglerFactor = 3
@@ -414,13 +414,17 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
-	objects := append(f.stopBatches(), newNodes...)
+	last := f.stopBatches()
+	objects := slices.Concat(last.IDs, newNodes)
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
 		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, From: from, Takedowns: takedowns}
+		if len(request.Pushed) > 0 {
+			request.PushedBytes = last.Bytes
+		}
 		if route := f.leader.bulkTo(m.ID); route != nil && len(newNodes) <= PushNodes {
 			f.leader.pushBulk(route, newNodes)
 			request.Pushed = slices.Concat(request.Pushed, newNodes)
@@ -457,14 +461,14 @@ func (f *Forwarder) pushedTo(follower uint64) []object.ID {
 // stopBatches returns the objects that are in no batch yet. The backlog gets a moment
 // to pass down the chain. What is left of it then is dropped in favour of the tree's
 // fetch, which can go round a slow follower.
-func (f *Forwarder) stopBatches() []object.ID {
+func (f *Forwarder) stopBatches() Batch {
 	time.AfterFunc(chainWait/2, f.dropBacklog)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.push()
-	ids := f.pending.IDs
+	last := f.pending
 	f.pending = Batch{}
-	return ids
+	return last
 }
 
 // Drain returns once enough followers for a quorum have had every batch, or too many have failed. It then gives the

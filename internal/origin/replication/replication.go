@@ -45,7 +45,7 @@ type Request struct {
 	Objects []object.ID `json:"objects,omitempty"`
 	// ObjectBytes, if set, is their mean size, by which the fetch spreads them over several connections.
 	ObjectBytes int `json:"object_bytes,omitempty"`
-	// Pushed are on their way already. Those of a batch have PushedBytes.
+	// Pushed are on their way already. Those that no earlier request named have PushedBytes.
 	Pushed      []object.ID `json:"pushed,omitempty"`
 	PushedBytes int         `json:"pushed_bytes,omitempty"`
 	// Staged says that a batch is for a stage, and so makes way for versions.
