@@ -29,7 +29,7 @@ type Client struct {
 	peer          bool                  // leader is one node for good, whether or not it leads
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
 	ids           sync.Map              // see idOf
-	issuers       sync.Map              // the node that each open request began at, by id
+	issuers       sync.Map              // the node that each open request began at or last went to, by id
 	wide          sync.Map              // of *wideUpload, likewise
 	distances     distances
 

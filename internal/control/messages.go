@@ -139,6 +139,7 @@ type Request struct {
 	// KeyList is the newest signed key list that the publisher knows, unless that is the first. [Client.Publish] sets it.
 	KeyList []byte `json:"key_list,omitempty"`
 	// OnNewLeader, if set, is given a moment before the request goes to another node than it began at, or last went to.
+	// A node that has failed to answer since counts as another.
 	OnNewLeader func(context.Context) `json:"-"`
 	// Nearest names the node that the publisher is much nearer to than this one, if any. [Client.Publish] sets it.
 	Nearest string `json:"nearest,omitempty"`

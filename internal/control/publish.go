@@ -75,6 +75,13 @@ func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, lea
 	return ticket, leader, nil
 }
 
+// forgetIssuer has the open requests take a node for a new leader, since it may have restarted.
+func (c *Client) forgetIssuer(node string) {
+	for request := range c.issuers.Range {
+		c.issuers.CompareAndDelete(request, node)
+	}
+}
+
 // takeTicket returns the ticket by which the search has just found the leader, or else asks for one.
 func (s *leaderSearch) takeTicket(try *attempt) (ticket Ticket, err error) {
 	if s.reply != nil && s.replier == try.route {
@@ -125,11 +132,10 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		reply = receiveChanges(&outcome, request.Effects)
 	}
 	var last *attempt
-	leader, _ := c.issuers.LoadAndDelete(request.ID)
+	defer c.issuers.Delete(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		last = try
-		if try.node != leader && request.OnNewLeader != nil {
-			leader = try.node
+		if leader, _ := c.issuers.Swap(request.ID, try.node); try.node != leader && request.OnNewLeader != nil {
 			moment, cancel := context.WithTimeout(try.ctx, try.replyTimeout)
 			defer cancel()
 			request.OnNewLeader(moment)

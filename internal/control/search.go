@@ -195,6 +195,9 @@ func (s *leaderSearch) noteFailure(try *attempt, err error) {
 	if retry, ok := errors.AsType[*RetryError](err); ok {
 		s.client.news.inquire(try, retry.Doubt) // so that a silent member's time passes during the election
 	}
+	if !try.answered {
+		s.client.forgetIssuer(try.node)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if try.timedOut {

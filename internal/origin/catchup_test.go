@@ -3,9 +3,11 @@ package origin_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/wire"
@@ -110,4 +112,27 @@ func TestAFollowerTakesStagesTogetherWithVersions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each level costs a round trip. The simulated network has no slow start, so it takes a deeper tree than a real one does.
+func TestKnownAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime(t *testing.T) {
+	var took time.Duration
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader, behind := c.Leader(), follower(c)
+		behind.AwaitVersion(c.Publish(files{"first": "1"}))
+		time.Sleep(time.Second) // for all to be proven
+		behind.Stop()
+		c.Publish(files{strings.Repeat("d/", 30) + "f": "deep"})
+		leader.Stop()
+		behind.Distance(75 * time.Millisecond)
+		behind.Start()
+		began := time.Now()
+		c.Publish(files{"fix": "urgent"})
+		took = time.Since(began)
+	})
+	var fault error
+	if took > 5*time.Second {
+		fault = fmt.Errorf("a publish waited %v", took)
+	}
+	testbug.Known(t, "new-far-failover-waits-over-5s", fault)
 }

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -310,6 +311,31 @@ func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 		testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
 		if took := time.Since(began); took < 4*time.Second || took > 4700*time.Millisecond {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// It has forgotten what its followers lack of the upload, which they would find out a level at a time.
+func TestALeaderThatHasRestartedCountsAsNew(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		client := c.Client(c.AdminKey)
+		offered := 0
+		publish := func(id string) {
+			testrepo.Must(client.Publish(t.Context(), request{ID: id, OnNewLeader: func(context.Context) { offered++ }}, nil))
+		}
+		publish(begin(t, client))
+		id := begin(t, client)
+		c.Nodes[0].Stop()
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(time.Second)
+			c.Nodes[0].Start()
+		})
+		publish(id)
+		if offered != 1 {
+			t.Errorf("the upload was offered again %d times, want 1", offered)
 		}
 	})
 }
