@@ -176,7 +176,8 @@ func (a *actor) edit(ctx context.Context) {
 		continue
 	}
 	dir := a.scratch("copy")
-	var base history.Files // nil while the copy needs a checkout
+	var base history.Files       // nil while the copy needs a checkout
+	held := map[[2]string]bool{} // each path and digest that it has had
 	for a.carryOn(ctx, publishEvery) {
 		if base == nil {
 			base = a.checkOut(ctx, dir)
@@ -194,11 +195,26 @@ func (a *actor) edit(ctx context.Context) {
 		if len(change) == 0 {
 			continue
 		}
+		for path, digest := range base {
+			held[[2]string{path, digest}] = digest != ""
+		}
+		args := []string{"publish", dir}
+		for path, digest := range change {
+			if held[[2]string{path, digest}] && a.hasAllowUndo(ctx) {
+				args = append(args, "--allow-undo") // contents recur, and this one is meant
+				break
+			}
+		}
 		maps.Copy(base, change)
-		if a.insist(ctx, p, nil, "publish", dir) != history.OK {
+		if a.insist(ctx, p, nil, args...) != history.OK {
 			base = nil
 		}
 	}
+}
+
+// hasAllowUndo reports whether the users' release asks for that flag.
+func (a *actor) hasAllowUndo(ctx context.Context) bool {
+	return strings.Contains(a.run(ctx, &history.Read{}, "publish", "--help"), "--allow-undo")
 }
 
 // editFiles writes or deletes a file or two, and returns what now differs from base.
