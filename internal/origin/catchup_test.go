@@ -117,7 +117,7 @@ func TestAFollowerTakesStagesTogetherWithVersions(t *testing.T) {
 // Each level costs a round trip. The simulated network has no slow start, so it takes a deeper tree than a real one does.
 func TestKnownAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime(t *testing.T) {
 	var took time.Duration
-	simulate(t, 3, func(t *testing.T, c *cluster) {
+	simulate(t, 3, func(_ *testing.T, c *cluster) {
 		leader, behind := c.Leader(), follower(c)
 		behind.AwaitVersion(c.Publish(files{"first": "1"}))
 		time.Sleep(time.Second) // for all to be proven
