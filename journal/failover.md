@@ -190,3 +190,46 @@ Seeds 1 and 36012 had failed earlier and passed here unchanged, so one pass show
 - The wrong status was 409 for an expired version. By the code, a follower that is behind frees what has expired at the leader, while its own checkpoint still has that version's tag.
   Keeping the version would leave a full follower stuck.
 - A far member that is reached through a local TCP proxy now counts as near, and gets no lanes.
+
+## The fourth round
+
+These are the first runs on a quiet host: six cores, with 0.1 to 1.3 s of hiccups in a far run. A model traced the misses with throwaway timings. Each figure is one run's longest wait of a publish, in seconds, and those in bold failed.
+
+| Seed, with `--far` | Before | With the first three changes | With five | With all |
+|---|---|---|---|---|
+| 4411 `--stages` | **7.0**, **5.3** †, **5.0** † | **4.8** †‡, **5.1** †, **4.9** †‡ | **4.4** †‡, 4.0 †, **4.8** †‡ | **5.7**, 4.6 |
+| 7301 `--afar --farm 6 --stages` | **5.5**, **5.7** † | 4.8 †, 4.5 † | | 4.3 |
+| 910033 `--farm 24` | 3.9, **5.7** † | 3.8 † | | 3.6 |
+| 820004 `--stages` | 3.3, 4.6 † | 4.2 † | | 3.6 |
+| 910041 `--afar --stages` | | | | **5.7** |
+
+† A traced build, whose clocks don't jump. ‡ For an addition to a stage, of 5.2 to 6.6 s.
+
+Gains are those of each change's test, on the simulated clock, which was seen to fail without it.
+
+| Cause | Change | Before, s | After |
+|---|---|---|---|
+| A silent mirror's 0.5 s, or 2 s after a whole restart, began only when the leader was ready. | [It passes during the election and the catch-up](bugs/survey-waits-after-the-election.md). | 1.8; 3.3 | 1.3; 2.6 |
+| Far followers fetched a stage's batches over cold connections, and a slow one had 10 s. | [Idle lanes, and 3 s](bugs/additions-wait-for-far-followers.md) | 27.6; 7.7 | Under 2; under 4 |
+| A paused leader's 4 s to tell of a recovery began 1.5 s late. | [It is asked after 0.5 s](bugs/paused-leader-is-asked-late.md). | 5.5 | Under 4.7 |
+| A mirror answered during the election, and fell silent before its end. | Its answer counts. | 3.4 | Under 2.5 |
+| Since the second change, a follower paused stages for a stage's own bytes. | The request pauses them, and not the lanes. | No test | |
+| A leader that had restarted was not offered the upload again, so nothing was forwarded. A follower took 1.7 to 2.1 s over the tree; that this was why is by the code. | It counts as new (`TestALeaderThatHasRestartedCountsAsNew`). | Not timed | |
+
+The first change at first counted only silences, as publishers do. The next two traces showed the whole wait again, from mirrors that were cut off in between.
+
+### Near nodes on few cores
+
+An addition in `--stages --seed 3` had once waited 10 s on two cores, where 0.6.0 passed. It is no regression. The same addition of 6 MB took 7.2 s and at least 6.5 on 0.6.0, and passed as a fault split the wait, or for hiccups.
+It took 6.6 and **8.1** s before these changes. Afterwards one run had no stall, and one an excused 5.6 s.
+
+On three cores seeds 36012 and 36014 had no stall. The first failed for [a mistake of the lab's](bugs/lab-editor-meets-the-undo-guard.md).
+
+### What is left now
+
+- Every remaining miss followed restarts of at least two of the three nodes. Connecting and electing take 0.9 to 1.4 s, finding where the follower's log ends 0.2 to 0.7, its catch-up 1 to 2.2, and the publish 0.9 to 1.3.
+  In 910041 a wiped node was needed. `TestKnownAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime` shows the catch-up's part. A list of the new objects from the leader has still not been tried.
+- So no far run is steady enough for CI.
+- The guard against left-behind nodes takes 4.5 of the 5 s when a leader pauses. A call that begins over 0.5 s after the pause, in a publish that began before it, must miss the limit.
+- In one run of 910033, publishers ran for 1 s after their reply. Fetching a rotated key past a silent server is the guess.
+- Nothing was tried against elections on a starved origin. The landing that hung for 30 s did not recur, and the run with power cuts was not repeated.

@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (both limits are still missed on a machine that is short of CPU, and the last fixes have not run on a quiet one)
+State: partly fixed (on a quiet host the limit is [still missed](../failover.md#the-fourth-round) after most nodes have restarted)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
