@@ -30,3 +30,5 @@ and a simulated starved fleet took 9.5 copies. So only silence from the start co
 
 **Seen again** `slipway-lab faults`, seed 321006, at commit 1493b6f: a mirror lacked a version for 10.4 s, with no hiccups, while CI ran on the same machine. Eight other runs were clean.
 It hasn't been traced, so it may have another cause, and no test shows it.
+
+**Run again** Seeds 321006, 43002 and 6019 ran once each at commit 79dfabe0, on three cores of a busy host. All passed, with no stall excused. That explains none of the earlier waits.
