@@ -197,7 +197,7 @@ These are the first runs on a quiet host: six cores, with 0.1 to 1.3 s of hiccup
 
 | Seed, with `--far` | Before | With the first three changes | With five | With all |
 |---|---|---|---|---|
-| 4411 `--stages` | **7.0**, **5.3** †, **5.0** † | **4.8** †‡, **5.1** †, **4.9** †‡ | **4.4** †‡, 4.0 †, **4.8** †‡ | **5.7**, 4.6 |
+| 4411 `--stages` | **7.0**, **5.3** †, **5.0** † | **4.8** †‡, **5.1** †, **4.9** †‡ | **4.4** †‡, 4.0 †, **4.8** †‡ | **5.7**, 4.6, 4.9 †, 4.9 † |
 | 7301 `--afar --farm 6 --stages` | **5.5**, **5.7** † | 4.8 †, 4.5 † | | 4.3 |
 | 910033 `--farm 24` | 3.9, **5.7** † | 3.8 † | | 3.6 |
 | 820004 `--stages` | 3.3, 4.6 † | 4.2 † | | 3.6 |
