@@ -62,8 +62,9 @@ var withoutAdvice = regexp.MustCompile(`for good, add((?: --without \S+)+)`)
 // unheardServer is how it names each such server.
 var unheardServer = regexp.MustCompile(`(?:origin node|mirror) (\S+) may have later`)
 
-// rootlessVersions is how it names versions whose checkpoint reached a mirror before their roots did.
-var rootlessVersions = regexp.MustCompile(`a checkpoint names version \d+, and no server that was found has any from (\d+)`)
+// rootlessVersions is how it names versions whose checkpoint reached a mirror before their roots did,
+// or whose roots the mirrors had only heard of, and have dropped for later ones since it advised --up-to.
+var rootlessVersions = regexp.MustCompile(`(?:a checkpoint names|a server has) version \d+, and no server that was found has any from (\d+)`)
 
 // otherDamage is what else "--without damaged-files" gives up, besides earlier versions.
 var otherDamage = regexp.MustCompile(`permanent record|which mirrors never have|has all of version`)

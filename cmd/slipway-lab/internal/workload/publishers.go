@@ -113,11 +113,16 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 		if tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
 			return tried.Outcome
 		}
-		// Only a recovery without the log may lose a request's outcome. The job then follows the advice.
-		if strings.Contains(tried.Error, "an interrupted run may have published") && !a.LogSurvives.Load() && trust.Epoch(a.pin(ctx, history.Head, "--origin")) > 0 {
+		if a.needsID(ctx, tried.Error) {
 			args = slices.Concat(args, []string{"--id", p.Change})
 		}
 	}
+}
+
+// needsID reports whether a job is rightly told that its outcome is unknown, and so follows the advice.
+// Only a recovery without the log may lose an outcome.
+func (a *actor) needsID(ctx context.Context, refusal string) bool {
+	return strings.Contains(refusal, "an interrupted run may have published") && !a.LogSurvives.Load() && trust.Epoch(a.pin(ctx, history.Head, "--origin")) > 0
 }
 
 // deleteFile deletes a file that version base has.

@@ -41,9 +41,12 @@ func (a *actor) retry(ctx context.Context, args ...string) verdict {
 // persist is retry for a command that prints a number, which is its acknowledgement. Some runs are killed.
 func (a *actor) persist(ctx context.Context, stdin []byte, args ...string) verdict {
 	return a.untilDecided(ctx, func() verdict {
-		ctx, cancel := a.mortal(ctx, a.IntN(killOneIn) == 0)
+		run, cancel := a.mortal(ctx, a.IntN(killOneIn) == 0)
 		defer cancel()
-		v := a.try(ctx, stdin, args...)
+		v := a.try(run, stdin, args...)
+		if a.needsID(ctx, v.failure) {
+			args = slices.Concat(args, []string{"--id", a.newChange()})
+		}
 		if v.outcome == history.Killed && number(v.output) != 0 {
 			v.outcome = history.OK
 		}
