@@ -10,7 +10,7 @@ A number with several causes has a page for each.
 | Bug | State |
 |---|---|
 | [1. A file that is published again after a lift is freed](001-republished-file-freed.md) | fixed |
-| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed |
+| [2. A takedown erases objects that something else needs](002-takedown-erases-needed-objects.md) | fixed on servers of this release; one that runs 0.4.0 can still do it |
 | [3. An old data folder keeps a mark of its own](003-old-folder-keeps-its-mark.md) | fixed |
 | [4. A checkout through a repointed link mixes two versions](004-checkout-through-repointed-link.md) | fixed |
 | [5. `--sync --overwrite` undoes publishes in an excluded folder](005-sync-overwrite-undoes-excluded.md) | fixed |
@@ -33,7 +33,7 @@ A number with several causes has a page for each.
 | [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed (while nobody who can reach them has heard of the recovery) |
 | [23. A node with another history counts as a follower, and can lead](023-forked-node-counts.md) | fixed |
 | [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | fixed |
-| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed (unless the lost change reached none of the mirrors that answer) |
+| [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed (unless `trust_own_disk` is set) |
 | [26. A mark that was restored with its log proves an old disk](026-mark-restored-with-log.md) | partly fixed |
 | [27. A publish is acknowledged over a rotten chunk](027-publish-acknowledged-over-rot.md) | fixed |
 | [28. `verify` passes a backup that can't be used, and a hard-linked backup is spoilt](028-verify-passes-unusable-backup.md) | fixed |
@@ -54,9 +54,9 @@ A number with several causes has a page for each.
 | [42. `revert --run` drops what it writes to an ignored path](042-revert-run-drops-ignored.md) | fixed |
 | [43. Deletions are dropped with exit 0](043-deletions-dropped.md) | fixed |
 | [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed; apt with a plain URL [now gets an error](plain-apt-keeps-a-lost-release.md) |
-| [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed |
+| [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed, but for [one layout of symlinks](new-relinked-folder-hides-older-release.md) |
 | [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
-| [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | fixed |
+| [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | fixed, except for an id that no surviving log or checkpoint has, for which no fix is possible |
 | [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
 | [48. A mirror that ran `--once` calls live versions expired](048-once-mirror-says-expired.md) | fixed |
 | [49. `pin --write` can race to a lower version](049-pin-write-race.md) | fixed |
@@ -68,15 +68,15 @@ A number with several causes has a page for each.
 | [55. `log` leaves out retained versions, and `log --all --path` a takedown](055-log-omits-versions.md) | fixed |
 | [56. `--dry-run` lists paths that won't change](056-dry-run-lists-unchanged.md) | fixed |
 | [57. One wrong clock leaves every later time in the future](057-clock-jump-stays-in-stamps.md) | fixed |
-| [58. A conflict on very long paths says "try again"](058-long-conflict-exits-6.md) | fixed |
+| [58. A conflict on very long paths says "try again"](058-long-conflict-exits-6.md) | fixed (the other cases of 58 have their own entries) |
 | [58. A revert that can never work says "try again"](058-revert-says-try-again.md) | fixed |
-| [58. A taken-down file says "try again"](058-takedown-says-unavailable.md) | fixed |
+| [58. A taken-down file says "try again"](058-takedown-says-unavailable.md) | fixed (the other cases of 58 have their own entries) |
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
 | [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
 | [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
 | [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | fixed |
-| [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed |
+| [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed (the restarted mirror has its own entry) |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
 | [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | partly fixed |
 | [65. Taken-down bytes stay on disk](065-taken-down-bytes-stay-on-disk.md) | fixed |
@@ -84,12 +84,12 @@ A number with several causes has a page for each.
 | [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
 | [68. A tar's ignored members are uploaded](068-ignored-tar-member-uploaded.md) | fixed |
 | [69. Slipway's own keys can be published](069-secret-guard-holes.md) | partly fixed |
-| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | fixed, for a `repo.toml` that lists three nodes or more |
+| [70. A removed node is still believed, and can get the new online key](070-removed-node-is-trusted.md) | fixed |
 | [71. A false takedown outlasts `rotate`, and a false serial blocks real orders](071-false-takedown-outlasts-rotate.md) | fixed |
 | [72. A mirror can redirect origin nodes to their own loopback](072-mirror-redirects-origin.md) | fixed |
 | [73. A publish that is refused in the log strands every node that must replay it](073-refused-entry-strands-follower.md) | fixed |
 | [74. After a planned shutdown, a majority on its own disks can't publish](074-planned-shutdown-stalls.md) | fixed |
-| [75. A follower whose disk fills never frees expired versions](075-full-follower-never-frees.md) | partly fixed |
+| [75. A follower whose disk fills never frees expired versions](075-full-follower-never-frees.md) | fixed |
 | [76. A node whose store hangs or fails keeps or takes the lead](076-hung-store-keeps-lead.md) | fixed |
 | [77. An entry that no majority can fetch blocks the log](077-unfetchable-entry-blocks-log.md) | partly fixed |
 | [78. A mirror that filled its disk stays stuck](078-full-mirror-stays-stuck.md) | fixed |
@@ -97,7 +97,7 @@ A number with several causes has a page for each.
 | [80. A killed mount can't die, and hangs its readers](080-killed-mount-hangs.md) | fixed |
 | [81. Starved mirrors flood the origin](081-starved-fleet-floods-origin.md) | partly fixed |
 | [82. One publisher crashes the leader with a nested chunk list](082-nested-list-crashes-leader.md) | fixed |
-| [82. One publisher exhausts the leader's memory](082-publisher-exhausts-leaders-memory.md) | fixed |
+| [82. One publisher exhausts the leader's memory](082-publisher-exhausts-leaders-memory.md) | fixed (the crash on a nested list has its own entry) |
 | [83. One publisher stops or fails the others](083-publisher-stops-others.md) | fixed |
 | [84. `member remove` counts a stuck follower, and publishing stops](084-remove-counts-stuck-follower.md) | fixed |
 | [85. Expiry stalls a leader with a slow disk](085-expiry-stalls-slow-leader.md) | fixed |
@@ -109,13 +109,13 @@ A number with several causes has a page for each.
 | [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed |
 | [92. One mirror or host holds up or bloats the others](092-one-server-holds-up-others.md) | fixed |
 | [93. A piped publish fails when the leader dies](093-pipe-fails-with-leader.md) | fixed |
-| [94. A page of the record passes 16 MiB](094-record-page-too-large.md) | fixed |
+| [94. A page of the record passes 16 MiB](094-record-page-too-large.md) | fixed (`rotate` has its own entry) |
 | [94. A reply past 16 MiB breaks `rotate` for good](094-rotate-fails-after-548.md) | fixed |
 | [95. Publishing waits after a restart: the mark's file was deleted, or two members never started](095-publishing-waits-after-restart.md) | fixed |
 | [96. Mirrors ignore `origin_urls`, and look up a host named `https`](096-mirrors-ignore-origin-urls.md) | fixed |
 | [97. `takedown` sometimes exits 6 beside a publish](097-takedown-fails-beside-a-publish.md) | fixed |
 | [98. A key held to a prefix is denied its own changes](098-held-key-denied.md) | fixed |
-| [99. Three departures from HTTP](099-http-departures.md) | fixed |
+| [99. Three departures from HTTP](099-http-departures.md) | fixed (the other cases of 99 have their own entries) |
 | [99. Opening a named pipe ignores a signal](099-named-pipe-ignores-signal.md) | fixed |
 | [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | partly fixed |
 | [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | fixed |
@@ -125,7 +125,7 @@ A number with several causes has a page for each.
 | [104. `--https-only` uses a plain mirror](104-https-only.md) | fixed |
 | [105. With the origin down, a new mirror doesn't sync from those in `repo.toml`](105-new-mirror-without-origin.md) | fixed |
 | [106. A leader with a slow disk keeps the lead](106-slow-leader-keeps-lead.md) | fixed |
-| [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed |
+| [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed, if this was its cause: the first sighting's messages were not kept |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
 | [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | partly fixed |
 | [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
@@ -151,14 +151,14 @@ Some were in 0.4.0, and some came from a fix.
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [`recover` counts a backup's log as a vote](new-backups-log-counts-as-vote.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
-| [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | fixed |
+| [A patch whose upload broke off outlasted a takedown](new-broken-off-patch-survives-takedown.md) | fixed (pieces that nothing ties to the order stay until their upload's lease ends, and since 0.6.0 [the report says `pending`](../refs.md#complied) until then) |
 | [Frequent publishes keep a full mirror from trying an older version](new-busy-origin-defeats-mirrors-trial.md) | fixed |
 | [A change of case deletes published files through a disk that ignores case](new-case-rename-deletes-published.md) | fixed |
 | [A change of case is half checked out](new-case-rename-half-checked-out.md) | fixed |
 | [`--check` conflicts with an excluded folder](new-check-conflicts-with-excluded.md) | fixed |
 | [A checkout writes into a folder whose case was changed locally](new-checkout-merges-into-recased-folder.md) | fixed |
 | [A copy on a disk that keeps no modes publishes every file as executable](new-checkout-on-exfat-publishes-modes.md) | fixed |
-| [`checkout` undoes the deletion of a copy's last files](new-checkout-refills-emptied-copy.md) | fixed |
+| [`checkout` undoes the deletion of a copy's last files](new-checkout-refills-emptied-copy.md) | fixed (in the manual) |
 | [A checkout fails while another copy is being published](new-checkout-waits-for-other-copy.md) | fixed |
 | [A change of mode with a new `--id` is refused after a recovery](new-chmod-with-id-refused-after-recover.md) | fixed |
 | [A closed store stays locked while a child process starts](new-closed-store-stays-locked.md) | fixed |
@@ -171,7 +171,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A mirror serves a retired key's versions under numbers that the new key has used](new-cut-off-version-served-under-reused-number.md) | fixed |
 | [`recover` on a damaged log drops acts from the record unasked](new-damaged-log-drops-record.md) | fixed |
 | [A dead relay has the origin ration mirrors of 0.4.0](new-dead-relay-rations-old-mirrors.md) | fixed |
-| [A delayed copy of `revoke` ends the name's next grant](new-delayed-revoke-ends-next-grant.md) | fixed |
+| [A delayed copy of `revoke` ends the name's next grant](new-delayed-revoke-ends-next-grant.md) | fixed (but for a leader or an admin on 0.4.0) |
 | [`--delete` does nothing if the source still has the file, and nor does a revert with a mistyped prefix](new-delete-undone-by-source.md) | fixed |
 | [A deleted folder that holds an ignored file is published again](new-deleted-folder-comes-back-empty.md) | fixed |
 | [`--discard` dates a file 1970](new-discard-dates-file-1970.md) | fixed |
@@ -179,14 +179,14 @@ Some were in 0.4.0, and some came from a fix.
 | [`--discard` through a symlink keeps the edit](new-discard-through-symlink-keeps-edit.md) | fixed |
 | [dnf takes one release's index for another's](new-dnf-cache-shared-between-paths.md) | fixed |
 | [`dnf search` answers from an old index, and can mix two versions](new-dnf-search-keeps-old-index.md) | fixed |
-| [One dripping mirror holds a read up beside a healthy origin](new-dripping-mirror-sets-its-own-deadline.md) | fixed |
+| [One dripping mirror holds a read up beside a healthy origin](new-dripping-mirror-sets-its-own-deadline.md) | fixed (a mirror that sends over 64 kB/s keeps its readers, which spares the origin) |
 | [`recover` suggests giving up a version where keeping a takedown would do](new-dropped-takedown-misleads-recover.md) | fixed |
 | [`recover --dry-run` passes with a root key on a read-only medium](new-dry-run-passes-read-only-key.md) | fixed |
 | [`recover --dry-run` refuses at random beside a working origin](new-dry-run-refuses-beside-working-origin.md) | fixed |
 | [`mirror --dry-run` understates the disk](new-dry-run-understates-disk.md) | fixed |
 | [An edit after an interrupted checkout can drop an acknowledged change](new-edit-after-failed-checkout-drops-change.md) | fixed |
-| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | fixed |
-| [A publish with nothing to change prints someone else's number](new-empty-publish-prints-head.md) | fixed |
+| [A peer on an empty disk keeps a starting node from asking its mirrors](new-empty-peer-hides-takedown.md) | fixed for a node that starts (one that is cut off while it runs goes on serving) |
+| [A publish with nothing to change prints someone else's number](new-empty-publish-prints-head.md) | fixed (in the manual; the program does as promised) |
 | [Leaving a lost file out ends the guard after a recovery](new-exclude-ends-recovery-guard.md) | fixed |
 | [`--exclude out/db/` excludes nothing](new-exclude-spelled-from-outside-tree.md) | fixed |
 | [An `init` that fails blocks the next](new-failed-init-blocks-the-next.md) | fixed |
@@ -320,7 +320,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
-| [After `recover` from a backup, a revoked mirror is listed until `grant resume`](new-recover-relists-revoked-mirror.md) | fixed |
+| [After `recover` from a backup, a revoked mirror is listed until `grant resume`](new-recover-relists-revoked-mirror.md) | fixed (a revocation that no note at hand records is [bug 60](060-recover-restores-revoked-key.md)) |
 | [Without `root.key.lists`, a second `recover` uses the first one's numbers again](new-recover-reuses-range-without-lists.md) | fixed |
 | [`recover` doesn't say which nodes it failed to stop](new-recover-silent-on-untold-nodes.md) | fixed |
 | [`recover` doesn't ask the mirror whose versions `rotate` cut off](new-recover-skips-mirror-that-rotate-cut-off.md) | fixed |
@@ -360,7 +360,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | fixed |
-| [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed |
+| [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed (an order that no note beside `admin.key` has can't be told from a thief's) |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | closed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
@@ -372,7 +372,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [Easy slips exit 0, having done something else](new-slips-exit-0.md) | fixed |
-| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | fixed |
+| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder or a flat tree |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | fixed |
 | [A mirror's slow clock dates a recovery before a lost version](new-slow-mirror-dates-recovery-before-lost-index.md) | fixed |
 | [One slow mirror hides a publish from `recover`](new-slow-mirror-reopens-recover-window.md) | fixed |
@@ -411,7 +411,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`up` doesn't resume once a new member has a founder's address](new-up-fails-after-practised-recovery.md) | fixed |
 | [After `--up-to` below an earlier recovery, an older backup can't be recovered without a mirror](new-up-to-below-recovery-ignores-lists.md) | fixed |
 | [`recover --up-to` leaves the versions of an earlier key valid](new-up-to-below-rotation-stays-valid.md) | fixed |
-| [`recover --up-to` misses a thief's fork below that number](new-up-to-hides-thiefs-fork.md) | fixed |
+| [`recover --up-to` misses a thief's fork below that number](new-up-to-hides-thiefs-fork.md) | fixed (the numbers [have two contents](limit-forked-number-has-two-contents.md) unless they are given up) |
 | [`recover --up-to N` gives up versions below N unasked](new-up-to-keeps-less-than-asked.md) | fixed |
 | [`recover --up-to` undoes a lift in silence](new-up-to-undoes-lift-silently.md) | fixed |
 | [A node that is upgraded after a vouch says that it has moved](new-upgrade-after-vouch-says-moved.md) | fixed |
@@ -429,7 +429,7 @@ Those that had no page above.
 |---|---|
 | [The publisher's guards see an old head, and a dry run passes what a publish refuses](v5-02-guards-see-an-old-head.md) | fixed |
 | [One dead address hides a mirror from every safety check](v5-06-dead-address-hides-mirror.md) | fixed |
-| [A reused id drops another change](v5-07-reused-id-drops-another-change.md) | fixed |
+| [A reused id drops another change](v5-07-reused-id-drops-another-change.md) | fixed, unless the second change has the same paths as the first, or all of those and more, or only some of them |
 | [The origin never repairs from a mirror that has the file](v5-08-origin-never-repairs-from-mirror.md) | fixed |
 | [A restore orphans every key that was granted after the backup](v5-09-restore-orphans-keys.md) | fixed |
 | [A running mount keeps a version that a recovery gave up](v5-10-mount-keeps-given-up-version.md) | fixed |
@@ -438,15 +438,15 @@ Those that had no page above.
 | [dnf 5 misses a new version, and prints expired URLs](v5-16-dnf5-recipe.md) | fixed |
 | [17. Some HTTP clients stop at the first Zstandard frame](v5-17-zstd-frames-cut-a-download.md) | fixed |
 | [A key that is given in place of a file's name is printed](v5-20-key-in-variable-is-printed.md) | fixed |
-| [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | fixed |
+| [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | partly fixed (a closed file, and a source that is closed throughout, still pass) |
 | [systemd never restarts a server that has crashed](v5-26-crash-exits-as-a-config-mistake.md) | fixed |
 | [27. A far follower replays an entry a second](v5-27-far-follower-stalls-failover.md) | fixed |
 | [28. A busy mirror looks dead](v5-28-busy-mirror-looks-dead.md) | fixed |
 | [A mirror drops its only live source for a list of dead ones](v5-30-mirror-drops-live-source.md) | fixed |
 | [A mirror behind a cache that takes only GET is listed, and can't be read](v5-31-get-only-cache.md) | fixed |
 | [Recipes that assumed one kind of machine](v5-32-recipes-proxy-and-outage.md) | fixed |
-| [33. A container's restart counts as a reboot](v5-33-container-restart.md) | fixed |
-| [34. pip can't read a published Python index](v5-34-pip-cant-read-index.md) | fixed |
+| [33. A container's restart counts as a reboot](v5-33-container-restart.md) | fixed in the manual |
+| [34. pip can't read a published Python index](v5-34-pip-cant-read-index.md) | partly fixed (pip before 22.2 still gets the listing) |
 | [A state folder needs chmod](v5-34-state-folder-needs-chmod.md) | fixed |
 
 ## Found while 0.6.0 was made
@@ -457,11 +457,11 @@ Those that had no page above.
 | [A fix from a working copy publishes what that has staged](fix-publishes-staged-release.md) | fixed |
 | [A write that was given up survived a takedown](given-up-write-survives-takedown.md) | fixed |
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
-| [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed |
-| [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed |
+| [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed (with 70% of 45 relays trickling, a change still takes about 15 s) |
+| [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed, and in no release |
 | [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
-| [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed |
+| [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed, and in no release |
 | [A recovery drops one of two stages with one name, and doesn't say so](recovery-drops-stage-unnamed.md) | fixed |
 | [A recovery loses a stage that its backup has](recovery-loses-backups-stage.md) | fixed |
 | [A refusal names staged paths outside the grant](refusal-names-embargoed-paths.md) | fixed |
@@ -498,12 +498,12 @@ Those that had no page above.
 | [After a killed checkout, a hard link is named as a local edit](hard-link-named-as-local-edit.md) | fixed |
 | [A spreading stage demotes the strong relays](stage-lowers-ratings.md) | fixed |
 | [A publisher who knows its hashes can publish a file under embargo](staged-file-published-by-hash.md) | fixed |
-| [With both followers full, a publish exits 1 or 8](v6-full-followers-wrong-exit.md) | fixed |
+| [With both followers full, a publish exits 1 or 8](v6-full-followers-wrong-exit.md) | fixed, and in no release |
 | [An origin node's open files grew from 716 to 853 in a soak](v6-origin-open-files-grow.md) | not a bug |
-| [A publish that 20,000 others overtake never lands](v6-overtaken-publish-starves.md) | fixed |
-| [check-indexes passes lists that it has not read](new-check-indexes-passes-unread-lists.md) | fixed |
-| [An empty source deletes a folder of up to 10 files](new-empty-source-deletes-a-handful.md) | fixed |
-| [A removed node's credential reads stages under embargo](new-removed-node-reads-embargo.md) | fixed |
+| [A publish that 20,000 others overtake never lands](v6-overtaken-publish-starves.md) | fixed, and in no release |
+| [check-indexes passes lists that it has not read](new-check-indexes-passes-unread-lists.md) | fixed, and in no release |
+| [An empty source deletes a folder of up to 10 files](new-empty-source-deletes-a-handful.md) | fixed, and in no release |
+| [A removed node's credential reads stages under embargo](new-removed-node-reads-embargo.md) | fixed, and in no release |
 | [A rerun believes nodes that a recovery left behind](new-rerun-believes-left-behind-nodes.md) | fixed |
 | [A cache fetches a taken-down chunk again, and keeps it](v6-cache-keeps-taken-down-chunk.md) | fixed |
 | [A following export goes on serving a taken-down file](v6-export-is-late-for-takedowns.md) | fixed |
@@ -511,7 +511,7 @@ Those that had no page above.
 | [The redirector goes on linking to a taken-down file](v6-redirector-is-late-for-takedowns.md) | fixed |
 | [Odd requests fill the redirector's disk, and close a cache's version](v6-requests-exhaust-redirector-and-cache.md) | fixed |
 | [A job whose stage has landed adds again after a recovery from mirrors](limit-staged-id-is-lost-in-a-recovery.md) | fixed |
-| [A follower that answers but gets nowhere holds up every addition to a stage](new-stalled-follower-holds-up-builders.md) | fixed |
+| [A follower that answers but gets nowhere holds up every addition to a stage](new-stalled-follower-holds-up-builders.md) | fixed, and in no release |
 | [A publish that withdrew its own request exits 1](new-withdrawn-request-exits-1.md) | fixed |
 | [A mirror joins the fleet as the admin, and can't be removed](v6-mirror-joins-as-admin.md) | fixed |
 | [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
@@ -519,11 +519,11 @@ Those that had no page above.
 | [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed |
 | [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | fixed |
 | [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | fixed |
-| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed |
+| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed, and in no release |
 | [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
 | [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
 | [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
-| [An interrupted slow-disk bench hangs every loop mount](interrupted-bench-hangs-loop-devices.md) | fixed |
+| [An interrupted slow-disk bench hangs every loop mount](interrupted-bench-hangs-loop-devices.md) | fixed, but for SIGKILL |
 | [A read waits 20 s for a frozen mirror, though another is idle](standby-waits-for-frozen-mirror.md) | fixed |
 | [A dry run uploads its files if the leader changes](v6-dry-run-uploads-to-new-leader.md) | fixed |
 | [A new leader that is late with its ticket is believed without its doubt](v6-late-ticket-skips-doubt.md) | fixed |
@@ -544,9 +544,9 @@ Those that had no page above.
 
 | Bug | State |
 |---|---|
-| [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed |
-| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount; a new client has seen nothing, so it breaks no promise |
-| [An excluded path stays published](limit-excluded-path-stays.md) | fixed |
+| [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed (for changes to different paths) |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount, and for a new client whose mirror knows that it is behind; the rest has no fix that keeps the other promises |
+| [An excluded path stays published](limit-excluded-path-stays.md) | partly fixed (a tar names no published path that it lacks) |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
 | [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed |
@@ -580,7 +580,7 @@ Those that had no page above.
 | [A builder is refused for a file that has landed](builder-is-refused-for-a-landed-file.md) | fixed |
 | [A cache missed a takedown behind a cut-off mirror](cache-misses-takedown-behind-cut-off-mirror.md) | fixed |
 | [Cache never expires after mirror leaves](cache-never-expires-after-mirror-leaves.md) | fixed |
-| [Slipway's client can't read through a cache a file that contains a taken-down one](cache-refuses-a-file-that-contains-a-taken-down-one.md) | open |
+| [Slipway's client can't read through a cache a file that contains a taken-down one](cache-refuses-a-file-that-contains-a-taken-down-one.md) | fixed |
 | [A cached checkout on a new runner brings back a deleted file](cached-checkout-on-a-new-runner-undoes-a-deletion.md) | fixed |
 | [A carried disk could leave out a takedown](carried-disk-can-leave-out-a-takedown.md) | fixed |
 | [`check-indexes` took a broken index for some other file](check-indexes-passes-a-broken-index.md) | fixed |
@@ -593,7 +593,7 @@ Those that had no page above.
 | [Two checks make a read outlast its timeout](checks-outlast-a-reads-timeout.md) | fixed |
 | [A checksum opens an embargo](checksum-opens-embargo.md) | fixed |
 | [A copy of a chunk list defeated a takedown](chunk-list-as-file-defeats-takedown.md) | fixed |
-| [Clean-up passes the disk limit](clean-up-passes-the-disk-limit.md) | open, and partly fixed |
+| [Clean-up passes the disk limit](clean-up-passes-the-disk-limit.md) | fixed |
 | [Clients behind one address all fail on a limited link](clients-behind-one-address-all-fail.md) | fixed |
 | [An empty index in a stage keeps every other from being published](common-file-in-a-stage-blocks-others.md) | fixed |
 | [Another runner publishes a staged file](copy-of-a-tree-ends-an-embargo.md) | fixed |
@@ -667,7 +667,7 @@ Those that had no page above.
 | [Interrupted fork recovery can't be repeated](interrupted-fork-recovery-cant-be-repeated.md) | fixed |
 | [An interrupted publish lands twice after a recovery](interrupted-publish-lands-twice-after-recover.md) | fixed |
 | [`recover` ends a key early when stamps have run ahead](key-expires-early-in-a-recovery.md) | fixed |
-| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | fixed |
+| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | partly fixed |
 | [Killed adoption keeps the copys mode](killed-adoption-keeps-the-copys-mode.md) | fixed |
 | [Killed export loses large download](killed-export-loses-large-download.md) | fixed |
 | [A killed job is told a version that a recovery lost](killed-job-is-told-a-lost-version.md) | fixed |
@@ -685,15 +685,15 @@ Those that had no page above.
 | [A large stage lands over rot](large-stage-lands-over-rot.md) | fixed |
 | [A large tag keeps out smaller ones](large-tag-keeps-out-smaller-tags.md) | fixed |
 | [One late answer makes a pin fail behind apt-cacher-ng](late-answer-to-a-probe.md) | fixed |
-| [A late checkpoint on a mirror with no address is ignored](late-checkpoint-behind-nat-is-ignored.md) | open |
-| [A tag's deletion that only a late mirror knows of is undone](late-mirror-leaves-a-deleted-tag-in-force.md) | open |
+| [A late checkpoint on a mirror with no address is ignored](late-checkpoint-behind-nat-is-ignored.md) | fixed |
+| [A tag's deletion that only a late mirror knows of is undone](late-mirror-leaves-a-deleted-tag-in-force.md) | fixed |
 | [A leader behind an MTU black hole keeps the lead](leader-that-loses-full-packets-keeps-the-lead.md) | fixed |
 | [The advice for a leaked key stopped the indexer](leaked-key-advice-stops-the-indexer.md) | fixed |
 | [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | open |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
 | [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | fixed |
-| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | open |
+| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the permanent record or a stage) |
 | [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
 | [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
 | [A mark on a rolled-back disk proves it current](mark-on-a-rolled-back-disk-loses-a-publish.md) | fixed |
@@ -704,7 +704,7 @@ Those that had no page above.
 | [A mirror on an origin node's folder ended an embargo](mirror-on-origins-folder-ends-embargo.md) | fixed |
 | [Mirrors that name each other never give `/latest`](mirrors-that-source-each-other-never-give-latest.md) | fixed |
 | [A missing tag stops all clean-up](missing-tag-stops-all-clean-up.md) | fixed |
-| [A mount gives EIO for a file that is being taken down](mount-gives-eio-during-a-takedown.md) | open |
+| [A mount gives EIO for a file that is being taken down](mount-gives-eio-during-a-takedown.md) | fixed |
 | [After a recovery, a mount dated an index back](mount-keeps-lost-index-after-recover.md) | fixed |
 | [Mount misses symlink put back](mount-misses-symlink-put-back.md) | fixed |
 | [Mount waits for a silent origin](mount-waits-for-a-silent-origin.md) | fixed |
@@ -712,9 +712,9 @@ Those that had no page above.
 | [A `mv` that landed says that nothing was published](mv-that-landed-says-nothing-was-published.md) | fixed |
 | [Named mirror gets 8s whatever the timeout](named-mirror-gets-8s-whatever-the-timeout.md) | fixed |
 | [A narrow key spread a release's stage in advance](narrow-key-spreads-stage-in-advance.md) | fixed |
-| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | open |
+| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed, but for files of unknown formats at an older export |
 | [A new publisher's request is called malformed by a leader on 0.6.0](new-publisher-fails-at-an-old-leader.md) | fixed |
-| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | open |
+| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed for a second redirector that saw the change; open for one that started later, and for paths through symlinks |
 | [`SlipwayNoLeader` misses a dead origin](no-leader-alert-misses-a-dead-origin.md) | fixed |
 | [A noted revocation is dropped, and a late mirror brings the key back](noted-revocation-is-dropped-and-key-returns.md) | fixed |
 | [An offline site never got a lifted file](offline-site-never-gets-lifted-file.md) | fixed |
@@ -753,9 +753,9 @@ Those that had no page above.
 | [A promotion is refused once its version has expired](promotion-run-again-is-refused.md) | fixed |
 | [Rclone recipe ruins the copy](rclone-recipe-ruins-the-copy.md) | fixed |
 | [A token that could not be renewed still vouches for the tree](read-only-tree-keeps-its-token-and-deletes.md) | fixed |
-| [A mirror that reboots while behind gives no `/latest`](rebooted-slow-mirror-serves-no-latest.md) | open |
+| [A mirror that reboots while behind gives no `/latest`](rebooted-slow-mirror-serves-no-latest.md) | fixed for a mirror with a key |
 | [The record can't say who staged a file](record-cant-say-who-staged-a-file.md) | fixed |
-| [The record says that a recovery which left files out changed nothing](record-omits-what-recover-left-out.md) | the record no longer misleads, but still lacks the paths |
+| [The record says that a recovery which left files out changed nothing](record-omits-what-recover-left-out.md) | fixed |
 | [Record says recover changed every path](record-says-recover-changed-every-path.md) | fixed |
 | [Recover drops a fork's other side](recover-drops-a-forks-other-side.md) | fixed |
 | [Recover garbles a prefix](recover-garbles-a-prefix.md) | fixed |
@@ -815,7 +815,7 @@ Those that had no page above.
 | [A slightly wrong leader misdates versions](slightly-wrong-leader-misdates-versions.md) | fixed |
 | [Slow clients freeze a mirror behind a proxy](slow-clients-freeze-a-proxied-mirror.md) | fixed |
 | [A slow leader gives a false conflict](slow-leader-gives-a-false-conflict.md) | fixed |
-| [A slow link to the recovered node loses a publish](slow-link-to-recovered-node-loses-a-publish.md) | open |
+| [A slow link to the recovered node loses a publish](slow-link-to-recovered-node-loses-a-publish.md) | fixed |
 | [A mirror's slow clock ends the late week](slow-mirror-clock-ends-the-late-week.md) | fixed |
 | [A slow mirror throws its patches away](slow-mirror-throws-its-patches-away.md) | fixed |
 | [A small publish blocks the log as a disk fills](small-publish-blocks-the-log.md) | fixed |
@@ -875,3 +875,60 @@ Those that had no page above.
 | [--when-spread is refused because its base has expired](when-spread-outlasts-its-base.md) | fixed |
 | [A wider revert under a used id exits 0 and reverts nothing](wider-revert-with-a-used-id-says-done.md) | fixed |
 | [A refusal's advice leaves an index that names a deleted package](withdrawing-a-colleagues-package-is-refused.md) | fixed |
+| [An addition to a stage waits for far or slow followers](additions-wait-for-far-followers.md) | fixed |
+| [apt took a round trip for each package](apt-install-takes-a-round-trip-per-package.md) | fixed |
+| [aria2 saved the Metalink under the image's name](aria2-saves-the-metalink-as-the-iso.md) | fixed |
+| [A cache's miss outlasted its timeout](cache-miss-outlasts-its-timeout.md) | fixed |
+| [A failed refresh moved the pin of dnf 4's cached index](dnf4-failed-refresh-moves-the-cached-pin.md) | fixed |
+| [The drills stop at two right refusals](drills-stop-at-two-right-refusals.md) | fixed |
+| [An export's scrub passed over a deleted file](export-never-restores-a-deleted-file.md) | fixed |
+| [An export went on offering a version that a recovery gave up](export-offers-a-version-that-was-given-up.md) | fixed |
+| [A stage that is sent on a few connections starves a reader](few-stages-starve-a-reader.md) | open |
+| [A fix that is in two stages blocks a landing from its tree](fix-in-two-stages-blocks-a-landing.md) | fixed |
+| [A mirror states a full disk in two wordings](full-disk-is-stated-late.md) | fixed |
+| [A client that half-closes its connection gets a cut download](half-closed-client-is-cut.md) | fixed |
+| [A killed job's receipt answers for more than it did](killed-copy-or-landing-rerun-says-done.md) | fixed |
+| [A killed `--when-spread` put its own files under embargo](killed-when-spread-embargoes-its-own-files.md) | fixed |
+| [The fault runner takes a right refusal for a broken promise](lab-editor-meets-the-undo-guard.md) | fixed |
+| [A late takedown was recorded under a stage's inner path](late-takedown-names-a-stages-inner-path.md) | fixed |
+| [A leader keeps the lead while it recounts](leader-keeps-the-lead-while-it-recounts.md) | partly fixed (not without a majority of others) |
+| [A node that was left behind misses what the recovery lacks](left-behind-node-misses-what-the-recovery-lacks.md) | fixed |
+| [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | no fix is possible |
+| [A mirror with no room for the next version beside its own stays behind](mirror-needs-room-for-two-versions.md) | no fix possible |
+| [Behind a proxy, a mirror's name could lead a client to a private address](name-leads-inside-behind-a-proxy.md) | fixed, as far as a client can |
+| [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | open |
+| [A publish whose leader pauses waits 5.5 s](paused-leader-is-asked-late.md) | fixed |
+| [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | partly fixed |
+| [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
+| [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | open |
+| [A publish fails when the lead goes to a node on 0.6.0](publish-fails-when-the-lead-goes-to-an-old-node.md) | fixed |
+| [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
+| [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed, but for one case, which the record admits |
+| [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
+| [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | no fix possible |
+| [A replaced mirror stops the next leader](replaced-mirror-stops-the-next-leader.md) | fixed |
+| [A rerun that queues behind its revert undoes it](rerun-beside-its-revert-undoes-it.md) | fixed |
+| [A restart forgets the disk check](restart-forgets-the-disk-check.md) | fixed |
+| [A restored file filled a mirror that didn't need it](restored-file-stops-a-small-mirror.md) | fixed |
+| [A revert's id ignores --run-in](revert-id-ignores-run-in.md) | fixed |
+| [A revert that is run again on a new runner undoes later publishes](revert-rerun-undoes-later-publishes.md) | fixed |
+| [A file that is rewritten unchanged blocks deletions](rewritten-unchanged-file-blocks-deletions.md) | fixed |
+| [`rotate` erased a file that a retired key had only withheld](rotate-erases-a-withheld-file.md) | fixed |
+| [A builder's third run undoes a revert](second-rerun-of-a-builder-undoes-a-revert.md) | fixed |
+| [Sockets take a small mirror past 200 MiB](sockets-pass-a-small-mirrors-memory.md) | open |
+| [A staged index lands without a package that was staged after it](staged-index-outlives-a-later-package.md) | fixed |
+| [`stat` kept a mount's taken-down file readable](stat-keeps-a-mounts-taken-down-file-readable.md) | fixed |
+| [`status --wait` passes a version under an uncommitted tail](status-wait-passes-a-version-under-an-uncommitted-tail.md) | fixed |
+| [A silent mirror's time comes on top of an election](survey-waits-after-the-election.md) | fixed |
+| [Each takedown emptied every cache](takedown-empties-every-cache.md) | fixed |
+| [`takedown` gave up on nodes that were about to comply](takedown-ends-before-an-idle-upload.md) | fixed |
+| [`takedown` said that all had complied, though some servers are in no report](takedown-report-leaves-servers-out.md) | partly fixed |
+| [An unproven node wins the election, and gives way](unproven-node-wins-the-election.md) | fixed |
+| [An unreadable object keeps withdrawn bytes in its pack](unreadable-object-keeps-withdrawn-bytes.md) | open |
+| [With `--unsigned`, a mirror can have its own package installed](unsigned-source-takes-a-forged-package.md) | open |
+| [A copy's id stands for what its source gained long ago](used-id-of-a-copy-says-done-after-expiry.md) | fixed |
+| [`status --wait` counts a mirror whose `/latest` fails or is older](wait-counts-a-mirror-without-latest.md) | fixed |
+| [`wget2 --chunk-size` mixes an older copy with the new file](wget2-chunks-mix-two-versions.md) | fixed for the exit code; open for the file |
+| [Wget2 never finished a path that had changed](wget2-loops-for-ever-on-a-changed-link.md) | fixed |
+| [`--when-spread` is refused by the embargo on its own stage](when-spread-is-refused-by-its-own-embargo.md) | fixed |
+| [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
