@@ -46,3 +46,19 @@ func TestNodesJoinPastAnObjectThatNobodyHas(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeJoinsAfterASupersededVersionHasLostAnObject(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		c.Publish(files{"f": content})
+		c.Publish(files{"f": "sound"})
+		c.Nodes[0].Stop()
+		rot(t, c.Nodes[0], content)
+		c.Nodes[0].Start()
+		added := c.AddMember()
+		time.Sleep(time.Minute)
+		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
+			t.Errorf("the new node answers %d", status)
+		}
+	})
+}
