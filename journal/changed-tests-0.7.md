@@ -45,10 +45,14 @@ Another model, which wrote none of these changes either, read them in the same w
 | `TestABackupsLogIsNoEvidenceThatAnEntryWasCommitted`, `TestWhichVersionsAreKept` | An entry that only one log of two has loses its number | The old rows were wrong, since either folder may be a snapshot. As strict: new rows want the number kept where both have it, and for a sole voter. |
 | `TestAVouchWaitsOnlyIfTheFolderLastRanOnAnotherMachine` | Replaced by the test of a clone, which wants the wait after any new boot | Stricter. The machine's name, which its other half changed, is no longer stored. |
 | `TestSlowReadersOfTheFleetAreFew` | Replaced by one that refuses no reader, and counts their bodies | The old test required the bug. As strict: the time limit beyond the bound on memory is shared with `/mirrors`, and tested there. |
-| The expected failures of a full follower, a lost object, a contained file, a staged index, a late tag and NAT | Now ordinary tests | Stricter |
+| The expected failures of a full follower, a contained file, a staged index, a late tag and NAT | Now ordinary tests | Stricter |
 | Those of a rebooted mirror, a shared key and an encoded secret | They show what remains | Stricter: each part that was fixed has an ordinary test |
 | The probes of `serve`; `TestALeaderOn060IsSentNoFieldThatItRefuses` | Moved | As strict, with one more probe |
 | The consensus simulator's node | It gives its uptime, and voids a mark when told to | As strict, with the same checks and seeds. A voided mark is excused from proving its node, as a lapsed one was. |
+| `TestNodesJoinPastAnObjectThatNobodyHas` | No longer an expected failure. Nodes are added while the head is damaged. | **Weaker in one way:** none joined after the version was superseded. That is back, as a test of its own. |
+| The lab's editors | They give `--allow-undo` for any content that the path has held | **Slightly weaker:** only content that a checkout replaced needs it. `edit_back` now tries the other kind with no flag, though not under faults. |
+| The drills' operator | It gives up a version that "a server has" only heard of | As strict about losses: only above the version that must survive, as with `--up-to`, and the judge is unchanged. It no longer notices that the advised `--up-to` was too high. |
+| The lab's builders | One that is told that its outcome is unknown goes on with an `--id` | As strict as the publishers above, with the same conditions |
 | The downloaders; `TestAConfinedClientKeepsItsProxy`; helpers and literals in six packages | A Metalink's new name, a stubbed lookup, new signatures | No assertion changed |
 
 ## New tests that nobody had seen fail

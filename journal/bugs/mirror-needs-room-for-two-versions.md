@@ -13,3 +13,5 @@ State: no fix possible
 **Test.** `TestKnownAMirrorWithRoomForOneVersionTakesTheNext` in `internal/mirror`.
 
 **Cost.** The operator must add room, or choose the outage by emptying the folder.
+
+**A second reading,** by a model that wrote none of this: it holds. To free the old version first, or to pass reads of it on to others, would break the brief's promise that a mirror which is behind serves an older version that it holds completely.
