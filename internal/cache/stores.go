@@ -53,7 +53,7 @@ func (c content) Nodes() manifest.Loader { return c.fetcher }
 func (c content) Needed(id object.ID) bool    { return c.objects.has(id, false) }
 func (content) Contained(object.ID) bool      { return true }
 func (content) MayBeWithdrawn(object.ID) bool { return false }
-func (content) Sealed(object.ID) bool         { return true }
+func (content) HoldsAll(manifest.Ref) bool    { return true }
 
 // Room is for plain copies, of which a cache makes none.
 func (content) Room() int64 { return 0 }

@@ -105,7 +105,7 @@ func (f *fileHandler) checkTakedown(ctx context.Context, root trust.SignedRoot, 
 // part of it, so that a reply would break off, or have it only for a stage or an upload.
 func (f *fileHandler) isBack(file manifest.Entry) bool {
 	ref, hasContent := file.Ref()
-	return !hasContent || ((!ref.Node || f.store.Sealed(ref.ID)) && !f.gate.isPrivate(ref.ID))
+	return !hasContent || ((!ref.Node || f.store.HoldsAll(ref)) && !f.gate.isPrivate(ref.ID))
 }
 
 // open resolves a path, and reads the content too if it leads to a file.

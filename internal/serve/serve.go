@@ -69,7 +69,7 @@ type Store interface {
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
 	Contained(file object.ID) bool
-	Sealed(node object.ID) bool
+	HoldsAll(node manifest.Ref) bool
 	Await(ctx context.Context, id object.ID) error
 	Nodes() manifest.Loader
 	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)

@@ -79,6 +79,11 @@ func (er *eraser) Restore(file object.ID) error {
 	return er.replaceWithdrawals(next, back.Objects(file)...)
 }
 
+// HoldsAll reports whether the store has a node and all beneath it, even while a recount has taken the seals away.
+func (er *eraser) HoldsAll(node manifest.Ref) bool {
+	return er.entries.Sealed(node.ID) || er.checkHolds([]manifest.Ref{node}) == nil
+}
+
 // checkHolds fails unless the store has some objects, and all beneath them.
 func (er *eraser) checkHolds(roots []manifest.Ref) error {
 	var lacks error

@@ -932,3 +932,4 @@ Those that had no page above.
 | [Wget2 never finished a path that had changed](wget2-loops-for-ever-on-a-changed-link.md) | fixed |
 | [`--when-spread` is refused by the embargo on its own stage](when-spread-is-refused-by-its-own-embargo.md) | fixed |
 | [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
+| [A restored file is refused during a recount](restored-file-is-refused-during-a-recount.md) | fixed |

@@ -16,3 +16,5 @@ The addition's error wasn't recorded. By the code it was told that its outcome i
 **Cost.** None.
 
 **A second reading,** by a model that wrote none of this: neither change excuses a loss. The first history shows the refusal after `--up-to 42`, which is right, though that advice named a version that could not be kept; advising the newest whole one is left to try. The second shows only the stall, so its cause remains an inference.
+
+The builder's refusal didn't recur in 30 more runs of that drill, so its cause stays inferred.
