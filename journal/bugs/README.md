@@ -545,7 +545,7 @@ Those that had no page above.
 | Bug | State |
 |---|---|
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed (for changes to different paths) |
-| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount, and for a new client whose mirror knows that it is behind; the rest has no fix that keeps the other promises |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount, and for a new client whose mirror knows that it is behind; the rest is open |
 | [An excluded path stays published](limit-excluded-path-stays.md) | partly fixed (a tar names no published path that it lacks) |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
@@ -893,7 +893,7 @@ Those that had no page above.
 | [A late takedown was recorded under a stage's inner path](late-takedown-names-a-stages-inner-path.md) | fixed |
 | [A leader keeps the lead while it recounts](leader-keeps-the-lead-while-it-recounts.md) | partly fixed (not without a majority of others) |
 | [A node that was left behind misses what the recovery lacks](left-behind-node-misses-what-the-recovery-lacks.md) | fixed |
-| [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | no fix is possible |
+| [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | open |
 | [A mirror with no room for the next version beside its own stays behind](mirror-needs-room-for-two-versions.md) | no fix possible |
 | [Behind a proxy, a mirror's name could lead a client to a private address](name-leads-inside-behind-a-proxy.md) | fixed, as far as a client can |
 | [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | open |
@@ -905,7 +905,7 @@ Those that had no page above.
 | [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
 | [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed, but for one case, which the record admits |
 | [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
-| [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | no fix possible |
+| [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | open |
 | [A replaced mirror stops the next leader](replaced-mirror-stops-the-next-leader.md) | fixed |
 | [A rerun that queues behind its revert undoes it](rerun-beside-its-revert-undoes-it.md) | fixed |
 | [A restart forgets the disk check](restart-forgets-the-disk-check.md) | fixed |

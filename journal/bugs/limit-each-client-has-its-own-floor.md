@@ -1,6 +1,6 @@
 # A new client, or a mount with `--mirror`, can see an older version than its user has
 
-State: fixed for the mount, and for a new client whose mirror knows that it is behind; the rest has no fix that keeps the other promises
+State: fixed for the mount, and for a new client whose mirror knows that it is behind; the rest is open
 
 **Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
 

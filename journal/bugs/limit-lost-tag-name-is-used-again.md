@@ -1,6 +1,6 @@
 # A tag's name that survives nowhere can be used again
 
-State: no fix is possible
+State: open
 
 **Found by** a model that read the manual.
 

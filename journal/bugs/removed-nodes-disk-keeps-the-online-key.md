@@ -1,6 +1,6 @@
 # A removed node's disk keeps the online key
 
-State: no fix possible
+State: open
 
 **Found by** a model that read 0.6.0's manual.
 
