@@ -227,6 +227,8 @@ func (m *stageModel) land() {
 	var conflict, erased bool
 	for path, e := range staged {
 		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
+		takesOut := func(r modelRevision) bool { return r.edits[path].from != "" && r.edits[path].to == "" }
+		conflict = conflict || (e.to != "" && m.head[path] == e.to && slices.ContainsFunc(stage.revisions[count:], takesOut))
 		erased = erased || m.erased[e.to]
 		next[path] = e.to
 	}

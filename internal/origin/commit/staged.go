@@ -30,7 +30,7 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		for c, err := range t.Staged.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++
-				err = cmp.Or(t.checkStaged(c), missed(ctx, c))
+				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseAdopting(ctx, c))
 			}
 			if err == nil {
 				c.Old, err = t.expectedBy(ctx, c)
@@ -47,6 +47,24 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		return err
 	})
 	return result, err
+}
+
+// refuseAdopting refuses to land a file that the head has already, without the revision that takes it out of the stage.
+// That revision would take the head's file for the one that this landing brought, and delete it.
+func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) error {
+	if !isLeaf(c.New) {
+		return nil
+	}
+	revision, err := t.Staged.TakenOutLater(ctx, c.Path)
+	if err != nil || revision == 0 {
+		return err
+	}
+	held, err := t.before.Find(ctx, c.Path)
+	if err != nil || !held.Same(c.New) {
+		return err
+	}
+	return refuse(fail.ErrConflict, "conflict: %q is published already, and a later revision takes it out of the stage, which alone would delete it; "+
+		"land %s@%d or later instead", c.Path, t.FromStage.Name, revision)
 }
 
 func (t *transaction) overwritesStaged() bool { return t.Overwrite || t.intent.OverwriteStaged }

@@ -87,6 +87,8 @@ type landing struct {
 	stage   state.Stage
 	// named takes about 40 bytes a path, and is nil until the head has moved within a condition's folder.
 	named map[pathHash]naming
+	// takenOut is nil until it is first needed.
+	takenOut map[pathHash]uint64
 }
 
 type naming struct {
@@ -165,4 +167,23 @@ func (l *landing) Naming(ctx context.Context, path string) (last uint64, held bo
 	}
 	found := l.named[hashOf(path)]
 	return found.last, found.held, nil
+}
+
+func (l *landing) TakenOutLater(ctx context.Context, path string) (revision uint64, _ error) {
+	if l.takenOut == nil {
+		takenOut := map[pathHash]uint64{}
+		for _, r := range l.stage.Later {
+			err := l.objects.steps(ctx, l.stage.Tree, r.Number, func(s step) error {
+				if isLeaf(s.Old) && s.mayTakeOut() {
+					takenOut[hashOf(s.Path)] = r.Number
+				}
+				return nil
+			})
+			if err != nil {
+				return 0, err
+			}
+		}
+		l.takenOut = takenOut
+	}
+	return l.takenOut[hashOf(path)], nil
 }
