@@ -933,3 +933,4 @@ Those that had no page above.
 | [`--when-spread` is refused by the embargo on its own stage](when-spread-is-refused-by-its-own-embargo.md) | fixed |
 | [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
 | [A restored file is refused during a recount](restored-file-is-refused-during-a-recount.md) | fixed |
+| [A stage that lands in two parts deletes a file that was published meanwhile](split-landing-deletes-a-file-published-meanwhile.md) | fixed |
