@@ -42,7 +42,7 @@ func (r *Register) advise(m *member, report Report, now time.Time) Advice {
 		r.relayDue = now.Add(checkInSoon)
 	}
 
-	advice := Advice{Told: m.toldInAdvice(), Unlisted: m.whyUnlisted(), Next: intervalFor(r.size())}
+	advice := Advice{Told: m.told, Unlisted: m.whyUnlisted(), Next: intervalFor(r.size())}
 	if r.planner.frozen && n.told != (Place{}) && report.Version > 0 {
 		n.overdueAt = now.Add(advice.Next + lateAfter)
 		return advice

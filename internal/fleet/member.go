@@ -19,8 +19,6 @@ type member struct {
 	name string
 	hash uint64 // of the name
 	told uint64 // the highest version that it has reported
-	// toldAt is told for each URL, less what was reported for others since that URL was first heard.
-	toldAt map[string]uint64
 
 	// seen is when it last checked in, and silentAt when it will have missed three check-ins.
 	seen     time.Time
@@ -38,7 +36,7 @@ type member struct {
 }
 
 func newMember(name string) *member {
-	return &member{name: name, hash: hashOf(name), toldAt: map[string]uint64{}}
+	return &member{name: name, hash: hashOf(name)}
 }
 
 func hashOf(name string) uint64 {
@@ -54,7 +52,7 @@ func (m *member) record(report Report, interval time.Duration, now time.Time) {
 	m.Report = report
 	m.seen = now
 	m.silentAt = now.Add(3 * interval)
-	m.noteTold()
+	m.told = max(m.told, report.Version)
 
 	m.claimed = cmp.Or(report.Link.Down, m.claimed, report.Link.Up)
 	if report.Link.Up > 0 {

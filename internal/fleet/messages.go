@@ -105,7 +105,7 @@ type Advice struct {
 	// Unlisted says why the mirror's URL is not offered to clients, if that is
 	// because of a check from outside.
 	Unlisted string `json:"unlisted,omitempty"`
-	// Told is the highest version ever reported under the mirror's key. A run's first advice may leave out other URLs' reports.
+	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`
 	// Newest is the origin's newest version. The register leaves it to its caller.
 	Newest uint64 `json:"newest,omitempty"`

@@ -27,25 +27,3 @@ func (r *Register) Told() Told {
 	}
 	return told
 }
-
-// maxURLsPerKey bounds member.toldAt.
-const maxURLsPerKey = 8
-
-// noteTold takes in the version of m's last report.
-func (m *member) noteTold() {
-	m.told = max(m.told, m.Version)
-	if told, heard := m.toldAt[m.URL]; heard {
-		m.toldAt[m.URL] = max(told, m.Version)
-	} else if m.URL != "" && len(m.toldAt) < maxURLsPerKey {
-		m.toldAt[m.URL] = m.told
-	}
-}
-
-// toldInAdvice is [Advice.Told]. A mirror takes its first for a floor, which
-// another that shares its key, at another URL, must not raise.
-func (m *member) toldInAdvice() uint64 {
-	if told, heard := m.toldAt[m.URL]; heard && !m.Advised {
-		return told
-	}
-	return m.told
-}

@@ -9,31 +9,20 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-// restartBehindTwin gives a second mirror a leaf's key, restarts it while it is behind, and asks it for /latest.
-func (f *flotilla) restartBehindTwin(advertised bool) error {
-	twin := &volunteer{settings: f.leaves[0].settings}
-	twin.settings.Data = f.t.TempDir()
-	twin.settings.DiskLimit = 1e6 + 4*payload
-	if advertised {
-		twin.settings.Advertise = URL(twin.proxy(f.t))
-	}
-	twin.start(f.t).await(1)
-	twin.stop()
-	f.leaves[0].await(f.Publish(map[string]string{"large": string(noise(9, 5*payload))}))
-	time.Sleep(time.Minute)
-	if status, _ := twin.start(f.t).get("/latest"); status != http.StatusOK {
-		return fmt.Errorf("/latest gives %d", status)
-	}
-	return nil
-}
-
-func TestAMirrorWithItsOwnURLServesThoughItStartsBehindAnotherWithItsKey(t *testing.T) {
-	simulateFleet(t, 1, func(t *testing.T, f *flotilla) { check(t, f.restartBehindTwin(true)) })
-}
-
 func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {
 	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
-		testbug.Known(t, "new-shared-key-blanks-slower-mirror", f.restartBehindTwin(false))
+		twin := &volunteer{settings: f.leaves[0].settings}
+		twin.settings.Data = t.TempDir()
+		twin.settings.DiskLimit = 1e6 + 4*payload
+		twin.start(t).await(1)
+		twin.stop()
+		f.leaves[0].await(f.Publish(map[string]string{"large": string(noise(9, 5*payload))}))
+		time.Sleep(time.Minute)
+		var fault error
+		if status, _ := twin.start(t).get("/latest"); status != http.StatusOK {
+			fault = fmt.Errorf("/latest gives %d", status)
+		}
+		testbug.Known(t, "new-shared-key-blanks-slower-mirror", fault)
 	})
 }
 

@@ -1,6 +1,6 @@
 # Two mirrors on one key blank the slower
 
-State: partly fixed (if the slower one has no URL of its own, and starts while it is behind)
+State: partly fixed (if the slower one starts while it is behind)
 
 **Found by** a model's independent test in this round.
 
@@ -10,9 +10,7 @@ State: partly fixed (if the slower one has no URL of its own, and starts while i
 
 **Fix** A disk goes back only while the mirror is stopped, so only a run's first advice raises the floor. A later rise is reported as a shared key.
 
-Since 0.7.0 the leader also keeps that version for each advertised URL, and a run's first advice gives the URL's own. `TestAMirrorWithItsOwnURLServesThoughItStartsBehindAnotherWithItsKey` failed before.
-
-**What remains** If the slower one has no URL of its own, or this leader first heard of that URL after the other had got ahead, and it starts while it is behind, it gives 503 until it has reached the other's version of that moment: it can't tell that from a
+**What remains** If the slower one starts while it is behind, it gives 503 until it has reached the other's version of that moment: it can't tell that from a
 restore. `TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind` shows it.
 
 An identity for each folder would tell the two apart, but would be wrong for a standby that takes over the same address with the same key: there the other's version is the right floor.
@@ -23,3 +21,5 @@ A 503 is the safe error, and a key of its own ends it.
 **Cost** None.
 
 **For the changelog** Two mirrors with one key now say so, and the slower goes on serving.
+
+**An attempt that was undone.** 12fa82a7 kept the floor for each advertised URL. A model then showed that a mirror which changes its URL, and is restored from before that, offers its old version. That is worse than a 503.
