@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed(t *testing.T) {
@@ -34,4 +36,14 @@ func recoveredWithoutItsMirror(t *testing.T, flags string) *disaster {
 	d.recover(true, "content of version 1", "--state unused "+flags)
 	d.wantServed("1", "1000000001/index")
 	return d
+}
+
+func TestKnownAMirrorSavesWhatTwoRecoveriesMissed(t *testing.T) {
+	d := recoveredWithoutItsMirror(t, "")
+	d.origin.Nodes[0].Stop()
+	d.recover(true, "content of version 1000000001", "--state unused")
+	d.wantServed("1", "2000000001/index")
+	d.sh(mirrorOnce)
+	_, fault := d.try("ls mirror/dropped-3-*.tar")
+	testbug.Known(t, "second-recover-hides-what-a-mirror-has", fault)
 }

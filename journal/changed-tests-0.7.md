@@ -26,6 +26,7 @@ A model that wrote none of the changes read every test, script, model and judge 
 | Two tests of known limits; `TestOnlyASmallArchiveIsSearchedInside`; the carried disk | They no longer accept the limit | Stricter |
 | `revert_run` | A rerun with another command exits 10 | As strict: the same command still exits 0, and isn't run |
 | The fault runner's publishers | After a recovery without the whole log, one that is told that its outcome is unknown goes on with an `--id` | As strict, now that `LogSurvives` ends the excuse in `survivors`, the only drill that is sure of its whole log. There the refusal fails as a stall. In the others it is right, though the lab doesn't check that this very request was missing from the log. |
+| `TestStagesAgainstAModel`, in 21e3c599 | It expects a split landing's new conflict | As strict: the conflict is demanded, in that case alone |
 | The judge, in 4759839f | Read by a second model | Stricter |
 | `TestASmallStageOvertakesALargeOne` | It adds a second revision, and allows 30 MB for both, where the first had 20 | Was weaker: the first could come after nearly all of the large stage. Its 20 MB are checked again. |
 | `TestARestoredMirrorBelievesNoServerThatIsBehindToo` | The mirror with one sound source also names one in doubt. A quorum's case is new. | Was slightly weaker: a lone sound source was no longer tried. That line is back. Every 503 is still wanted. |

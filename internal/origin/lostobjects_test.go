@@ -38,6 +38,9 @@ func TestNodesJoinPastAnObjectThatNobodyHas(t *testing.T) {
 					if status, _ := get(n.URL + "/v/1/f"); status != http.StatusServiceUnavailable {
 						t.Errorf("for the lost file it gives %d", status)
 					}
+					if _, status := get(n.URL + "/status"); !strings.Contains(status, "keep any old disk") {
+						t.Errorf("its status names no problem: %s", status)
+					}
 					if _, body := get(fmt.Sprint(n.URL, "/objects/", object.Sum([]byte(sound)))); body != sound {
 						t.Error("it lacks the rest of that version")
 					}

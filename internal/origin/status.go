@@ -78,6 +78,9 @@ func (n *node) Status() wire.Status {
 	if len(view(n.replica, (*state.State).Unconfirmed)) > 0 && cluster.Leading {
 		status.Problems = append(status.Problems, `a takedown from before the recovery erases nothing until the admin gives it again: run "slipway takedown"`)
 	}
+	if damaged := n.replica.store.Stats().Damaged; damaged > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("%d of this node's objects are damaged or missing: keep any old disk until they are repaired", damaged))
+	}
 	if n.diskCheck.isUnderWay() {
 		status.Problems = append(status.Problems, checkingDisk)
 	}

@@ -934,3 +934,10 @@ Those that had no page above.
 | [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
 | [A restored file is refused during a recount](restored-file-is-refused-during-a-recount.md) | fixed |
 | [A stage that lands in two parts deletes a file that was published meanwhile](split-landing-deletes-a-file-published-meanwhile.md) | fixed |
+| [An edit after a burst looks like a restore](edit-after-a-burst-looks-restored.md) | open |
+| [A mirror frees a missed version that it couldn't save](mirror-deletes-a-missed-version-it-could-not-save.md) | open |
+| [A mirror's tar outlasts a takedown](mirrors-saved-tar-outlasts-a-takedown.md) | open |
+| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | open |
+| [A replacement looks caught up without a file](replacement-looks-caught-up-without-a-file.md) | fixed |
+| [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | open |
+| [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | open |
