@@ -941,3 +941,4 @@ Those that had no page above.
 | [A replacement looks caught up without a file](replacement-looks-caught-up-without-a-file.md) | fixed |
 | [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | open |
 | [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | open |
+| [A mount refuses a file that has just been restored](mount-refuses-a-restored-file.md) | open |
