@@ -34,6 +34,8 @@ type draft struct {
 	// refusalStands says that its head had committed, so that it was right at a moment during the call. It
 	// must not be decided again, as the changes may be unchecked or still arriving.
 	refusalStands bool
+	// outdated says that a file which it lands has been taken out of the stage since it was judged.
+	outdated bool
 
 	slow      bool // judging it takes too long for a turn
 	nodesMade int  // in all tries
@@ -49,7 +51,7 @@ func (d *draft) tree() object.ID { return d.result.Root.Tree }
 func (d *draft) makesVersion() bool { return !d.result.IsNoOp() }
 
 func (d *draft) holdsOn(head sequencer.Head) bool {
-	return d.refusalStands || (d.on != nil && d.on.Same(head.Head))
+	return d.refusalStands || (!d.outdated && d.on != nil && d.on.Same(head.Head))
 }
 
 func (d *draft) tooManyUnsent() bool { return len(d.unsentNodes) > replication.PushNodes }
@@ -67,6 +69,7 @@ func (d *draft) decide(ctx context.Context, head sequencer.Head, stamp int64) er
 func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (err error) {
 	on := d.keep(head)
 	d.on = &on
+	d.outdated = false
 	d.unsentNodes = nil
 	d.refusal = nil
 	d.result, err = d.judge.Apply(ctx, on, stamp)

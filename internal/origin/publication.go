@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -48,7 +49,7 @@ type publication struct {
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing
-	staged  commit.Stage
+	staged  stage.Landing
 
 	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
 	histories folderHistories   // nil until NeverFilled needs them

@@ -73,6 +73,9 @@ func (c *contender) takeTurn(ctx context.Context) state.Result {
 	if result, decided := c.earlierResult(); decided { // a retry or a settle overtook it
 		return result
 	}
+	if err := c.readTakeOuts(ctx); err != nil { // which leaves little for the turn
+		return state.Result{Err: err}
+	}
 	outcome, err := c.submit(ctx)
 	if err != nil {
 		return state.Result{Err: err}
@@ -100,6 +103,9 @@ func (c *contender) submit(ctx context.Context) (<-chan state.Result, error) {
 
 // useTurn brings the draft up to the tip during a turn, so that it can be submitted.
 func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
+	if err := c.readTakeOuts(ctx); err != nil {
+		return err
+	}
 	if err := c.refresh(ctx, tip); err != nil {
 		return err
 	}
@@ -126,7 +132,7 @@ func (c *contender) refresh(ctx context.Context, tip sequencer.Head) error {
 		return ctx.Err() // a node that has lost the lead may have judged by an old head
 	case !d.slow:
 		return d.decide(ctx, tip, c.now())
-	case d.refusal != nil, d.bulky && d.result.Stale(tip.Head):
+	case d.refusal != nil, d.outdated, d.bulky && d.result.Stale(tip.Head):
 		return sequencer.ErrTooSlow
 	}
 	err := d.rebase(ctx, tip, c.now())
@@ -197,7 +203,7 @@ func (c *contender) follow(ctx context.Context) error {
 	if d.bulky {
 		stamp = max(stamp+stampMargin, head.Stamp+1)
 	}
-	if d.refusal != nil {
+	if d.refusal != nil || d.outdated {
 		return d.decide(ctx, head, stamp)
 	}
 	err := d.rebase(ctx, head, stamp)

@@ -12,4 +12,17 @@ State: fixed
 
 **Test.** `cmd/slipway/testdata/staged_split_take_out.txt`. `TestStagesAgainstAModel` has the new rule.
 
-**Cost.** Such a stage can't land in those two parts, and a partial landing reads the changes of the revisions that stay. A take-out that is staged while the first landing is already under way isn't seen by it, and can still delete the file; that is from reading, and has no test.
+**Cost.** Such a stage can't land in those two parts, and a partial landing reads the changes of the revisions that stay.
+
+## A take-out during the landing
+
+**Found by** the model that made that fix, by reading. Another reproduced it on the real program: while a stage of 150,000 files landed, one was taken out and published directly. The next landing deleted it. The first landing need name no revision for that.
+
+**Cause.** A landing read the later revisions once, when it began.
+
+**Fix.** It reads the new ones before and in each of its turns, and is judged again if one takes out a file that it lands. Other revisions cost it no second judgement, so builders can't starve it.
+A take-out that commits between the landing's turn and its commit counts as following the landing, and so stages a deletion, as it would a moment later. No publish can come between those two. Holding the stage's lock over the turn was weighed, but would make versions wait for builders.
+
+**Test.** `TestAFileThatIsTakenOutDuringALandingStaysPublished`, seen to fail without the fix.
+
+**Cost.** A landing that meets a later take-out keeps about 40 bytes for each of its paths.

@@ -29,7 +29,7 @@ type Stage interface {
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
 	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
 	// TakenOutLater returns the last revision, of those that stay staged, that takes a file or symlink out, or 0.
-	TakenOutLater(ctx context.Context, path string) (revision uint64, _ error)
+	TakenOutLater(path string) uint64
 }
 
 // A Condition is what a revision relies on in a folder, but for the paths that its stage names or its source excludes.

@@ -55,9 +55,9 @@ func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) err
 	if !isLeaf(c.New) {
 		return nil
 	}
-	revision, err := t.Staged.TakenOutLater(ctx, c.Path)
-	if err != nil || revision == 0 {
-		return err
+	revision := t.Staged.TakenOutLater(c.Path)
+	if revision == 0 {
+		return nil
 	}
 	held, err := t.before.Find(ctx, c.Path)
 	if err != nil || !held.Same(c.New) {

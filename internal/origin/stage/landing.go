@@ -79,16 +79,26 @@ func readCopied(in *bufio.Reader) (commit.Copied, error) {
 	return commit.Copied{Source: manifest.Item{Path: source.Path, Entry: source.Old}, Dest: dest.Path}, err
 }
 
-// Landing returns a stage as the rules read it. That is not safe for concurrent use.
-func (o Objects) Landing(stage state.Stage) commit.Stage { return &landing{objects: o, stage: stage} }
+// A Landing is some revisions of a stage as the rules read them. It is not safe for concurrent use.
+type Landing interface {
+	commit.Stage
+	// ReadLater takes in the revisions that follow, and reports whether one that it hadn't read takes out a file that lands.
+	ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error)
+}
+
+// Landing returns the one that lands a stage's revisions.
+func (o Objects) Landing(stage state.Stage) Landing {
+	return &landing{objects: o, stage: stage, takenOut: map[pathHash]uint64{}, readThrough: stage.Last}
+}
 
 type landing struct {
 	objects Objects
 	stage   state.Stage
-	// named takes about 40 bytes a path, and is nil until the head has moved within a condition's folder.
+	// named takes about 40 bytes a path, and is nil until it is first needed.
 	named map[pathHash]naming
-	// takenOut is nil until it is first needed.
-	takenOut map[pathHash]uint64
+	// takenOut has the last revision, up to readThrough, that takes out each file that lands.
+	takenOut    map[pathHash]uint64
+	readThrough uint64
 }
 
 type naming struct {
@@ -169,21 +179,27 @@ func (l *landing) Naming(ctx context.Context, path string) (last uint64, held bo
 	return found.last, found.held, nil
 }
 
-func (l *landing) TakenOutLater(ctx context.Context, path string) (revision uint64, _ error) {
-	if l.takenOut == nil {
-		takenOut := map[pathHash]uint64{}
-		for _, r := range l.stage.Later {
-			err := l.objects.steps(ctx, l.stage.Tree, r.Number, func(s step) error {
-				if isLeaf(s.Old) && s.mayTakeOut() {
-					takenOut[hashOf(s.Path)] = r.Number
-				}
-				return nil
-			})
-			if err != nil {
-				return 0, err
-			}
+func (l *landing) TakenOutLater(path string) uint64 { return l.takenOut[hashOf(path)] }
+
+func (l *landing) ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error) {
+	for _, r := range now.Revisions {
+		if r.Number <= l.readThrough {
+			continue
 		}
-		l.takenOut = takenOut
+		err := l.objects.steps(ctx, now.Tree, r.Number, func(s step) error {
+			if !isLeaf(s.Old) || !s.mayTakeOut() {
+				return nil
+			}
+			_, lands, err := l.Naming(ctx, s.Path)
+			if lands {
+				l.takenOut[hashOf(s.Path)], takesOut = r.Number, true
+			}
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+		l.readThrough = r.Number
 	}
-	return l.takenOut[hashOf(path)], nil
+	return takesOut, nil
 }

@@ -49,8 +49,6 @@ type Stage struct {
 	Last   uint64 `json:"last"`
 	// Revisions have neither landed nor been dropped. The oldest is first.
 	Revisions []Revision `json:"revisions"`
-	// Later are those that [Stages.At] has left out. The state's own stages have none.
-	Later []Revision `json:"-"`
 	// ValidFrom is the number at which changes were last dropped. A lower one no longer names what it did.
 	ValidFrom uint64 `json:"valid_from,omitempty"`
 	StageTrees
@@ -181,9 +179,6 @@ func (all Stages) At(at control.StageRevision) (Stage, error) {
 	count := sort.Search(len(stage.Revisions), func(i int) bool { return stage.Revisions[i].Number > through })
 	if kept := stage.Revisions[count-1].Number; kept != through && trust.Epoch(through) < trust.Epoch(stage.Last) {
 		return Stage{}, fail.As(fail.ErrConflict, "conflict: a recovery kept stage %q only up to revision %d; read it again at %d", at.Name, kept, stage.Last)
-	}
-	if count < len(stage.Revisions) {
-		stage.Later = stage.Revisions[count:]
 	}
 	stage.Revisions = stage.Revisions[:count:count]
 	stage.Last = through
