@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/session"
 )
 
 const (
@@ -77,7 +78,7 @@ func (f *fetcher) start(items []fetch.Item, use bool) (last *flight) {
 func (fl *flight) end(err error) {
 	if err != nil {
 		incomplete, _ := errors.AsType[*fetch.IncompleteError](err)
-		fl.err = serve.FetchError{Cause: err, Refused: incomplete != nil && incomplete.Refusals > 0}
+		fl.err = serve.FetchError{Cause: err, Refused: incomplete != nil && incomplete.Refusals > 0 && !session.IsInconclusive(err)}
 	}
 	close(fl.done)
 }

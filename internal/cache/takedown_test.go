@@ -2,6 +2,7 @@ package cache
 
 import (
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -53,5 +54,20 @@ func TestOtherFilesOutlastATakedownAndThenAnOutage(t *testing.T) {
 		if s.onDisk(bad[len(bad)/2:]) {
 			t.Error("its bytes are still on disk")
 		}
+	})
+}
+
+func TestAWipedSourceDoesNotMakeARestoredFileLookErased(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		content := testrepo.Binary(1, 1<<20)
+		wiped := s.NewMirror()
+		s.Publish(testrepo.Files{"other": "1"}, wiped)
+		s.Publish(testrepo.Files{"pkg": content})
+		s.TakeDown(content, true, wiped)
+		s.Publish(testrepo.Files{"again": content})
+		s.start()
+		s.wantFile("/v/3/other", "1")
+		s.Origin.Break(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { wiped.ServeHTTP(w, r) })
+		s.wantStatus("/v/3/pkg", http.StatusServiceUnavailable)
 	})
 }

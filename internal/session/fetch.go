@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session/silence"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // fetch calls each once for every distinct item, never concurrently. It is the
@@ -72,14 +73,18 @@ func (s *Session) fetchInTime(ctx context.Context, items []fetch.Item, each func
 // fetchInRounds asks again for what the pool leaves, once it has looked for other servers.
 // It goes on while a server is silent or breaks off its replies, unless the rounds have gained
 // nothing for the timeout: bytes that add up to nothing mustn't keep a read going for ever.
-func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each func(object.Object) error) error {
+func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each func(object.Object) error) (failure error) {
 	var last *fetch.IncompleteError
+	var holders []*wire.Client // those that had the version just before the last round
+	defer func() { failure = markInconclusive(failure, holders) }()
+	var found []*wire.Client
 	for gainedAt := time.Now(); ; {
 		err := s.reader.pool.FetchItems(ctx, items, each)
 		left, ok := errors.AsType[*fetch.IncompleteError](err)
 		if !ok {
 			return mostTelling(ctx, err, last)
 		}
+		holders = found
 		if left.Gained {
 			gainedAt = time.Now()
 		}
@@ -92,7 +97,7 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 		}
 		last = left
 
-		err = s.findAnotherHolder(ctx)
+		found, err = s.findAnotherHolder(ctx)
 		switch {
 		case errors.Is(err, fail.ErrExpired):
 			return fmt.Errorf("version %d: %w", s.root.Version, err)
@@ -103,6 +108,26 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 		}
 		items = among(items, left.IDs)
 	}
+}
+
+// inconclusive is a failed fetch that no holder of the version has refused.
+type inconclusive struct{ error }
+
+func (e inconclusive) Unwrap() error { return e.error }
+
+// IsInconclusive reports whether a fetch failed with no refusal from a server that holds the version.
+// Any other server may lack a file that was never erased, or has been published again.
+func IsInconclusive(err error) bool {
+	_, is := errors.AsType[inconclusive](err)
+	return is
+}
+
+func markInconclusive(err error, holders []*wire.Client) error {
+	left, ok := errors.AsType[*fetch.IncompleteError](err)
+	if !ok || slices.ContainsFunc(holders, func(c *wire.Client) bool { return slices.Contains(left.Refusers, c.String()) }) {
+		return err
+	}
+	return inconclusive{err}
 }
 
 // mostTelling returns the servers' last error in place of err, if err is only a timeout.
@@ -124,17 +149,16 @@ func among(items []fetch.Item, ids []object.ID) []fetch.Item {
 
 // findAnotherHolder looks for a server that still holds the version, among other
 // mirrors and through an origin's restart.
-func (s *Session) findAnotherHolder(ctx context.Context) error {
-	_, err := retry(ctx, s.reader, !s.servers.Named(), func(ctx context.Context) (struct{}, error) {
+func (s *Session) findAnotherHolder(ctx context.Context) ([]*wire.Client, error) {
+	return retry(ctx, s.reader, !s.servers.Named(), func(ctx context.Context) ([]*wire.Client, error) {
 		set := s.reader.known()
 		_, holders, err := s.reader.findRoot(ctx, &set, s.root.Version)
 		if err != nil {
-			return struct{}{}, err
+			return nil, err
 		}
 		if !set.Named() {
 			set.Preferring(holders...).Feed(s.reader.pool)
 		}
-		return struct{}{}, nil
+		return holders, nil
 	})
-	return err
 }

@@ -117,7 +117,7 @@ func (st *stream) checkAndRead(from, to uint64, use func([]byte) error) error {
 		return err
 	}
 	stamp := manifest.Tree{Nodes: s.atHand, Root: s.root.Tree}.OwnStamp(ctx, st.item.Path, st.item.Entry)
-	return s.explain(ctx, err, func(orders trust.Takedowns) error { return orders.Explain(st.item.Sum, stamp, nil) })
+	return s.explain(ctx, err, func(orders trust.Takedowns) error { return blameOrder(orders, st.item.Sum, stamp, err) })
 }
 
 func (f *File) newStream(behind uint64) *stream {

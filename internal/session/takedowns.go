@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/session/hedge"
 	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/session/silence"
@@ -326,6 +327,14 @@ func noServerGave(err error) bool {
 	return errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrCorrupt)
 }
 
+// blameOrder returns the error of the order that a read has failed for, or nil.
+func blameOrder(orders trust.Takedowns, file object.ID, stamp int64, cause error) error {
+	if IsInconclusive(cause) {
+		return orders.Check(file)
+	}
+	return orders.Explain(file, stamp, nil)
+}
+
 // unlessTakenDown runs a read of some files. If an order is in force against one,
 // or is why the read failed, it returns that order.
 func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, read func() error) error {
@@ -340,7 +349,7 @@ func (s *Session) unlessTakenDown(ctx context.Context, files []manifest.Item, re
 	}
 	return s.explain(ctx, cause, func(orders trust.Takedowns) error {
 		for _, file := range files {
-			if err := orders.Explain(file.Sum, file.Stamp, nil); err != nil {
+			if err := blameOrder(orders, file.Sum, file.Stamp, cause); err != nil {
 				return fmt.Errorf("%q: %w", file.Path, err)
 			}
 		}

@@ -112,6 +112,11 @@ func (s *Server) Stop() {
 	s.http.Close()
 }
 
+// ServeHTTP lets the server answer in another's place.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.http.Config.Handler.ServeHTTP(w, r)
+}
+
 // Break puts a fault in front of the server; nil takes it away.
 func (s *Server) Break(fault Fault) {
 	s.mu.Lock()
