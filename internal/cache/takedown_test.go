@@ -58,7 +58,7 @@ func TestOtherFilesOutlastATakedownAndThenAnOutage(t *testing.T) {
 }
 
 func TestAWipedSourceDoesNotMakeARestoredFileLookErased(t *testing.T) {
-	simulate(t, func(t *testing.T, s *site) {
+	simulate(t, func(_ *testing.T, s *site) {
 		content := testrepo.Binary(1, 1<<20)
 		wiped := s.NewMirror()
 		s.Publish(testrepo.Files{"other": "1"}, wiped)
