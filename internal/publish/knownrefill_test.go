@@ -27,6 +27,21 @@ func TestKnownARefillOfOneFolderDeletesNothing(t *testing.T) {
 	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
 }
 
+// The restore is as by rsync -a --delete, from a backup that is older than the tree's first publish.
+func TestKnownARestoreThatOnlyRemovesAFileDeletesNothing(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.write("old", "old")
+	u.write("fix", "fix")
+	_, err := u.publish(nil)
+	check(t, errors.Join(err, os.Remove(filepath.Join(u.dir, "fix"))))
+	var fault error
+	if _, err := u.publish(nil); err == nil {
+		fault = errors.New("fix was deleted")
+	}
+	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+}
+
 func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)

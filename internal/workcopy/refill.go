@@ -3,6 +3,7 @@ package workcopy
 import (
 	"cmp"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -43,12 +44,13 @@ const (
 
 // madeAgain reports whether the tree has been emptied and refilled round its token, as by rm -r TREE/* and cp -a OTHER/* TREE.
 // Edits leave some file alone. After a refill even the unchanged ones are new, and so are the names at the top that lead to them.
-// One of those must be a folder, since rsync and install make any file anew.
+// Since rsync and install make any file anew, one of those must be a folder, or else several files must have kept their times:
+// rsync would have left such a file alone.
 func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 	top, beneath, changes := rec.cursor(), rec.cursor(), newQueue(edits)
 	defer changes.stop()
 	defer func() { err = cmp.Or(top.close(), beneath.close(), changes.err) }()
-	witnesses, inFolder := 0, false
+	witnesses, keptTimes, isRefill := 0, 0, false
 	for piece := range top.pages("") {
 		for child := range piece.children {
 			files := beneath.beneath(child.Name)
@@ -67,17 +69,20 @@ func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 				if now == was.seen || birthTime(filepath.Join(c.Tree, child.Name)) <= was.seen.changed() {
 					return false, nil
 				}
-				inFolder = inFolder || child.Kind == manifest.Dir
+				if now.modified() == was.seen.modified() {
+					keptTimes++
+				}
+				isRefill = isRefill || child.Kind == manifest.Dir || keptTimes > 1
 				if witnesses++; witnesses == enough {
 					break
 				}
 			}
 			if witnesses >= maxWitnesses {
-				return inFolder, nil
+				return isRefill, nil
 			}
 		}
 	}
-	return inFolder, nil
+	return isRefill, nil
 }
 
 // tokenFingerprint is zero unless the tree has this one token.
@@ -106,7 +111,10 @@ func backdates(recorded *cursor, edits *Edits) (bool, error) {
 		if e.Old.Kind != manifest.File || e.fingerprintOnly() || e.seen == (fingerprint{}) {
 			continue
 		}
-		if e.seen.modified() < recorded.get(e.Path).seen.modified() && recorded.departureOf(e.Path, e.New) != neverLeft {
+		was, modified := recorded.get(e.Path).seen, e.seen.modified()
+		// The recorded time may lie in the future. So may that of an older checkout's file, but it is in whole seconds.
+		writtenSince := modified >= was.changed() && modified%int64(time.Second) != 0
+		if modified < was.modified() && !writtenSince && recorded.departureOf(e.Path, e.New) != neverLeft {
 			return true, nil
 		}
 	}

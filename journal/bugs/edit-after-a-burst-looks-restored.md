@@ -1,6 +1,6 @@
 # An edit after a burst looks like a restore
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** The checkout dated the file in the future, so `backdates` took the fresh edit for an older file.
 
-**Fix.** None yet. To try: compare with the lesser of the recorded time and the checkout's.
+**Fix.** A file that was modified after the record saw its predecessor is no older one. That alone would pass an older checkout's file from the same burst, so the time must also have a fraction of a second, which a checkout's never has.
 
-**Test.** None yet, beyond the tester's script.
+**Test.** `edit_after_burst.txt`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** None. A disk that keeps only whole seconds still gets the refusal.

@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder or a flat tree
+State: fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -53,3 +53,10 @@ It costs one `lstat` in most publishes and at most about 2,000. A job that empti
 To refuse one is to refuse the other, which is the manual's way to delete a file and to follow a master. No fix is possible for that. A refill of one folder, or on a disk that keeps no birth times, passes too.
 
 **A second reading,** by a model that wrote none of this: it holds where the token is excluded, since the restore then is an `rm`. It doesn't where the token is not yet written. Left to try: have the first publish write one, which such a restore would remove, at the price of a hidden folder in every imported tree.
+
+**A token at the first publish** was then built, and undone. Ten tests failed, most for refusing plain use: a snapshot behind a repointed link, a first publish that is refused and run again, and a tree that a second runner publishes.
+A token that only its own record heeds would spare some of those, but would still lie in every build folder, where release day's `diff -r` fails on it.
+
+**A flat tree** now shows the first sign too, if at least two of its unchanged files are new and have their recorded times. `cp -a` makes such files, where rsync would leave them alone and `install` gives a new time.
+`refill_flat.txt` was seen to fail without that. It costs `--allow-undo` to a job that deletes a file and makes *every* unchanged one anew, as by `install -p`. A flat refill that changes the times still passes.
+`TestKnownARefillOfOneFolderDeletesNothing` and `TestKnownARestoreThatOnlyRemovesAFileDeletesNothing` show what remains.
