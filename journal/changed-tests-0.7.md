@@ -78,3 +78,6 @@ The fixes of reruns, working copies and large publishes came with 10 scripts and
 | With far nodes, publishes may wait over 5 s after a failover, and CI has no such run | **Open.** |
 
 The store's fault and takedown models then passed 3,000 cases each, and the recovery's 4,000 histories.
+
+## Read last
+A model that had written none of them read a606cb91, c398a742, aaa5f08e and the drill's change in 4ab2ec0a. Each is stricter than before.

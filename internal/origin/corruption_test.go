@@ -12,6 +12,7 @@ func TestARebootedNodeFindsAndMendsItsRot(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		content := noise(1, 1000)
 		version := c.Publish(files{"f": content})
+		c.Nodes[0].AwaitVersion(version) // the other two can acknowledge without it
 		for _, n := range c.Nodes[1:] {
 			n.AwaitVersion(version)
 			n.Stop()
@@ -33,6 +34,7 @@ func TestNodesWithRottenCopiesDoNotAllCountAsSound(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		content := noise(1, 1000)
 		version := c.Publish(files{"f": content})
+		c.Nodes[0].AwaitVersion(version) // the other two can acknowledge without it
 		for _, n := range c.Nodes[1:] {
 			n.AwaitVersion(version)
 			n.Stop()
