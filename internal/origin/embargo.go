@@ -106,11 +106,11 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 	}
 	p.stagedSums.keepOnly(embargoed)
 	staysPrivate := p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && !stages.Find(p.Stage).Spreading
-	if staysPrivate || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
+	if (staysPrivate && !isQueue(stages, p.Stage)) || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
 		return nil
 	}
 	for _, name := range embargoed {
-		if name == p.Stage {
+		if name == p.Stage || (staysPrivate && isQueue(stages, name)) {
 			continue
 		}
 		err := p.checkEmbargoOf(ctx, name)
@@ -122,6 +122,12 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isQueue reports whether a stage's name has landed before, as a build farm's has. Its next landing may come
+// at any time, so it takes no file from a stage that is new. Queues may share files, as an urgent fix does.
+func isQueue(stages state.Stages, name string) bool {
+	return slices.ContainsFunc(stages.Landed, func(l state.Landed) bool { return l.Name == name })
 }
 
 func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
@@ -181,19 +187,8 @@ func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspe
 	if err != nil {
 		return err
 	}
-	if p.landing != nil && len(staged) > 0 { // whose own files it discloses anyway
-		from, release, err := p.replica.acquireStage(p.landing.StageRevision)
-		if err != nil {
-			return err
-		}
-		defer release()
-		landing, err := p.stagedAmong(ctx, from, staged)
-		if err != nil {
-			return err
-		}
-		for sum := range landing {
-			delete(staged, sum)
-		}
+	if err := p.dropOwnStaged(ctx, staged); err != nil {
+		return err
 	}
 	if len(staged) == 0 {
 		return nil
@@ -205,8 +200,36 @@ func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspe
 	if more := len(staged) - maxNamedEmbargoed; more > 0 {
 		fmt.Fprintf(&listed, "\n  and %d more", more)
 	}
+	if p.Stage != "" && !control.IsWhenSpread(p.Stage) {
+		return fail.As(fail.ErrConflict, "nothing was staged, because these files are under embargo in stage %s, and %s would disclose them; "+
+			"leave them out with --exclude or --paths-from, or land that stage first, or give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, p.Stage, &listed)
+	}
 	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
 		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, &listed)
+}
+
+// dropOwnStaged forgets the files that are already in the stage which this request lands or adds to. That discloses them anyway.
+func (p *publication) dropOwnStaged(ctx context.Context, files map[object.ID]string) error {
+	own := control.StageRevision{Name: p.Stage}
+	if p.landing != nil {
+		own = p.landing.StageRevision
+	}
+	if own.Name == "" || len(files) == 0 {
+		return nil
+	}
+	found, release, err := p.replica.acquireStage(own)
+	if p.landing == nil && errors.Is(err, fail.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer release()
+	staged, err := p.stagedAmong(ctx, found, files)
+	for sum := range staged {
+		delete(files, sum)
+	}
+	return err
 }
 
 // stagedAmong leaves out the files that are taken down, which the rules refuse.

@@ -1,6 +1,6 @@
 # Landing one stage ends another's embargo
 
-State: open
+State: partly fixed
 
 **Found by** a model that tested the core under load.
 
@@ -8,7 +8,9 @@ State: open
 
 **Cause.** The origin's guard lets an addition to a private stage pass, and at a landing looks only at what the request itself uploads.
 
-**Fix.** One was built, and undone. It refused to land or spread a stage if another private one had one of its files first. Revisions are dated in whole seconds, so the leader also had to remember their order. A model that tested it found four faults:
+**Fix.** A stage whose name has landed before counts as a queue. An addition to a queue is refused if a private stage that is no queue has one of its files, and the queue hasn't. That stops the mistaken builder alone, and holds up no landing. Queues may share files, so an urgent fix passes.
+
+An earlier fix was undone. It refused to land or spread a stage if another private one had one of its files first. Revisions are dated in whole seconds, so the leader also had to remember their order. A model that tested it found four faults:
 
 | Fault | Outcome |
 |---|---|
@@ -17,8 +19,8 @@ State: open
 | Two suites' stages that each had a shared package first blocked each other. | Only a new flag got past it |
 | The build farm's urgent fix couldn't pass the queue that also had it. | Not mended |
 
-The last is step for step the same as this bug, with the opposite right answer. Nothing tells the origin whether a private stage is an embargo or a queue, so a fix needs stages to be declared as one, which is a new feature.
+The last is step for step the same as this bug, with the opposite right answer, unless the names' histories differ. So the leak remains if the embargo reuses a name that has landed, or the second stage's name is new too, as all are after an upgrade or a recovery. To end that, stages must be declared as embargoes, which is a new feature.
 
-**Test.** `TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo`, expected to fail.
+**Test.** `embargo_queue.txt`, on the real program, seen to fail without the fix. `TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo` shows what remains.
 
-**Cost.** None.
+**Cost.** Until a new queue's first landing, a file that it had first needs `--allow-staged` to enter an older queue. An addition to a queue now waits, as a publish does, while a new stage can't be read.
