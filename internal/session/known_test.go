@@ -27,13 +27,15 @@ func TestKnownAMirrorThatSkippedTheVersionGivesAnUnchangedFile(t *testing.T) {
 	testbug.Known(t, "091-read-fails-with-live-server", fault)
 }
 
-func TestKnownANewClientGetsTheNewestVersion(t *testing.T) {
+func TestKnownANewClientGetsNoOlderVersionWhileTheOriginIsDown(t *testing.T) {
 	var fault error
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		behind := repo.NewMirror()
 		repo.Publish(files{"f": "1"}, behind)
 		repo.List(behind)
+		repo.Config.Mirrors = []string{behind.URL}
 		repo.Publish(files{"f": "2"})
+		repo.Origin.Stop()
 		s := must(open(t, repo).Pin(t.Context()))
 		defer s.Close()
 		if s.Root().Version != 2 {

@@ -212,10 +212,13 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	hoping, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	hopeEnds := time.Now().Add(staleOfferWait)
+	superseded := func(offer) bool { return false }
+	if floor.Version == 0 && !linearizable { // it may follow a job on another machine that has read a newer version
+		originsVersion := r.askOriginsVersion(hoping, set.Origins)
+		superseded = func(o offer) bool { return o.behind || o.root.Version < originsVersion() }
+	}
 	enough := func(o offer) bool {
-		// With no floor, the client may follow a job on another machine that has read the newer version.
-		superseded := floor.Version == 0 && o.behind
-		if linearizable || (o.fresh() && !superseded) {
+		if linearizable || (o.fresh() && !superseded(o)) {
 			return true
 		}
 		time.AfterFunc(time.Until(hopeEnds), giveUp)

@@ -158,7 +158,7 @@ func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {
 
 		repo.Now = time.Now
 		frozen.Beat()
-		asked := repo.Origin.Requests(wire.PathHead)
+		asked := repo.Origin.Requests(wire.PathHead) + 1 // a new client asks for its number
 		if log := warnings(1); log != "" || repo.Origin.Requests(wire.PathHead) != asked {
 			t.Errorf("an idle repository with a fresh heartbeat troubled the origin, or logged %q", log)
 		}
@@ -200,8 +200,9 @@ func TestOriginIsLeftAlone(t *testing.T) {
 		for range 20 {
 			wantFile(t, pin(t, openWith(t, o), 1), "a", "1")
 		}
-		if all, lists := repo.Origin.Requests("/"), repo.Origin.Requests(wire.PathMirrors); all != 1 || lists != 1 {
-			t.Errorf("the origin had %d requests, %d for the list; want only one for the list", all, lists)
+		all, lists, heads := repo.Origin.Requests("/"), repo.Origin.Requests(wire.PathMirrors), repo.Origin.Requests(wire.PathHead)
+		if all != 2 || lists != 1 || heads != 1 {
+			t.Errorf("the origin had %d requests, %d for the list and %d for its head; want only the first pin's two", all, lists, heads)
 		}
 
 		r := openWith(t, o)

@@ -1,6 +1,6 @@
 # A new client, or a mount with `--mirror`, can see an older version than its user has
 
-State: fixed for the mount, and for a new client whose mirror knows that it is behind; the rest is open
+State: fixed, but for a new client that can't reach the origin or is told not to
 
 **Found by** the project's own manual or journal; a model reproduced it on 0.4.0.
 
@@ -12,7 +12,7 @@ State: fixed for the mount, and for a new client whose mirror knows that it is b
 and the mirror gives by hash all that it has of it. A client with no state could learn of version 2 only by asking the origin every time, which `pin --origin` does.
 
 **Test** `TestLatestIsNeverBelowWhatAnotherProcessHasSeen`, seen to fail without the fix, and `TestServersThatAreBehindGiveWhatTheyHaveOfTheFloor`.
-`TestKnownANewClientGetsTheNewestVersion` is expected to fail.
+`TestKnownANewClientGetsNoOlderVersionWhileTheOriginIsDown` is expected to fail.
 
 **Cost** What the mirror still lacks gives `EIO`. Each lookup of `latest` reads the floor.
 
@@ -29,11 +29,14 @@ Going by the heartbeat's version was tried first, and failed the real case: a he
 
 It has a part of the first fix's cost: until one of its mirrors has a new version, a new client reads that from the origin. Every client already does so once the older version is ten minutes old.
 
-**What is left** is a mirror that hasn't heard of the version, or hides it.
+**A fourth was added,** after a second reading by a model that wrote none of this. It covers a mirror that hasn't heard of the version, or hides it.
+While a client with no floor asks its mirrors, it asks each origin node for its head, and waits up to 1 s for a majority. A mirror with less is then treated as in the third fix.
+It needs no quorum round at the origin. If all of 80,000 clients an hour were new, each node would get 22 small requests a second.
 
-- With the origin in reach, that lasts at most ten minutes. Only asking the origin at every pin would end it, and the origin is promised to be left alone while mirrors have a fresh heartbeat.
-- With the origin out of reach, the client gets the very bytes that an honest mirror gives during an outage. To refuse the one is to refuse the other, and one live mirror is promised to be enough.
+The three tests of `internal/session/newclient_test.go` were seen to fail without it. On the real programs, with the one mirror cut off from three origin nodes, a new client read version 1 before, and now reads 2.
+`TestOriginIsLeftAlone` and `TestStaleHeartbeatGoesElsewhereThenWarns` now expect exactly that one request more.
 
-A job that must see every acknowledged publish has `pin --origin`.
+It costs a new client 1 s where the origin is silent, as behind a firewall, and otherwise the wait for the second nearest of three nodes.
 
-**A second reading,** by a model that wrote none of this: it holds while the origin is out of reach. With the origin in reach it shows a cost, not an impossibility, since the first fix worked. Left to try: a client with no floor asks the origin only for its number, and then treats a mirror with less as the third fix does.
+**What is left.** With the origin out of reach, the client gets the very bytes that an honest mirror gives during an outage. To refuse the one is to refuse the other, and one live mirror is promised to be enough.
+`--mirror` is promised to ask no other server. A job that must see every acknowledged publish has `pin --origin`.
