@@ -78,7 +78,8 @@ type edit struct {
 
 func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 	sum = map[string]edit{}
-	named, wasAbsent := map[string]bool{}, map[string]bool{}
+	named, wasAbsent, deleted := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	overtaken := map[string]edit{} // the first edit, if it rests on one that may have landed
 	for _, r := range s.revisions {
 		if r.number > revision {
 			break
@@ -88,6 +89,9 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			onLanded := e.onStage && r.follows > 0
 			wasAbsent[path] = wasAbsent[path] || (!named[path] && onLanded && e.published == "")
 			outdated := onLanded || (wasAbsent[path] && e.published == "")
+			if !named[path] && e.onStage && (r.follows > 0 || r.number > s.validFrom) {
+				overtaken[path] = e
+			}
 			total, held := sum[path]
 			switch {
 			case held && !outdated && (e.published == e.from || e.published == e.to || e.published == ""):
@@ -100,7 +104,10 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			default:
 				total = edit{from: e.from, asOf: math.MaxUint64, isNew: e.from == e.to}
 			}
-			takenOut := total.isNew && e.from != "" && e.to == ""
+			first, mayHaveLanded := overtaken[path]
+			landedSince := mayHaveLanded && (onLanded || first.published == e.published) && total.from != e.published
+			takenOut := e.from != "" && e.to == "" && (total.isNew || (e.onStage && !deleted[path] && !landedSince))
+			deleted[path] = deleted[path] || (!takenOut && total.from != "" && e.to == "")
 			total.to = e.to
 			total.isNew = total.from == "" || (total.isNew && total.from == e.to)
 			sum[path], named[path] = total, true
@@ -228,7 +235,7 @@ func (m *stageModel) land() {
 	for path, e := range staged {
 		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
 		takesOut := func(r modelRevision) bool { return r.edits[path].from != "" && r.edits[path].to == "" }
-		conflict = conflict || (e.to != "" && m.head[path] == e.to && slices.ContainsFunc(stage.revisions[count:], takesOut))
+		conflict = conflict || (e.to != "" && m.head[path] != "" && slices.ContainsFunc(stage.revisions[count:], takesOut))
 		erased = erased || m.erased[e.to]
 		next[path] = e.to
 	}

@@ -49,8 +49,8 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 	return result, err
 }
 
-// refuseAdopting refuses to land a file that the head has already, without the revision that takes it out of the stage.
-// That revision would take the head's file for the one that this landing brought, and delete it.
+// refuseAdopting refuses to land a file where the head has one already, without the revision that takes it out of the stage.
+// That revision was to leave the head's file, and would delete the path.
 func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) error {
 	if !isLeaf(c.New) {
 		return nil
@@ -60,7 +60,7 @@ func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) err
 		return nil
 	}
 	held, err := t.before.Find(ctx, c.Path)
-	if err != nil || !held.Same(c.New) {
+	if err != nil || !isLeaf(held) {
 		return err
 	}
 	return refuse(fail.ErrConflict, "conflict: %q is published already, and a later revision takes it out of the stage, which alone would delete it; "+

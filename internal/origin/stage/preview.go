@@ -76,9 +76,9 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 			return false
 		}
 	}
-	root, _, err := manifest.Tree{Nodes: nodes, Root: p.Root.Tree}.Graft(ctx, p.Head, head.Tree, head.Stamp, put)
+	root, madeByBoth, err := manifest.Tree{Nodes: nodes, Root: p.Root.Tree}.Graft(ctx, p.Head, head.Tree, head.Stamp, put)
 	p.Root, p.Head = root, head.Tree
-	return err == nil
+	return err == nil && madeByBoth == 0 // such folders belong among the quiet paths
 }
 
 // A pathSet takes about 20 bytes a path. One that ends in a slash stands for all in that folder.
