@@ -3,8 +3,7 @@ package e2e
 import (
 	"fmt"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
+	"time"
 )
 
 func TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed(t *testing.T) {
@@ -38,12 +37,64 @@ func recoveredWithoutItsMirror(t *testing.T, flags string) *disaster {
 	return d
 }
 
-func TestKnownAMirrorSavesWhatTwoRecoveriesMissed(t *testing.T) {
-	d := recoveredWithoutItsMirror(t, "")
-	d.origin.Nodes[0].Stop()
-	d.recover(true, "content of version 1000000001", "--state unused")
-	d.wantServed("1", "2000000001/index")
-	d.sh(mirrorOnce)
-	_, fault := d.try("ls mirror/dropped-3-*.tar")
-	testbug.Known(t, "second-recover-hides-what-a-mirror-has", fault)
+func TestAMirrorSavesWhatTwoRecoveriesMissed(t *testing.T) {
+	for flags, want := range map[string]string{"": "index", "--up-to 1000000001": "index", "--up-to 1": ""} {
+		t.Run(flags, func(t *testing.T) {
+			d := recoveredWithoutItsMirror(t, "")
+			d.origin.Nodes[0].Stop()
+			d.recover(true, "content of version 1", "--state unused "+flags)
+			d.wantServed("1", "2000000001/index")
+			d.sh(mirrorOnce)
+			if got := d.sh("find mirror -name 'dropped-3-*.tar' -exec tar -tf {} +"); got != want {
+				t.Errorf("it saved %q", got)
+			}
+		})
+	}
+}
+
+// recoveredWithout has only the mirror keep a version, which a command makes.
+func recoveredWithout(t *testing.T, retention time.Duration, command string) *disaster {
+	d := newDisasterWith(t, retention)
+	d.stopMirror()
+	d.sh("%s; slipway publish tree; %s", command, mirrorOnce)
+	d.loseDisk()
+	d.recover(true, "content of version 1", "--state unused")
+	d.wantServed("1", "1000000001/index")
+	return d
+}
+
+func TestAMirrorKeepsAMissedVersionUntilItHasRoomToSaveIt(t *testing.T) {
+	const tight = " --disk-limit 100MB"
+	for _, serves := range []bool{true, false} {
+		t.Run(fmt.Sprint("serves=", serves), func(t *testing.T) {
+			d := recoveredWithout(t, time.Second, "head -c 40M /dev/urandom >tree/big")
+			if serves {
+				stop := d.serve("env -u SLIPWAY_KEY slipway mirror --data mirror --listen %s"+tight, d.mirror)
+				d.awaitLatest(d.mirror, 1000000001)
+				d.sh("mkdir more; echo more >more/more; slipway publish more --base 1000000001")
+				d.awaitOutput("410", "sleep 2; curl -so /dev/null -w '%%{http_code}' http://%s/v/1000000001/index", d.mirror)
+				d.awaitOutput("can't be saved", "curl -s http://%s/status", d.mirror)
+				stop()
+			} else if out, err := d.try(mirrorOnce + tight); err == nil {
+				t.Errorf("it succeeded: %s", out)
+			}
+			d.sh(mirrorOnce + "; tar -xOf mirror/dropped-2-*.tar big | cmp - tree/big")
+			d.sh("test $(du -sm mirror/store | cut -f1) -lt 40")
+		})
+	}
+}
+
+func TestATakedownReachesWhatAMirrorSaved(t *testing.T) {
+	for _, serves := range []bool{true, false} {
+		t.Run(fmt.Sprint("serves=", serves), func(t *testing.T) {
+			d := recoveredWithout(t, time.Hour, "echo malware >tree/bad; echo 2 >tree/index; ln -s index tree/link")
+			d.sh(mirrorOnce + "; slipway publish --tar mirror/dropped-2-*.tar --base 1000000001; slipway takedown bad --reason bad")
+			if serves {
+				d.startMirror()
+			} else {
+				d.sh(mirrorOnce)
+			}
+			d.awaitOutput("<index link 2>", `echo "<"$(tar -tf mirror/dropped-2-*.tar; tar -xOf mirror/dropped-2-*.tar)">"`)
+		})
+	}
 }

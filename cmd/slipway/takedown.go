@@ -21,7 +21,7 @@ func init() { register(newTakedownCommand) }
 const complianceWait = time.Minute
 
 const uncounted = `not counted: caches, exports, redirectors and mirrors with no key, which obey once they hear of it
-not reached: CDNs, backups until their next run, and the files that recover saved`
+not reached: CDNs, backups until their next run, and tars of dropped versions outside a working server`
 
 func newTakedownCommand() *cobra.Command {
 	var request control.Takedown

@@ -208,7 +208,7 @@ func (k *expirer) advanceUnserved(elapsed time.Duration) error {
 func (k *expirer) dropUnserved() error {
 	newest, _ := k.store.Newest()
 	for _, version := range k.Ledger.Versions() {
-		if k.UnservedFrom <= version && version < newest.Version && !k.tagged(version) {
+		if k.UnservedFrom <= version && version < newest.Version && !k.tagged(version) && !k.awaitsRecovery(version) {
 			if err := k.store.Drop(version); err != nil {
 				return err
 			}

@@ -28,6 +28,7 @@ const (
 	checkpointing
 	keepingTags
 	hooking
+	savingMissed
 	activities
 )
 
@@ -46,6 +47,7 @@ var problemTexts = [activities]struct {
 	owningKey:     {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
 	keepingTags:   {"a tagged version can't be fetched", "all tagged versions are held", 0},
 	hooking:       {"the on_switch command fails, and is being tried again", "the on_switch command has succeeded", 0},
+	savingMissed:  {"what may be the last copy of a version can't be saved", "it has been saved", 0},
 	cleanUp:       {"old versions can't be cleaned up", "cleaning up again", 0},
 	erasing:       {"a file that was taken down can't be erased", "it has been erased", 0},
 	checkpointing: {"the newest checkpoint can't be fetched, so a recovery from this mirror would miss changes", "the checkpoint has been fetched", 30 * time.Second},

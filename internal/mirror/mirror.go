@@ -148,7 +148,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		return err
 	}
 	m.expirer.tagged = m.keepsTagged
-	m.expirer.awaitsRecovery = m.wasCutOff
+	m.expirer.awaitsRecovery = func(version uint64) bool { return m.wasCutOff(version) || m.awaitsSaving(version) }
 	if m.fleet != nil {
 		if err := loadMeta(m.store, placementKey, &m.fleet.place); err != nil {
 			return err

@@ -4,84 +4,119 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/takedown"
 	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/units"
 )
 
-// A recovery can't ask a mirror that it doesn't know of. So a mirror that finds
-// itself with versions that the last recovery missed saves their changes before they expire.
+// A recovery can't ask a mirror that it doesn't know of. So a mirror that finds itself with
+// versions that a recovery missed saves their changes, and frees them only then.
 
-// missedKey holds the last epoch for which that has been seen to, in the store's metadata.
+// missedKey holds the first epoch whose versions may still need that, in the store's metadata.
 const missedKey = "missed-by-recovery"
 
 func (m *Mirror) keepSavingMissed(ctx context.Context) {
 	for wait := time.Duration(0); delay.For(ctx, wait); {
-		wait = 5 * time.Second
-		if !m.trySavingMissed(ctx) {
+		err := m.saveMissed(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		m.health.report(savingMissed, err)
+		switch {
+		case err == nil:
+			wait = 5 * time.Second
+		case errors.Is(err, store.ErrFull): // found before anything is written
+			wait = 30 * time.Second
+		default:
 			wait = 10 * time.Minute
 		}
 	}
 }
 
-func (m *Mirror) trySavingMissed(ctx context.Context) (done bool) {
-	err := m.saveMissed(ctx)
-	if err != nil && ctx.Err() == nil {
-		m.log.Error("can't save the versions that the origin's recovery missed", "cause", err)
-	}
-	return err == nil
-}
-
 func (m *Mirror) saveMissed(ctx context.Context) error {
-	epoch := trust.Epoch(m.version())
-	if !m.board.State().Checkpoint.WantsMissed(epoch) {
-		return nil
-	}
-	var seenTo uint64
-	if err := loadMeta(m.store, missedKey, &seenTo); err != nil {
-		return err
-	}
-	if seenTo >= epoch {
-		return nil
-	}
-	if missed, found := m.missedBy(epoch); found {
-		file := filepath.Join(m.config.Data, missed.FileName())
-		if err := m.writeMissed(ctx, missed, file); err != nil {
-			return fmt.Errorf("version %d: %w", missed.Head.Version, err)
+	s := m.board.State()
+	for epoch := range min(trust.Epoch(s.Whole), trust.Epoch(s.Checkpoint.Signed().Version)) {
+		missed, found := m.unsavedOf(epoch)
+		if !found {
+			continue
 		}
-		m.log.Warn("the origin was recovered without a version that this mirror has: give its changes to the origin's admin, and then delete them",
-			"version", missed.Head.Version, "changes", file, "list", file+missed.ListSuffix())
+		if err := m.writeMissed(ctx, missed); err != nil {
+			return fmt.Errorf("the origin was recovered without version %d, which stays here until its changes are saved: %w", missed.Head.Version, err)
+		}
+		if err := saveMeta(m.store, missedKey, epoch+1); err != nil {
+			return err
+		}
 	}
-	return saveMeta(m.store, missedKey, epoch)
+	return nil
 }
 
-// missedBy returns the versions that the recovery which began an epoch went on without.
-func (m *Mirror) missedBy(epoch uint64) (missed dropped.History, found bool) {
-	keys := m.board.Chain()
-	last := m.store.VersionsBefore(epoch*trust.EpochSize+1, 1)
-	if len(last) == 0 || trust.Epoch(last[0].Version) != epoch-1 {
+// awaitsSaving reports whether a version is needed for a tar that has yet to be written.
+func (m *Mirror) awaitsSaving(version uint64) bool {
+	for epoch := trust.Epoch(version); epoch < m.board.Chain().Latest().Epoch(); epoch++ {
+		if missed, found := m.unsavedOf(epoch); found && (version == missed.Head.Version || version == missed.Base.Version) {
+			return true
+		}
+	}
+	return false
+}
+
+// unsavedOf returns the versions of an epoch that a recovery missed, unless they have been saved.
+func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
+	s := m.board.State()
+	last := m.store.VersionsBefore(firstOf(epoch+1), 1)
+	if len(last) == 0 || trust.Epoch(last[0].Version) != epoch {
 		return missed, false
 	}
-	if _, err := keys.OpenRoot(last[0].Note); !errors.Is(err, trust.ErrAbandoned) {
+	if _, err := s.Chain.OpenRoot(last[0].Note); !errors.Is(err, trust.ErrAbandoned) {
+		return missed, false
+	}
+	var unsavedFrom uint64
+	_ = loadMeta(m.store, missedKey, &unsavedFrom) // or they are saved again
+	if epoch < unsavedFrom || !mayBeWanted(epoch, s.Chain.Latest(), s.Checkpoint) {
 		return missed, false
 	}
 	missed.Head = last[0]
 	missed.Base, _ = m.store.Newest()
-	kept := keys.Latest().Before(missed.Head.Version)
+	kept := s.Chain.Latest().Before(missed.Head.Version)
 	if base := m.store.VersionsBefore(kept+1, 1); len(base) > 0 && base[0].Version == kept {
 		missed.Base, missed.Exact = base[0], true
 	}
 	return missed, true
 }
 
-// writeMissed takes no more than half of the room that is left.
-func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History, file string) error {
+// mayBeWanted reports whether no recovery is known to have turned an epoch's last versions down.
+// That is for those up to the first which the head descends from. Later ones judged later versions.
+func mayBeWanted(epoch uint64, keys trust.KeyList, held *checkpoint.Checkpoint) bool {
+	if held == nil { // the origin signs none yet
+		return false
+	}
+	for next := epoch + 1; next <= keys.Epoch(); next++ {
+		if held.RecoveredAt(firstOf(next)) == 0 {
+			continue
+		}
+		if !held.WantsMissed(next) {
+			return false
+		}
+		if keys.Before(firstOf(next+1)) >= firstOf(next) {
+			break
+		}
+	}
+	return true
+}
+
+func firstOf(epoch uint64) uint64 { return epoch*trust.EpochSize + 1 }
+
+func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History) error {
 	for _, root := range []trust.SignedRoot{missed.Base, missed.Head} {
 		_, release, err := m.store.Acquire(root.Version)
 		if err != nil {
@@ -89,18 +124,40 @@ func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History, file s
 		}
 		defer release()
 	}
-	const perEntry = 2 << 10
-	room := m.store.Room() / 2
+	dropped.RemoveUnfinished(m.config.Data)
+	if err := m.checkRoomFor(ctx, missed); err != nil {
+		return err
+	}
+	file := filepath.Join(m.config.Data, missed.FileName())
+	damageList := file + dropped.DamagedSuffix
+	_, err := os.Stat(damageList)
+	triedBefore := err == nil
+	from := dropped.Source{Objects: m.store, Nodes: m.store.Nodes(), TakenDown: takedown.Of(m.board.State().Takedowns.Orders).Covers}
+	skipped, err := missed.Save(ctx, from, file, dropped.Options{SkipDamaged: true})
+	if err != nil {
+		return err
+	}
+	m.log.Warn("the origin was recovered without a version that this mirror has: give its changes to the origin's admin, and then delete them",
+		"version", missed.Head.Version, "changes", file, "list", file+missed.ListSuffix(), "damaged_files", skipped)
+	if skipped > 0 && !triedBefore { // the damage may pass, or be repaired
+		return fmt.Errorf("the files in %s can't be read, and will be tried once more", damageList)
+	}
+	return nil
+}
+
+// checkRoomFor lets a tar take no more than half of the room that is left.
+func (m *Mirror) checkRoomFor(ctx context.Context, missed dropped.History) error {
+	var size int64
 	for c, err := range manifest.Diff(ctx, m.store.Nodes(), missed.Base.Tree, missed.Head.Tree) {
 		if err != nil {
 			return err
 		}
-		if room -= perEntry; c.New.Kind == manifest.File {
-			room -= int64(c.New.Size)
+		if size += dropped.EntryOverhead; c.New.Kind == manifest.File {
+			size += int64(c.New.Size)
 		}
 	}
-	if room < 0 {
-		return store.ErrFull
+	if 2*size > m.store.Room() {
+		return fail.As(store.ErrFull, "that needs %v free, on the disk and under any disk limit", units.Bytes(2*size))
 	}
-	return missed.Save(ctx, m.store, takedown.Of(m.board.State().Takedowns.Orders).Covers, file)
+	return nil
 }

@@ -54,13 +54,14 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	unrepaired := transfer.RepairAll(ctx, m.store, repairSource{m}, m.log)
 	tagErr := m.newTagKeeper().fetchAll(ctx)
 	_ = transfer.Restore(ctx, m.store, m.sources.pool) // for the tagged versions, which are whole without those files
+	unsaved := m.saveMissed(ctx)
 	cleanUpBegan := time.Now()
 	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
 	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone
 		err = errors.Join(cmp.Or(unrepaired, errDamaged), err)
 	}
 	synced := Synced{m.version(), time.Since(cleanUpBegan).Seconds()}
-	return synced, errors.Join(err, tagErr, m.board.Save(), m.newHook().catchUp(ctx))
+	return synced, errors.Join(err, unsaved, tagErr, m.board.Save(), m.newHook().catchUp(ctx))
 }
 
 // checkNotCutOff fails if the mirror only seems up to date, because a retired key signed its version.
@@ -86,11 +87,10 @@ var errDamaged = fail.As(fail.ErrUnavailable, "the clean-up found damaged object
 // cleanUpOnce counts the time that a run took towards retention, and frees the versions that no
 // reader can need.
 func (m *Mirror) cleanUpOnce(ctx context.Context, elapsed time.Duration) error {
-	m.trySavingMissed(ctx)
 	if err := errors.Join(m.expirer.advanceUnserved(elapsed), m.expirer.dropUnserved()); err != nil {
 		return err
 	}
-	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.patches.Sweep), m.store.Collect(ctx))
+	return errors.Join(m.patches.SweepBelow(m.version()), m.board.Erase(ctx, m.sweeper(ctx)), m.store.Collect(ctx))
 }
 
 // NothingPublished reports whether every origin node says that it has no version. One alone may be new.

@@ -2,16 +2,18 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/origin/dropped"
 )
 
 // enforceTakedowns erases what the orders name, and reports that, until ctx ends.
 func (m *Mirror) enforceTakedowns(ctx context.Context) {
 	var reported uint64
-	m.board.Enforce(ctx, m.patches.Sweep, func(err error) {
+	m.board.Enforce(ctx, m.sweeper(ctx), func(err error) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -22,6 +24,12 @@ func (m *Mirror) enforceTakedowns(ctx context.Context) {
 			m.fleet.checkInSoon()
 		}
 	})
+}
+
+// sweeper erases the copies that are no part of any version: patches, and the tars of missed versions.
+func (m *Mirror) sweeper(ctx context.Context) func() error {
+	tars := dropped.Eraser{Dir: m.config.Data, Room: m.store.Room}
+	return func() error { return errors.Join(m.patches.Sweep(), tars.Erase(ctx, m.board.State().Takedowns)) }
 }
 
 // complied returns the serial of the orders that have been erased, or 0 while the disk may still

@@ -171,7 +171,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.orders.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
-		r.enforceTakedowns,
+		func(ctx context.Context) { r.enforceTakedowns(ctx, host.Dir) },
 		r.repair,
 		n.diskCheck.run,
 		n.publishes.possession.ForgetEnded,

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/origin/disk"
+	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -302,9 +303,11 @@ func (r *replica) beginPatch(head trust.SignedRoot) {
 }
 
 // enforceTakedowns erases what has been taken down, until ctx ends.
-func (r *replica) enforceTakedowns(ctx context.Context) {
+func (r *replica) enforceTakedowns(ctx context.Context, dataDir string) {
 	warn := warnOnce(r.log, "a takedown is not complete")
-	r.board.Enforce(ctx, r.patches.Sweep, func(err error) { warn(ctx, err) })
+	tars := dropped.Eraser{Dir: dataDir, Room: r.store.Room}
+	sweep := func() error { return errors.Join(r.patches.Sweep(), tars.Erase(ctx, r.board.State().Takedowns)) }
+	r.board.Enforce(ctx, sweep, func(err error) { warn(ctx, err) })
 }
 
 const (

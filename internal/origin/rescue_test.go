@@ -117,3 +117,69 @@ func TestANodeThatWasLeftBehindWithNothingMoreSaysThatItsFolderMayGo(t *testing.
 		}
 	})
 }
+
+// leaveTwoBehind recovers the first node of a stopped cluster, and has the others add and delete files.
+func leaveTwoBehind(t *testing.T, c *cluster, added files) {
+	options := recoveryOf(c, c.Nodes[0])
+	options.Without = append(options.Without, "damaged-files")
+	testrepo.Must(options.Run(t.Context()))
+	c.Nodes[1].Start()
+	c.Nodes[2].Start()
+	testrepo.Must(change{Request: request{Overwrite: true}, Delete: []string{"deleted"}}.Send(t.Context(), c.Client(c.AdminKey)))
+	last := c.Publish(added)
+	c.Nodes[1].AwaitVersion(last)
+	c.Nodes[1].Stop()
+	c.Nodes[2].Stop()
+}
+
+func wantListed(t *testing.T, n *testcluster.Node, pattern, path string) {
+	t.Helper()
+	lists := testrepo.Must(filepath.Glob(filepath.Join(n.Dir, pattern)))
+	if len(lists) != 1 {
+		t.Fatalf("%s matches %q", pattern, lists)
+	}
+	if got := testrepo.Must(os.ReadFile(lists[0])); string(got) != path+"\x00" {
+		t.Errorf("%s lists %q", lists[0], got)
+	}
+}
+
+func TestANodeThatWasLeftBehindListsDeletionsThoughTheRecoveryIsDamaged(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		stopAll(c, c.Publish(files{"f": content, "deleted": "one"}))
+		rot(t, c.Nodes[0], content)
+		leaveTwoBehind(t, c, files{"added": "two"})
+		wantRescued(t, c.Nodes[0], c.Nodes[1], content)
+		wantListed(t, c.Nodes[1], "dropped-*.tar.*", "deleted")
+	})
+}
+
+func TestANodeThatWasLeftBehindListsDeletionsThoughAFileRotsAfterTheRecovery(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		stopAll(c, c.Publish(files{"f": content, "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"added": "two"})
+		rot(t, c.Nodes[0], content)
+		c.Nodes[0].Start()
+		time.Sleep(10 * time.Second)
+		get(c.Nodes[0].URL + "/v/1/f")
+		c.Nodes[0].Stop()
+		wantRescued(t, c.Nodes[0], c.Nodes[1], content)
+		wantListed(t, c.Nodes[1], "dropped-*.tar.*", "deleted")
+	})
+}
+
+func TestANodeThatWasLeftBehindSavesAllButItsDamagedFile(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		content := noise(1, 1000)
+		stopAll(c, c.Publish(files{"kept": "one", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"rotten": content, "sound": "acknowledged"})
+		rot(t, c.Nodes[1], content)
+		wantRescued(t, c.Nodes[0], c.Nodes[1], "acknowledged")
+		wantListed(t, c.Nodes[1], "dropped-*.tar.deleted", "deleted")
+		wantListed(t, c.Nodes[1], "dropped-*.tar.damaged", "rotten")
+		if _, advice := get(c.Nodes[1].URL + "/status"); !strings.Contains(advice, ".tar.damaged") {
+			t.Errorf("it says: %s", advice)
+		}
+	})
+}

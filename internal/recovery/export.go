@@ -2,8 +2,6 @@ package recovery
 
 import (
 	"context"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/harborline/slipway/internal/origin/dropped"
@@ -16,18 +14,14 @@ const (
 )
 
 // exportFiles returns the exports that the data folder has.
-func (r *run) exportFiles() (files []string) {
-	names, _ := fs.Glob(os.DirFS(r.DataDir), "dropped-*.tar") // the pattern is sound
-	for _, name := range names {
-		files = append(files, filepath.Join(r.DataDir, name))
-	}
-	return files
-}
+func (r *run) exportFiles() []string { return dropped.Tars(r.DataDir) }
 
 func (r *run) exportFile(export plan.Export) string {
 	return filepath.Join(r.DataDir, dropped.History(export).FileName())
 }
 
 func writeExport(ctx context.Context, trees *salvage, export plan.Export, name string) error {
-	return dropped.History(export).Save(ctx, trees.store, trees.takenDown, name)
+	from := dropped.Source{Objects: trees.store, Nodes: trees.store.Nodes(), TakenDown: trees.takenDown}
+	_, err := dropped.History(export).Save(ctx, from, name, dropped.Options{})
+	return err
 }

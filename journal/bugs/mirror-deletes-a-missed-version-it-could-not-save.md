@@ -1,6 +1,6 @@
 # A mirror frees a missed version that it couldn't save
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,9 @@ State: open
 
 **Cause.** Nothing holds the version until its tar is written.
 
-**Fix.** None yet. To try: hold it, as after a rotation that cut it off, and list a problem.
+**Fix.** By a model. The version and its base stay until the tar is written. A serving mirror lists a problem, reports it to the origin and tries again; `--once` syncs, and then exits 1.
+`--once` also freed a version that a rotation had cut off, which a serving mirror keeps. It now keeps that too.
 
-**Test.** None yet, beyond the tester's script.
+**Test.** `TestAMirrorKeepsAMissedVersionUntilItHasRoomToSaveIt` in `e2e`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** A mirror that stays short of room keeps two old versions, and may fall behind for want of their space.

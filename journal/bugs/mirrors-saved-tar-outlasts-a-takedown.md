@@ -1,6 +1,6 @@
 # A mirror's tar outlasts a takedown
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,9 @@ State: open
 
 **Cause.** Nothing knows of the tar once it is written.
 
-**Fix.** None yet. To try: list it as a problem, and in the report, until it is deleted.
+**Fix.** By a model. Erasing a file now includes the tars in the data folder, on mirrors and on origin nodes, where `recover` leaves a fork's. Each is hashed once for each change of the orders, and written again without the file.
+Without room for that, the server says so and doesn't count as having complied. To count every tar as a problem would have held up takedowns that have nothing to do with it.
 
-**Test.** None yet, beyond the tester's script.
+**Test.** `TestATakedownReachesWhatAMirrorSaved` in `e2e`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** Erasure waits while the tars are read. A tar that is being written when an order comes is put right up to 5 s after it is finished. A node that was left behind hears no new order.

@@ -1,6 +1,6 @@
 # One damaged file stops a left-behind node's tar
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,11 @@ State: open
 
 **Cause.** `dropped.History.Save` gives up at the first unreadable object.
 
-**Fix.** None yet. To try: leave that file out, and name it.
+**Fix.** By a model. The tar leaves the file out, and a `.damaged` list names it. A damaged listing is fetched from the recovered node. A mirror skips files too, and tries once more before it frees the version.
+A node saves again at each start, so no tar replaces one that may have a file which has rotted since.
 
-**Test.** None yet, beyond the tester's script.
+**What remains.** A damaged listing that the recovery never had still stops the tar. The node then says to keep its folder, and a mirror keeps the version.
 
-**Cost.** None.
+**Test.** `TestANodeThatWasLeftBehindSavesAllButItsDamagedFile`, seen to fail without the fix.
+
+**Cost.** Each file is read twice.

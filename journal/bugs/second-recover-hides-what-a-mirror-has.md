@@ -1,6 +1,6 @@
 # A second recovery hides what a mirror has
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,9 @@ State: open
 
 **Cause.** `missedBy` looks only at the epoch before its own.
 
-**Fix.** None yet. To try: accept any run of recoveries that all want what they missed.
+**Fix.** By a model. The mirror looks at every earlier epoch that it has versions of. The recoveries up to the first that the head descends from decide whether those are wanted.
+To need every later recovery's consent would have been wrong: `--up-to` in a later epoch says nothing of this one, and an abandoned recovery is in no checkpoint.
 
-**Test.** `TestKnownAMirrorSavesWhatTwoRecoveriesMissed` in `e2e`.
+**Test.** `TestAMirrorSavesWhatTwoRecoveriesMissed` in `e2e`, which was an expected failure.
 
 **Cost.** None.

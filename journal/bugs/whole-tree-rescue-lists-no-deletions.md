@@ -1,6 +1,6 @@
 # A left-behind node's whole tar lists no deletions
 
-State: open
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -8,8 +8,9 @@ State: open
 
 **Cause.** Any damage there makes `fence/rescue.go` compare with the empty tree.
 
-**Fix.** None yet. To try: compare with the recovered tree, and add the damaged files.
+**Fix.** By a model. The tar still has the whole tree, but the list is from the last version that both nodes have. The recovered node withholds a damaged version, so there may be none. The list is then from its head, whose listings are fetched, and ends in `.absent`.
+To add only the damaged files to the changes would be smaller, but no server says which they are.
 
-**Test.** None yet, beyond the tester's script.
+**Test.** `TestANodeThatWasLeftBehindListsDeletionsThoughTheRecoveryIsDamaged` and `TestANodeThatWasLeftBehindListsDeletionsThoughAFileRotsAfterTheRecovery`, both seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** An `.absent` list also has the paths that were added since the recovery, so it must be read.

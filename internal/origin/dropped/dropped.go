@@ -8,11 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -23,6 +28,35 @@ const (
 	DeletedSuffix = ".deleted"
 	AbsentSuffix  = ".absent"
 )
+
+// DamagedSuffix ends the name of a second such list, of the files that couldn't be read, if there were any.
+const DamagedSuffix = ".damaged"
+
+// EntryOverhead is about the most that a tar adds to a file.
+const EntryOverhead = 2 << 10
+
+const (
+	pattern    = "dropped-*.tar"
+	partSuffix = ".part"
+)
+
+// Tars returns those that a data folder has.
+func Tars(dir string) []string { return glob(dir, pattern) }
+
+// RemoveUnfinished deletes what a killed [History.Save] has left in a data folder.
+func RemoveUnfinished(dir string) {
+	for _, name := range glob(dir, pattern+partSuffix) {
+		_ = os.Remove(name) // it only takes room
+	}
+}
+
+func glob(dir, pattern string) (files []string) {
+	names, _ := fs.Glob(os.DirFS(dir), pattern) // the pattern is sound
+	for _, name := range names {
+		files = append(files, filepath.Join(dir, name))
+	}
+	return files
+}
 
 // A History leads from Base to Head.
 type History struct {
@@ -43,9 +77,107 @@ func (h History) ListSuffix() string {
 	return AbsentSuffix
 }
 
-// Save writes what the history added or changed as a tar, less the files that are taken down, and then the list beside it.
-func (h History) Save(ctx context.Context, objects *store.Store, takenDown func(manifest.Ref) bool, name string) error {
-	file, err := os.Create(name + ".part")
+// A Source has a history's content.
+type Source struct {
+	Objects   object.Getter
+	Nodes     manifest.Loader
+	TakenDown func(manifest.Ref) bool
+}
+
+// Options say what [History.Save] puts in a tar.
+type Options struct {
+	WholeTree   bool // all the head's files, and not just the changed ones
+	SkipDamaged bool // or else a file that can't be read is an error
+}
+
+// Save writes what the history added or changed as a tar, less the files that are taken down, and the lists beside it.
+// It returns how many damaged files it skipped.
+func (h History) Save(ctx context.Context, from Source, name string, options Options) (skipped int, _ error) {
+	deleted, err := h.deletions(ctx, from.Nodes)
+	if err != nil {
+		return 0, err
+	}
+	base := h.Base.Tree
+	if options.WholeTree {
+		base = object.ID{}
+	}
+	var damaged []string
+	lacking, hasEarlier := earlierDamage(name)
+	err = writeTar(name, partSuffix, func(archive *tar.Writer) error {
+		for c, err := range manifest.Diff(ctx, from.Nodes, base, h.Head.Tree) {
+			ref, _ := c.New.Ref()
+			switch {
+			case err != nil:
+				return err
+			case c.New.Kind == manifest.Absent, c.New.Kind == manifest.File && from.TakenDown(ref):
+				continue
+			case options.SkipDamaged && isDamage(from.copyContent(ctx, io.Discard, c.New)):
+				if hasEarlier && !lacking[c.Path] {
+					return fmt.Errorf("%s is damaged, and %s may have it whole: move that and its lists away", c.Path, name)
+				}
+				damaged = append(damaged, c.Path)
+				continue
+			}
+			if err := archive.WriteHeader(headerOf(c.Path, c.New)); err != nil {
+				return err
+			}
+			if err := from.copyContent(ctx, archive, c.New); err != nil {
+				return err
+			}
+		}
+		return h.writeLists(name, deleted, damaged) // before the tar has its name, so that none is without them
+	})
+	return len(damaged), err
+}
+
+// earlierDamage reports whether a tar exists, and the files that it skipped.
+func earlierDamage(name string) (skipped map[string]bool, exists bool) {
+	list, _ := os.ReadFile(name + DamagedSuffix) // or none
+	skipped = map[string]bool{}
+	for path := range strings.SplitSeq(string(list), "\x00") {
+		skipped[path] = true
+	}
+	_, err := os.Stat(name)
+	return skipped, err == nil
+}
+
+func isDamage(err error) bool {
+	return (errors.Is(err, fail.ErrCorrupt) || errors.Is(err, fail.ErrNotFound)) && !errors.Is(err, store.ErrIndexDamaged)
+}
+
+func (h History) deletions(ctx context.Context, nodes manifest.Loader) (paths []string, _ error) {
+	for c, err := range manifest.Diff(ctx, nodes, h.Base.Tree, h.Head.Tree) {
+		if err != nil {
+			return nil, err
+		}
+		if c.New.Kind == manifest.Absent {
+			paths = append(paths, c.Path)
+		}
+	}
+	return paths, nil
+}
+
+func (h History) writeLists(name string, deleted, damaged []string) error {
+	if err := writeList(name+h.ListSuffix(), deleted); err != nil {
+		return err
+	}
+	if len(damaged) == 0 {
+		return os.RemoveAll(name + DamagedSuffix)
+	}
+	return writeList(name+DamagedSuffix, damaged)
+}
+
+func writeList(name string, paths []string) error {
+	var list []byte
+	for _, path := range paths {
+		list = append(append(list, path...), 0)
+	}
+	return durable.WriteFile(name, list, 0o644)
+}
+
+// writeTar gives a tar its name only once it is whole and durable. Until then that has a suffix.
+func writeTar(name, suffix string, fill func(*tar.Writer) error) error {
+	file, err := os.Create(name + suffix)
 	if err != nil {
 		return err
 	}
@@ -53,24 +185,8 @@ func (h History) Save(ctx context.Context, objects *store.Store, takenDown func(
 	defer file.Close()
 	buffered := bufio.NewWriter(file)
 	archive := tar.NewWriter(buffered)
-	var deleted []byte
-	for c, err := range manifest.Diff(ctx, objects.Nodes(), h.Base.Tree, h.Head.Tree) {
-		if err != nil {
-			return err
-		}
-		if c.New.Kind == manifest.Absent {
-			deleted = append(append(deleted, c.Path...), 0)
-			continue
-		}
-		if ref, _ := c.New.Ref(); c.New.Kind == manifest.File && takenDown(ref) {
-			continue
-		}
-		if err := archive.WriteHeader(headerOf(c.Path, c.New)); err != nil {
-			return err
-		}
-		if err := copyContent(ctx, archive, objects, c.New); err != nil {
-			return err
-		}
+	if err := fill(archive); err != nil {
+		return err
 	}
 	if err := errors.Join(archive.Close(), buffered.Flush(), file.Sync()); err != nil {
 		return err
@@ -78,7 +194,7 @@ func (h History) Save(ctx context.Context, objects *store.Store, takenDown func(
 	if err := os.Rename(file.Name(), name); err != nil {
 		return err
 	}
-	return durable.WriteFile(name+h.ListSuffix(), deleted, 0o644) // this syncs the folder
+	return durable.SyncDir(filepath.Dir(name))
 }
 
 func headerOf(path string, e manifest.Entry) *tar.Header {
@@ -97,15 +213,15 @@ func headerOf(path string, e manifest.Entry) *tar.Header {
 	return header
 }
 
-func copyContent(ctx context.Context, to io.Writer, objects *store.Store, e manifest.Entry) error {
+func (s Source) copyContent(ctx context.Context, to io.Writer, e manifest.Entry) error {
 	if e.Kind != manifest.File {
 		return nil
 	}
-	for chunk, err := range manifest.Chunks(ctx, objects.Nodes(), e, 0) {
+	for chunk, err := range manifest.Chunks(ctx, s.Nodes, e, 0) {
 		if err != nil {
 			return err
 		}
-		data, err := manifest.ReadChunk(ctx, objects, chunk)
+		data, err := manifest.ReadChunk(ctx, s.Objects, chunk)
 		if err != nil {
 			return err
 		}
