@@ -15,13 +15,15 @@ type Lookup struct {
 	Open func(list string) (io.ReadCloser, error)
 	// Sum returns a file's SHA-256 in hex, or "" if there is no such file.
 	Sum func(path string) (string, error)
-	// Strict refuses a list that has no form which can be read.
-	Strict bool
 }
 
-// Check returns a [fail.ErrConflict] that ends with the advice, if a list names a package that is absent or has other bytes.
+// maxLookedUp bounds the bytes of all the lists. Each is bounded by maxSearched, since its packages are kept in memory.
+const maxLookedUp = 1 << 30
+
+// Check returns a [fail.ErrConflict] that ends with the advice, if a list names a package that is absent or has other bytes,
+// or has no form that can be read.
 func (l Lookup) Check(lists []string, advice string) error {
-	left := int64(maxSearched)
+	left := int64(maxLookedUp)
 	read := map[string]bool{} // by name without compression
 	for _, name := range lists {
 		if read[stem(name)] {
@@ -42,8 +44,8 @@ func (l Lookup) Check(lists []string, advice string) error {
 		}
 	}
 	for _, name := range lists {
-		if l.Strict && !read[stem(name)] {
-			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that was dropped; %s", name, advice)
+		if !read[stem(name)] {
+			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that has since been deleted, replaced or dropped; %s", name, advice)
 		}
 	}
 	return nil
@@ -76,12 +78,12 @@ type listed struct {
 func readList(content io.Reader, left *int64) (listed, error) {
 	const sha256Digits = 64
 	found := listed{sums: map[string]bool{}}
-	plain, err := decompress(content)
+	budget := min(*left, maxSearched)
+	limited, err := openWithin(content, budget)
 	if err != nil {
 		return found, err
 	}
-	limited := &io.LimitedReader{R: plain, N: *left}
-	defer func() { *left = limited.N }()
+	defer func() { *left -= budget - limited.N }()
 	words := bufio.NewScanner(limited)
 	words.Split(splitWords)
 	var last, beforeLast, directory, dsc string
@@ -110,7 +112,7 @@ func readList(content io.Reader, left *int64) (listed, error) {
 		}
 		last, beforeLast = word, last
 	}
-	if limited.N == 0 {
+	if limited.N <= 0 {
 		return found, errUnsearchable
 	}
 	return found, words.Err()

@@ -1,9 +1,14 @@
 package indexfile
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/ulikunitz/xz"
+
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestALookupFindsAPackageThatIsAbsentOrHasOtherBytes(t *testing.T) {
@@ -22,6 +27,31 @@ func TestALookupFindsAPackageThatIsAbsentOrHasOtherBytes(t *testing.T) {
 			if err := l.Check([]string{c.list}, ""); (err == nil) != (held == sum) {
 				t.Errorf("%s, with a package of hash %q: %v", c.list, held, err)
 			}
+		}
+	}
+}
+
+func TestALookupPassesOnlyAListThatItHasRead(t *testing.T) {
+	var packed strings.Builder
+	w := testrepo.Must(xz.WriterConfig{BlockSize: 1001, DictCap: 1 << 16}.NewWriter(&packed))
+	testrepo.Must(io.WriteString(w, strings.Repeat("Package: a\n", 500)+"Filename: a.deb\n"))
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	list := packed.String()
+	for i, c := range []struct{ text, sum, want string }{
+		{list, "any", "<nil>"},
+		{list, "", `names "a.deb"`},
+		{list[:len(list)/2], "any", "can't be searched"},
+		{list + list, "any", "can't be searched"},
+		{strings.Repeat(strings.Repeat("x", 1023)+"\n", maxSearched/1024+1), "any", "can't be searched"},
+	} {
+		l := Lookup{
+			Open: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.text)), nil },
+			Sum:  func(string) (string, error) { return c.sum, nil },
+		}
+		if err := l.Check([]string{"Packages.xz"}, ""); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("case %d gave %v", i, err)
 		}
 	}
 }

@@ -93,14 +93,10 @@ func (l *Lost) Check(files []string, open func(string) (io.ReadCloser, error), a
 }
 
 func (l *Lost) search(name string, content io.Reader, left *int64) (found string, _ error) {
-	if *left == 0 {
-		return "", errUnsearchable
-	}
-	plain, err := decompress(content)
+	limited, err := openWithin(content, *left)
 	if err != nil {
 		return "", err
 	}
-	limited := &io.LimitedReader{R: plain, N: *left}
 	defer func() { *left = limited.N }()
 	isList, isSources := IsList(name), stem(path.Base(name)) == "Sources"
 	words := bufio.NewScanner(limited)
@@ -117,7 +113,7 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 			found = l.resolve(name, string(word))
 		}
 	}
-	if limited.N == 0 {
+	if limited.N <= 0 {
 		return found, errUnsearchable
 	}
 	return found, words.Err()
@@ -149,7 +145,19 @@ func splitWords(data []byte, atEnd bool) (advance int, word []byte, _ error) {
 	return 0, nil, nil
 }
 
-func decompress(content io.Reader) (io.Reader, error) {
+// openWithin returns a file's plain bytes. They are cut short once its N is no longer positive.
+func openWithin(content io.Reader, budget int64) (_ *io.LimitedReader, err error) {
+	if budget <= 0 {
+		return nil, errUnsearchable
+	}
+	limited := &io.LimitedReader{N: budget}
+	limited.R, err = decompress(content, &limited.N)
+	return limited, err
+}
+
+const xzMagic = "\xfd7zX"
+
+func decompress(content io.Reader, left *int64) (io.Reader, error) {
 	raw := bufio.NewReader(content)
 	start, err := raw.Peek(4)
 	switch magic := string(start); {
@@ -161,8 +169,8 @@ func decompress(content io.Reader) (io.Reader, error) {
 		return bzip2.NewReader(raw), nil
 	case magic == "\x28\xb5\x2f\xfd":
 		return zstd.NewReader(raw, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
-	case magic == "\xfd7zX": // whose decoder allocates whatever a file asks for, up to 4 GiB
-		return nil, errUnsearchable
+	case magic == xzMagic:
+		return openXZ(raw, left)
 	}
 	return raw, nil
 }

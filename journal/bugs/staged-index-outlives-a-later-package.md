@@ -12,4 +12,10 @@ State: fixed
 
 **Test.** `TestAnIndexDoesNotLandWithoutAPackageThatWasStagedAfterIt`, `TestAnIndexDoesNotLandWithoutAPackageOnceItsVersionHasExpired` and the script `named_staged_package`.
 
-**Cost.** Such a landing makes a few lookups for each package, once; that was not timed. An archive that is partial on purpose then needs `--allow-missing`, and so after a drop does a list that can't be read (only xz, or over 64 MiB). After an expiry alone such a list still passes unchecked, since that is every large release that has waited a day.
+**Cost.** Such a landing makes a few lookups for each package, once; that was not timed. An archive that is partial on purpose then needs `--allow-missing`.
+
+## Lists that couldn't be read
+
+At first a list that was only in xz, or past 64 MiB of lists in all, passed unchecked after an expiry, so as not to refuse every large release that had waited. Now such a list is refused, and far fewer are unreadable.
+xz is decoded block by block, with a bounded window, and the 64 MiB are for each list, up to 1 GiB in all. `TestALookupPassesOnlyAListThatItHasRead` was seen to fail without that, as was the real program with a list from `xz`.
+A larger list, or one in xz with a filter or several streams, needs `--allow-missing` once its version has expired.

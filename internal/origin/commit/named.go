@@ -118,7 +118,7 @@ func (t *transaction) checkRevisionsLists(ctx context.Context, c Condition, list
 	if !expired && (err != nil || lookedUp || !dropped) {
 		return err
 	}
-	err = indexfile.Lookup{Strict: dropped, Open: t.opener(ctx, after), Sum: func(path string) (string, error) {
+	err = indexfile.Lookup{Open: t.opener(ctx, after), Sum: func(path string) (string, error) {
 		found, _, err := t.resolveVisible(ctx, after, path)
 		if found.Kind != manifest.File {
 			return "", err
