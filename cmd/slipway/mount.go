@@ -43,13 +43,12 @@ module is DIR/latest then gives each connection one whole version.`,
 			return err
 		}
 		o.Session.Logger = newLogger()
-		if runtime.GOMAXPROCS(0) > 1 { // with one core it only adds work
-			var stop func()
-			if o.Lister, stop, err = startLister(); err != nil {
-				return fmt.Errorf("start the process that lists ahead: %w", err)
-			}
-			defer stop()
+		o.NoListAhead = runtime.GOMAXPROCS(0) == 1 // it would only add work
+		var stop func()
+		if o.Lister, stop, err = startLister(); err != nil {
+			return fmt.Errorf("start the process that lists ahead: %w", err)
 		}
+		defer stop()
 		relaxTimers()
 		return mount.Run(cmd.Context(), args[0], o)
 	}

@@ -40,6 +40,8 @@ const (
 	fileAttrTimeout = time.Minute
 	// dots is how many offsets of a listing "." and ".." take.
 	dots = 2
+	// countedHandle is that of every open file which the evictor knows of.
+	countedHandle = 1
 )
 
 // fileSystem answers the kernel. It leaves OpenDir and Flush unimplemented, which
@@ -57,6 +59,7 @@ type fileSystem struct {
 	contents   *contents
 	warmer     *warmer
 	lister     *lister
+	evictor    *evictor
 	log        *slog.Logger
 	owner      fuse.Owner
 }
@@ -71,6 +74,7 @@ func newFileSystem(ctx context.Context, v *versions, c *copiers, l *lister, log 
 		contents:      newContents(),
 		warmer:        newWarmer(l),
 		lister:        l,
+		evictor:       &evictor{versions: v, lister: l, files: map[uint64]openFile{}},
 		log:           log,
 		owner:         fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())},
 	}
@@ -83,13 +87,26 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	}
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	file, err := f.readable(in.NodeId)
+	if errors.Is(err, fail.ErrTakenDown) && isAhead(in.Flags) {
+		out.OpenFlags = fuse.FOPEN_DIRECT_IO // the kernel drops its pages, and every read is refused
+		f.evictor.noteEvicted(in.NodeId)
+		return fuse.OK
+	}
 	if err != nil {
 		return f.status(err)
 	}
+	out.Fh = countedHandle
+	f.evictor.noteOpen(file)
 	if !isAhead(in.Flags) {
 		f.warmer.noteOpen(f.ctx, file)
 	}
 	return fuse.OK
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if in.Fh == countedHandle {
+		f.evictor.noteRelease(in.NodeId)
+	}
 }
 
 // readable returns a file, unless it is taken down or its version has gone.

@@ -32,6 +32,7 @@ const (
 // unasked. So the lister has [ListAhead] ask for them, several at a time.
 type lister struct {
 	dir      string // where the mount is
+	ahead    bool   // whether it runs ahead, or only serves the evictor
 	planning errgroup.Group
 
 	writing sync.Mutex
@@ -42,7 +43,7 @@ type lister struct {
 }
 
 func newLister(dir string, out io.Writer) *lister {
-	l := &lister{dir: dir, out: out}
+	l := &lister{dir: dir, out: out, ahead: out != nil}
 	l.lists, _ = simplelru.NewLRU[uint64, int](watchedLists, nil) // fails only for a size below 1
 	l.planning.SetLimit(plansAtOnce)
 	return l
@@ -50,7 +51,7 @@ func newLister(dir string, out io.Writer) *lister {
 
 // noteList notes that a folder is being listed.
 func (l *lister) noteList(dir inode) {
-	if l.out == nil {
+	if !l.ahead {
 		return
 	}
 	l.mu.Lock()
@@ -85,14 +86,14 @@ func (l *lister) noteList(dir inode) {
 
 // send names the wanted entries among a block of ranks.
 func (l *lister) send(root inode, from uint64, wanted func(ranked) bool) error {
-	if l.out == nil {
+	if !l.ahead {
 		return nil
 	}
 	type folder struct {
 		path string
 		last uint64 // of the ranks beneath it
 	}
-	open := []folder{{l.dir + "/v/" + strconv.FormatUint(root.session.Root().Version, 10) + "/", root.Count}}
+	open := []folder{{l.folderOf(root.session.Root().Version), root.Count}}
 	var batch []byte
 	err := root.ranks.visit(root.ranked, from, from+blockRanks, true, func(e ranked) error {
 		named := e.rank >= from && wanted(e)
@@ -112,11 +113,20 @@ func (l *lister) send(root inode, from uint64, wanted func(ranked) bool) error {
 		}
 		return nil
 	})
-	if err == nil {
-		l.writing.Lock()
-		defer l.writing.Unlock()
-		_, err = l.out.Write(append(batch, 0))
+	if err != nil {
+		return err
 	}
+	return l.write(batch)
+}
+
+func (l *lister) folderOf(version uint64) string {
+	return l.dir + "/v/" + strconv.FormatUint(version, 10) + "/"
+}
+
+func (l *lister) write(batch []byte) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	_, err := l.out.Write(append(batch, 0))
 	return err
 }
 

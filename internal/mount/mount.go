@@ -14,6 +14,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,13 @@ type Options struct {
 	AllowOther bool
 	// Lister, if set, leads to another process, which runs [ListAhead].
 	Lister io.Writer
+	// NoListAhead leaves that process only the mapped files that have been taken down.
+	NoListAhead bool
 	// Ready, if set, is called once the mount can be read.
 	Ready func()
 
 	readsItself bool // as in a test, where Go's poller would deadlock without [fuse.Server.WaitMount]
+	evictEvery  time.Duration
 }
 
 // Run mounts the repository on dir until ctx ends or someone unmounts it.
@@ -78,7 +82,15 @@ func Run(ctx context.Context, dir string, o Options) error {
 		defer guardBareFolder(absolute, copiers)()
 	}
 
-	server, err := fuse.NewServer(newFileSystem(ctx, versions, copiers, newLister(absolute, o.Lister), o.Session.Logger), dir, &fuse.MountOptions{
+	lister := newLister(absolute, o.Lister)
+	lister.ahead = lister.ahead && !o.NoListAhead
+	files := newFileSystem(ctx, versions, copiers, lister, o.Session.Logger)
+	if o.Lister != nil {
+		evicting, stop := context.WithCancel(ctx)
+		defer stop()
+		go files.evictor.run(evicting, cmp.Or(o.evictEvery, evictEvery))
+	}
+	server, err := fuse.NewServer(files, dir, &fuse.MountOptions{
 		Name:                 "slipway",
 		FsName:               o.Session.Repo.Name,
 		Options:              []string{"ro"},

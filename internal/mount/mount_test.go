@@ -68,7 +68,7 @@ func mountedWith(t *testing.T, reader session.Options) string {
 	device.Close()
 	dir, ready, listed, ended := t.TempDir(), make(chan struct{}), make(chan struct{}), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())
-	o := Options{Session: reader, Ready: func() { close(ready) }, readsItself: true}
+	o := Options{Session: reader, Ready: func() { close(ready) }, readsItself: true, evictEvery: time.Second}
 	paths, lister := io.Pipe()
 	o.Lister = lister
 	go func() {
