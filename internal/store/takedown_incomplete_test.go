@@ -40,7 +40,10 @@ func TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt(t *testing.
 	wantWithheld(t, s, object.Sum(kept), false)
 }
 
-func TestKnownAnUnknownPieceIsWithheldDuringARecount(t *testing.T) {
+// isGivenByHash is what an origin node asks before it gives an object that no order names.
+func isGivenByHash(s *Store, id object.ID) bool { return s.IsPublic(id) && !s.MayBeWithdrawn(id) }
+
+func TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount(t *testing.T) {
 	t.Parallel()
 	options, file := onePack(), noise(7, 300_000)
 	options.TakesUploads = true
@@ -48,8 +51,27 @@ func TestKnownAnUnknownPieceIsWithheldDuringARecount(t *testing.T) {
 	defer kill(s)
 	check(t, errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx), s.Put(piece)))
 	s.distrustCounts()
+	before := isGivenByHash(s, piece.ID)
+	check(t, s.clearCounts(ctx))
+	if before || isGivenByHash(s, piece.ID) {
+		t.Error("the piece would be given by hash")
+	}
+}
+
+func TestKnownAnUnknownPieceThatWasPublicIsWithheldDuringARecount(t *testing.T) {
+	t.Parallel()
+	options, file := onePack(), noise(7, 300_000)
+	options.TakesUploads = true
+	s, piece := open(t, options), piecesOf(t, file)[0]
+	defer kill(s)
+	edition := build(t, files{"edition": file[:len(file)-1]})
+	check(t, putAll(s, edition))
+	s.Disclose(edition.id)
+	check(t, errors.Join(s.MarkDisclosed(), s.Withdraw([]trust.Order{orderAgainst(t, file)})))
+	wantWithheld(t, s, piece.ID, true)
+	s.distrustCounts()
 	var fault error
-	if !s.MayBeWithdrawn(piece.ID) {
+	if isGivenByHash(s, piece.ID) {
 		fault = errors.New("the piece would be given by hash")
 	}
 	testbug.Known(t, "pieces-given-during-a-recount", fault)
