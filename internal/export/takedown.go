@@ -64,10 +64,16 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 			delete(next.Withheld, order.File)
 		}
 	}
-	var suspects []manifest.Item
+	var suspects []*tenure
+	open := map[string]*tenure{}
 	err := e.log.scan(0, e.state.Head.Seq, func(l logged) error {
+		if earlier := open[l.Path]; earlier != nil {
+			earlier.until = l.seq
+			delete(open, l.Path)
+		}
 		if order, named := latest[l.Sum]; named && l.Kind == manifest.File {
-			suspects = append(suspects, l.Item)
+			open[l.Path] = &tenure{logged: l}
+			suspects = append(suspects, open[l.Path])
 			if order.Lifted && l.Stamp > order.Stamp {
 				delete(next.Withheld, l.Sum)
 			}
@@ -77,10 +83,10 @@ func (e *Export) comply(ctx context.Context, orders trust.Takedowns) error {
 	if err != nil {
 		return err
 	}
-	suspects = slices.DeleteFunc(suspects, func(file manifest.Item) bool { return !next.withholds(file.Entry) })
+	suspects = slices.DeleteFunc(suspects, func(file *tenure) bool { return !next.withholds(file.Entry) })
 	p := purge{withheld: next.Withheld, sums: map[inode]object.ID{}}
 	for _, t := range slices.Backward(e.trees) {
-		err = errors.Join(err, p.fromTree(ctx, e.pathOf(t), suspects))
+		err = errors.Join(err, p.fromTree(ctx, t, e.pathOf(t), suspects))
 	}
 	e.report(p)
 	if err != nil {
@@ -117,14 +123,25 @@ func (e *Export) report(p purge) {
 	}
 }
 
-// A purge removes withheld files. It goes by their bytes, since trees have different files at one path.
+// A tenure is a file's time at a path, until the log's next entry for that path. until is 0 if there is none.
+type tenure struct {
+	logged
+	until uint64
+}
+
+// covers reports whether the log proves that a tree has no other file at the path.
+func (f *tenure) covers(t tree) bool {
+	return f.seq <= t.seq && (f.until == 0 || (t.role != work && t.seq < f.until))
+}
+
+// A purge removes withheld files. It goes by the log, since a copy may be damaged, and by their bytes where that can't tell.
 type purge struct {
 	withheld map[object.ID]int64
 	sums     map[inode]object.ID // of the files with several links that it has read
 	removed  examples
 }
 
-func (p *purge) fromTree(ctx context.Context, dir string, suspects []manifest.Item) (failures error) {
+func (p *purge) fromTree(ctx context.Context, t tree, dir string, suspects []*tenure) (failures error) {
 	tree, err := openCursor(dir)
 	if err != nil {
 		return err
@@ -132,7 +149,9 @@ func (p *purge) fromTree(ctx context.Context, dir string, suspects []manifest.It
 	defer tree.close()
 	for _, file := range suspects {
 		here, err := tree.at(file.Path)
-		if err == nil && here.hasSize(file.Entry) {
+		if err == nil && here.isFile() && file.covers(t) {
+			err = p.remove(here)
+		} else if err == nil && here.hasSize(file.Entry) {
 			err = p.check(ctx, here)
 		}
 		failures = errors.Join(failures, err)
@@ -154,6 +173,10 @@ func (p *purge) check(ctx context.Context, file *place) (err error) {
 	if _, withheld := p.withheld[sum]; !withheld {
 		return nil
 	}
+	return p.remove(file)
+}
+
+func (p *purge) remove(file *place) error {
 	if err := file.clear(); err != nil {
 		return err
 	}

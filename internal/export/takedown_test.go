@@ -211,3 +211,17 @@ func TestNothingWaitsForASearchOfTheAdoptedFolder(t *testing.T) {
 	tree = filepath.Join(s.Dir, currentName)
 	awaitGone("z")
 }
+
+func TestATakedownRemovesADamagedCopy(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		s.Trees = 3
+		s.release(files{"x": "bad", "y": "bad", "index": "1"})
+		s.release(files{"y": "fix"})
+		for _, path := range holding(s.Dir, "bad") {
+			check(os.WriteFile(filepath.Join(s.Dir, path), []byte("baD"), 0))
+		}
+		s.TakeDown("bad", false)
+		s.wantTree(s.update(), s.published("x"))
+		s.wantGone("baD")
+	})
+}
