@@ -11,12 +11,13 @@ import (
 )
 
 // changedLinkSite has a redirector at $LINK for stable.iso and daily.iso. The file "begun" is the start of an earlier daily.iso.
-func changedLinkSite(t *testing.T) *site {
-	s := newSite(t, time.Hour)
+func changedLinkSite(t *testing.T) *site { return withChangedLink(newSite(t, time.Hour)) }
+
+func withChangedLink(s *site) *site {
 	s.write("tree/iso/stable.iso", testrepo.Binary(1, 3<<20))
 	s.write("tree/iso/daily.iso", testrepo.Binary(2, 3<<20))
 	s.publish()
-	addr := testport.Addr(t, "127.0.0.4")
+	addr := testport.Addr(s.t, "127.0.0.4")
 	s.serve("slipway redirector --listen %s --path '*.iso' --state redirector", addr)
 	s.env = append(s.env, "LINK=http://"+addr+"/iso")
 	s.awaitOutput("/v/1/", "curl -sI $LINK/daily.iso")
@@ -76,4 +77,27 @@ func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {
 		}
 		s.sh("cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
 	}
+}
+
+// changedLinkBehindCDN is changedLinkSite with its one mirror behind nginx, which has given the new file once.
+func changedLinkBehindCDN(t *testing.T) *site {
+	s := newLoneSite(t, time.Hour)
+	s.addMirrorBehindCDN()
+	withChangedLink(s).awaitOutput("/harborline/v/2/", "curl -sI $LINK/daily.iso")
+	s.sh("curl -fsL $LINK/daily.iso | cmp - tree/iso/daily.iso")
+	return s
+}
+
+func TestAria2SplicesNothingAtACDN(t *testing.T) {
+	need(t, "curl", "nginx", "aria2c")
+	s := changedLinkBehindCDN(t)
+	const aria2 = "aria2c --no-conf -q -c -x4 -k1M $LINK/daily.iso"
+	s.sh("cp begun daily.iso; " + aria2 + " || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
+	s.sh("rm daily.iso*; " + aria2 + "; cmp daily.iso tree/iso/daily.iso")
+}
+
+func TestKnownWgetSplicesNothingAtACDNThatHidesItsRange(t *testing.T) {
+	need(t, "curl", "nginx", "wget")
+	_, fault := changedLinkBehindCDN(t).try("cp begun daily.iso; wget -qc --content-disposition $LINK/daily.iso || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
+	testbug.Known(t, "resume-at-a-cdn-mixes-a-file", fault)
 }

@@ -178,7 +178,7 @@ func (r *Redirector) checkUnchanged(ctx context.Context, f *file) error {
 	return nil
 }
 
-// searchVersions reports whether an older version has other content at a file's path.
+// searchVersions reports whether an older version has other content at a file's path, or the record has at its real one.
 // It says no only if it saw them all, which it can't if the origin is down and the mirrors have skipped one.
 func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed bool, _ error) {
 	s, err := r.reader.At(ctx, f.version)
@@ -186,6 +186,13 @@ func (r *Redirector) searchVersions(ctx context.Context, f *file) (changed bool,
 		return false, err
 	}
 	defer s.Close()
+	target, err := s.Resolve(ctx, f.Path)
+	if err != nil {
+		return false, err
+	}
+	if r.served.hadOther(target) {
+		return true, nil
+	}
 	var found atomic.Bool
 	var lookups errgroup.Group
 	lookups.SetLimit(16)
@@ -229,16 +236,30 @@ type servedFile struct {
 func (s *servedFiles) update(file manifest.Item, edit func(*servedFile)) (servedFile, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	path := filepath.Join(s.dir, object.Sum([]byte(s.repository+"\n"+file.Path)).String())
-	var old servedFile
-	err := durable.ReadJSON(path, &old)
-	record := old
-	record.Sum = file.Sum
-	// One that can't be read may have said anything.
-	record.Changed = old.Changed || (old.Sum != file.Sum && !errors.Is(err, fs.ErrNotExist))
+	old, record := s.read(file)
 	edit(&record)
 	if record == old {
 		return record, nil
 	}
-	return record, durable.WriteJSON(path, record)
+	return record, durable.WriteJSON(s.pathOf(file), record)
+}
+
+// hadOther reports whether a file's path is on record with other content.
+func (s *servedFiles) hadOther(file manifest.Item) bool {
+	_, record := s.read(file)
+	return record.Changed
+}
+
+// read returns a path's record, and what that becomes once it gives the file.
+func (s *servedFiles) read(file manifest.Item) (old, next servedFile) {
+	err := durable.ReadJSON(s.pathOf(file), &old)
+	next = old
+	next.Sum = file.Sum
+	// One that can't be read may have said anything.
+	next.Changed = old.Changed || (old.Sum != file.Sum && !errors.Is(err, fs.ErrNotExist))
+	return old, next
+}
+
+func (s *servedFiles) pathOf(file manifest.Item) string {
+	return filepath.Join(s.dir, object.Sum([]byte(s.repository+"\n"+file.Path)).String())
 }

@@ -373,6 +373,26 @@ func TestAChangeIsRememberedThoughNobodyAskedHere(t *testing.T) {
 	})
 }
 
+func TestAChangeBehindASymlinkIsRememberedThoughNobodyAskedHere(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"r1/net.iso": "1", "r1/same.iso": "s", "current": "-> r1", "dangling": "-> none"}, s.a, s.b)
+		s.start()
+		settle()
+		s.Publish(testrepo.Files{
+			"iso/x.iso": "two", "r2/net.iso": "2", "r2/same.iso": "s", "r2/new.iso": "n", "current": "-> r2", "dangling": testrepo.Deleted,
+		}, s.a, s.b)
+		settle()
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Expire(1)
+			server.Expire(2)
+		}
+		s.wantStatus(http.StatusPreconditionFailed, "/latest.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusPreconditionFailed, "/current/net.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/current/same.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/current/new.iso", "Range", "bytes=1-")
+	})
+}
+
 func TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange(t *testing.T) {
 	var fault error
 	simulate(t, func(s *site) {

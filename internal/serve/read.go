@@ -47,6 +47,8 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 		if ResumesBlindly(r) {
 			return errChanged
 		}
+		w.Header()["Cache-Control"] = noStore // or a CDN would answer the resume itself
+
 		_, name := manifest.Split(path) // or wget would put the query in the name that it saves
 		w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": name}))
 	}

@@ -1,6 +1,6 @@
 # A new redirector misses a change that is older than every retained version
 
-State: fixed for a second redirector that saw the change; open for one that started later, and for paths through symlinks
+State: fixed for a redirector that saw the change; open for one that started later, and for some paths through symlinks
 
 **Found by** the project's own manual.
 
@@ -9,10 +9,11 @@ State: fixed for a second redirector that saw the change; open for one that star
 **Cause.** The request doesn't say what it began with, and no version or record that the redirector can read has the old content.
 
 **Fix.** By a model. A redirector compares each version that it offers with the last, and records each matching file or symlink that was replaced or deleted, though nobody asked for it.
-A path that only leads to such a file isn't recorded: symlinks can give a file endless paths.
+For a changed symlink to a folder, it compares the two folders and records the paths through that link. A resume also goes by the record of the file's real path.
+That misses a repointed link in a chain of several, since symlinks can give a file endless paths, and a replaced target that `--path` doesn't match.
 
 The rest is open. To a new redirector, a file that was added long ago and one that was replaced then are the same bytes in every retained version. Refusing every file whose arrival it didn't see was weighed, and would stop `curl -C -` for an image that nobody fetched in its first 48 hours. Refusing unless the search reaches version 1 would end every `curl -C -` in any repository older than its retention, which [was found to be a bug](redirector-refuses-resumes-with-origin-down.md) when it happened by mistake. The origin's permanent record knows, but needs a key, and the redirector must work with none and with the origin down. A bit in each manifest entry would do, at the price of a new format.
 
-**Test.** `TestAChangeIsRememberedThoughNobodyAskedHere`, seen to fail without the fix. `TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange`, expected to fail.
+**Test.** `TestAChangeIsRememberedThoughNobodyAskedHere` and `TestAChangeBehindASymlinkIsRememberedThoughNobodyAskedHere`, both seen to fail without the fix. `TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange`, expected to fail.
 
-**Cost.** A diff for each version, and a small file for each matching path that is replaced.
+**Cost.** A diff for each version, and a small file for each matching path that is replaced. A new symlink to a path that has ever changed can't be resumed blindly either.
