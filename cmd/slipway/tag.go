@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
@@ -119,7 +122,29 @@ func sendTag(ctx context.Context, t control.Tagging, ofHead bool) (version uint6
 	if ofHead {
 		t.Version = ticket.Version
 	}
-	return origin.Tag(ctx, t)
+	if t.Version, err = origin.Tag(ctx, t); err != nil {
+		return 0, err
+	}
+	if err := admin.NoteTag(key, p.Repo.RootKey, func() (checkpoint.Tag, error) { return fetchTag(ctx, p.Reader, t) }); err != nil {
+		slog.Warn("the tag can't be noted beside the admin's key, so a recovery would need a mirror or a later backup to know of it", "error", err)
+	}
+	return t.Version, nil
+}
+
+// fetchTag returns the signed form of a tag that has just been made or deleted.
+func fetchTag(ctx context.Context, r *session.Reader, t control.Tagging) (checkpoint.Tag, error) {
+	ctx, cancel := context.WithTimeout(ctx, mirroredWait)
+	defer cancel()
+	signed, err := r.Checkpoint(ctx)
+	if err != nil {
+		return checkpoint.Tag{}, err
+	}
+	tag, _ := signed.Tag(t.Name)
+	if tag.Number != t.Version {
+		return tag, errors.New("the origin's checkpoint lacks it")
+	}
+	tag.Deleted = tag.Deleted || t.Delete
+	return tag, nil
 }
 
 // resolve returns the version that a number or a tag's name stands for.

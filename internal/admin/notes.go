@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/durable"
@@ -18,13 +21,14 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
-// Notes are the admin's own copy of what it has withdrawn, in one file beside admin.key. No recovery
+// Notes are the admin's own copy of what it has withdrawn or tagged, in one file beside admin.key. No recovery
 // needs them. They cover an act that no mirror heard of, and no thief of the online key can have written them.
 type Notes struct {
-	Format  int           `json:"format"`
-	RootKey string        `json:"root_key"` // names the repository
-	Orders  []trust.Order `json:"orders"`
-	Revoked []string      `json:"revoked,omitempty"` // keys, or their hashes
+	Format  int              `json:"format"`
+	RootKey string           `json:"root_key"` // names the repository
+	Orders  []trust.Order    `json:"orders"`
+	Revoked []string         `json:"revoked,omitempty"` // keys, or their hashes
+	Tags    []checkpoint.Tag `json:"tags,omitempty"`
 }
 
 const (
@@ -87,6 +91,32 @@ func (a *Admin) noteRevoked(keys ...string) {
 			if !slices.Contains(notes.Revoked, key) {
 				notes.Revoked = append(notes.Revoked, key)
 			}
+		}
+		return nil
+	})
+}
+
+// NoteTag notes a tag that the admin's key has just made or deleted, and does nothing for any other key.
+// Unlike a revocation, that isn't worth replacing damaged notes, which may yet be mended.
+func NoteTag(keyFile, rootKey string, fetch func() (checkpoint.Tag, error)) error {
+	key, err := credential.Load(keyFile)
+	if err != nil || key.Role != credential.Admin {
+		return err
+	}
+	file := noteFile(keyFile, notesSuffix)
+	if _, err := readNotes(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	tag, err := fetch()
+	if err != nil {
+		return err
+	}
+	return editNotes(file, rootKey, func(notes *Notes) error {
+		i := slices.IndexFunc(notes.Tags, func(t checkpoint.Tag) bool { return t.Name == tag.Name })
+		if i < 0 {
+			notes.Tags = append(notes.Tags, tag)
+		} else {
+			notes.Tags[i] = tag
 		}
 		return nil
 	})

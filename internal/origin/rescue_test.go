@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/harborline/slipway/internal/admin"
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/origin/dropped"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -181,5 +184,21 @@ func TestANodeThatWasLeftBehindSavesAllButItsDamagedFile(t *testing.T) {
 		if _, advice := get(c.Nodes[1].URL + "/status"); !strings.Contains(advice, ".tar.damaged") {
 			t.Errorf("it says: %s", advice)
 		}
+	})
+}
+
+func TestKnownANodeThatWasLeftBehindSavesAllButADamagedFolder(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"kept": "one", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"folder/in-the-rotten-listing": "two", "sound": "acknowledged"})
+		rot(t, c.Nodes[1], "in-the-rotten-listing")
+		c.Nodes[0].Start()
+		c.Nodes[1].Start()
+		time.Sleep(10 * time.Second)
+		var fault error
+		if len(dropped.Tars(c.Nodes[1].Dir)) == 0 {
+			fault = errors.New("it writes no tar")
+		}
+		testbug.Known(t, "one-damaged-file-stops-a-left-behind-nodes-rescue", fault)
 	})
 }

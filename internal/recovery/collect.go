@@ -167,6 +167,7 @@ func (r *run) addFiles(e *plan.Evidence) (err error) {
 	for _, notes := range all {
 		var account plan.Account
 		account.Takedowns.Orders = notes.Orders
+		account.Tags = notes.Tags
 		for _, key := range notes.Revoked {
 			account.Grants = append(account.Grants, checkpoint.Grant{Key: checkpoint.HashKey(key), State: checkpoint.Revoked})
 		}

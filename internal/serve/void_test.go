@@ -1,11 +1,13 @@
 package serve
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -30,7 +32,7 @@ func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 }
 
 // A client may have any file from a version that the recovery lost, and keeps it unless the server's is newer.
-func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
+func recoveredSite(t *testing.T) (_ *site, stamp int64) {
 	s := newSite(t, withAliases("/debian=apt"))
 	kept := s.publish(files{"a": "kept", "apt/InRelease": "kept"})
 	s.signer = newSigner()
@@ -43,8 +45,21 @@ func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
 		Recoveries: []checkpoint.Recovery{{Epoch: 1, Stamp: recovered.Stamp}},
 	})
 	check(s.board.AdoptCheckpoint(must(draft.Sign(s.board.Chain(), s.signer))))
+	return s, recovered.Stamp
+}
 
-	at := time.Unix(recovered.Stamp, 0).UTC().Format(http.TimeFormat)
+func TestKnownAptThatHoldsALostReleaseCanUpdate(t *testing.T) {
+	s, _ := recoveredSite(t)
+	var fault error
+	if got := s.fresh("/debian/InRelease", "If-Modified-Since: "+date(2)); got.code != http.StatusOK {
+		fault = fmt.Errorf("it gets %d", got.code)
+	}
+	testbug.Known(t, "plain-apt-keeps-a-lost-release", fault)
+}
+
+func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
+	s, stamp := recoveredSite(t)
+	at := time.Unix(stamp, 0).UTC().Format(http.TimeFormat)
 	s.wantBody(s.do("/v/1000000001/a", "If-Modified-Since: "+date(2)), 200, "kept", "Last-Modified: "+at)
 	s.want(s.do("/v/1000000001/a", "If-Modified-Since: "+at), 304)
 	s.wantBody(s.do("/v/1000000001/a", "Range: bytes=2-", "If-Range: "+at), 206, "pt")

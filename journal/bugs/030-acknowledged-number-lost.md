@@ -28,3 +28,5 @@ To wait for every node would stop publishing when one is cut off. A survivor tha
 Logs that are copies now count as evidence too, [where a majority stored the entry in its term](new-backups-log-counts-as-vote.md#in-070).
 
 **A second reading,** by a model that wrote none of this: it holds for a lone survivor that was cut off, but not for one that was in touch, nor where a majority's logs survive. Left to try: acknowledge only once a majority, and every other node that is in touch, has stored the commit. That costs each publish a round, which is a price and no proof.
+
+That was not built. It changes what every publish waits for, and there was no time to put such a change through the fault runs.

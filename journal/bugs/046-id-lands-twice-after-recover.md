@@ -67,3 +67,6 @@ A thief could sign a full filter, which would refuse every new id. So a doubted 
 [No rule is right](../recovery.md#ids-that-a-recovery-loses) there. A command to end the refusals would only move the week's end, since the admin can't know either whether a job will run again.
 
 **A second reading,** by a model that wrote none of this: it holds, since an endless refusal would end the manual's plain `--id`, and an old job that is given the ending still lands. One narrowing is left to try, found by reading only. `CheckNewName` counts the week from the recovery's stamp, which `late.go` says may be far too early; it could count from when the origin first runs, as that file does.
+
+**That narrowing,** by a model. The week now starts at the origin's first command after the recovery. A node that was first started a week after `recover` had refused nothing.
+Only a recovery by 0.7.0 does this, so an upgrade starts no new week. `TestUnknownIDsAreRefusedForAWeekIfRecentOnesWereLost` was seen to fail without it. It wasn't run on the real programs, which would take a week. `TestKnownAnIDThatNothingRecordsIsRefusedForGood` shows what remains.

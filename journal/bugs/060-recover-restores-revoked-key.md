@@ -27,3 +27,5 @@ which 0.4.0 can do without.
 Mirrors keep revocations in the checkpoint. `grant resume --all` [resumes publishers only](../recovery-plan.md#grant-resume---all) if every mirror answered, and one had a checkpoint as late as all other evidence.
 `revoke` says so if no mirror has it within 5 s. Mirrors' keys are no longer suspended, so one whose revocation nobody kept is in force again.
 `TestResumingAllRevivesNoKeyWhoseRevocationNothingRecords` replaces the expected failure. `TestWhatBecomesOfKeysAndTakedowns` has a row for each kind of evidence.
+
+`TestKnownAMirrorsRevocationThatNothingRecordsOutlastsARecovery` shows what remains.

@@ -36,3 +36,5 @@ Mirrors could keep each order until a root-signed list drops it by name. But aft
 A rotation would then no longer end a theft.
 
 **A second reading,** by a model that wrote none of this: it holds if every copy is lost. For an order that a mirror still has it holds only because the online key alone signs orders. Left to try: the admin key signs each order and lift, so that a mirror can keep a true one through any rotation, and a thief of the online key can make none.
+
+That was not built. It needs a new format of order, which every mirror and client reads.

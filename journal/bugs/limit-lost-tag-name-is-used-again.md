@@ -1,6 +1,6 @@
 # A tag's name that survives nowhere can be used again
 
-State: open
+State: partly fixed (a name that no log, backup, mirror or note has)
 
 **Found by** a model that read the manual.
 
@@ -24,3 +24,16 @@ A mirror that shows the name within a week does end its second meaning, now [als
 **Cost.** None.
 
 **A second reading,** by a model that wrote none of this: it holds for a name that survives nowhere, and for the mirror that is cut off. But `tag` still succeeds with no copy outside the origin. Left to try: note the name beside the key, for `recover` to read, and exit 6 only if neither that note nor a mirror has it, as `takedown` does.
+
+## The admin's notes
+
+**Fix.** By a model. With the admin's key, `tag` notes each tag and deletion in `admin.key.notes`. `recover` keeps such a tag or, if its version is lost, asks and leaves the name taken.
+
+| Option | Why not |
+|---|---|
+| Notes beside a publisher's key too | That key is on another machine, often a throw-away one, where `recover` doesn't look. |
+| Exit 6 unless a note or a mirror has it | A release job has no note, and need not be able to reach any mirror. |
+
+**Test.** `TestARecoveryKeepsTheTagsThatOnlyTheAdminsNotesHave` in `e2e`, seen to fail without the fix. `TestKnownATagsNameThatNothingRecordsStaysTaken` shows what remains.
+
+**Cost.** The admin's `tag` fetches the checkpoint, for 5 s at most, and warns if it can't write the note.

@@ -36,3 +36,5 @@ and N must be kept in the first and dropped in the second.
 | The publisher signs each root too | The origin makes the root, by rebasing the change onto its head. Grants are under the online key, so a thief would grant a key of his own. And mirrors skip versions, so no chain of signed changes could be checked. |
 
 **A second reading,** by a model that wrote none of this: it holds for today's format, but the second option is dismissed wrongly: a grant is of use only with a credential that the admin key issued, which a thief of the online key can't make. Left to try: the publisher countersigns the finished root, and `recover` asks about a newest version that only mirrors have and nobody countersigned. A root covers its whole tree, so skipped versions don't matter; a thief who can also pose as the leader to a publisher would remain.
+
+That was not built. `TestKnownARecoveryOnABackupAsksAboutAThiefsVersion` shows what remains.

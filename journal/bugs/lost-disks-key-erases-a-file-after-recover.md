@@ -1,6 +1,6 @@
 # A lost disk's key erased a file after a recovery
 
-State: fixed
+State: partly fixed (the retired key can still revoke keys and withhold files)
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -18,3 +18,5 @@ State: fixed
 To suspend it instead would stop the publisher just the same, and would put a key that had really leaked on the list that the admin is resuming that week. A false one costs a new grant.
 
 **A second reading,** by a model that wrote none of this: it holds only for today's format, in which the online key alone signs a revocation. The admin's and registrars' keys need be on no node's disk. Left to try: whoever revokes signs that, the checkpoint carries the signature, and a late revocation counts only with it.
+
+That was not built. `TestKnownARetiredKeyRevokesNothingAfterARecovery` shows what remains.

@@ -15,3 +15,5 @@ Redating all of an older export was weighed twice. Copying needs room for a seco
 **Test.** `TestANewExportDatesNothingBeforeARecovery` and `TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion`, both seen to fail without the fix.
 
 **Cost.** Exports from before and after a recovery differ in their old files' times, so an rsync copy that moves between them compares every file. Going back past the recovery with `--version` copies a newer export's files.
+
+`TestKnownARecoveryRedatesAnyFileOfAnExportThatMissedTheLostVersion` shows what remains.

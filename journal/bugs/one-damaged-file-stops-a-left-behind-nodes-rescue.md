@@ -1,6 +1,6 @@
 # One damaged file stops a left-behind node's tar
 
-State: fixed
+State: fixed, but for a damaged listing
 
 **Found by** a model that tested this release's fixes.
 
@@ -11,7 +11,7 @@ State: fixed
 **Fix.** By a model. The tar leaves the file out, and a `.damaged` list names it. A damaged listing is fetched from the recovered node. A mirror skips files too, and tries once more before it frees the version.
 A node saves again at each start, so no tar replaces one that may have a file which has rotted since.
 
-**What remains.** A damaged listing that the recovery never had still stops the tar. The node then says to keep its folder, and a mirror keeps the version.
+**What remains.** A damaged listing that the recovery never had still stops the tar. The node then says to keep its folder, and a mirror keeps the version. `TestKnownANodeThatWasLeftBehindSavesAllButADamagedFolder` shows it.
 
 **Test.** `TestANodeThatWasLeftBehindSavesAllButItsDamagedFile`, seen to fail without the fix.
 

@@ -13,3 +13,5 @@ State: fixed
 **Test.** The end of `TestNoFileIsOlderThanTheRecoveryBeforeIt`, in package `serve`.
 
 **Cost.** Those machines fail to update until a `Release` is published, or their lists are deleted. A proxy that drops the header hides them.
+
+`TestKnownAptThatHoldsALostReleaseCanUpdate` shows what remains.

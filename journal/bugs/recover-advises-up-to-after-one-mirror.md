@@ -34,6 +34,6 @@ Nobody can ask an unknown server. But such a mirror then let the only copy of th
 
 **Test** `TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed`, seen to fail without the fix.
 
-**Cost** The tar stays until the mirror's operator deletes it, and later takedowns don't reach it. Only that operator is told. A mirror without room, or that has erased one of the files for an order which the origin lost, logs an error instead.
+**Cost** The tar stays until the mirror's operator deletes it, and only that operator is told. `TestKnownARecoveryAsksAboutAMirrorThatNothingNames` shows what remains.
 
 **The first failure was not repeated** in [40 more runs](../fault-runner.md#a-deletion-that-spans-a-recovery) with twelve deleters, 12 of them with seed 4. `recover` advised `--up-to` in eight, each time with the newest version that any mirror was seen to serve.

@@ -21,3 +21,5 @@ Its owner took the name for free, and staged a file under embargo, which was pub
 **Cost** One command for each stage after a disaster. Mirrors may have to fetch a large stage again.
 
 **Test** `TestAStageWhoseDropWasLostNeitherSpreadsNorLands` and `TestWhenSpreadGoesOnAfterARecovery`.
+
+`TestKnownARecoveryFromAMirrorKeepsAStage` and `TestKnownADropThatNothingRecordsOutlastsARecovery` show what remains.

@@ -57,7 +57,7 @@ func (s *State) restartCheckpoints(r Restart) error {
 	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{
 		Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs, WantsMissed: r.WantsMissed,
 	})
-	s.LostIDs = lastToLoseIDs(r.Recoveries)
+	s.noteLostIDs(r.Recoveries)
 	return s.signFirst(r)
 }
 

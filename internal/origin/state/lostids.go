@@ -19,16 +19,34 @@ const LostIDsWindow = 7 * 24 * time.Hour
 // lostIDs is the last such recovery, or zero.
 type lostIDs struct {
 	Epoch uint64 `json:"epoch"`
-	Since int64  `json:"since"` // its stamp
+	Since int64  `json:"since"` // its stamp, or when the origin first ran after it
+	// Waiting says that it has yet to run. The stamp may be long past by then, or follow a slow clock.
+	Waiting bool `json:"waiting,omitempty"`
+}
+
+func (l *lostIDs) noteRunning(now time.Time) {
+	if l.Waiting && !now.IsZero() {
+		l.Since, l.Waiting = max(l.Since, now.Unix()), false
+	}
 }
 
 func lastToLoseIDs(recoveries []checkpoint.Recovery) (last lostIDs) {
 	for _, r := range recoveries {
 		if r.LostIDs && r.Epoch > last.Epoch {
-			last = lostIDs{r.Epoch, r.Stamp}
+			last = lostIDs{Epoch: r.Epoch, Since: r.Stamp}
 		}
 	}
 	return last
+}
+
+// noteLostIDs follows a recovery. One that loses no more ids leaves the week as it was.
+func (s *State) noteLostIDs(recoveries []checkpoint.Recovery) {
+	last := lastToLoseIDs(recoveries)
+	if s.AtVersion7() && last.Epoch == s.LostIDs.Epoch {
+		return
+	}
+	last.Waiting = s.AtVersion7() && last.Epoch == s.chain.Latest().Epoch()
+	s.LostIDs = last
 }
 
 // CheckNewName reports why a name that has no outcome yet can't make a version or a revision at Unix time now.
@@ -36,7 +54,9 @@ func (s *State) CheckNewName(name string, now int64) error {
 	if name == "" || s.LostIDs.Epoch == 0 {
 		return nil
 	}
-	until := time.Unix(s.LostIDs.Since, 0).Add(LostIDsWindow).UTC()
+	lost := s.LostIDs
+	lost.noteRunning(time.Unix(now, 0))
+	until := time.Unix(lost.Since, 0).Add(LostIDsWindow).UTC()
 	ending := fmt.Sprint("@", s.LostIDs.Epoch*trust.EpochSize+1)
 	if now >= until.Unix() || strings.HasSuffix(name, ending) {
 		return nil

@@ -84,6 +84,9 @@ func (s *State) apply(index uint64, c Command, execute func(Command) Result) (re
 	if s.AtVersion7() {
 		s.Late.noteRunning(c.Time)
 	}
+	if c.Recover == nil {
+		s.LostIDs.noteRunning(c.Time)
+	}
 	if c.Group == nil {
 		result = execute(c)
 	}

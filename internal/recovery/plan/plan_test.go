@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/checkpoint"
 	"github.com/harborline/slipway/internal/control"
@@ -194,7 +195,14 @@ func TestUnknownIDsAreRefusedForAWeekIfRecentOnesWereLost(t *testing.T) {
 		"a checkpoint that is behind":   {onBackup(none).withMirror(a[4], 4).withOldMirror(a[5], 5), "refused"},
 		"a log that reaches the mirror": {onBackup(a[5]).withOldMirror(a[5], 5), "lands"},
 	}.check(t, func(_ plan.Plan, after origin) string {
-		now := after.Head().Stamp
+		now := after.Head().Stamp + 2*int64(state.LostIDsWindow.Seconds()) // the stamp may be long past
+		first := after.CheckNewName("job", now)
+		after.runAt(time.Unix(now, 0))
+		after = after.clone()
+		after.runAt(time.Unix(now+1, 0))
+		if (first == nil) != (after.CheckNewName("job", now) == nil) {
+			return "the first command is judged otherwise"
+		}
 		end := now + int64(state.LostIDsWindow.Seconds())
 		if err := errors.Join(after.CheckNewName("", now), after.CheckNewName("job@1000000001", now), after.CheckNewName("job", end)); err != nil {
 			return err.Error()

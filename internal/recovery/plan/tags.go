@@ -25,6 +25,8 @@ func (d *decision) mergeTags() error {
 			case t.Number > d.Limit() && !t.ambiguous: // the operator has given it up
 			case t.doubted:
 				d.doubtedTags = append(d.doubtedTags, name)
+			case t.Number > p.Content.Version && p.Forked == 0 && !t.ambiguous:
+				unfound = append(unfound, name)
 			case t.ambiguous, t.Number > p.Rekey.Last, !inRange(d.chain.Latest(), t.Number):
 				forked = append(forked, name)
 			default:

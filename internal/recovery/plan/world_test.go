@@ -106,6 +106,11 @@ func (o origin) expire() {
 	o.do(state.Command{Tick: &state.Tick{Since: o.Ticks, Elapsed: 2 * time.Hour}})
 }
 
+// runAt gives the origin a command at a time.
+func (o origin) runAt(now time.Time) {
+	o.do(state.Command{Time: now, Tick: &state.Tick{Since: o.Ticks}})
+}
+
 func (o origin) grant(role credential.Role) credential.Identity {
 	key := credential.Identity{Role: role, Name: o.unique(string(role)), Key: o.unique("key")}
 	o.do(state.Command{Grant: &control.Grant{Name: key.Name, Role: role, Key: key.Key}})
