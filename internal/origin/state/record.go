@@ -84,7 +84,7 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	case s.chain.Seq() != keys:
 		entry.Action = control.Rotated
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
-	case s.takedowns.Serial != orders.Serial:
+	case s.takedowns.Serial != orders.Serial && c.Restore == nil:
 		s.describeOrder(&entry.Act, c)
 	case s.unsigned.tag != nil:
 		describeTag(&entry.Act, *s.unsigned.tag)
