@@ -34,7 +34,7 @@ type draft struct {
 	// refusalStands says that its head had committed, so that it was right at a moment during the call. It
 	// must not be decided again, as the changes may be unchecked or still arriving.
 	refusalStands bool
-	// outdated says that a file which it lands has been taken out of the stage since it was judged.
+	// outdated says that a file which it lands has been reverted, or taken out of the stage, since it was judged.
 	outdated bool
 
 	slow      bool // judging it takes too long for a turn

@@ -87,6 +87,9 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if p.Stage != "" {
 		return p.addToStage(ctx)
 	}
+	if err := p.updateLanding(ctx); err != nil {
+		return state.Result{Err: err}
+	}
 	if p.DryRun {
 		return p.dryRun(ctx)
 	}

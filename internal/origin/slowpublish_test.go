@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-// A slowModel has no rules of its own for a landing. It keeps, for each staged path, the direct publish
+// A slowModel has only one rule of its own for a landing. It keeps, for each staged path, the direct publish
 // that would do the same, and has the origin rehearse those: the landing must conflict just if one of them does.
 type slowModel struct {
 	t      *testing.T
@@ -32,6 +32,7 @@ type slowChange struct {
 	content string
 	base    uint64
 	isNew   bool // it was staged with no base
+	undone  bool // a revert has since changed its path
 }
 
 var slowPaths = []string{"a", "b", "d/a", "d/b"}
@@ -78,6 +79,10 @@ func (m *slowModel) publish() {
 func (m *slowModel) revert() {
 	if m.before != nil {
 		m.t.Log("revert")
+		for path, c := range m.waiting {
+			c.undone = c.undone || m.before[path] != m.head[path]
+			m.waiting[path] = c
+		}
 		m.advance(testrepo.Must(m.client.Publish(m.t.Context(), request{ID: begin(m.t, m.client), Revert: m.version}, nil)), m.before)
 	}
 }
@@ -114,6 +119,9 @@ func (m *slowModel) land() {
 	landing := files{}
 	for _, path := range slices.Sorted(maps.Keys(m.waiting)) {
 		landing[path] = m.waiting[path].content
+		if m.waiting[path].undone && landing[path] != "" && m.head[path] == "" { // which a direct publish can't see
+			direct = fail.ErrConflict
+		}
 		if _, err := m.send(request{Base: m.waiting[path].base, DryRun: true}, files{path: landing[path]}); err != nil {
 			wantError(m.t, err, fail.ErrConflict)
 			direct = fail.ErrConflict

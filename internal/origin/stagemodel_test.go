@@ -34,6 +34,7 @@ type stageModel struct {
 	head     files
 	version  uint64
 	changed  map[string]uint64 // the version that last changed each path
+	reverted map[string]uint64 // and the last revert
 	before   files             // the head before the last version, while that can be reverted
 	stages   map[string]*modelStage
 	builders [2]*modelBuilder
@@ -236,6 +237,8 @@ func (m *stageModel) land() {
 		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
 		takesOut := func(r modelRevision) bool { return r.edits[path].from != "" && r.edits[path].to == "" }
 		conflict = conflict || (e.to != "" && m.head[path] != "" && slices.ContainsFunc(stage.revisions[count:], takesOut))
+		knewRevert := func(r modelRevision) bool { return r.edits[path].asOf >= m.reverted[path] }
+		conflict = conflict || (!overwrite && e.to != "" && m.head[path] == "" && !slices.ContainsFunc(stage.revisions[:count], knewRevert))
 		erased = erased || m.erased[e.to]
 		next[path] = e.to
 	}
@@ -285,6 +288,11 @@ func (m *stageModel) revert() {
 	}
 	outcome, err := m.admin.Publish(m.t.Context(), request{ID: begin(m.t, m.admin), Revert: m.version}, nil)
 	if !errors.Is(err, fail.ErrExpired) && m.expect("reverting", err) {
+		for path, content := range m.before {
+			if content != m.head[path] {
+				m.reverted[path] = outcome.Version
+			}
+		}
 		m.advance(m.before, outcome)
 	}
 }
@@ -472,7 +480,7 @@ func runStageModel(t *testing.T, c *cluster, seed uint64) {
 	m := &stageModel{
 		t: t, c: c, random: rand.New(rand.NewPCG(seed, 0)), admin: c.Client(c.AdminKey), head: files{}, written: []string{noise(0, 30)},
 		stages: map[string]*modelStage{"x": {}, "y": {}}, public: map[string]bool{}, erased: map[string]bool{}, outcomes: map[string]int{},
-		objects: map[string][]object.ID{}, changed: map[string]uint64{},
+		objects: map[string][]object.ID{}, changed: map[string]uint64{}, reverted: map[string]uint64{},
 	}
 	for _, path := range modelPaths {
 		m.head[path] = ""

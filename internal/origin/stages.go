@@ -149,29 +149,7 @@ func (p *publication) openLanding(ctx context.Context) error {
 	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
 		return err
 	}
-	if err := p.checkSoundOnMajority(ctx, found); err != nil {
-		return err
-	}
-	return p.readTakeOuts(ctx)
-}
-
-// readTakeOuts brings a landing up to date with the revisions that stay staged, since builders go on adding them.
-func (p *publication) readTakeOuts(ctx context.Context) error {
-	if p.staged == nil {
-		return nil
-	}
-	defer p.activity.begin()()
-	now, release, err := p.replica.acquireStage(control.StageRevision{Name: p.FromStage.Name})
-	if errors.Is(err, fail.ErrNotFound) { // it has ended, and the log will say how
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	defer release()
-	takesOut, err := p.staged.ReadLater(ctx, now)
-	p.draft.outdated = p.draft.outdated || takesOut
-	return err
+	return p.checkSoundOnMajority(ctx, found)
 }
 
 // listStages serves [control.ListStages].

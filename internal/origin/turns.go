@@ -73,7 +73,7 @@ func (c *contender) takeTurn(ctx context.Context) state.Result {
 	if result, decided := c.earlierResult(); decided { // a retry or a settle overtook it
 		return result
 	}
-	if err := c.readTakeOuts(ctx); err != nil { // which leaves little for the turn
+	if err := c.updateLanding(ctx); err != nil { // which leaves little for the turn
 		return state.Result{Err: err}
 	}
 	outcome, err := c.submit(ctx)
@@ -103,7 +103,8 @@ func (c *contender) submit(ctx context.Context) (<-chan state.Result, error) {
 
 // useTurn brings the draft up to the tip during a turn, so that it can be submitted.
 func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
-	if err := c.readTakeOuts(ctx); err != nil {
+	committed := c.gateway.sequencer.Committed()
+	if err := c.updateLanding(ctx); err != nil {
 		return err
 	}
 	if err := c.refresh(ctx, tip); err != nil {
@@ -114,6 +115,9 @@ func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 	}
 	if c.draft.tooManyUnsent() {
 		return sequencer.ErrTooSlow
+	}
+	if err := c.awaitDeletions(ctx, committed, tip); err != nil {
+		return err
 	}
 	nodes := commit.Retained(c.replica.store.Nodes())
 	before, after := manifest.Tree{Nodes: nodes, Root: tip.Tree}, manifest.Tree{Nodes: nodes, Root: c.draft.tree()}

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestALandingDoesNotRedoARevertedFix`, `TestTheRestOfAStageSeesWhatFollowedItsFirstLanding`, `TestAStageIsASlowPublish`. The first script now needs `--allow-staged` on its direct publish.
 
-**Cost.** A new file that is published and deleted again leaves no stamp, so neither a landing nor a direct publish sees that.
+**Cost.** A new file that is published and deleted again leaves no stamp, so a direct publish doesn't see that. A landing [sees it after a revert](landing-brings-back-a-reverted-new-package.md).

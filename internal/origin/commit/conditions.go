@@ -24,6 +24,12 @@ type Stage interface {
 	Copies(context.Context) iter.Seq2[Copied, error]
 	// Packages yields, as Old, those that earlier revisions had staged when one changed a list.
 	Packages(ctx context.Context, revision uint64) Changes
+	// ReplacedPackages yields, as Old, those that a revision has replaced, deleted or taken out.
+	ReplacedPackages(ctx context.Context, revision uint64) Changes
+	// Revisions returns their numbers, oldest first.
+	Revisions() []uint64
+	// RevertedSince returns a revert that has changed a path since the stage last named it, or 0. An overwrite is told of none.
+	RevertedSince(path string) (version uint64)
 	// DroppedSince reports whether any revision has been dropped since one was made.
 	DroppedSince(revision uint64) bool
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.

@@ -72,10 +72,12 @@ func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, he
 	for _, path := range indexes {
 		unchecked[path] = true
 	}
+	hasLists := map[uint64]bool{}
 	for c, err := range t.Staged.Conditions(ctx) {
 		if err != nil {
 			return err
 		}
+		hasLists[c.Revision] = len(c.Lists) > 0
 		var lists []string
 		for _, path := range c.Lists {
 			if unchecked[string(path)] {
@@ -87,6 +89,9 @@ func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, he
 			continue
 		}
 		if err := t.checkRevisionsLists(ctx, c, lists, head, after); err != nil {
+			return err
+		}
+		if err := t.checkLaterRevisions(ctx, c.Revision, lists, hasLists, after); err != nil {
 			return err
 		}
 	}
@@ -130,6 +135,36 @@ func (t *transaction) checkRevisionsLists(ctx context.Context, c Condition, list
 	}
 	t.lookedUp[key] = head.Root
 	return nil
+}
+
+// checkLaterRevisions compares a revision's lists with what later ones have done to packages.
+// One that changes a list too answers for itself, as does the landing for a list that it replaces.
+func (t *transaction) checkLaterRevisions(ctx context.Context, revision uint64, lists []string, hasLists map[uint64]bool, after manifest.Tree) error {
+	var landing []string
+	for _, path := range lists {
+		staged, stagedErr := t.withStaged.Find(ctx, path)
+		final, finalErr := after.Find(ctx, path)
+		if err := errors.Join(stagedErr, finalErr); err != nil {
+			return err
+		}
+		if staged.Same(final) {
+			landing = append(landing, path)
+		}
+	}
+	return t.refuseLost(ctx, revision, landing, func(yield func(manifest.Change, error) bool) {
+		seen := map[string]bool{} // a path's first change has what the lists knew
+		for _, later := range t.Staged.Revisions() {
+			if later <= revision || hasLists[later] {
+				continue
+			}
+			for c, err := range t.Staged.ReplacedPackages(ctx, later) {
+				if (err != nil || !seen[c.Path]) && !yield(c, err) {
+					return
+				}
+				seen[c.Path] = true
+			}
+		}
+	}, after)
 }
 
 // A lookup is of so many of a revision's lists.

@@ -30,7 +30,7 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		for c, err := range t.Staged.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++
-				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseAdopting(ctx, c))
+				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseAdopting(ctx, c), t.refuseReverted(ctx, c))
 			}
 			if err == nil {
 				c.Old, err = t.expectedBy(ctx, c)
@@ -65,6 +65,20 @@ func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) err
 	}
 	return refuse(fail.ErrConflict, "conflict: %q is published already, and a later revision takes it out of the stage, which alone would delete it; "+
 		"land %s@%d or later instead", c.Path, t.FromStage.Name, revision)
+}
+
+// refuseReverted refuses to bring back a file that a revert has taken away since it was staged.
+func (t *transaction) refuseReverted(ctx context.Context, c manifest.Change) error {
+	revert := t.Staged.RevertedSince(c.Path)
+	if revert == 0 || !isLeaf(c.New) {
+		return nil
+	}
+	held, err := t.before.Find(ctx, c.Path)
+	if err != nil || held.Kind != manifest.Absent {
+		return err
+	}
+	return refuse(fail.ErrConflict, "conflict: nothing was published, because version %d has reverted %q since it was staged; "+
+		"stage it again or --delete it, with publish --stage %s --overwrite, or land with --overwrite", revert, c.Path, t.FromStage.Name)
 }
 
 func (t *transaction) overwritesStaged() bool { return t.Overwrite || t.intent.OverwriteStaged }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -27,30 +28,60 @@ func FindVersion(ctx context.Context, s *store.Store, record state.Record, versi
 			return &Version{entry.Act, pathsOf(ctx, s.Nodes(), entry)}, nil
 		}
 	}
-	tree := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}
 	passed := false
 	for number := record.Segments; number > 0 && !passed; number-- {
-		file, err := tree.Lookup(ctx, segmentName(number))
+		acts, err := actsOf(ctx, s, record, number)
 		if err != nil {
 			return nil, err
 		}
-		lines := readLines(func(w io.Writer) error { return copyFile(ctx, w, s, file) })
-		place := 0
-		for l, err := range lines {
-			if err != nil {
-				return nil, err
+		for _, act := range acts {
+			if act.Version == version {
+				return &act, nil
 			}
-			if l.act == nil {
-				continue
-			}
-			if l.act.Version == version {
-				return &Version{*l.act, pathsAt(lines, place)}, nil
-			}
-			passed = passed || (l.act.Version != 0 && l.act.Version < version)
-			place++
+			passed = passed || (act.Version != 0 && act.Version < version)
 		}
 	}
 	return nil, nil
+}
+
+// Backward yields every act, newest first, whether or not it made a version.
+func Backward(ctx context.Context, s *store.Store, record state.Record) iter.Seq2[Version, error] {
+	return func(yield func(Version, error) bool) {
+		for _, entry := range slices.Backward(record.Pending) {
+			if !yield(Version{entry.Act, pathsOf(ctx, s.Nodes(), entry)}, nil) {
+				return
+			}
+		}
+		for number := record.Segments; number > 0; number-- {
+			acts, err := actsOf(ctx, s, record, number)
+			if err != nil {
+				yield(Version{}, err)
+				return
+			}
+			for _, act := range slices.Backward(acts) {
+				if !yield(act, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func actsOf(ctx context.Context, s *store.Store, record state.Record, segment uint64) (acts []Version, _ error) {
+	file, err := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}.Lookup(ctx, segmentName(segment))
+	if err != nil {
+		return nil, err
+	}
+	lines := readLines(func(w io.Writer) error { return copyFile(ctx, w, s, file) })
+	for l, err := range lines {
+		if err != nil {
+			return nil, err
+		}
+		if l.act != nil {
+			acts = append(acts, Version{*l.act, pathsAt(lines, len(acts))})
+		}
+	}
+	return acts, nil
 }
 
 // pathsAt yields the paths of the act that has so many before it.

@@ -84,11 +84,13 @@ type Landing interface {
 	commit.Stage
 	// ReadLater takes in the revisions that follow, and reports whether one that it hadn't read takes out a file that lands.
 	ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error)
+	// ReadReverts takes in the permanent record, and reports whether a revert that it hadn't read has changed a path that lands.
+	ReadReverts(ctx context.Context, now state.Record) (reverted bool, _ error)
 }
 
 // Landing returns the one that lands a stage's revisions.
 func (o Objects) Landing(stage state.Stage) Landing {
-	return &landing{objects: o, stage: stage, takenOut: map[pathHash]uint64{}, readThrough: stage.Last}
+	return &landing{objects: o, stage: stage, takenOut: map[pathHash]uint64{}, readThrough: stage.Last, reverted: map[pathHash]uint64{}}
 }
 
 type landing struct {
@@ -99,6 +101,9 @@ type landing struct {
 	// takenOut has the last revision, up to readThrough, that takes out each file that lands.
 	takenOut    map[pathHash]uint64
 	readThrough uint64
+	// reverted has a revert, up to the version recordRead, for each path that lands and that one has changed since it was staged.
+	reverted   map[pathHash]uint64
+	recordRead uint64
 }
 
 type naming struct {
@@ -134,6 +139,28 @@ func (l *landing) Copies(ctx context.Context) iter.Seq2[commit.Copied, error] {
 func (l *landing) Packages(ctx context.Context, revision uint64) commit.Changes {
 	alone := &landing{objects: l.objects, stage: state.Stage{StageTrees: l.stage.StageTrees, Revisions: []state.Revision{{Number: revision}}}}
 	return readEach(ctx, alone, packagesDir, func(in *bufio.Reader, _ uint64) (manifest.Change, error) { return manifest.ReadChange(in) })
+}
+
+func (l *landing) Revisions() (numbers []uint64) {
+	for _, r := range l.stage.Revisions {
+		numbers = append(numbers, r.Number)
+	}
+	return numbers
+}
+
+func (l *landing) ReplacedPackages(ctx context.Context, revision uint64) commit.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		more := true
+		err := l.objects.steps(ctx, l.stage.Tree, revision, func(s step) error {
+			if more && isLeaf(s.Old) && !s.Old.Same(s.New) && indexfile.IsPackage(s.Path) {
+				more = yield(s.Change, nil)
+			}
+			return nil
+		})
+		if more && err != nil {
+			yield(manifest.Change{}, err)
+		}
+	}
 }
 
 // readEach yields the records of the revisions' files in one folder, from the newest revision back.

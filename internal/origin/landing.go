@@ -1,0 +1,81 @@
+package origin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/sequencer"
+)
+
+// updateLanding reads what a landing depends on, beside the head and its own revisions.
+func (p *publication) updateLanding(ctx context.Context) error {
+	if p.staged == nil {
+		return nil
+	}
+	defer p.activity.begin()()
+	if err := p.readTakeOuts(ctx); err != nil {
+		return err
+	}
+	if p.Overwrite || (p.Intent != nil && p.Intent.OverwriteStaged) {
+		return nil
+	}
+	return p.readReverts(ctx)
+}
+
+// readTakeOuts brings a landing up to date with the revisions that stay staged, since builders go on adding them.
+func (p *publication) readTakeOuts(ctx context.Context) error {
+	now, release, err := p.replica.acquireStage(control.StageRevision{Name: p.FromStage.Name})
+	if errors.Is(err, fail.ErrNotFound) { // it has ended, and the log will say how
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer release()
+	takesOut, err := p.staged.ReadLater(ctx, now)
+	p.draft.outdated = p.draft.outdated || takesOut
+	return err
+}
+
+func (p *publication) readReverts(ctx context.Context) error {
+	current := p.replica.record()
+	release, err := p.replica.recordRefs.Keep(current.Tree)
+	defer release()
+	if err != nil {
+		return err
+	}
+	reverted, err := p.staged.ReadReverts(ctx, current)
+	if errors.Is(err, fail.ErrCorrupt) {
+		return awaitRepair(err)
+	}
+	p.draft.outdated = p.draft.outdated || reverted
+	return err
+}
+
+// awaitDeletions postpones a landing that brings back a file which an uncommitted version deletes. That may be a revert.
+func (p *publication) awaitDeletions(ctx context.Context, committed, tip sequencer.Head) error {
+	if p.staged == nil {
+		return nil
+	}
+	after := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: p.draft.tree()}
+	for c, err := range manifest.Diff(ctx, after.Nodes, committed.Tree, tip.Tree) {
+		if err != nil {
+			return err
+		}
+		if c.New.Kind != manifest.Absent {
+			continue
+		}
+		back, err := after.Find(ctx, c.Path)
+		if err != nil {
+			return err
+		}
+		if back.Kind != manifest.Absent {
+			return postponedError(p.gateway.sequencer.AwaitTip)
+		}
+	}
+	return nil
+}
