@@ -60,7 +60,9 @@ var (
 	userInURL     = regexp.MustCompile(`(?m)^(?:.*[='"])?\s*\w+://(.+)@`)
 	userInEachURL = regexp.MustCompile(`://([^\s@/]+)@`)
 	userInAddress = regexp.MustCompile(`([^\s:/"'=]+:[^\s/]\S*)@`)
-	queryInURL    = regexp.MustCompile(`://[^\s?]+\?([^\s"']+)`)
+	// A password may have spaces anywhere, if it doesn't begin like a port.
+	spacedPassword = regexp.MustCompile(`://([^\s@/:\[]+:\d*\pL[^@/\n]*[^\s@/(])@`)
+	queryInURL     = regexp.MustCompile(`://[^\s?]+\?([^\s"']+)`)
 )
 
 func (f *filter) learn(input string) {
@@ -74,7 +76,7 @@ func (f *filter) learn(input string) {
 	for _, secret := range randomWords(input) {
 		f.add(secret)
 	}
-	for _, pattern := range []*regexp.Regexp{userInURL, userInEachURL, userInAddress} {
+	for _, pattern := range []*regexp.Regexp{userInURL, userInEachURL, userInAddress, spacedPassword} {
 		for _, match := range pattern.FindAllStringSubmatch(input, -1) {
 			f.add(match[1] + "@")
 		}

@@ -108,12 +108,22 @@ func TestOrdinaryInputIsShown(t *testing.T) {
 		`! grep -r "BEGIN PRIVATE KEY" .`,
 		"aB3xQz7LmP0wRt5YkN2v/missing.key",
 		"Fix https://example.org/1: rebuild pool/curl_8.1.deb (thanks @bob)",
+		"Use http://mirror:8080, not pool-of-packages, says bob@example.org",
 	} {
 		f := newFilter()
 		f.learn(input)
 		if got := f.hide(input); got != input || HoldsKey(input) {
 			t.Errorf("%s is shown as %s, or taken for a key", input, got)
 		}
+	}
+}
+
+func TestAPasswordWithASpaceIsHiddenInASentence(t *testing.T) {
+	const input = "fetch it from https://bob:open sesame@example.org/"
+	f := newFilter()
+	f.learn(input)
+	if shown := f.hide(input); strings.Contains(shown, "sesame") {
+		t.Errorf("it is shown as %q", shown)
 	}
 }
 

@@ -14,4 +14,4 @@ The pattern for a password with spaces ran from any `://` to the line's last `@`
 
 **Test** `TestTheNameInAKeyIsShown` and `TestOrdinaryInputIsShown`, which were seen to fail.
 
-**Cost** In a URL in the middle of a sentence, a password with a space isn't hidden.
+**Cost** In a URL in the middle of a sentence, a password with a space wasn't hidden. In 0.7.0 it is, if it has no slash and a letter follows any leading digits: `TestAPasswordWithASpaceIsHiddenInASentence` was seen to fail.
