@@ -16,4 +16,4 @@ only once a version is being passed on, so a publish can wait behind what the pr
 Two related faults are fixed: [slow readers of `/fleet`](067-slow-readers-eat-memory.md), and mirrors that froze all plans for good by saying `overloaded`. Plans may now change for two rounds
 after each ten minutes, which a fleet that is overloaded for that long pays for in moves. `TestMirrorsThatAlwaysSayOverloadedCannotKeepPlansForGood` failed before.
 
-**Test** `TestReadersBehindAProxyMakeWayBriefly`, which has its first limit again: readers are slowed in vain for at most 2,050 ticks of 10,000.
+**Test** `TestReadersBehindAProxyMakeWayBriefly`, which has its first limit again: readers are slowed in vain for at most 2,050 ticks of 10,000. `TestKnownOnlyAMirrorGoesAheadOfReaders` shows that the asker's word is taken.

@@ -19,7 +19,7 @@ State: fixed for a node that starts (one that is cut off while it runs goes on s
 
 Its disk is the same in both, and no message arrives in either. It doesn't know which file to refuse, so it could only refuse all, in both cases. A lease that expires comes to the same.
 The other way out is for `takedown` to fail while any node is down, which would leave the file on every server. Instead the command names the node as not having complied.
-`TestANodeThatStartsAloneServesIfItHasMissedNoOrder` holds it to the first row.
+`TestANodeThatStartsAloneServesIfItHasMissedNoOrder` holds it to the first row. `TestKnownANodeThatIsCutOffWhileItRunsGivesNoTakenDownFile` shows the second, and is expected to fail.
 
 **Test** `TestAPeerOnAnEmptyDiskIsNoSignThatNothingWasTakenDown` and `TestALoneNodeHeedsAnOrderThatAMirrorShowsLater`, both seen to fail without their fix. The tester's script passes.
 

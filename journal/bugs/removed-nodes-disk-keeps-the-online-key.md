@@ -10,8 +10,8 @@ State: open
 
 **Fix.** None without the root key. The removed disk has every secret that the other nodes have, so whatever they could sign to disown it, it could sign too. Needing the root key for a removal would make the replacement of a dead node wait for a safe. `member remove` says to run `rotate`. A standing problem in `status` would only be a warning, and a false one once the disk is wiped.
 
-**Test.** None.
+**Test.** `TestKnownARemovedNodesKeySignsNoLaterVersion`, expected to fail.
 
 **Cost.** None.
 
-**A second reading,** by a model that wrote none of this: it holds for today's format only. `member remove` runs with the admin key, which the removed disk lacks. Left to try: the root key delegates a plain rotation to the admin key, so that a removal rotates too; readers would need a new format of key list first.
+**A second reading,** by a model that wrote none of this: it holds for today's format only. `member remove` runs with the admin key, which the removed disk lacks. Left to try: the root key delegates a plain rotation to the admin key, so that a removal rotates too; readers would need a new format of key list first. That was not built: the first removal would lock out every released client and mirror, and a stolen admin key could then sign versions.

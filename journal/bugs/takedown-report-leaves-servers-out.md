@@ -10,6 +10,6 @@ State: partly fixed
 
 **Fix.** The report says what it doesn't cover. That ends the false impression, and no more: to count caches and exports they would need keys and check-ins, which is a new feature, and was not built. Anyone may run one without, so no count can be whole.
 
-**Test.** `cmd/slipway/testdata/takedown.txt`.
+**Test.** `cmd/slipway/testdata/takedown.txt`. `TestKnownATakedownsReportCountsACache` shows what remains.
 
 **Cost.** Two lines on standard error.

@@ -8,7 +8,7 @@ State: open
 
 **Cause.** Erasure deletes the whole pack, and the disk may yet give that only copy back.
 
-**Fix.** None was built. Zeroing the withdrawn frames in place was weighed: packs are never overwritten now, and a download that has checked a frame relies on that while it sends it. It ends when that object's versions expire, or its file is taken down too.
+**Fix.** None was built. Zeroing the withdrawn frames in place was weighed: packs are never overwritten now, and a download that has checked a frame relies on that while it sends it. It could also lose data: after a bad sector the index may lack frames that a version needs, so they look like dead space, and a copy of the store by hard links would be zeroed too. It ends when that object's versions expire, or its file is taken down too.
 
 **Test.** `TestKnownABadSectorThatNobodyCanMendHoldsUpNoTakedown`, expected to fail.
 

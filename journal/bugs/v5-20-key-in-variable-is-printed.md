@@ -1,6 +1,6 @@
 # A key that is given in place of a file's name is printed
 
-State: fixed
+State: fixed, but for short parts of a key
 
 **Found by** a model that tried 0.5.0 as a release engineer would.
 
@@ -28,7 +28,7 @@ Whole keys, plain or in base64, are found by their form. A bare fragment rests o
 
 Of 153,037 paths under a Debian machine's `/usr`, 0.7% look random, such as `MachineScheduler.h` with its folder. Part of such a path is hidden if it was typed and doesn't exist.
 
-**Test** `TestNoInputShowsASecret` gives six forms of secret to the program in 14 ways, and was seen to fail without the filter. Package `redact` has more forms, and a fuzz test.
+**Test** `TestNoInputShowsASecret` gives six forms of secret to the program in 14 ways, and was seen to fail without the filter. Package `redact` has more forms, and a fuzz test. `TestKnownAPartOfAKeyThatLooksLikeAWordIsHidden` shows what remains.
 
 **Cost** 11 microseconds for a log line. What `--check` and `--run` print isn't filtered, nor are errors that the Go package returns to its caller.
 
