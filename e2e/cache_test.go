@@ -117,3 +117,15 @@ func TestACachedFileExpiresWithItsVersion(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestACacheSplicesNoResume(t *testing.T) {
+	need(t, "nginx", "curl", "wget")
+	s := newLoneSite(t, time.Hour)
+	url := s.addMirrorBehindCache()
+	withChangedLink(s).awaitOutput(url+"/v/2/", "curl -sI $LINK/daily.iso")
+	s.sh("curl -fsL $LINK/daily.iso | cmp - tree/iso/daily.iso")
+	s.sh("cp begun daily.iso; wget -qc --content-disposition $LINK/daily.iso && exit 1; cmp begun daily.iso")
+	if headers := s.sh("curl -fsI %s/v/2/iso/daily.iso", url); strings.Contains(headers, "Disposition") {
+		t.Errorf("the cache has kept the link's name:\n%s", headers)
+	}
+}
