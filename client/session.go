@@ -195,7 +195,7 @@ func (s *Session) Walk(name string) iter.Seq2[Info, error] {
 
 // Download copies files and whole directories into dir, under their own paths,
 // with their times and executable bits. It follows no symlink beneath dir, and
-// no partial file takes a final name.
+// no partial file takes a final name, even after a power cut.
 func (s *Session) Download(dir string, names ...string) error {
 	paths, err := session.SortPaths(func(yield func(string, error) bool) {
 		for _, name := range names {
@@ -208,5 +208,5 @@ func (s *Session) Download(dir string, names ...string) error {
 		return err
 	}
 	defer paths.Close()
-	return s.session.Download(s.ctx, dir, s.session.Select(s.ctx, paths), download.Hooks{})
+	return s.session.Download(s.ctx, dir, s.session.Select(s.ctx, paths), download.Hooks{Sync: true})
 }
