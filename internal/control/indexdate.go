@@ -2,11 +2,10 @@ package control
 
 import (
 	"bytes"
-	"net/http"
-	"net/mail"
 	"regexp"
-	"strings"
 	"time"
+
+	"github.com/harborline/slipway/internal/indexfile"
 )
 
 // An IndexDate is what the start of a file says of its age, if it may be one of apt's Release files.
@@ -30,14 +29,7 @@ func ParseIndexDate(text []byte) *IndexDate {
 	if field == nil {
 		return nil
 	}
-	value := strings.TrimSpace(string(field[1]))
-	if utc, military := strings.CutSuffix(value, " Z"); military {
-		value = utc + " GMT"
-	}
-	date, err := mail.ParseDate(value)
-	if err != nil { // apt reads HTTP's two older forms too
-		date, err = http.ParseTime(value)
-	}
+	date, err := indexfile.ParseDate(string(field[1]))
 	if err != nil {
 		return nil
 	}

@@ -3,7 +3,6 @@ package hook
 import (
 	"context"
 	"errors"
-	"net/mail"
 	"os"
 	"path"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/trust"
@@ -94,6 +94,6 @@ func isLater(ctx context.Context, s *session.Session, treePath, heldPath string)
 }
 
 func releaseDate(release []byte) time.Time {
-	date, _ := mail.ParseDate(setup.ReleaseField(release, "Date")) // zero if it has none
+	date, _ := indexfile.ParseDate(setup.ReleaseField(release, "Date")) // zero if it has none
 	return date
 }
