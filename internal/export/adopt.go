@@ -28,6 +28,7 @@ const (
 // An adoption takes over an rsync copy while it is being served. The first tree gets
 // hard links to the copy's files that have the right bytes. Then the copy changes places,
 // in one step, with a symlink to current. So it ends up in adopted/, with every file that it had.
+// Another export's tree only lends its files, since that export's URLs name its version.
 type adoption struct {
 	path string // with no symlinks
 	copy *cursor
@@ -77,6 +78,9 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 	if filepath.Dir(path) == e.path(treesName) {
 		return nil, nil
 	}
+	if _, inService := e.current(); inService && isExportsTree(path) {
+		return nil, nil
+	}
 	if err := e.checkMovable(path); err != nil {
 		return nil, fail.As(fail.ErrUsage, "can't adopt %s: %w", e.opts.Adopt, err)
 	}
@@ -97,6 +101,12 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 		return nil, err
 	}
 	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}, diverged: diverged, behindStale: links.Times()}, nil
+}
+
+func isExportsTree(path string) bool {
+	trees := filepath.Dir(path)
+	_, named := parseTree(filepath.Base(path))
+	return named && filepath.Base(trees) == treesName
 }
 
 func (e *Export) findDiverged(ctx context.Context, old *cursor) (map[inode]bool, error) {
@@ -277,6 +287,10 @@ func (a *adoption) note(file *place, given manifest.Entry) {
 // finishAdoption puts a symlink to current in the copy's place.
 func (e *Export) finishAdoption(a *adoption) error {
 	if a == nil {
+		return nil
+	}
+	if isExportsTree(a.path) {
+		e.logger.Info("took the sound files of another export, which stays as it is; move this export into its place", "path", a.path)
 		return nil
 	}
 	if err := e.change(func(s *state) { s.Orders.Swept = 0 }); err != nil {

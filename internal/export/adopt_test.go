@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // oldCopy makes a folder to adopt, beside the export.
@@ -89,5 +90,19 @@ func TestAdoptionsThatAreRefused(t *testing.T) {
 			}
 			s.wantTree(old, before)
 		}
+	})
+}
+
+func TestAdoptionLeavesAnotherExportItsVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		old := s.release(files{"index": "1", "kept": "kept"})
+		first, pinned := s.published(), s.Dir+"/pinned/v/1"
+		s.Adopt = s.Dir + "/current"
+		s.Dir += "2"
+		if tree := s.release(files{"index": "2"}); inodeOf(tree, "kept") != inodeOf(old, "kept") {
+			t.Error("the file isn't shared")
+		}
+		s.wantTree(s.release(files{"kept": testrepo.Deleted}), s.published()) // the flag may stay
+		s.wantTree(must(filepath.EvalSymlinks(pinned)), first)
 	})
 }

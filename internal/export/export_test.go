@@ -320,8 +320,7 @@ func TestFoldersThatAreRefused(t *testing.T) {
 		}
 		s.Adopt = filepath.Join(s.Dir, "current") // as the error says
 		s.Dir += "2"
-		s.update()
-		s.wantTree(must(filepath.EvalSymlinks(s.Adopt)), s.published())
+		s.wantTree(s.update(), s.published())
 	})
 }
 
