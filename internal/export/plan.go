@@ -147,13 +147,13 @@ func (e *Export) risingTimes(ctx context.Context, s *session.Session) func(path 
 	if trust.Epoch(root.Version) == 0 {
 		return func(_ string, _, now manifest.Entry) manifest.Entry { return now }
 	}
-	recoveredAt := cmp.Or(s.RecoveredAt(ctx), root.Stamp)
+	recoveredAt := cmp.Or(s.RecoveredAt(ctx), session.RecoveredBy(root))
 	justRecovered := last.Seq > 0 && trust.Epoch(root.Version) > trust.Epoch(last.Version)
 	return func(path string, was, now manifest.Entry) manifest.Entry {
 		switch {
 		case now.Kind == manifest.Absent || now.Kind == manifest.Dir || e.state.Orders.withholds(now):
 		case justRecovered && (!was.Same(now) || indexfile.IsList(path)):
-			now.Stamp = max(root.Stamp, was.Stamp+1)
+			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp+1)
 		case !was.Same(now):
 			now.Stamp = max(now.Stamp, recoveredAt)
 		case root.Version < last.Version:

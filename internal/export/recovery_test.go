@@ -1,8 +1,11 @@
 package export
 
 import (
+	"net/http"
 	"os"
 	"testing"
+
+	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
@@ -71,6 +74,29 @@ func TestAVersionThatARecoveryGaveUpIsNoLongerOffered(t *testing.T) {
 			if _, err := os.Stat(s.Dir + "/pinned/v/" + version); (err == nil) != want {
 				t.Errorf("version %s is offered: %v", version, !want)
 			}
+		}
+	})
+}
+
+// The next version may change the list under the head's stamp.
+func TestARecoveryDatesNoListWithALaterVersionsStamp(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{"core.db": "1"})
+		s.update()
+		uninformed := *s
+		uninformed.Dir += "2"
+		uninformed.update()
+		first := s.Recover(kept)
+		head := s.Publish(files{"news": "1"})
+		for _, export := range []*site{s, &uninformed} {
+			if got := must(os.Stat(export.update() + "/core.db")).ModTime().Unix(); got < first.Stamp || got >= head.Stamp {
+				t.Errorf("the list is of %d, the recovery of %d and the head of %d", got, first.Stamp, head.Stamp)
+			}
+			s.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				if r.URL.Path != wire.PathCheckpoint {
+					honest.ServeHTTP(w, r)
+				}
+			})
 		}
 	})
 }

@@ -17,7 +17,7 @@ type recoveries struct {
 }
 
 // before returns the time of the last recovery before a version, or 0. If that can't be learned it
-// returns the version's own, which is no earlier, so a reader may fetch a file in vain but never keeps a lost one.
+// returns one that is no earlier, so a reader may fetch a file in vain but never keeps a lost one.
 func (r *recoveries) before(ctx context.Context, s *session.Session) int64 {
 	root := s.Root()
 	if stamp, known := r.lookUp(root); known {
@@ -31,7 +31,7 @@ func (r *recoveries) before(ctx context.Context, s *session.Session) int64 {
 	stamp := s.RecoveredAt(ctx)
 	if stamp == 0 {
 		r.unanswered.Store(root.Version, true)
-		return root.Stamp
+		return session.RecoveredBy(root)
 	}
 	r.byEpoch.Store(trust.Epoch(root.Version), stamp)
 	return stamp
@@ -43,7 +43,7 @@ func (r *recoveries) lookUp(root trust.SignedRoot) (stamp int64, known bool) {
 		return 0, true
 	}
 	if _, unanswered := r.unanswered.Load(root.Version); unanswered {
-		return root.Stamp, true
+		return session.RecoveredBy(root), true
 	}
 	value, _ := r.byEpoch.Load(epoch)
 	stamp, known = value.(int64)

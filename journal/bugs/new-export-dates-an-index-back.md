@@ -8,7 +8,7 @@ State: fixed, but for files of unknown formats at an older export
 
 **Cause.** An export redated only what it saw the recovery change.
 
-**Fix.** By a model. Whatever an export writes in a later epoch is dated no earlier than the recovery, as over HTTP. If no server says when that was, the version's own time is used. An older export also redates the lists of packages.
+**Fix.** By a model. Whatever an export writes in a later epoch is dated no earlier than the recovery, as over HTTP. If no server says when that was, [the latest possible time](export-dates-two-indexes-alike-after-recover.md) is used. An older export also redates the lists of packages.
 
 Redating all of an older export was weighed twice. Copying needs room for a second tree. Setting times in place shows the new time on old bytes in held trees, wherever equal files share an inode. So one case is left: a client that got a lost file of an unknown format from another server, and then asks by time alone at an older export that never had it.
 
