@@ -15,11 +15,14 @@ import (
 	"github.com/harborline/slipway/internal/trust"
 )
 
+// Roots returns the retained versions, oldest first.
+func (s commitStore) Roots() []trust.SignedRoot { return view(s.replica, (*state.State).Roots) }
+
 // NeverFilled reports whether no version has had anything in a folder. Only
 // then can its files keep their source's times, which may be older than those of
 // whatever a client last fetched from the same paths.
 func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err error) {
-	roots := view(s.replica, (*state.State).Roots)
+	roots := s.Roots()
 	seen := sort.Search(len(roots), func(i int) bool { return roots[i].Version > s.unfilled[dir] })
 	for _, root := range roots[seen:] {
 		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost

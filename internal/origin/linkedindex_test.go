@@ -1,12 +1,14 @@
 package origin_test
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"testing"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
@@ -101,4 +103,44 @@ func TestASymlinkThatLeadsOutFromAWideFolderIsFollowed(t *testing.T) {
 		c.Publish(crowd)
 		wantRefusal(t, relinkToOlder(t, c, "idx", "pub/d/Release", "../../idx", "pub"), "stable/d/Release")
 	})
+}
+
+func TestAnIndexThatWasPulledKeepsItsDate(t *testing.T) {
+	for name, pull := range map[string]func(*testing.T, *cluster){
+		"deleted": func(t *testing.T, c *cluster) { deletePath(t, c, "Release") },
+		"taken down": func(t *testing.T, c *cluster) {
+			check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				c.Publish(files{"Release": datedMonday, "other": "1"})
+				c.Publish(files{"Release": datedTuesday})
+				pull(t, c)
+				c.Publish(files{"other": "2"})
+				back := change{Request: control.Request{Overwrite: true}, Files: files{"Release": datedMonday}}
+				wantRefusal(t, errorOf(back.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
+				c.Publish(files{"Release": datedTuesday + indexSums, "new/Release": datedMonday})
+			})
+		})
+	}
+}
+
+func TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"old/Release": datedMonday, "new/Release": datedTuesday})
+		check(t, publishSymlink(t, c, "stable", "new"))
+		deletePath(t, c, "stable")
+		if publishSymlink(t, c, "stable", "old") == nil {
+			fault = errors.New("the older index was published")
+		}
+	})
+	testbug.Known(t, "apt-keeps-a-pulled-release", fault)
+}
+
+func deletePath(t *testing.T, c *cluster, path string) {
+	client := c.Client(c.AdminKey)
+	request := control.Request{ID: begin(t, client), Overwrite: true}
+	check(t, errorOf(client.Publish(t.Context(), request, testcluster.Sequence([]manifest.Change{{Path: path}}))))
 }

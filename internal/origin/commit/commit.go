@@ -73,6 +73,8 @@ type Store interface {
 	Withdrawn(file manifest.Entry) bool
 	// NeverFilled reports whether no version has had anything in a folder.
 	NeverFilled(ctx context.Context, dir string) (bool, error)
+	// Roots returns the retained versions, oldest first.
+	Roots() []trust.SignedRoot
 }
 
 // Files loads the content of files.

@@ -26,6 +26,9 @@ func indexDatesAdvance(t *transaction) rule {
 			if err := t.checkIndexDate(ctx, c); err != nil {
 				return err
 			}
+			if err := t.checkPulledIndex(ctx, c); err != nil {
+				return err
+			}
 			return t.checkDatePastStage(ctx, c)
 		},
 		last: func(ctx context.Context) error {
@@ -80,8 +83,57 @@ func (t *transaction) checkIndexDate(ctx context.Context, c manifest.Change) err
 	if current == nil || next.Unix >= current.Unix {
 		return nil
 	}
+	return olderIndex(c.Path, current.String(), next)
+}
+
+func olderIndex(path, from string, to *control.IndexDate) error {
 	return refuse(errOlderIndex, "nothing was published: the date of %q would go back from %s to %s, so apt would ignore it and fail to install; "+
-		"sign the index again (in a revert, with --run COMMAND), or add --allow-older-index", c.Path, current, next)
+		"sign the index again (in a revert, with --run COMMAND), or add --allow-older-index", path, from, to)
+}
+
+// pulledSearch is how many of the newest versions are searched for an index that has gone: over two days' worth.
+const pulledSearch = 1000
+
+// checkPulledIndex judges an index whose predecessor was deleted or taken down. apt keeps that one all the same.
+func (t *transaction) checkPulledIndex(ctx context.Context, c manifest.Change) error {
+	if !isRelease(c.Path) || c.New.Kind != manifest.File || (c.Old.Kind != manifest.Absent && !t.store.Withdrawn(c.Old)) {
+		return nil
+	}
+	next, err := t.dateOf(ctx, c.New)
+	if err != nil {
+		return t.unreadIndex(c.Path, err)
+	}
+	if next == nil {
+		return nil
+	}
+	last, erasedSince := t.lastUnerased(ctx, c)
+	if erasedSince && last.Sum == c.New.Sum {
+		return olderIndex(c.Path, "that of a file which was taken down", next)
+	}
+	if last.Kind != manifest.File {
+		return nil
+	}
+	if date, _ := t.dateOf(ctx, last); date != nil && next.Unix < date.Unix {
+		return olderIndex(c.Path, date.String(), next)
+	}
+	return nil
+}
+
+// lastUnerased returns the last file that a changed path has had, and whether it passed over any that were erased.
+// It also passes over a version that is damaged or expires meanwhile, which should stop no publish.
+func (t *transaction) lastUnerased(ctx context.Context, c manifest.Change) (_ manifest.Entry, erasedSince bool) {
+	roots := t.store.Roots()
+	for _, root := range slices.Backward(roots[max(len(roots)-pulledSearch, 0):]) {
+		file, _ := asRead(ctx, manifest.Tree{Nodes: t.store.Nodes(), Root: root.Tree}, c.Path)
+		if file.Kind != manifest.File {
+			continue
+		}
+		if file.Sum == c.New.Sum || !t.store.Withdrawn(file) {
+			return file, erasedSince
+		}
+		erasedSince = true
+	}
+	return manifest.Entry{}, erasedSince
 }
 
 // checkDatePastStage holds a landing's own file against the head's, which is the one that readers have, whatever the stage made of it.

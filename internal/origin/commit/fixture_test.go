@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/trust"
 )
 
 // A memory is a [Store].
@@ -35,6 +36,8 @@ func (m *memory) NewWriter(context.Context) Writer                  { return m }
 func (m *memory) Close() error                                      { return nil }
 func (m *memory) Withdrawn(manifest.Entry) bool                     { return false }
 func (m *memory) NeverFilled(context.Context, string) (bool, error) { return true, nil }
+
+func (m *memory) Roots() []trust.SignedRoot { return nil }
 
 func (m *memory) Holds(file manifest.Entry) (bool, error) {
 	_, held := m.objects[file.Sum]
