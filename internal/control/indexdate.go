@@ -2,10 +2,11 @@ package control
 
 import (
 	"bytes"
+	"net/http"
+	"net/mail"
 	"regexp"
+	"strings"
 	"time"
-
-	"github.com/harborline/slipway/internal/indexfile"
 )
 
 // An IndexDate is what the start of a file says of its age, if it may be one of apt's Release files.
@@ -29,7 +30,14 @@ func ParseIndexDate(text []byte) *IndexDate {
 	if field == nil {
 		return nil
 	}
-	date, err := indexfile.ParseDate(string(field[1]))
+	value := strings.TrimSpace(string(field[1]))
+	if utc, military := strings.CutSuffix(value, " Z"); military {
+		value = utc + " GMT"
+	}
+	date, err := mail.ParseDate(value)
+	if err != nil { // apt reads HTTP's two older forms too
+		date, err = http.ParseTime(value)
+	}
 	if err != nil {
 		return nil
 	}

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The method for apt had a narrower parser than the origin's.
 
-**Fix.** By a model. Both use `indexfile.ParseDate`.
+**Fix.** By a model. Both use `control.ParseIndexDate`.
 
 **Test.** `TestEveryFormOfDateThatAptReadsIsCompared`, seen to fail without the fix. The tester's script passes.
 

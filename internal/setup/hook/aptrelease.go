@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/indexfile"
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/setup"
 	"github.com/harborline/slipway/internal/trust"
@@ -93,7 +93,10 @@ func isLater(ctx context.Context, s *session.Session, treePath, heldPath string)
 	return releaseDate(held).After(releaseDate(published)), err
 }
 
+// releaseDate is zero for a Release that has none.
 func releaseDate(release []byte) time.Time {
-	date, _ := indexfile.ParseDate(setup.ReleaseField(release, "Date")) // zero if it has none
-	return date
+	if date := control.ParseIndexDate([]byte("Date: " + setup.ReleaseField(release, "Date"))); date != nil {
+		return time.Unix(date.Unix, 0)
+	}
+	return time.Time{}
 }
