@@ -121,8 +121,16 @@ func (f *folder) openStore(work string, log *slog.Logger) (*store.Store, error) 
 	if err := durable.MkdirPrivate(work); err != nil { // it gets the stages
 		return nil, err
 	}
-	return store.Open(work, store.Options{
+	s, err := store.Open(work, store.Options{
 		FS: f.overlay(work), Logger: log, MemoryBudget: 128 << 20, NoReserve: true,
 		TakesUploads: true, // a run that was killed leaves objects that no tree may come to list
 	})
+	if err != nil {
+		return nil, err
+	}
+	// Sound objects would otherwise pass for missing.
+	if err := s.MendIndex(context.Background()); err != nil {
+		return nil, errors.Join(fmt.Errorf("check the backup's index: %w", err), s.Close())
+	}
+	return s, nil
 }

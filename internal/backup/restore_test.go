@@ -261,3 +261,40 @@ func TestAnotherHistoryShowsInRootsAndRevisions(t *testing.T) {
 		}
 	})
 }
+
+func TestABadBitInTheBackupsIndexCostsNothing(t *testing.T) {
+	for _, runsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("runsAgain=", runsAgain), func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, r *rig) {
+				all := files{}
+				for i := range 300 {
+					all[fmt.Sprint("f", i)] = fmt.Sprint("package ", i)
+				}
+				version := r.Publish(all)
+				r.update(version)
+				rotten := rotIndex(t, r.dir, object.Sum([]byte(all["f7"])))
+				if runsAgain {
+					r.update(version)
+					if _, err := os.Stat(rotten); err == nil {
+						t.Error("the next run kept the damaged index")
+					}
+				}
+				r.wantFiles(r.restore().Version, all)
+			})
+		})
+	}
+}
+
+// rotIndex flips a bit of an object's entry, and returns the file that has it.
+func rotIndex(t *testing.T, dir string, id object.ID) string {
+	for _, name := range must(filepath.Glob(filepath.Join(dir, dataDirName, "*.run"))) {
+		data := must(os.ReadFile(name))
+		if at := bytes.Index(data, id[:8]); at >= 0 {
+			data[at] ^= 1
+			must(0, os.WriteFile(name, data, 0o600))
+			return name
+		}
+	}
+	t.Fatal("the index lacks the object")
+	return ""
+}

@@ -45,10 +45,7 @@ func (p Problem) String() string {
 // has all of its own, taking no seal on trust. It reports problems one at a time
 // and fails with [fail.ErrCorrupt] if there were any. A damaged index is rebuilt.
 func (sc *scrubber) Verify(ctx context.Context, report func(Problem)) error {
-	if err := sc.checkIndex(ctx); err != nil && !sc.index.Damaged() {
-		return err
-	}
-	if err := sc.recoverer.rebuildIfDamaged(); err != nil {
+	if err := sc.MendIndex(ctx); err != nil {
 		return err
 	}
 	if err := sc.hashPacks(ctx); err != nil {
@@ -78,6 +75,14 @@ func (sc *scrubber) Verify(ctx context.Context, report func(Problem)) error {
 		return fail.As(fail.ErrCorrupt, "the store has missing or damaged objects: %d found", v.problems)
 	}
 	return nil
+}
+
+// MendIndex reads the whole index, and rebuilds it if it is damaged. It is for a store that runs no [Store.Maintain].
+func (sc *scrubber) MendIndex(ctx context.Context) error {
+	if err := sc.checkIndex(ctx); err != nil && !sc.index.Damaged() {
+		return err
+	}
+	return sc.recoverer.rebuildIfDamaged()
 }
 
 // oldestFirst reverses the refs of each kind, so that a problem is put down to the first that has it.
