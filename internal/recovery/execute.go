@@ -56,14 +56,17 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 			return Report{}, fmt.Errorf("save the record of the other version %d: %w", other.Head.Number, err)
 		}
 	}
+	spellOutPaths(ctx, &p, e.Log, trees)
 	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return Report{}, err
 	}
-	head, err := r.commit(ctx, e, p, trees)
+	earlier := r.readUnreported(e.Log)
+	noteLosses := func(head uint64) error { return r.saveUnreported(earlier, r.describe(p, lost, head)) }
+	head, err := r.commit(ctx, e, p, trees, noteLosses)
 	if err != nil {
 		return Report{}, err
 	}
-	return r.describe(p, lost, head), nil
+	return r.finishReport(r.describe(p, lost, head), earlier), nil
 }
 
 // pruneContent gives a plan the tree of its new head, and returns the paths that this lacks.
@@ -134,12 +137,12 @@ func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.
 }
 
 // commit is the point of no return. It returns the new head's number.
-func (r *run) commit(ctx context.Context, e plan.Evidence, p plan.Plan, trees *salvage) (head uint64, _ error) {
+func (r *run) commit(ctx context.Context, e plan.Evidence, p plan.Plan, trees *salvage, noteLosses func(head uint64) error) (head uint64, _ error) {
 	chain, secret, err := r.rootKey.Rekey(p.Rekey)
 	if err != nil {
 		return 0, err
 	}
-	if err := r.saveSettled(e, chain); err != nil {
+	if err := errors.Join(r.saveSettled(e, chain), noteLosses(chain.Latest().Current().First)); err != nil {
 		return 0, err
 	}
 	p.Lists, p.Secret, p.Retention = state.Lists(chain), secret, time.Duration(r.node.Retention)

@@ -61,6 +61,8 @@ type Report struct {
 	RenamedStages []string `json:"renamed_stages,omitempty"`
 	// LostTags have been deleted, since their versions could not be kept. The names stay taken.
 	LostTags []string `json:"lost_tags,omitempty"`
+	// EarlierLosses are the lines that an interrupted run on this folder would have printed of its losses.
+	EarlierLosses []string `json:"earlier_losses,omitempty"`
 
 	// Takedowns are the orders that the log lacked.
 	Takedowns []trust.Order `json:"takedowns,omitempty"`
@@ -177,6 +179,7 @@ func (r Report) Text() string {
 	text.addIf(len(r.Stages) > 0, "Stages kept: %s.", strings.Join(r.Stages, ", "))
 	text.addIf(len(r.RenamedStages) > 0, "These have the revisions that only another log or backup had, under a name that is in use: %s.", strings.Join(r.RenamedStages, ", "))
 	r.addLosses(&text)
+	text.addIf(len(r.EarlierLosses) > 0, "An earlier run was interrupted before it could say:\n  %s", strings.Join(r.EarlierLosses, "\n  "))
 	text.addIf(len(r.MirrorsKnow) > 0, "No mirror knows this node's address: add a member at one of %s, or give each mirror the new repo.toml.", strings.Join(r.MirrorsKnow, ", "))
 	if dryRun {
 		return strings.Join(append(text, "Nothing was signed, and the node's log and config are as they were."), "\n")

@@ -45,8 +45,8 @@ type Changed struct {
 	Paths   []control.Path `json:"paths"`
 }
 
-// keepPaths makes pending acts independent of their versions' trees.
-func (r *Record) keepPaths(lists []Changed) {
+// KeepPaths makes pending acts independent of their versions' trees.
+func (r *Record) KeepPaths(lists []Changed) {
 	for _, list := range lists {
 		if i := slices.IndexFunc(r.Pending, func(e Entry) bool { return e.Version == list.Version && e.From != e.To }); i >= 0 {
 			r.Pending[i].Paths, r.Pending[i].From = list.Paths, r.Pending[i].To

@@ -33,6 +33,8 @@ type Recover struct {
 	Pruned bool `json:",omitempty"`
 	// LeftOut are those paths, unless they aren't all known.
 	LeftOut []control.Path `json:",omitempty"`
+	// Undone are the paths in which the tree differs from the log's head, if that is given up and they are known.
+	Undone []control.Path `json:",omitempty"`
 	// Certain is the last of the log's versions that may keep its number.
 	Certain uint64
 	// Adopted are the later versions of the content's history that others had, oldest first.

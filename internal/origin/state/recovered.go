@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/harborline/slipway/internal/trust"
 )
@@ -28,6 +29,9 @@ func (r Recover) describe(entry *Entry, logHead uint64) {
 		entry.From = r.Content.Tree
 	}
 	entry.Paths = r.LeftOut
+	if len(r.Undone) > 0 {
+		entry.From, entry.Paths = entry.To, slices.Concat(r.LeftOut, r.Undone)
+	}
 	if (r.Pruned && len(r.LeftOut) == 0) || r.Recorded.Head > max(logHead, r.Content.Version) { // it gives up trees that are not at hand
 		entry.From = entry.To
 		entry.PathsUnknown = true

@@ -128,7 +128,7 @@ func (s *State) execute(c Command) Result {
 	case c.Renew != "":
 		s.renew(c.By, c.Renew)
 	case c.Tick != nil:
-		s.Record.keepPaths(c.Tick.Changed)
+		s.Record.KeepPaths(c.Tick.Changed)
 		s.tick(*c.Tick)
 	case c.Found != "":
 		err = s.found(c.Found)
