@@ -3,6 +3,7 @@ package indexfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"errors"
 	"io"
@@ -21,6 +22,7 @@ const (
 	maxSearched = 64 << 20 // bytes, once decompressed
 	maxWindow   = 8 << 20
 	maxLost     = 100_000
+	maxFollowed = 1_000_000 // paths
 )
 
 // minName is the length below which a word is too likely to be a file's name by chance.
@@ -30,9 +32,13 @@ var errUnsearchable = errors.New("it can't be searched")
 
 // Lost is the files that have gone or changed since some indexes were made. The zero value has none.
 type Lost struct {
+	// Follow, if set, returns where a path's symlinks lead, even if nothing is there.
+	Follow func(path string) string
+
 	paths     map[string]bool
 	lastNames map[string]bool  // of the packages
 	beneath   map[place]string // one of the packages
+	followed  int
 	overflow  bool
 }
 
@@ -106,7 +112,8 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 		switch {
 		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
 		case isSources:
-			found = l.beneath[place{archiveOf(name), string(word)}]
+			archive := archiveOf(name)
+			found = cmp.Or(l.beneath[place{archive, string(word)}], l.beneath[place{l.follow(path.Join(archive, "pool")), string(word)}])
 		case !isList && !utf8.Valid(word): // it is no text
 			return "", nil
 		case len(word) >= minName:
@@ -119,18 +126,33 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 	return found, words.Err()
 }
 
-// resolve returns the lost file that a word leads to from some folder above a file, if any. A bare name must be beside the file.
+// resolve returns the lost file that a word leads to from some folder above a file, if any.
+// A bare name must be beside the file, or within a list's archive.
 func (l *Lost) resolve(name, word string) string {
+	isList := IsList(name)
 	for dir := name; dir != "."; {
 		dir = path.Dir(dir)
-		if named := path.Join(dir, word); l.paths[named] {
+		named := path.Join(dir, word)
+		if isList && !l.paths[named] {
+			named = l.follow(named)
+		}
+		if l.paths[named] {
 			return named
 		}
-		if !strings.Contains(word, "/") {
+		if !strings.Contains(word, "/") && (!isList || dir == archiveOf(name)) {
 			break
 		}
 	}
 	return ""
+}
+
+func (l *Lost) follow(name string) string {
+	l.followed++
+	l.overflow = l.overflow || l.followed > maxFollowed
+	if l.Follow == nil || l.overflow {
+		return name
+	}
+	return l.Follow(name)
 }
 
 func splitWords(data []byte, atEnd bool) (advance int, word []byte, _ error) {

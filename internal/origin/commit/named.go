@@ -215,7 +215,12 @@ func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes [
 	if t.RestoredTree != nil {
 		advice = "undo that too with --to, make the index again with --run, or add --allow-missing"
 	}
-	var lost indexfile.Lost
+	var unread error
+	lost := indexfile.Lost{Follow: func(path string) string {
+		end, err := t.endOf(ctx, after, path)
+		unread = cmp.Or(unread, err)
+		return end
+	}}
 	var fresh []string
 	for c, err := range changes {
 		if err != nil {
@@ -233,13 +238,22 @@ func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes [
 			fresh = append(fresh[:min(len(fresh), maxIndexes)], c.Path)
 		}
 	}
-	if err := asRefusal(ctx, lost.Check(indexes, t.opener(ctx, after), advice)); err != nil {
-		return err
+	if err := asRefusal(ctx, lost.Check(indexes, t.opener(ctx, after), advice)); err != nil || unread != nil {
+		return cmp.Or(err, unread)
 	}
 	for _, path := range fresh {
 		t.unnamed[unnamed{path, revision, len(indexes)}] = true
 	}
 	return nil
+}
+
+// endOf returns the last real path that a path leads to, whether or not anything is there. It stops at an embargoed one.
+func (t *transaction) endOf(ctx context.Context, tree manifest.Tree, path string) (end string, _ error) {
+	_, err := resolveAvoiding(ctx, tree, path, func(step string) bool {
+		end = step
+		return t.isEmbargoed(step)
+	})
+	return end, err
 }
 
 // asRefusal takes a search's error. One that was cancelled proves nothing.

@@ -21,6 +21,19 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 	})
 }
 
+func TestAListIsGuardedInAFlatRepositoryAndThroughSymlinks(t *testing.T) {
+	const folder, files = "shared/a.deb= shared/b.deb= shared/a.dsc= r/pool>../shared", "shared/a.deb= r/pool/a.deb>../../shared/a.deb"
+	const packages, primary = "r/dists/s/Packages=pool/a.deb", `r/repodata/primary.xml="a.rpm"`
+	run(t, []row{
+		{name: "flat", base: "r/a.rpm= r/b.rpm=", meanwhile: "-r/a.rpm", send: primary, flags: "base", refused: fail.ErrConflict, want: `names "r/a.rpm"`},
+		{name: "flat, and a namesake above", base: "a.rpm= r/a.rpm=", meanwhile: "-a.rpm", send: primary, flags: "base", want: "+r/repodata +r/repodata/primary.xml"},
+		{name: "linked folder", base: folder, meanwhile: "-shared/a.deb", send: packages, flags: "base", refused: fail.ErrConflict, want: `names "shared/a.deb"`},
+		{name: "linked sources", base: folder, meanwhile: "-shared/a.dsc", send: "r/Sources=a.dsc", flags: "base", refused: fail.ErrConflict, want: `names "shared/a.dsc"`},
+		{name: "linked file", base: files, meanwhile: "shared/a.deb=2", send: packages, flags: "base", refused: fail.ErrConflict, want: `names "shared/a.deb"`},
+		{name: "linked, and a namesake", base: folder + " old/a.deb=", meanwhile: "-old/a.deb", send: "r/Packages=pool/a.deb", flags: "base", want: "+r/Packages"},
+	})
+}
+
 func TestASymlinkNamedReleaseIsFoundInAWideFolder(t *testing.T) {
 	var wide strings.Builder
 	for i := range 600 {
