@@ -170,6 +170,24 @@ func TestASecondCopyRecordsWhatItsIDHasPublished(t *testing.T) {
 	}
 }
 
+func TestARollbackUnderAUsedIDIsNotTakenForPublished(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	for _, release := range []string{"A", "BB", "CCC", "BB"} {
+		u.write("conf", release)
+		u.mustPublish(named(release))
+	}
+	_, err := u.publish(nil, named("rollback"))
+	u.wantConflict(err)
+
+	check(t, u.checkout(steady()))
+	u.write("conf", "BB")
+	u.mustPublish(named("rollback"), allowingUndo)
+	if !maps.Equal(u.head(), tree{"conf": file("BB")}) {
+		t.Errorf("the head holds %q", u.head())
+	}
+}
+
 func TestASyncsIDOutlivesItsBase(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})

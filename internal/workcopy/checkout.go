@@ -106,7 +106,11 @@ func (c *Copy) Checkout(ctx context.Context, v Version, discard []string, tally 
 	if err := c.recordFetched(results, newBase); err != nil {
 		return err
 	}
-	if err := c.relabel(func(l *label) { l.clearStale(stale) }); err != nil {
+	err = c.relabel(func(l *label) {
+		l.clearStale(stale)
+		l.Seen = version
+	})
+	if err != nil {
 		return err
 	}
 	if err := os.RemoveAll(c.file(leftoversName)); err != nil {

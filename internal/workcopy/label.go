@@ -23,6 +23,8 @@ type label struct {
 	Partial bool `json:"partial,omitempty"`
 	// Serial is that of the last work that the record has taken.
 	Serial uint64 `json:"serial,omitempty"`
+	// Seen is the newest version that the copy has checked out, or begun a publish on that landed.
+	Seen uint64 `json:"seen,omitempty"`
 	// Tokens are the tree's. During a renewal it may have NextToken instead.
 	Tokens    tokens    `json:"tokens,omitempty"`
 	NextToken string    `json:"next_token,omitempty"`

@@ -1,6 +1,7 @@
 package workcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -34,6 +35,7 @@ type pending struct {
 	List        string    `json:"list,omitempty"`      // see [Copy.SetList]; release 0.4.0 left it out
 	Base        *base     `json:"base,omitempty"`      // when recording a finished checkout
 	Fetched     bool      `json:"fetched,omitempty"`   // when recording any checkout
+	Head        uint64    `json:"head,omitempty"`      // when the request began
 	Serial      uint64    `json:"serial,omitempty"`
 	ClearsStale staleness `json:"cures,omitempty"` // if the request lands
 }
@@ -91,7 +93,7 @@ func (c *Copy) Sending(ticket control.Ticket, edits *Edits, partial bool) error 
 	if err := c.flush(edits); err != nil {
 		return err
 	}
-	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Whole: !partial, List: c.list, ClearsStale: c.clearsStale}
+	request := pending{Stage: publishing, Request: ticket.ID, Publisher: ticket.Publisher, Head: ticket.Version, Whole: !partial, List: c.list, ClearsStale: c.clearsStale}
 	if err := c.start(request, edits); err != nil {
 		return err
 	}
@@ -104,6 +106,7 @@ func (c *Copy) Landed(edits *Edits) error {
 	err := c.relabel(func(l *label) {
 		l.Partial = l.Partial && !c.work.Whole
 		l.clearStale(c.work.ClearsStale)
+		l.Seen = max(l.Seen, c.work.Head)
 	})
 	if err != nil {
 		return err
@@ -140,6 +143,15 @@ func (c *Copy) Repeated(ctx context.Context, edits *Edits, v Version, expired bo
 		if err != nil {
 			return err
 		}
+	}
+	// An old job that runs again and a rollback look alike, so the next publish must not guess.
+	err = c.relabel(func(l *label) {
+		if !expired && made.Changed() && l.Seen >= v.Root().Version {
+			l.Stale = cmp.Or(l.Stale, wentBack)
+		}
+	})
+	if err != nil {
+		return err
 	}
 	return c.recordEdits(made, pending{})
 }

@@ -20,6 +20,8 @@ const (
 	unproven staleness = "unproven"
 	// cutOff says that a checkout ended without sealing its step log.
 	cutOff staleness = "cut off"
+	// wentBack says that the tree has repeated a request from before its own last publish or checkout.
+	wentBack staleness = "went back"
 )
 
 func (c *Copy) staleness() (staleness, error) {
@@ -76,6 +78,9 @@ func (c *Copy) refuseStale() error {
 	case refilled:
 		return fail.As(ErrRefused, "conflict: nothing was published, because %q %s, so what differs from its record may be out of date; "+
 			"to see those paths run checkout, to take the repository's run checkout --discard ., or "+syncAdvice, c.options.Tree, wasRefilled)
+	case wentBack:
+		return fail.As(ErrRefused, "conflict: nothing was published, because %q has gone back to the changes of an older --id, which weren't published again; "+
+			"run checkout to take the repository's files, and then make any edit that you still want, or "+syncAdvice, c.options.Tree)
 	case cutOff:
 		return fail.As(ErrRefused, "conflict: nothing was published, because a checkout of %q was killed or lost power, and its work can't be told from yours; "+
 			"run checkout to finish it and then check your edits, or "+syncAdvice, c.options.Tree)
