@@ -54,3 +54,18 @@ func TestAptsUpdateEndsWhileItRetriesADeadSource(t *testing.T) {
 	s.sh("timeout %.0f apt-get update -o Acquire::Retries=3", testcluster.Timeout.Seconds())
 	m.wantInstall(s, 2)
 }
+
+func TestAnInstallUsesNoServerThatSetupNoLongerAllows(t *testing.T) {
+	for name, again := range map[string]string{"apt": " --suite stable --component main", "pacman": ""} {
+		t.Run(name, func(t *testing.T) {
+			m := managers[name]
+			s := m.site(t, time.Hour)
+			m.publish(s, 1)
+			s.sh("%s", m.update)
+			s.setup("%s harborline --path repo --unsigned --offline --https-only%s", name, again)
+			if out, err := s.try("%s", m.install); err == nil {
+				t.Errorf("it installed over plain HTTP:\n%s", out)
+			}
+		})
+	}
+}

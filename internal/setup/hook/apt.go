@@ -190,7 +190,7 @@ func (m *aptMethod) renew(ctx context.Context, source setup.Source, folder *pin.
 	if err == nil {
 		return list, nil
 	}
-	if old.Version == 0 {
+	if old = folder.StillAllowed(file); len(old.URLs) == 0 {
 		return pin.List{}, err
 	}
 	m.warn(source.Name, err)

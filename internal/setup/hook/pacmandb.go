@@ -69,7 +69,7 @@ func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Wri
 		list, _, err = folder.Renewal(ctx, db.pinFile(), pin.Newest, notices)
 	}
 	if err != nil {
-		return old, err
+		return folder.StillAllowed(db.pinFile()), err
 	}
 	found, err := db.find(ctx, folder, list)
 	switch {

@@ -236,6 +236,12 @@ func (f *Folder) Renewal(ctx context.Context, file string, newest Choice, notice
 	return List{}, false, err
 }
 
+// StillAllowed returns a file's list without the servers that the options no longer allow.
+func (f *Folder) StillAllowed(file string) List {
+	version, servers, _ := pinlist.Read(file) // none, if it can't be read
+	return List{Version: version, URLs: f.tool.URLs(f.allowed(servers), version, f.path)}
+}
+
 // allowed returns those of a list's servers that the options allow, which may have changed since it was written.
 // Named servers return to the order in which they were named.
 func (f *Folder) allowed(listed []string) (servers []string) {
