@@ -33,6 +33,7 @@ const searchWait = 2 * time.Second
 var (
 	errNoSuchFile = errors.New("no such file")
 	errChanged    = errors.New("this path has had other content")
+	errStuck      = errors.New("this redirector can't read the newest version, with which the download may have begun")
 )
 
 // file is a path of one version that may be redirected.
@@ -105,6 +106,9 @@ func (r *Redirector) checkResume(ctx context.Context, f *file) error {
 	if !f.recorded {
 		return errChanged
 	}
+	if r.stuckOn.Load() == f.version {
+		return errStuck
+	}
 	s := r.searchOf(f)
 	select {
 	case <-s.done:
@@ -116,7 +120,7 @@ func (r *Redirector) checkResume(ctx context.Context, f *file) error {
 
 // soonShownUnchanged is checkResume for a request that can do without the answer.
 func (r *Redirector) soonShownUnchanged(ctx context.Context, f *file) bool {
-	if !f.recorded {
+	if !f.recorded || r.stuckOn.Load() == f.version {
 		return false
 	}
 	s := r.searchOf(f)

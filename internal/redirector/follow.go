@@ -133,6 +133,9 @@ func (r *Redirector) advance(ctx context.Context, newest *session.Session, patie
 	}
 	// The origin alone is no match for mirrors that have the old version, unless they stay behind.
 	before := r.reader.Survey(ctx, old.session.Root())
+	if newest == nil && before.Newest > old.version() {
+		r.stuckOn.Store(old.version())
+	}
 	canOffer := len(found.Mirrors)+len(found.Origins) > 0 && found.Takedowns.Serial == before.Takedowns.Serial
 	if canOffer && (!patient || len(before.Mirrors) == 0) {
 		r.offer(ctx, newest, found)

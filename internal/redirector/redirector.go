@@ -57,6 +57,8 @@ type Redirector struct {
 	wake   atomic.Pointer[context.CancelFunc] // ends the wait for the next survey
 	// surveyed is the highest version that the last survey saw. Only follow uses it.
 	surveyed uint64
+	// stuckOn is the last version that stayed on offer because a newer one couldn't be pinned.
+	stuckOn atomic.Uint64
 
 	// Searches of older versions outlast the requests that began them.
 	searching context.Context

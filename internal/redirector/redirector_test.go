@@ -393,6 +393,40 @@ func TestAChangeBehindASymlinkIsRememberedThoughNobodyAskedHere(t *testing.T) {
 	})
 }
 
+// Another redirector may have given the newer version's file.
+func TestARedirectorThatCannotFollowLetsNothingResume(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantStatus(http.StatusFound, "/latest.iso", "Range", "bytes=1-")
+		obstacle := filepath.Join(filepath.Dir(must(filepath.Glob(s.config.Session.StateDir + "/*/*/roots/1"))[0]), "2")
+		must(0, os.Mkdir(obstacle, 0o700))
+		s.Publish(testrepo.Files{"iso/x.iso": "two"}, s.a, s.b)
+		settle()
+		s.wantStatus(http.StatusServiceUnavailable, "/latest.iso", "Range", "bytes=1-")
+		if _, location, _ := s.get("/latest.iso"); !strings.HasSuffix(location, "/v/1/latest.iso?no-resume") {
+			t.Errorf("a whole download goes to %q", location)
+		}
+		must(0, os.Remove(obstacle))
+		settle()
+		s.wantStatus(http.StatusPreconditionFailed, "/latest.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/iso/a%20b+%3F.iso", "Range", "bytes=1-")
+	})
+}
+
+func TestKnownARedirectorRefusesAResumeWhileTheChangeIsSpreading(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.Publish(testrepo.Files{"iso/x.iso": "two"})
+		time.Sleep(spreadFor / 2)
+		if status, _, _ := s.get("/latest.iso", "Range", "bytes=1-"); status == http.StatusFound {
+			fault = fmt.Errorf("the resume gets %d", status)
+		}
+	})
+	testbug.Known(t, "lagging-redirector-splices-a-resume", fault)
+}
+
 func TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange(t *testing.T) {
 	var fault error
 	simulate(t, func(s *site) {
