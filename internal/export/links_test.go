@@ -1,9 +1,15 @@
 package export
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func (s *site) wantTime(path string, want int64) {
@@ -65,4 +71,31 @@ func TestASymlinkToAnErasedFileDoesNotPublishItAnew(t *testing.T) {
 		s.release(files{"link": "-> d"})
 		s.wantGone("bad")
 	})
+}
+
+// readLate fails if a path can be opened from an unchanged folder that has been open since before its tree was reused.
+func (s *site) readLate(dir, path string) error {
+	folder := must(os.Open(s.release(files{"pool/a": "1", "suites/stable/a": "-> ../../pool/a", "other/f": "f"}) + "/" + dir))
+	defer folder.Close()
+	s.release(files{"pool/a": "2"})
+	time.Sleep(2 * s.Grace)
+	s.wantTree(s.release(files{"pool/a": "3"}), s.published())
+	if fd, err := unix.Openat(int(folder.Fd()), path, unix.O_RDONLY, 0); err == nil {
+		return errors.Join(errors.New("the reader of version 1 gets a file of version 3"), unix.Close(fd))
+	}
+	return nil
+}
+
+func TestALateReaderGetsNoOtherVersionThroughASymlink(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		if err := s.readLate("suites/stable", "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestKnownALateReaderGetsNoOtherVersionThroughItsParent(t *testing.T) {
+	var fault error
+	simulate(t, func(_ *testing.T, s *site) { fault = s.readLate("other", "../pool/a") })
+	testbug.Known(t, "export-reader-gets-another-version-through-a-symlink", fault)
 }

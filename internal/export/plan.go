@@ -77,7 +77,7 @@ func (e *Export) logDiff(ctx context.Context, s *session.Session, next head) err
 		return err
 	}
 	if !changed {
-		return e.appendToLog(ctx, s, next, e.dated(diff, before, before))
+		return e.appendWithLinkers(ctx, s, next, links, e.dated(diff, before, before))
 	}
 
 	next.Links = next.Seq
@@ -92,11 +92,37 @@ func (e *Export) logDiff(ctx context.Context, s *session.Session, next head) err
 			return err
 		}
 	}
-	changes := manifest.MergeChanges(diff, asChanges(redated.present), func(published, kept manifest.Change) manifest.Change {
+	return e.appendWithLinkers(ctx, s, next, links, e.dated(withKept(diff, redated), before, after))
+}
+
+// withKept adds to some changes, as unchanged, those paths of a set that they lack.
+func withKept(changes iter.Seq2[manifest.Change, error], set pathSet) iter.Seq2[manifest.Change, error] {
+	return manifest.MergeChanges(changes, asChanges(set.present), func(published, kept manifest.Change) manifest.Change {
 		kept.Old = kept.New
 		return cmp.Or(published, kept)
 	})
-	return e.appendToLog(ctx, s, next, e.dated(changes, before, after))
+}
+
+// appendWithLinkers also logs each folder that has a symlink to a changed path, so that [Export.renewFolders] replaces it.
+func (e *Export) appendWithLinkers(ctx context.Context, s *session.Session, next head, links symlinks.Set, changes iter.Seq2[manifest.Change, error]) error {
+	linkers := newPathSet(e.log.dir)
+	defer linkers.Close()
+	byTarget, added := links.ByTarget(), map[string]bool{}
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		for _, link := range byTarget[c.Path] {
+			if added[manifest.Parent(link)] {
+				continue
+			}
+			added[manifest.Parent(link)] = true
+			if err := e.addSubtree(ctx, s, linkers, link); err != nil {
+				return err
+			}
+		}
+	}
+	return e.appendToLog(ctx, s, next, withKept(changes, linkers))
 }
 
 // logComparison logs every difference between the log and a version.

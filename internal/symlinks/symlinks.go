@@ -48,6 +48,17 @@ func (links Set) Targets(yield func(string) bool) {
 	}
 }
 
+// ByTarget returns the symlinks that lead to each real path.
+func (links Set) ByTarget() map[string][]string {
+	paths := map[string][]string{}
+	for path := range links {
+		if link, ok := links.resolve(path); ok {
+			paths[link.target] = append(paths[link.target], path)
+		}
+	}
+	return paths
+}
+
 // resolve returns the real path that a path leads to, with the latest stamp of the symlinks
 // on its way. It fails for one that loops or leaves the tree.
 func (links Set) resolve(path string) (found symlink, ok bool) {
