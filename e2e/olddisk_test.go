@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/wire"
@@ -59,13 +61,70 @@ func TestNobodyWhoHasSeenAVersionFoundsTheOriginAgain(t *testing.T) {
 	stop := s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume")
 	s.sh("echo 1 >tree/f; slipway publish tree")
 	stop()
-	s.sh("rm -r marks")
-	s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data unmounted")
-	s.awaitOutput("disks are empty", "curl -s http://%s/status", addrs[0])
+	s.rebootUnmounted(addrs[0])
 	for _, command := range []string{"grant publisher p -o p.key --key backup/admin.key", "found"} {
 		s.sh("if slipway %s --timeout 3s; then exit 1; fi", command)
 	}
 	s.awaitOutput("disks are empty", "curl -s http://%s/status", addrs[0])
+}
+
+func TestAnOriginIsNotFoundedAgainWhileAMirrorInRepoTomlHasAVersion(t *testing.T) {
+	for name, before := range map[string]string{"first key": "true", "rotated": "slipway rotate --root-key keys/root.key"} {
+		t.Run(name, func(t *testing.T) {
+			s, addrs := newUnfounded(t, 1)
+			mirror := testport.Addr(t, "127.0.0.1")
+			s.sh(`cp -r keys backup; sed -i '/^root_key/i mirrors = ["http://%s"]' backup/repo.toml`, mirror)
+			stop := s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume")
+			s.serve("env -u SLIPWAY_KEY slipway mirror --data mirror --listen %s", mirror)
+			s.sh("slipway found --repo backup/repo.toml; %s; echo 1 >tree/f; slipway publish tree", before)
+			s.awaitLatest(mirror, 1)
+			stop()
+			s.rebootUnmounted(addrs[0])
+			for _, command := range []string{"found", "grant publisher p -o p.key --key backup/admin.key"} {
+				s.sh("if slipway %s --repo backup/repo.toml --state new-machine --timeout 3s; then exit 1; fi", command)
+			}
+			s.awaitOutput("disks are empty", "curl -s http://%s/status", addrs[0])
+		})
+	}
+}
+
+func TestKnownAnOriginIsNotFoundedAgainWithNoWitness(t *testing.T) {
+	s, addrs := newUnfounded(t, 1)
+	stop := s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume")
+	s.sh("echo 1 >tree/f; slipway publish tree")
+	stop()
+	s.rebootUnmounted(addrs[0])
+	_, _ = s.try("slipway found --state new-machine")
+	testbug.Known(t, "wrong-word-starts-a-second-history", s.reusesNumber("1"))
+}
+
+func TestKnownANodeThatTrustsItsDiskReusesNoNumberOnABackup(t *testing.T) {
+	s, _ := newUnfounded(t, 1)
+	s.sh("sed -i '1i trust_own_disk = true' keys/origin-0.toml")
+	const origin = "env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume"
+	for i, then := range []string{"cp -a volume backup", "rm -r volume marks; mv backup volume"} {
+		stop := s.serve(origin)
+		s.sh("echo %d >tree/f; slipway publish tree", i)
+		stop()
+		s.sh("%s", then)
+	}
+	s.serve(origin)
+	testbug.Known(t, "025-one-node-backup-reuses-numbers", s.reusesNumber("2"))
+}
+
+// rebootUnmounted starts a stopped one-node origin with no mark, on an empty folder.
+func (s *site) rebootUnmounted(addr string) {
+	s.sh("rm -r marks")
+	s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data unmounted")
+	s.awaitOutput("disks are empty", "curl -s http://%s/status", addr)
+}
+
+// reusesNumber fails if a publisher that has seen no version is given one that is taken.
+func (s *site) reusesNumber(taken string) error {
+	if s.sh("mkdir other; echo new >other/g; slipway publish other --prefix other --state new-machine || true") == taken {
+		return fmt.Errorf("a second version %s was acknowledged", taken)
+	}
+	return nil
 }
 
 func TestAnOriginIsFoundedByCommandIfTheTokenIsNotAtHand(t *testing.T) {

@@ -36,12 +36,16 @@ Never run it for an origin that has lost its disks: that needs slipway recover.`
 }
 
 func foundOnce(ctx context.Context, a *admin.Admin) error {
+	witness := "the state folder"
 	if !hasSeenAVersion() {
+		witness = a.MirrorWithHistory(ctx)
+	}
+	if witness == "" {
 		return a.Found(ctx)
 	}
 	if err := a.AwaitLeader(ctx); err != nil {
-		return fmt.Errorf("the state folder has seen a version of this repository, so it must not be founded again: "+
-			"start the nodes on their own disks, or run slipway recover: %w", err)
+		return fmt.Errorf("%s has seen a version of this repository, so it must not be founded again: "+
+			"start the nodes on their own disks, or run slipway recover: %w", witness, err)
 	}
 	return nil
 }

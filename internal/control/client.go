@@ -42,6 +42,7 @@ type Client struct {
 	askingOthers atomic.Bool // see askOthers
 
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
+	repo          config.Repo                   // zero unless it came from Open
 }
 
 // Open returns a client that uses the credential in keyFile. Each call keeps
@@ -61,6 +62,7 @@ func Open(repo config.Repo, keyFile string, timeout time.Duration) (*Client, err
 	}
 	c.Learn(credential.Recovery(repo.Authority))
 	c.http.Proxy = http.ProxyFromEnvironment
+	c.repo = repo
 	c.foundingToken.Store(findFoundingToken(keyFile, key.Identity))
 	return c, nil
 }

@@ -7,12 +7,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/wire"
 )
 
 // Found gives a node the admin's word that the origin has never run. Empty nodes start no
@@ -24,6 +27,8 @@ const (
 	FoundingTokenFile = "founding.token"
 	// foundingTokenLifetime keeps a backup of init's files from founding the origin again.
 	foundingTokenLifetime = 24 * time.Hour
+	// historyTimeout is how long mirrors have to speak against a founding. A new repo.toml lists none.
+	historyTimeout = 5 * time.Second
 )
 
 // A foundingToken lets the admin's first command start a new origin's history. It is no secret.
@@ -56,6 +61,10 @@ func (c *Client) Found(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrNoSuchCall) { // a node on 0.5.0 has founded it unasked
 		return err
 	}
+	return c.deleteFoundingToken()
+}
+
+func (c *Client) deleteFoundingToken() error {
 	token := c.foundingToken.Load()
 	if token == nil {
 		return nil
@@ -86,7 +95,43 @@ func (c *Client) SpendFoundingToken(ctx context.Context) error {
 		c.foundingToken.Store(nil)
 		return nil
 	}
+	if c.MirrorWithHistory(ctx) != "" { // the token is a copy of a spent one
+		return c.deleteFoundingToken()
+	}
 	return c.Found(ctx)
+}
+
+// MirrorWithHistory returns a mirror in repo.toml which proves that the origin has run, or "" if none does in time.
+func (c *Client) MirrorWithHistory(ctx context.Context) (url string) {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	client := wire.Guard{Origins: c.repo.OriginURLs(), Trusted: c.repo.Mirrors}.Client()
+	defer client.CloseIdleConnections()
+	witnesses := make(chan string, len(c.repo.Mirrors))
+	var asking sync.WaitGroup
+	for _, url := range c.repo.Mirrors {
+		asking.Go(func() {
+			if hasHistory(ctx, wire.NewClient(url, client), c.news.keys) {
+				witnesses <- url
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	close(witnesses)
+	return <-witnesses
+}
+
+// hasHistory reports whether a server shows a signed root or, since first can verify none after a rotation, a later key list.
+func hasHistory(ctx context.Context, server *wire.Client, first *trust.Chain) bool {
+	head, _ := server.Head(ctx, false) // or no root
+	if _, err := first.OpenRoot(head.Root); err == nil {
+		return true
+	}
+	for range server.KeyListsAfter(ctx, first, 1) {
+		return true
+	}
+	return false
 }
 
 func removeDurably(path string) error {

@@ -16,4 +16,8 @@ A vouch is not checked against the state folder: an honest follower may lack the
 
 **Cost.** To start a repository afresh, run `init` again.
 
-**A second reading,** by a model that wrote none of this: it holds where there is no witness at all. But `found` consults only the state folder, so on a new machine it gives the word though a mirror in `repo.toml` has versions. Left to try: ask those mirrors first, and refuse if one shows a signed root.
+**A second reading,** by a model that wrote none of this: it holds where there is no witness at all. But `found` consults only the state folder, so on a new machine it gives the word though a mirror in `repo.toml` has versions.
+
+That was then reproduced on three real nodes, and fixed. `found` and the token first ask every mirror in `repo.toml`, for up to 5 s. If one shows a signed root or a later key list, no word is given.
+`TestAnOriginIsNotFoundedAgainWhileAMirrorInRepoTomlHasAVersion` fails without that. A new repository lists no mirrors, so it waits for none.
+`TestKnownAnOriginIsNotFoundedAgainWithNoWitness` shows what remains.
