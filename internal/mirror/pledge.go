@@ -45,6 +45,9 @@ type pledger struct {
 // openPledger reads the pledge of an earlier run. A mirror that needs none, or couldn't end it, forgets it.
 func openPledger(m *Mirror) (*pledger, error) {
 	p := &pledger{Mirror: m, asked: make(chan struct{}), calling: semaphore.NewWeighted(1)}
+	if !m.pledges() && m.floor.pledged != 0 {
+		m.floor.notePledge(0) // or the mark would uphold the pledge of a restored disk
+	}
 	if err := loadMeta(m.store, pledgeKey, &p.held); err != nil || p.held.ID == "" {
 		return p, err
 	}

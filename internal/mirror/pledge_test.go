@@ -143,3 +143,22 @@ func TestAWaitLeavesOutAMirrorThatAPledgeHoldsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestARunThatTrustsItsDiskTakesThePledgeOutOfTheMark(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.fallBehind()
+		pledged := s.mirror.pledger.current()
+		s.mirror.settings.TrustOwnDisk = true
+		s.mirror.start(t).awaitSlowly(2)
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+		if err := saveMeta(s.mirror.store, pledgeKey, pledged); err != nil { // as a restored disk has it
+			t.Fatal(err)
+		}
+		s.mirror.stop()
+		for _, node := range s.Nodes {
+			node.Stop()
+		}
+		s.mirror.settings.TrustOwnDisk = false
+		s.mirror.start(t).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
