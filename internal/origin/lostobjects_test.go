@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestNodesJoinPastAnObjectThatNobodyHas(t *testing.T) {
@@ -63,5 +65,24 @@ func TestANodeJoinsAfterASupersededVersionHasLostAnObject(t *testing.T) {
 		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
 			t.Errorf("the new node answers %d", status)
 		}
+	})
+}
+
+func TestASmallPublishOnAHeadThatNoFollowerHasWholeBlocksNothing(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader, behind := c.Leader(), follower(c)
+		behind.AwaitVersion(c.Publish(files{"a": "one"}))
+		behind.Stop()
+		lost := noise(1, 600_000)
+		c.Publish(files{"f": lost})
+		for _, n := range otherNodes(c, leader) {
+			n.Stop()
+		}
+		rot(t, leader, lost[:100])
+		behind.Start()
+		time.Sleep(time.Minute)
+		wantError(t, overwrite(t, c.Client(c.AdminKey), files{"g": "beside the lost file"}), fail.ErrUnavailable)
+		testrepo.Must(leader.Reader().Head(t.Context(), true))
+		wantFiles(t, behind, c.Publish(files{"f": "mended"}), files{"a": "one", "f": "mended"})
 	})
 }

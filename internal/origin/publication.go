@@ -139,8 +139,9 @@ func (p *publication) prepare(ctx context.Context) error {
 // prepareSmall reports whether the request's content is sound, and little enough to travel beside its entry.
 // It leaves anything doubtful to prepareLarge, and so does an origin that is short of room: an entry that the
 // followers can't store would block the log, and with it the expiry that could make some.
+// So does a damaged store: a follower may have taken the head without that object, and can seal no tree that has it.
 func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
-	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasAmpleRoom() {
+	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasAmpleRoom() || p.replica.store.Stats().Damaged > 0 {
 		return false, nil
 	}
 	defer p.activity.begin()()
