@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -95,21 +95,11 @@ func TestKnownAnOriginIsNotFoundedAgainWithNoWitness(t *testing.T) {
 	stop()
 	s.rebootUnmounted(addrs[0])
 	_, _ = s.try("slipway found --state new-machine")
-	testbug.Known(t, "wrong-word-starts-a-second-history", s.reusesNumber("1"))
-}
-
-func TestKnownANodeThatTrustsItsDiskReusesNoNumberOnABackup(t *testing.T) {
-	s, _ := newUnfounded(t, 1)
-	s.sh("sed -i '1i trust_own_disk = true' keys/origin-0.toml")
-	const origin = "env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data volume"
-	for i, then := range []string{"cp -a volume backup", "rm -r volume marks; mv backup volume"} {
-		stop := s.serve(origin)
-		s.sh("echo %d >tree/f; slipway publish tree", i)
-		stop()
-		s.sh("%s", then)
+	var fault error
+	if s.sh("mkdir other; echo 2 >other/f; slipway publish other --state new-machine || true") == "1" {
+		fault = errors.New("a second version 1 was acknowledged")
 	}
-	s.serve(origin)
-	testbug.Known(t, "025-one-node-backup-reuses-numbers", s.reusesNumber("2"))
+	testbug.Known(t, "wrong-word-starts-a-second-history", fault)
 }
 
 // rebootUnmounted starts a stopped one-node origin with no mark, on an empty folder.
@@ -117,14 +107,6 @@ func (s *site) rebootUnmounted(addr string) {
 	s.sh("rm -r marks")
 	s.serve("env SLIPWAY_MARK_DIR=marks slipway origin --config keys/origin-0.toml --data unmounted")
 	s.awaitOutput("disks are empty", "curl -s http://%s/status", addr)
-}
-
-// reusesNumber fails if a publisher that has seen no version is given one that is taken.
-func (s *site) reusesNumber(taken string) error {
-	if s.sh("mkdir other; echo new >other/g; slipway publish other --prefix other --state new-machine || true") == taken {
-		return fmt.Errorf("a second version %s was acknowledged", taken)
-	}
-	return nil
 }
 
 func TestAnOriginIsFoundedByCommandIfTheTokenIsNotAtHand(t *testing.T) {

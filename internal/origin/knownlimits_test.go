@@ -31,6 +31,24 @@ func TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem(t *testing.T) 
 	})
 }
 
+func TestKnownANodeThatTrustsItsDiskReusesNoNumberOnASnapshot(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		node.TrustOwnDisk = true
+		c.Publish(files{"f": "kept"})
+		restore := backUp(t, node)
+		lost := c.Publish(files{"f": "lost"})
+		restore()
+		node.Reboot()
+		node.Start()
+		var fault error
+		if outcome, _ := (change{Files: files{"g": "new"}}).Send(t.Context(), c.Client(c.AdminKey)); outcome.Version == lost {
+			fault = fmt.Errorf("it acknowledged a second version %d", lost)
+		}
+		testbug.Known(t, "025-one-node-backup-reuses-numbers", fault)
+	})
+}
+
 func TestAFileThatOnlyALostVersionReplacedGetsALaterTime(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		node := c.Nodes[0]

@@ -48,3 +48,4 @@ The mirrors' word [no longer counts](snapshot-loses-what-the-mirror-missed.md). 
 ## In 0.7.0
 
 A sole voter with no mark always waits for a vouch; mirrors can only speak against its disk. See [that page](snapshot-loses-what-the-mirror-missed.md). `trust_own_disk` is a standing vouch, and a new range of numbers at each start would need the root key, which is offline.
+`TestKnownANodeThatTrustsItsDiskReusesNoNumberOnASnapshot` shows that.
