@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,9 @@ would look for it there. If mirrors are listed and none does, it exits 6.`,
 			if err := a.Revoke(cmd.Context(), args[0]); err != nil {
 				return err
 			}
+			if err := checkInTouch(cmd, a, "the revocation"); err != nil {
+				return err
+			}
 			mirror, listed := a.AwaitMirrored(cmd.Context(), mirroredWait)
 			const unsafe = "the key has ended, but no mirror has this revocation yet, so losing the origin's disks could undo it"
 			if mirror == "" && listed {
@@ -42,4 +46,12 @@ would look for it there. If mirrors are listed and none does, it exits 6.`,
 			return printResult(cmd, map[string]string{"revoked": args[0], "on_mirror": mirror}, "revoked "+args[0])
 		}),
 	}
+}
+
+// checkInTouch fails if an act has reached only nodes that a recovery may have left behind.
+func checkInTouch(cmd *cobra.Command, a *admin.Admin, act string) error {
+	if err := a.CheckInTouch(cmd.Context()); err != nil {
+		return fmt.Errorf("%s is in force on the nodes in reach, but a recovered origin would lack it: %w", act, err)
+	}
+	return nil
 }

@@ -68,6 +68,9 @@ With no arguments it lists the orders, and who has complied.`,
 			if err := a.Lift(cmd.Context(), lift); err != nil {
 				return err
 			}
+			if err := checkInTouch(cmd, a, "the lift"); err != nil {
+				return err
+			}
 			return printResult(cmd, map[string]uint64{"lifted": lift}, fmt.Sprintf("lifted takedown %d: its bytes may be published again", lift))
 		}
 		return listTakedowns(cmd, a)
@@ -106,6 +109,9 @@ func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) e
 		cmd.PrintErrln(describeOrder(order, report))
 		cmd.PrintErrln(describeCompliance(report.Servers))
 		cmd.PrintErrln(uncounted)
+	}
+	if err := checkInTouch(cmd, a, fmt.Sprintf("takedown %d", order.ID)); err != nil {
+		return err
 	}
 	if !a.HasNoted(order) {
 		if mirror, listed := a.AwaitMirrored(cmd.Context(), mirroredWait); mirror == "" && listed {

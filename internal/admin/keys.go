@@ -33,6 +33,9 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return trust.KeyList{}, err
 	}
+	if err := a.CheckInTouch(ctx); err != nil { // before a key list is signed
+		return trust.KeyList{}, fmt.Errorf("the key was not replaced: %w", err)
+	}
 	var saved Saved
 	if a.ReadState != nil { // before the head is read, which it could otherwise overtake
 		if saved, err = a.ReadState(a.repo); err != nil {

@@ -20,6 +20,8 @@ type Leadership struct {
 	KeyList   []byte `json:"key_list,omitempty"`
 	// Joining counts the members that have no vote yet, and may never have been started.
 	Joining int `json:"joining,omitempty"`
+	// CutOff says why the leader can't tell whether a recovery has left it behind, if it can't.
+	CutOff string `json:"cut_off,omitempty"`
 }
 
 // A vote is the leader that a node names, by its address, or its ID, or both. A

@@ -76,6 +76,9 @@ func (s *publishService) leads(ctx context.Context, _ control.Caller, _ control.
 	}
 	keys := s.replica.keys()
 	reply := control.Leadership{Epoch: keys.Latest().Epoch()}
+	if err := s.fence.CheckLease(); err != nil {
+		reply.CutOff = err.Error()
+	}
 	for _, member := range status.Members {
 		if !member.Voter {
 			reply.Joining++

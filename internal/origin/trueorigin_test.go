@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/fleet"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
@@ -135,6 +136,20 @@ func TestTheNextLeaderDoesNotWaitForAMirrorThatStoppedCleanly(t *testing.T) {
 		}))
 		c.Leader().Stop()
 		c.Publish(files{"f": "three"})
+	})
+}
+
+func TestAMajorityThatIsCutOffReplacesNoKeyAndWarnsTheAdmin(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		check(t, c.Admin.CheckInTouch(t.Context()))
+		wantRefusal(t, publishAfterLosingAMirror(t, c, func(*standIn) {}), "may have been recovered")
+		_, err := c.Admin.Rotate(t.Context(), c.RootKey)
+		wantRefusal(t, err, "may have been recovered")
+		wantError(t, c.Admin.CheckInTouch(t.Context()), fail.ErrUnavailable)
+
+		check(t, c.Admin.Revoke(t.Context(), "m"))
+		check(t, c.Admin.CheckInTouch(t.Context()))
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
 	})
 }
 

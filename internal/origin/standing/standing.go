@@ -75,7 +75,8 @@ var forbidden = [numReasons][]Action{
 	LacksOrders: {Publish, TakeDown},
 	ExposesFile: {Publish, TakeDown, ServeVersions, ServeObjects},
 	JustStarted: {ServeVersions, ServeObjects},
-	CutOff:      {Publish},
+	// A recovery beyond the cut would give its key list the same number as a rotation here.
+	CutOff: {Publish, Rotate},
 }
 
 // A Standing has a probe for every Reason, which returns what to tell a caller
