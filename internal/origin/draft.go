@@ -177,8 +177,8 @@ func (d *draft) store(ctx context.Context) error {
 	})
 	storing.Go(func() error {
 		err := d.leader.uploads.forwarders.get(d.upload).SendTree(ctx, d.tree(), d.unsentNodes, d.on.Takedowns.Serial)
-		if err != nil && d.replica.store.Stats().Damaged > 0 { // the damage may be to the only copy
-			return filecheck.Incomplete(errors.New("its disk has damaged some"))
+		if err != nil && d.replica.store.Stats().Damaged > 0 {
+			return d.blameDamage(ctx, err)
 		}
 		return err
 	})
@@ -186,6 +186,20 @@ func (d *draft) store(ctx context.Context) error {
 	d.storeTook = time.Since(began)
 	d.unsentContent = nil
 	d.unsentNodes = nil
+	return err
+}
+
+// blameDamage explains why no quorum took the tree, when this node may have damaged the only copy of an object.
+// Only content that may be the request's own is worth sending again at once.
+func (d *draft) blameDamage(ctx context.Context, err error) error {
+	if _, sound := d.listContent(ctx); !sound {
+		return filecheck.Incomplete(errors.New("its disk has damaged some"))
+	}
+	if retry, ok := errors.AsType[*control.RetryError](err); ok {
+		explained := *retry
+		explained.Reason += "; if no server has an object, publish again, or delete, the files that slipway verify finds"
+		return &explained
+	}
 	return err
 }
 

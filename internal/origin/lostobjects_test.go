@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -81,7 +80,7 @@ func TestASmallPublishOnAHeadThatNoFollowerHasWholeBlocksNothing(t *testing.T) {
 		rot(t, leader, lost[:100])
 		behind.Start()
 		time.Sleep(time.Minute)
-		wantError(t, overwrite(t, c.Client(c.AdminKey), files{"g": "beside the lost file"}), fail.ErrUnavailable)
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"g": "beside the lost file"}), "slipway verify")
 		testrepo.Must(leader.Reader().Head(t.Context(), true))
 		wantFiles(t, behind, c.Publish(files{"f": "mended"}), files{"a": "one", "f": "mended"})
 	})
