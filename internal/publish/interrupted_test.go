@@ -152,10 +152,27 @@ func TestRestoringAFolderThatAnInterruptedCheckoutRemovedIsAConflict(t *testing.
 }
 
 // loseStepLog is a power cut that has kept the files, and lost what was written to the log.
-func (u *user) loseStepLog() {
+func (u *user) stepLog() string {
 	logs, err := filepath.Glob(filepath.Join(u.state, "copies/*/*/step-log"))
 	check(u.t, err)
-	check(u.t, os.Truncate(logs[0], 0))
+	return logs[0]
+}
+
+func (u *user) loseStepLog() { check(u.t, os.Truncate(u.stepLog(), 0)) }
+
+func TestAFileThatIsDeletedAfterAPowerCutIsNotFetchedAgain(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	live.write("added", "new")
+	live.write("unreached", "")
+	live.mustPublish()
+	var synced []byte
+	if err := idle.checkout(&flakyVersion{stopAfter: 1, ready: func() { synced, _ = os.ReadFile(idle.stepLog()) }}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	check(t, errors.Join(os.WriteFile(idle.stepLog(), synced, 0o600), os.Remove(idle.at("added"))))
+	idle.wantConflict(idle.checkout(steady()))
+	check(t, idle.checkout(steady(), "added"))
 }
 
 func TestNothingIsPublishedUntilACheckoutThatLostPowerIsFinished(t *testing.T) {

@@ -238,6 +238,7 @@ type flakyVersion struct {
 	baseExpired bool
 	stopAfter   int    // items downloaded; negative for never
 	midway      func() // runs once the checkout has made its plan
+	ready       func() // runs once a batch is whole, before it is placed
 	downloaded  int
 }
 
@@ -253,6 +254,12 @@ func (v *flakyVersion) DiffTrees(ctx context.Context, from, to object.ID) change
 func (v *flakyVersion) Download(ctx context.Context, dir string, items iter.Seq2[manifest.Item, error], hooks download.Hooks) error {
 	if v.midway != nil {
 		v.midway()
+	}
+	if announce := hooks.Ready; announce != nil && v.ready != nil {
+		hooks.Ready = func(temps map[string]string) error {
+			defer v.ready()
+			return announce(temps)
+		}
 	}
 	err := v.Session.Download(ctx, dir, func(yield func(manifest.Item, error) bool) {
 		for item, err := range items {

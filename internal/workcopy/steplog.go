@@ -9,23 +9,27 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/durable"
 	"github.com/harborline/slipway/internal/manifest"
 )
 
 // A path that is as it was before an interrupted checkout may not have been reached, or its user may
 // have undone the step. So a checkout logs each path just before it removes or places it.
 // A kill may come between the two, so an entry names a witness, which the step itself takes away.
-// The log isn't synced, and may outlive a step after a power cut: all that it can prove is a conflict.
+// Those entries aren't synced, and may outlive a step after a power cut: all that they can prove is a conflict.
 // A power cut may also keep a step and lose its entry. So only a log that has been sealed is known to be complete.
+// A new file that is deleted again leaves no other trace, so each batch of files is announced durably first.
 
 // The kinds of entry.
 const (
 	logRemoved = '-' // its witness is the [folder.identity] of what is removed
 	logPlaced  = '+' // its witness is the temporary name of what is placed; a folder has none, and is logged once it is made
+	logReady   = '?' // as logPlaced, but from an announcement
 	logVoid    = ' ' // the step wasn't taken
 )
 
@@ -41,7 +45,8 @@ type logEntry struct {
 // A stepLog takes entries from any goroutine.
 type stepLog struct {
 	*os.File
-	size atomic.Int64
+	size          atomic.Int64
+	announcements sync.Map // their lengths, by offset
 }
 
 func (c *Copy) createStepLog() (*stepLog, error) {
@@ -49,11 +54,36 @@ func (c *Copy) createStepLog() (*stepLog, error) {
 	return &stepLog{File: file}, err
 }
 
+func (e logEntry) appendTo(text []byte) []byte {
+	return fmt.Appendf(text, "%c%s/%s\x00", e.kind, e.witness, e.path)
+}
+
+func (l *stepLog) add(text []byte) (start int64, err error) {
+	start = l.size.Add(int64(len(text))) - int64(len(text))
+	_, err = l.WriteAt(text, start)
+	return start, err
+}
+
+// announce makes some files' temporary names durable, and then their entries.
+func (l *stepLog) announce(root *folder, temps map[string]string) error {
+	if err := durable.SyncFileSystem(root.fd); err != nil {
+		return err
+	}
+	var text []byte
+	for name, temp := range temps {
+		text = logEntry{logReady, temp, name}.appendTo(text)
+	}
+	start, err := l.add(text)
+	l.announcements.Store(start, len(text))
+	if err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
 // take logs a step, and then does it.
 func (l *stepLog) take(e logEntry, step func() error) error {
-	text := fmt.Appendf(nil, "%c%s/%s\x00", e.kind, e.witness, e.path)
-	start := l.size.Add(int64(len(text))) - int64(len(text))
-	_, err := l.WriteAt(text, start)
+	start, err := l.add(e.appendTo(nil))
 	if err == nil {
 		err = step()
 	}
@@ -65,6 +95,9 @@ func (l *stepLog) take(e logEntry, step func() error) error {
 
 // seal is for a checkout that stops short, once it takes no more steps. If it fails, the checkout counts as cut off.
 func (l *stepLog) seal() {
+	for start, length := range l.announcements.Range { // whose witnesses it has removed
+		_, _ = l.WriteAt(make([]byte, length.(int)), start.(int64))
+	}
 	if l.Sync() == nil {
 		_, _ = l.WriteAt([]byte(logSeal), l.size.Load())
 	}
@@ -91,7 +124,7 @@ func (e logEntry) untaken(root *folder) (bool, error) {
 		return false, err
 	}
 	defer dir.release()
-	if e.kind == logPlaced {
+	if e.kind != logRemoved {
 		return dir.identity(e.witness) != "", nil
 	}
 	return dir.identity(path.Base(e.path)) == e.witness, nil
@@ -112,7 +145,7 @@ func (c *Copy) readStepLog(root *folder, removed, placed *Edits) (sealed bool, _
 	for entries := bufio.NewReader(file); ; {
 		text, err := entries.ReadString(0)
 		if errors.Is(err, io.EOF) {
-			return sealed, nil
+			return sealed, file.Sync()
 		} else if err != nil {
 			return false, err
 		}
@@ -131,7 +164,7 @@ func (c *Copy) readStepLog(root *folder, removed, placed *Edits) (sealed bool, _
 			err = voidEntry(file, start)
 		case e.kind == logRemoved:
 			err = removed.Add(manifest.Change{Path: e.path})
-		case e.kind == logPlaced:
+		case e.kind == logPlaced, e.kind == logReady:
 			for p := e.path; err == nil && p != path.Dir(p) && !manifest.Within(last, p); p = path.Dir(p) {
 				err = placed.Add(manifest.Change{Path: p})
 			}

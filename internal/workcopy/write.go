@@ -66,6 +66,7 @@ func (c *Copy) write(ctx context.Context, v Version, steps *Edits, respelled []s
 	var newest fingerprint
 	modesChecked := w.noModes
 	err = v.Download(ctx, c.Tree, items, download.Hooks{
+		Ready: func(temps map[string]string) error { return log.announce(root, temps) },
 		Before: func(item manifest.Item, dirfd int, name string) error {
 			step := Edit{Change: manifest.Change{Path: item.Path}}
 			if stored, ok := replacing.LoadAndDelete(item.Path); ok {

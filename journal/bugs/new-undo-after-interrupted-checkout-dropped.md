@@ -49,3 +49,10 @@ tells that from one that was never reached, no bytes are lost, and the refusal s
 The price is that SIGKILL counts as a power cut. A checkout that succeeds pays nothing.
 
 **A second reading,** by a model that wrote none of this: that nothing can tell a deleted file from one never reached holds only for a log that isn't synced, which was a choice for speed. Left to try: sync the tree and then the log after each batch of steps. Only the last batch is then in doubt, and a checkout can refuse its missing files by name, with `--discard` as the way on.
+
+**Fix in 0.7.0** Syncing *after* each batch would leave the last in doubt, and nearly every killed checkout would refuse to resume. So the sync comes before. A batch's files wait under their temporary names, the tree is synced, their entries are logged and synced, and only then are they renamed.
+After any cut, a file that has neither name was deleted by somebody, and is a conflict.
+`TestAFileThatIsDeletedAfterAPowerCutIsNotFetchedAgain` was seen to fail without it. So was the real program, killed, with its state folder's volume rolled back to what had reached the device; with no deletion it still resumes.
+
+That costs two syncs for each 4 MiB. A checkout of 65,000 files and 300 MB took 5 to 6 s, and 6 to 7 s before, on a shared machine with a fast disk; a slow disk wasn't tried. A kill now loses up to 128 MiB of small files that had arrived.
+Temporary files that are deleted by hand after a kill make their paths conflicts. An empty folder that is deleted after a power cut is still made again.

@@ -3,6 +3,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,6 +53,9 @@ type Hooks struct {
 	// Resume keeps what has arrived of a large file under its [ResumableName], and goes on from that.
 	// No other download may be writing in the folder.
 	Resume bool
+	// Ready makes whole files and symlinks wait under their temporary names until their batch has ended.
+	// It is then called, from any goroutine, with those names by path.
+	Ready func(temps map[string]string) error
 	// Before is called, from any goroutine, just before a file or symlink takes
 	// its name in the open directory dirfd. An error ends the download.
 	Before func(item manifest.Item, dirfd int, name string) error
@@ -161,6 +165,38 @@ type writer struct {
 func (d *writer) write(ctx context.Context, b *batch) error {
 	at := d.cursor()
 	defer at.close()
+	err := d.fetch(ctx, at, b)
+	if err := cmp.Or(err, d.placeWaiting(at)); err != nil { // what has arrived is kept in any case
+		return err
+	}
+	close(b.finished)
+	return nil
+}
+
+func (d *writer) placeWaiting(at *cursor) error {
+	if len(at.waiting) == 0 {
+		return nil
+	}
+	temps := map[string]string{}
+	for _, out := range at.waiting {
+		temps[out.Path] = out.temp
+	}
+	if err := d.hooks.Ready(temps); err != nil {
+		return err
+	}
+	for _, out := range at.waiting {
+		name, err := at.beside(out.Path)
+		if err != nil {
+			return at.failure(out.Path, err)
+		}
+		if err := d.place(at, out, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *writer) fetch(ctx context.Context, at *cursor, b *batch) error {
 	ranges := make([]Range, 0, len(b.parts))
 	owners := make([]*output, 0, len(b.parts))
 	for _, p := range b.parts {
@@ -179,11 +215,7 @@ func (d *writer) write(ctx context.Context, b *batch) error {
 		owners = append(owners, p.output)
 	}
 	fill := func(i int, chunk []byte, offset uint64) error { return d.fill(at, owners[i], chunk, offset) }
-	if err := d.source.Read(ctx, ranges, fill); err != nil {
-		return err
-	}
-	close(b.finished)
-	return nil
+	return d.source.Read(ctx, ranges, fill)
 }
 
 // report goes through finished batches in order. It calls Done, and dates each

@@ -59,6 +59,8 @@ type cursor struct {
 	path  string
 	fd    int
 	above []int // at most KeptOpen, the parent last; never the top
+
+	waiting []*output // see [Hooks.Ready]
 }
 
 // KeptOpen is how many directories above its own a cursor keeps open.
@@ -200,11 +202,6 @@ func (d *writer) fill(at *cursor, out *output, data []byte, offset uint64) error
 	if out.written < out.length {
 		return nil
 	}
-	if d.hooks.Before != nil {
-		if err := d.hooks.Before(out.Item, at.fd, name); err != nil {
-			return err
-		}
-	}
 	return d.finish(at, out, name)
 }
 
@@ -276,6 +273,20 @@ func (d *writer) finish(at *cursor, out *output, name string) error {
 	err := errors.Join(out.closeFile(), at.stamp(out.temp, out.Stamp))
 	if err != nil {
 		return at.failure(out.Path, err)
+	}
+	if d.hooks.Ready != nil {
+		at.waiting = append(at.waiting, out)
+		return nil
+	}
+	return d.place(at, out, name)
+}
+
+// place gives a whole output its name.
+func (d *writer) place(at *cursor, out *output, name string) (err error) {
+	if d.hooks.Before != nil {
+		if err := d.hooks.Before(out.Item, at.fd, name); err != nil {
+			return err
+		}
 	}
 	rename := func() error { return at.failure(out.Path, unix.Renameat(at.fd, out.temp, at.fd, name)) }
 	if d.hooks.Rename != nil {
