@@ -82,3 +82,20 @@ func TestKnownManySlowRelaysHoldNobodyBack(t *testing.T) {
 	}
 	testbug.Known(t, "new-slow-relay-holds-back-fleet", fault)
 }
+
+func TestKnownAChangeSoonGetsPastThirtyTricklingRelays(t *testing.T) {
+	specs := make([]Spec, 60)
+	for i := range specs {
+		specs[i] = Spec{Link: Fast, Relay: i < 45}
+	}
+	f := New(Options{Mirrors: specs, Loss: 1})
+	f.Settle()
+	for i := range 32 {
+		f.SetFault(i, Trickling)
+	}
+	var fault error
+	if took := f.Spread(Routine, 2*time.Minute, 0).Lag(1); took > 10*time.Second {
+		fault = fmt.Errorf("the last mirror took %v", took)
+	}
+	testbug.Known(t, "limit-most-relays-trickle", fault)
+}

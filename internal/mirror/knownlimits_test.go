@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
@@ -51,5 +52,34 @@ func TestKnownAMirrorWithRoomForOneVersionTakesTheNext(t *testing.T) {
 			fault = fmt.Errorf("it stays on version %d", m.version())
 		}
 		testbug.Known(t, "mirror-needs-room-for-two-versions", fault)
+	})
+}
+
+func TestKnownAMirrorThatRebootsWhileBehindGivesItsVersionUnderANewLeader(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		rebooted := s.fallBehind()
+		leader := s.Leader()
+		leader.Stop()
+		leader.Start()
+		s.Leader()
+		var fault error
+		if status, _ := start(t, rebooted).get("/latest"); status != http.StatusOK {
+			fault = fmt.Errorf("/latest gives %d", status)
+		}
+		testbug.Known(t, "rebooted-slow-mirror-serves-no-latest", fault)
+	})
+}
+
+func TestKnownAFixOvertakesAStageThatHasLanded(t *testing.T) {
+	simulateStaging(t, 0, func(t *testing.T, s stagingSite) {
+		s.spread("release", 0, 15)
+		s.land(control.StageRevision{Name: "release"})
+		fix := s.Publish(map[string]string{"fix": "fix"})
+		time.Sleep(5 * time.Second)
+		var fault error
+		if s.mirror.version() < fix {
+			fault = fmt.Errorf("the mirror is still on version %d", s.mirror.version())
+		}
+		testbug.Known(t, "fix-waits-behind-a-landed-stage", fault)
 	})
 }

@@ -12,3 +12,4 @@ State: fixed, but for SIGKILL
 
 **What is left** SIGKILL can probably do the same. Aborting the bench's connection in `fusectl` ends the hang.
 A second process that keeps the mount namespace until the bench has gone should prevent it. That wasn't built, since a test of it can hang a shared machine's loop devices.
+`TestKnownADisksServerOutlivesAKilledBench` shows only the cause, with FUSE and no loop device.

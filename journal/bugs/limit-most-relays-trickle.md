@@ -28,3 +28,4 @@ In both designs a mirror sometimes took over 40 s. The origin sent about five co
 **Fix** [Hedges](../hedges.md). In the simulator, with seven relays at 200 kB/s, the slowest mirror took 13.6 s on average over 20 seeds, and up to 51. It now takes 3.7 s, and up to 6.1. The tester's runs with real processes weren't repeated.
 
 **Test** `TestAChangeGetsPastMostRelaysTurningBad`, `TestAQuickSpareIsFoundAmongRelaysThatAllTrickle` and `TestAHolderClaimsWhatNoQuickPeerHas`.
+`TestKnownAChangeSoonGetsPastThirtyTricklingRelays` shows what remains.

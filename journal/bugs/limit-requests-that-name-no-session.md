@@ -16,6 +16,6 @@ For those who opt in there is no fix. Keeping a version for each address would h
 The argument was wrong for `cp`, which the mount can name: [that is fixed](new-rsyncd-mixes-after-mount-restart.md). Pinned URLs and `realpath` are
 the way on.
 
-**Test** `TestNoFileCanBeReadThroughLatest`. With the flags, `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail.
+**Test** `TestNoFileCanBeReadThroughLatest`. With the flags, `TestKnownTwoConnectionsToAnUnpinnedURLGetOneVersion`, `TestKnownLatestStaysPutForACopierOfAnyName`, both expected to fail. So is `TestKnownTwoRequestsForTheCurrentTreeGetOneVersion`, for an export behind a fixed URL.
 
 **A second reading,** by a model that wrote none of this: it holds. The same two requests may be one reader's, which must get one version, or two readers', of whom the second must at some time get a newer one. Only removing the flags would end that.

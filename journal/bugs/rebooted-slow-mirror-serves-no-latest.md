@@ -10,6 +10,6 @@ State: fixed for a mirror with a key
 
 **Fix.** [A pledge](../rebooted-mirrors.md#pledges), which the leader holds while the mirror is far behind. It remains for a mirror with no key, of which nothing outside its disk knows, and when the lead moves while the mirror is down.
 
-**Test.** The four of `internal/mirror/pledge_test.go`. `TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion` shows the rest.
+**Test.** The four of `internal/mirror/pledge_test.go`. `TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion` and `TestKnownAMirrorThatRebootsWhileBehindGivesItsVersionUnderANewLeader` show the rest.
 
 **Cost.** One call a minute from each slow mirror, and one before its switch. If the origin is down then, the switch waits 3 s, and `/latest` stays behind until it is back.

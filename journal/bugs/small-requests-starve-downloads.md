@@ -20,3 +20,4 @@ Reading the code showed a second fault. A wait of over 5 s at the gate used up t
 The tests are `TestDownloadsEarnTurnsWhileOtherWorkHasTheCPU` and `TestAWaitAtTheGateIsNotTakenForAStalledClient`.
 
 **What is left** Small requests still go first. With no pipelining, these downloads keep 150 to 190 MB/s where they kept 480 before the gate, and the small requests get four to eight times as many answers.
+`TestKnownSmallRequestsQueueForTheCPUAsDownloadsDo` shows the cause, and not those rates.

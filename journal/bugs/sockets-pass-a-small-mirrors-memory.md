@@ -10,6 +10,6 @@ State: open
 
 **Fix.** None was tried. Counting that buffer for each connection would admit under 1,000 at the default `memory`, where 2,000 downloads are promised, with socket buffers on top.
 
-**Test.** None: it needs a memory cgroup and 2,000 real downloads.
+**Test.** `TestKnownASmallMirrorsSocketsFitItsMemory` shows the sum, and is expected to fail. The kill itself would need a memory cgroup and 2,000 real downloads.
 
 **Cost.** Give a container that much more than `memory`.

@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"errors"
+	"fmt"
+	"net"
 	"net/netip"
 	"testing"
 
@@ -18,4 +20,20 @@ func TestKnownAFewStagesThatKeepAQueueMakeWayForAReader(t *testing.T) {
 		}
 	}
 	testbug.Known(t, "few-stages-starve-a-reader", fault)
+}
+
+func TestKnownSmallRequestsQueueForTheCPUAsDownloadsDo(t *testing.T) {
+	near, _ := net.Pipe()
+	l := inCrowd(t, bottomless{near}, Reading).link
+	const requests = gateBatch / 2
+	for range requests {
+		f := l.Open(bottomless{near})
+		f.Begin(hostNumber(1), Reading, false)
+		must(f.Write(make([]byte, shortResponse)))
+	}
+	var fault error
+	if len(l.cpu) == gateBatch {
+		fault = fmt.Errorf("%d small responses took no turn", requests)
+	}
+	testbug.Known(t, "small-requests-starve-downloads", fault)
 }

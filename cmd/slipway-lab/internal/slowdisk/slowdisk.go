@@ -43,13 +43,7 @@ func New(ctx context.Context, dir string, size int64) (*Disk, error) {
 		return nil, err
 	}
 	d.image = &image{file: file, size: size}
-	root := &fs.Inode{}
-	d.server, err = fs.Mount(shown, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true},
-		OnAdd: func(ctx context.Context) {
-			root.AddChild("disk", root.NewPersistentInode(ctx, d.image, fs.StableAttr{}), false)
-		},
-	})
+	d.server, err = show(shown, d.image)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -57,6 +51,17 @@ func New(ctx context.Context, dir string, size int64) (*Disk, error) {
 		return nil, errors.Join(err, d.server.Unmount(), file.Close())
 	}
 	return d, nil
+}
+
+// show serves an image as the file "disk" in a folder.
+func show(dir string, disk *image) (*fuse.Server, error) {
+	root := &fs.Inode{}
+	return fs.Mount(dir, root, &fs.Options{
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true},
+		OnAdd: func(ctx context.Context) {
+			root.AddChild("disk", root.NewPersistentInode(ctx, disk, fs.StableAttr{}), false)
+		},
+	})
 }
 
 func (d *Disk) mount(ctx context.Context) error {
