@@ -149,6 +149,7 @@ func (r *Replica) Tick() {
 		r.tickElection()
 	}
 	r.drain()
+	r.tickMandate()
 	r.greetPeers()
 	r.advance()
 }
