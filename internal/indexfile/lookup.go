@@ -113,7 +113,7 @@ func readList(content io.Reader, left *int64) (listed, error) {
 		last, beforeLast = word, last
 	}
 	if limited.N <= 0 {
-		return found, errUnsearchable
+		return found, ErrUnsearchable
 	}
 	return found, words.Err()
 }

@@ -28,7 +28,8 @@ const (
 // minName is the length below which a word is too likely to be a file's name by chance.
 const minName = 4
 
-var errUnsearchable = errors.New("it can't be searched")
+// ErrUnsearchable marks the refusal of a list that may name a lost file, or may not.
+var ErrUnsearchable = errors.New("can't be searched")
 
 // Lost is the files that have gone or changed since some indexes were made. The zero value has none.
 type Lost struct {
@@ -92,7 +93,7 @@ func (l *Lost) Check(files []string, open func(string) (io.ReadCloser, error), a
 	}
 	for _, name := range unsearched {
 		if example := l.beneath[place{archiveOf(name), ""}]; example != "" && !searched[stem(name)] {
-			return fail.As(fail.ErrConflict, "nothing was published: %q can't be searched, and may name a package that has since been deleted or replaced, such as %q; %s", name, example, advice)
+			return fail.As(fail.ErrConflict, "nothing was published: %q %w, and may name a package that has since been deleted or replaced, such as %q; %s", name, ErrUnsearchable, example, advice)
 		}
 	}
 	return nil
@@ -121,7 +122,7 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 		}
 	}
 	if limited.N <= 0 {
-		return found, errUnsearchable
+		return found, ErrUnsearchable
 	}
 	return found, words.Err()
 }
@@ -170,7 +171,7 @@ func splitWords(data []byte, atEnd bool) (advance int, word []byte, _ error) {
 // openWithin returns a file's plain bytes. They are cut short once its N is no longer positive.
 func openWithin(content io.Reader, budget int64) (_ *io.LimitedReader, err error) {
 	if budget <= 0 {
-		return nil, errUnsearchable
+		return nil, ErrUnsearchable
 	}
 	limited := &io.LimitedReader{N: budget}
 	limited.R, err = decompress(content, &limited.N)

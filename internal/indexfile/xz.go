@@ -37,7 +37,7 @@ func (r *countingReader) Read(p []byte) (int, error) {
 func (r *countingReader) take(n int) ([]byte, error) {
 	taken := make([]byte, n)
 	if _, err := io.ReadFull(r, taken); err != nil {
-		return nil, errUnsearchable
+		return nil, ErrUnsearchable
 	}
 	return taken, nil
 }
@@ -47,7 +47,7 @@ func openXZ(packed *bufio.Reader, left *int64) (io.Reader, error) {
 	r := &xzReader{packed: countingReader{from: packed}, left: left}
 	header, err := r.packed.take(xz.HeaderLen)
 	if err != nil || !xz.ValidHeader(header) {
-		return nil, errUnsearchable
+		return nil, ErrUnsearchable
 	}
 	r.checkSize = map[byte]int{xz.CRC32: 4, xz.CRC64: 8, xz.SHA256: 32}[header[checkAt]]
 	return r, nil
@@ -88,16 +88,16 @@ func (r *xzReader) openBlock() error {
 	}
 	fields, isPlain := bytes.CutPrefix(fields, []byte(lzma2))
 	if flags&filterCount != 0 || !isPlain || len(fields) == 0 {
-		return errUnsearchable
+		return ErrUnsearchable
 	}
 	window, err := lzma.DecodeDictCap(fields[0])
 	window = min(window, maxSearched)
 	if *r.left -= window / windowDiscount; err != nil || *r.left <= 0 {
-		return errUnsearchable
+		return ErrUnsearchable
 	}
 	block, err := lzma.Reader2Config{DictCap: int(window)}.NewReader2(&r.packed)
 	if err != nil {
-		return errUnsearchable
+		return ErrUnsearchable
 	}
 	r.block = block
 	return nil
@@ -108,7 +108,7 @@ func (r *xzReader) end() error {
 	const maxIndex = 1 << 20
 	rest, err := io.ReadAll(io.LimitReader(&r.packed, maxIndex))
 	if err != nil || len(rest) == maxIndex || bytes.Contains(rest, []byte(xzMagic)) {
-		return errUnsearchable
+		return ErrUnsearchable
 	}
 	return io.EOF
 }

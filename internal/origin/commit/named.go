@@ -60,10 +60,57 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 			return err
 		}
 	}
+	if t.Expansion != nil && head.Root == t.before.Root {
+		if err := t.refuseDeleted(ctx, indexes, t.Expansion.from.Root, head.Root); err != nil {
+			return err
+		}
+	}
 	if t.Staged == nil {
 		return nil
 	}
+	if head.Root == t.before.Root {
+		_, own, err := t.splitLists(ctx, indexes)
+		if err := cmp.Or(err, t.refuseDeleted(ctx, own, head.Root, t.withStaged.Root)); err != nil {
+			return err
+		}
+	}
 	return t.checkStagedLists(ctx, indexes, head, after)
+}
+
+// refuseDeleted searches lists for what one tree has and a later one lacks: the source of a copy and the head, or the head and a stage.
+// Most such lists were made from the later one, so one that can't be searched passes. A move of the head changes nothing in that.
+func (t *transaction) refuseDeleted(ctx context.Context, lists []string, then, now object.ID) error {
+	if len(lists) == 0 {
+		return nil
+	}
+	err := t.refuseLost(ctx, 0, lists, func(yield func(manifest.Change, error) bool) {
+		for c, err := range manifest.Diff(ctx, t.nodes, then, now) {
+			if (err != nil || c.New.Kind == manifest.Absent) && !yield(c, err) {
+				return
+			}
+		}
+	}, t.after)
+	if errors.Is(err, indexfile.ErrUnsearchable) {
+		return nil
+	}
+	return err
+}
+
+// splitLists tells those that land as they were staged from the request's own.
+func (t *transaction) splitLists(ctx context.Context, lists []string) (staged, own []string, _ error) {
+	for _, path := range lists {
+		before, beforeErr := t.withStaged.Find(ctx, path)
+		after, afterErr := t.after.Find(ctx, path)
+		switch err := errors.Join(beforeErr, afterErr); {
+		case err != nil:
+			return nil, nil, err
+		case before.Same(after):
+			staged = append(staged, path)
+		default:
+			own = append(own, path)
+		}
+	}
+	return staged, own, nil
 }
 
 // checkStagedLists judges each list by the last revision that changed it.
@@ -140,16 +187,12 @@ func (t *transaction) checkRevisionsLists(ctx context.Context, c Condition, list
 // checkLaterRevisions compares a revision's lists with what later ones have done to packages.
 // One that changes a list too answers for itself, as does the landing for a list that it replaces.
 func (t *transaction) checkLaterRevisions(ctx context.Context, revision uint64, lists []string, hasLists map[uint64]bool, after manifest.Tree) error {
-	var landing []string
-	for _, path := range lists {
-		staged, stagedErr := t.withStaged.Find(ctx, path)
-		final, finalErr := after.Find(ctx, path)
-		if err := errors.Join(stagedErr, finalErr); err != nil {
-			return err
-		}
-		if staged.Same(final) {
-			landing = append(landing, path)
-		}
+	if after.Root != t.after.Root { // the head has moved, which changes no revision
+		return nil
+	}
+	landing, _, err := t.splitLists(ctx, lists)
+	if err != nil {
+		return err
 	}
 	return t.refuseLost(ctx, revision, landing, func(yield func(manifest.Change, error) bool) {
 		seen := map[string]bool{} // a path's first change has what the lists knew

@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
+)
+
+func TestKnownASecondIncrementalTarCanBeStaged(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`tar -g snapshot -C A -cf 0.tar .; slipway publish --tar 0.tar --prefix r
+		echo b >A/b; sleep 1.1; tar -g snapshot -C A -cf 1.tar .; slipway publish --tar 1.tar --prefix r --base 2 --stage s
+		echo c >A/c; tar -g snapshot -C A -cf 2.tar .`)
+	status := s.sh("slipway publish --tar 2.tar --prefix r --base 2 --stage s || echo refused")
+	testbug.Known(t, "second-staged-incremental-tar-is-refused", unless(status, "2"))
+}
+
+func TestKnownALandingsOwnListThatCannotBeSearchedIsRefused(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir p i; echo a | tee p/a.deb p/b.deb; slipway publish p --prefix pool; slipway publish --delete pool/a.deb --base 2 --stage s
+		echo Filename: pool/a.deb | xz --x86 --lzma2 >i/Packages.xz`)
+	status := s.sh("slipway publish i --base 2 --from-stage s || echo refused")
+	testbug.Known(t, "landings-own-index-names-what-its-stage-deletes", unless(status, "refused"))
+}
