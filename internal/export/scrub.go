@@ -120,8 +120,7 @@ func seemsDamaged(ctx context.Context, here *place, file manifest.Entry) (bool, 
 		return false, nil
 	}
 	sum, err := here.sum(ctx)
-	closed := here.stat.Mode&0o777 == 0 // by an earlier run
-	if closed || errors.Is(err, unix.EIO) {
+	if here.isClosed() || errors.Is(err, unix.EIO) {
 		return true, nil
 	}
 	return err == nil && sum != file.Sum, err

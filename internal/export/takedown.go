@@ -151,13 +151,16 @@ func (p *purge) fromTree(ctx context.Context, t tree, dir string, suspects []*te
 		here, err := tree.at(file.Path)
 		if err == nil && here.isFile() && file.covers(t) {
 			err = p.remove(here)
-		} else if err == nil && here.hasSize(file.Entry) {
+		} else if err == nil && here.hasSize(file.Entry) && !here.isClosed() {
 			err = p.check(ctx, here)
 		}
 		failures = errors.Join(failures, err)
 	}
 	return failures
 }
+
+// isClosed reports whether the scrub has made a file unreadable, to readers and to an export that isn't root's.
+func (p *place) isClosed() bool { return p.stat.Mode&0o777 == 0 }
 
 // check removes a file durably, if it is withheld.
 func (p *purge) check(ctx context.Context, file *place) (err error) {
