@@ -242,6 +242,13 @@ func (p *publication) compareWithEarlier(ctx context.Context, result state.Resul
 	if err != nil {
 		return false, err
 	}
+	if result.Digest != "" {
+		head, err := p.acquire(ctx, p.replica.head().Version)
+		if err != nil {
+			return false, err
+		}
+		earlier.Head = head.Tree
+	}
 	judge := p.newJudge(nil)
 	if known {
 		err = judge.CheckRepeat(ctx, earlier)

@@ -23,6 +23,8 @@ type Earlier struct {
 	// Tree is the version's or, if that has Expired, the head's.
 	Tree    object.ID
 	Expired bool
+	// Head is the newest tree, if the request is known not to be the very same.
+	Head object.ID
 }
 
 // CheckRepeat refuses a request that has an earlier one's name, and is plainly another change.
@@ -67,6 +69,9 @@ func (c *Commit) CheckRepeat(ctx context.Context, earlier Earlier) error {
 	if path := m.difference(); path != "" {
 		return differs("didn't change %q", path)
 	}
+	if m.undeleted != "" {
+		return differs("didn't delete %q", m.undeleted)
+	}
 	if c.Sync && m.lacking.plain != "" { // which it would delete
 		return differs("has %q", m.lacking.plain)
 	}
@@ -92,6 +97,8 @@ type pathMatch struct {
 	tree    manifest.Tree
 	// Examples of the paths that both have, that only the request has, and that only the earlier one has.
 	shared, extra, lacking examples
+	// undeleted is a path that only the request deletes, and that has been published since the earlier one.
+	undeleted string
 }
 
 // examples are a path with a hash in its name, and one without.
@@ -182,8 +189,16 @@ func (m *pathMatch) noteAsked(ctx context.Context, c manifest.Change, shared boo
 	}
 	if held.Kind != c.New.Kind || (m.earlier.Made && !held.Same(c.New)) {
 		m.extra.add(c.Path)
+		return nil
 	}
-	return nil
+	if c.New.Kind != manifest.Absent {
+		return nil
+	}
+	now, err := manifest.Tree{Nodes: m.nodes, Root: m.earlier.Head}.Find(ctx, c.Path)
+	if now.Kind != manifest.Absent {
+		m.undeleted = c.Path
+	}
+	return err
 }
 
 func (m *pathMatch) noteUnasked(ctx context.Context, path string) error {
