@@ -134,7 +134,7 @@ func (d *drill) recoverUnsavedTakedown() error {
 	if err := limitWrites(0); err != nil {
 		return err
 	}
-	if err := r.beginTakedown(version, pick(d.lane, d.mirrors)); err != nil {
+	if err := r.beginTakedown(pick(d.lane, d.mirrors)); err != nil {
 		return err
 	}
 	err = d.cutPower(d.members...)
@@ -148,14 +148,18 @@ func (d *drill) recoverUnsavedTakedown() error {
 }
 
 // beginTakedown kills the command once one mirror refuses the file.
-func (r *release) beginTakedown(version string, witness *node) error {
+func (r *release) beginTakedown(witness *node) error {
+	version, err := cluster.Latest(r.ctx, http.DefaultClient, witness.URL) // it may have skipped the one that added the file
+	if err != nil {
+		return err
+	}
 	ctx, kill := context.WithCancel(r.ctx)
 	var command sync.WaitGroup
 	command.Go(func() { _, _ = r.cluster.Run(ctx, "takedown", r.path(), "--reason", "a drill") })
 	defer command.Wait()
 	defer kill()
 	return r.expect(witness.Name+" to refuse the file", resumeLimit, func() bool {
-		_, err := cluster.Get(r.ctx, http.DefaultClient, witness.URL+"/v/"+version+"/"+r.path())
+		_, err := cluster.Get(r.ctx, http.DefaultClient, fmt.Sprintf("%s/v/%d/%s", witness.URL, version, r.path()))
 		return err != nil && strings.Contains(err.Error(), http.StatusText(http.StatusUnavailableForLegalReasons))
 	})
 }
