@@ -78,7 +78,7 @@ func (r *replica) fetchArchives(ctx context.Context, entries []loggedCommand) er
 		if e.Archive == nil {
 			continue
 		}
-		if err := r.fetchRecord(ctx, e.Archive.Tree, e.index); err != nil {
+		if err := r.fetchRecord(ctx, e.Archive.Tree, e.index, e.committed); err != nil {
 			return err
 		}
 	}
@@ -136,11 +136,7 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 		}
 	}
 	for _, tree := range lacking {
-		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
-		if replication.Refusals(err) > 0 && last.committed {
-			err = r.fetchCommitted(ctx, tree)
-		}
-		if err != nil {
+		if err := r.fetchNamed(ctx, tree, last.committed); err != nil {
 			return err
 		}
 	}
@@ -221,7 +217,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 		return err
 	}
 	var fetching errgroup.Group
-	fetching.Go(func() error { return r.fetchRecord(ctx, restored.Record.Tree, index) })
+	fetching.Go(func() error { return r.fetchRecord(ctx, restored.Record.Tree, index, true) })
 	fetching.Go(func() error {
 		defer r.leases.UseOnce()()
 		if err := r.fetchStages(ctx, restored.Stages().Trees(), index, treesOf(r.lackingOf(restored.Roots()))...); err != nil {

@@ -1,16 +1,14 @@
 package origin_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
@@ -134,27 +132,38 @@ func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
 	})
 }
 
-func TestKnownANodeJoinsPastADamagedRecord(t *testing.T) {
-	withShortRetention(t, func(t *testing.T, c *cluster) {
+func TestKnownANodeJoinsPastADamagedStage(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
-		c.Publish(files{"f": "two"})
-		time.Sleep(time.Minute)
-		for _, n := range c.Nodes {
-			n.Stop()
-			objects := testrepo.Must(store.Open(filepath.Join(n.Dir, store.DirName), store.Options{}))
-			top := testrepo.Must(objects.Get(t.Context(), objects.Refs(refs.Record)[0].Tree))
-			check(t, objects.Close())
-			rot(t, n, string(top.Data))
-		}
-		for _, n := range c.Nodes {
-			n.Start()
-		}
+		lost := noise(1, 1000)
+		stageFiles(t, c.Client(c.AdminKey), "s", files{"g": lost})
+		rot(t, c.Nodes[0], lost)
 		added := c.AddMember()
 		time.Sleep(time.Minute)
 		var fault error
-		if status, _ := get(added.URL + "/v/2/f"); status != http.StatusOK {
+		if status, _ := get(added.URL + "/v/1/f"); status != http.StatusOK {
 			fault = fmt.Errorf("the new node answers %d", status)
 		}
 		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
+	})
+}
+
+func TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first"}))
+		leaveBehind(t, c, c.Nodes[0])
+		slowNews(t, c.Nodes[0]).Store(int64(3500 * time.Millisecond))
+		read := make(chan string)
+		time.AfterFunc(3*time.Second, func() {
+			_, body := get(c.Nodes[1].URL + "/v/2/f")
+			read <- body
+		})
+		err := overwrite(t, c.Client(c.AdminKey), files{"f": "failed"})
+		var fault error
+		if <-read == "failed" {
+			fault = errors.New("a reader was given it")
+		}
+		wantError(t, err, fail.ErrUnknownOutcome)
+		testbug.Known(t, "022-left-behind-nodes", fault)
 	})
 }

@@ -12,11 +12,13 @@ import (
 
 	"github.com/harborline/slipway/internal/fetch"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/replication"
 )
 
 // A node takes a version only once it is whole. But if a committed version has lost an object everywhere, no node could
 // then join, or replace its disk. So it takes what there is, and goes on as if it had lost that object itself: it keeps
 // the version without offering it, and keeps asking for the rest. It can't build on such a head, so that must be whole.
+// The permanent record is taken in the same way.
 
 const (
 	// lostAfter is how long a version must have been beyond fetching. One that has merely expired gives way to a snapshot sooner.
@@ -50,7 +52,16 @@ func (l *lostObjects) note(ids []object.ID) (lost bool) {
 	return lost
 }
 
-// fetchCommitted is fetchTree for a version that is known to be committed.
+// fetchNamed fetches a version's or the record's tree that the log names.
+func (r *replica) fetchNamed(ctx context.Context, tree object.ID, committed bool) error {
+	err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
+	if replication.Refusals(err) > 0 && committed {
+		return r.fetchCommitted(ctx, tree)
+	}
+	return err
+}
+
+// fetchCommitted is fetchTree for a tree that is known to be committed.
 func (r *replica) fetchCommitted(ctx context.Context, tree object.ID) error {
 	err := r.fetchTree(ctx, tree, r.peers.Pool)
 	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)

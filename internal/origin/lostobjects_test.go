@@ -1,13 +1,18 @@
 package origin_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -83,5 +88,61 @@ func TestASmallPublishOnAHeadThatNoFollowerHasWholeBlocksNothing(t *testing.T) {
 		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"g": "beside the lost file"}), "slipway verify")
 		testrepo.Must(leader.Reader().Head(t.Context(), true))
 		wantFiles(t, behind, c.Publish(files{"f": "mended"}), files{"a": "one", "f": "mended"})
+	})
+}
+
+// topOfRecord stops a node, and returns the top node of its permanent record.
+func topOfRecord(t *testing.T, n *testcluster.Node) object.Object {
+	n.Stop()
+	objects := testrepo.Must(store.Open(filepath.Join(n.Dir, store.DirName), store.Options{}))
+	defer objects.Close()
+	id := objects.Refs(refs.Record)[0].Tree
+	top, _ := objects.Get(t.Context(), id) // or no data, once it has rotted
+	top.ID = id
+	return top
+}
+
+// withDamagedRecord runs a test on one node, whose record has lost its top.
+func withDamagedRecord(t *testing.T, test func(_ *testing.T, _ *cluster, lost object.ID)) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1, Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
+		first := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"f": "two"})
+		time.Sleep(time.Minute)
+		top := topOfRecord(t, first)
+		rot(t, first, string(top.Data))
+		first.Start()
+		test(t, c, top.ID)
+	})
+}
+
+func TestKnownADamagedRecordTakesNewSegments(t *testing.T) {
+	withDamagedRecord(t, func(t *testing.T, c *cluster, lost object.ID) {
+		c.Publish(files{"f": "three"})
+		time.Sleep(time.Minute)
+		var fault error
+		if topOfRecord(t, c.Nodes[0]).ID == lost {
+			fault = errors.New("the acts since then are only in the state")
+		}
+		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
+	})
+}
+
+func TestANodeJoinsPastADamagedRecord(t *testing.T) {
+	withDamagedRecord(t, func(t *testing.T, c *cluster, _ object.ID) {
+		first, added := c.Nodes[0], c.AddMember()
+		time.Sleep(time.Minute)
+		wantFiles(t, added, 2, files{"f": "two"})
+		for _, alone := range []bool{false, true} {
+			if alone {
+				check(t, c.Admin.RemoveMember(t.Context(), first.Address))
+				c.Repo.Origins = []string{added.Address}
+			}
+			added.Stop()
+			added.Start()
+			want := files{"f": fmt.Sprint(alone)}
+			wantFiles(t, added, c.Publish(want), want)
+		}
 	})
 }

@@ -32,7 +32,9 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
 		return err
 	}
-	if err := r.fetchRecord(ctx, view(r, (*state.State).RecordSoFar).Tree, 0); err != nil {
+	record := view(r, (*state.State).RecordSoFar).Tree
+	taken := slices.Contains(r.store.Refs(refs.Record), refs.Hashed(refs.Record, record)) // then repairRefs judges what it lacks
+	if err := r.fetchRecord(ctx, record, 0, true); err != nil && (!taken || mayYetCome(err, len(peers))) {
 		return err
 	}
 	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {

@@ -156,14 +156,14 @@ func (r *replica) trackRecord(index uint64, old object.ID) {
 }
 
 // fetchRecord makes the record's tree whole in the store, and keeps it until a log index.
-func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64) error {
+func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64, committed bool) error {
 	if tree.IsZero() {
 		return nil
 	}
 	defer r.leases.Drop(archiving) // also after a prefetch, or the next one would keep its lease
 	defer r.leases.Use(archiving)()
 	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error
-		if err := r.fetcher.Tree(ctx, tree, r.peers.Pool); err != nil {
+		if err := r.fetchNamed(ctx, tree, committed); err != nil {
 			return fmt.Errorf("fetch the permanent record: %w", err)
 		}
 	}

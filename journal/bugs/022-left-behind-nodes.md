@@ -30,3 +30,4 @@ that nodes which you give up stay stopped.
 ## In 0.7.0
 
 A [lease from the mirrors](../left-behind-lease.md) now stops such nodes, if there are mirrors.
+A publisher that hears of the recovery after 2 to 4 s exits 8, but the old nodes have served its version meanwhile. `TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish` shows that.

@@ -10,6 +10,6 @@ State: partly fixed (not without a majority of others)
 
 **Fix.** A store that has stalled the disk's probe for 2 s by a recount or a rebuild is now a problem at once, so the lead moves if a majority of the others has room. Recounting beside the writes was not tried: every seal is untrue meanwhile. So a one-node origin, or a bare majority, still waits. That nothing is freed under much damage is the safe choice, and stays.
 
-**Test.** `TestALongRecountIsAProblemLongBeforeAHungDisk`.
+**Test.** `TestALongRecountIsAProblemLongBeforeAHungDisk`. `TestKnownAStoreTakesWritesDuringARecount` shows the rest.
 
 **Cost.** A change of leader for a recount of over 2 s.

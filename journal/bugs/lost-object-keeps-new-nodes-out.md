@@ -1,6 +1,6 @@
 # An object that is lost everywhere keeps new nodes out
 
-State: partly fixed (not for the permanent record or a stage)
+State: partly fixed (not for the head or a stage)
 
 **Found by** a model that tested 0.6.0.
 
@@ -11,8 +11,12 @@ State: partly fixed (not for the permanent record or a stage)
 **Fix.** If every member in touch, and some mirrors, have refused an object of a committed version for 10 s, the node takes the rest (`origin/lostobjects.go`). We first thought that this needed a new kind of seal. But the store already keeps a ref that has lost objects, and only had to be let into that state from the start.
 The 10 s tell such a version from one that has just expired. A stand-in frame, flagged as damaged, was rejected unbuilt: a rebuild of the index might take it for sound.
 
-Two things remain. The head must be whole, since the node could seal nothing on top of it; `status` says to publish the file again or delete it. And a stage or the permanent record with a lost object still keeps nodes out, since each later entry names a tree with the same hole before it is committed. Drop the stage; for the record, `recover` takes the longest whole copy.
+Two things remain. The head must be whole, since the node could seal nothing on top of it; `status` says to publish the file again or delete it. And a stage with a lost object still keeps nodes out, since each later entry names a tree with the same hole before it is committed. Drop the stage.
 
-**Test.** `TestNodesJoinPastAnObjectThatNobodyHas`, whose simpler form was an expected failure; the case. `TestKnownANodeJoinsPastADamagedRecord` shows the rest.
+The permanent record is now taken as a version is. We had feared that such a node would stop the record's next segments. But a trial showed that they stop anyway, once the damage is known: a new top node names every segment, and can't be sealed.
+Later acts then stay in the state, which grows, and a version with over 128 KiB of paths loses them, until `recover`. That remains.
+On real programs the same damage also kept a one-node origin from ever starting again, once `verify` had found it. It now starts.
+
+**Test.** `TestNodesJoinPastAnObjectThatNobodyHas`, whose simpler form was an expected failure; the case. `TestANodeJoinsPastADamagedRecord`, seen to fail without its fix. `TestKnownANodeJoinsPastADamagedStage` and `TestKnownADamagedRecordTakesNewSegments` show the rest.
 
 **Cost.** None.

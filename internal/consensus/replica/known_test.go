@@ -40,3 +40,26 @@ func TestAMarkInRestoredMemoryProvesNothing(t *testing.T) {
 		dead[0].start()
 	}))
 }
+
+// A host that is short of CPU pauses a node for seconds at a time.
+func TestKnownStarvedNodesSettleOnALeader(t *testing.T) {
+	var fault error
+	problem := newWorld(1, 3).play(func(w *world) {
+		w.found()
+		for range 10 {
+			leader := w.leader()
+			term := leader.replica.hard.Term
+			leader.paused = true
+			w.wait(2500 * time.Millisecond)
+			leader.resume()
+			w.heal(10 * second)
+			if fault = nil; leader.replica.hard.Term != term {
+				fault = errors.New("the tenth short pause still cost an election")
+			}
+		}
+	})
+	if problem != "" {
+		t.Fatal(problem)
+	}
+	testbug.Known(t, "starved-origin-changes-leaders", fault)
+}
