@@ -182,6 +182,8 @@ func (e *Export) risingTimes(ctx context.Context, s *session.Session) func(path 
 			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp+1)
 		case !was.Same(now):
 			now.Stamp = max(now.Stamp, recoveredAt)
+		case slices.Contains(e.state.Orders.Restore, now.Sum): // it may have been withheld at the recovery
+			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp)
 		case root.Version < last.Version:
 			now.Stamp = max(now.Stamp, min(was.Stamp, recoveredAt))
 		default:

@@ -100,3 +100,16 @@ func TestARecoveryDatesNoListWithALaterVersionsStamp(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsRestoredAfterARecoveryIsLaterThanTheLostOne(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		kept := s.Publish(files{"f": "bad"})
+		s.TakeDown("bad", false)
+		s.release(files{"f": "lost"})
+		first := s.Recover(kept)
+		s.update()
+		s.TakeDown("bad", true)
+		s.release(files{"again": "bad"})
+		s.wantTime("f", first.Stamp)
+	})
+}
