@@ -54,6 +54,7 @@ place of a path, so that each transfer gets one version however long it runs.`,
 			return err
 		}
 		_, text, named := flags.given(cmd)
+		o.Inherited = !cmd.Flags().Changed("version")
 		if checkpoint.CheckTagName(text) == nil { // the export looks it up, since it obeys takedowns even if that fails
 			o.Tag = text
 		} else if o.Version, _, err = flags.chosen(cmd); err != nil {

@@ -68,6 +68,8 @@ type Options struct {
 	Version uint64
 	// Tag, unless empty, names that version instead.
 	Tag string
+	// Inherited says that either came from the environment, and so must not take the export back.
+	Inherited bool
 	// Adopt, if set, is an rsync copy to take over.
 	Adopt string
 	// SetAside lets an adoption take out of service the paths that the version lacks.
@@ -303,6 +305,9 @@ func (e *Export) pin(ctx context.Context) (*session.Session, error) {
 		e.opts.Version = version
 	}
 	if e.opts.Version != 0 {
+		if seen := e.state.Head.Version; e.opts.Inherited && e.opts.Version < seen {
+			return nil, fail.As(fail.ErrUsage, "SLIPWAY_VERSION would take this export back from version %d; unset it, or give --version %d", seen, e.opts.Version)
+		}
 		return e.reader.At(ctx, e.opts.Version)
 	}
 	s, err := e.reader.Pin(ctx)
