@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 type dnfOptions map[string]string
 
 // runDnf5Action runs the source's action with some options changed, and returns the options that it leaves.
+// What it said is in the file "notices".
 func (s *site) runDnf5Action(changed dnfOptions) dnfOptions {
 	options := dnfOptions{"harborline.enabled": "1", "cacheonly": "none", "cachedir": s.dir + "/cache", "system_cachedir": s.dir + "/cache"}
 	for line := range strings.Lines(s.sh("grep = root/etc/yum.repos.d/slipway-harborline.repo")) {
@@ -24,7 +26,9 @@ func (s *site) runDnf5Action(changed dnfOptions) dnfOptions {
 	maps.Copy(options, changed)
 
 	cmd := s.command(s.t.Context(), "exec $W/root/etc/slipway/dnf/harborline/action")
-	cmd.Stderr = s.t.Output()
+	var notices strings.Builder
+	defer func() { s.write("notices", notices.String()) }()
+	cmd.Stderr = io.MultiWriter(s.t.Output(), &notices)
 	requests, replies := json.NewDecoder(must(cmd.StdoutPipe())), json.NewEncoder(must(cmd.StdinPipe()))
 	must(cmd, cmd.Start())
 	for requests.More() {
@@ -108,4 +112,16 @@ func TestDnf5HasTheKey(t *testing.T) {
 			t.Errorf("a librepo that is built with rpm would have the keys %q", got)
 		}
 	}
+}
+
+func TestDnf5IsToldItsOwnCommandForAnExpiredIndex(t *testing.T) {
+	need(t, "curl")
+	s := newLoneSite(t, shortRetention)
+	s.publishRepomd("1")
+	s.setup("dnf harborline --path repo --unsigned")
+	s.sh("install -Dt %s/repodata tree/repo/repodata/*", s.runDnf5Action(nil).cacheFolder())
+	s.publishRepomd("2")
+	s.awaitExpiry("1")
+	s.runDnf5Action(dnfOptions{"cacheonly": "metadata"})
+	s.sh("grep 'run: dnf makecache' notices")
 }

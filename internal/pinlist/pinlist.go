@@ -23,6 +23,8 @@ const (
 	Plain  Tool = "urls"
 	// PacmanWrapper is pacman, for the pins that its wrapper moves.
 	PacmanWrapper Tool = "pacman's wrapper"
+	// DnfAction is dnf 5, whose action gets a path with no variables left in it.
+	DnfAction Tool = "dnf's action"
 )
 
 // WrapperSuffix ends each URL of a PacmanWrapper list, and doesn't change its meaning. In a config
@@ -42,7 +44,7 @@ func (t Tool) UpdateCommand() string {
 	switch t {
 	case Apt:
 		return "apt-get update"
-	case Dnf:
+	case Dnf, DnfAction:
 		return "dnf makecache --refresh"
 	case Pacman, PacmanWrapper:
 		return "pacman -Syu"

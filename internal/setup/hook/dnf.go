@@ -49,7 +49,7 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	variable := "slipway_" + shortSum([]byte(name+"\n"+source.RepoID()+"\n"+source.Path))
 	steadyURL := "${" + variable + "_scheme}://${" + variable + "}"
 	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
-	folder, err := r.open(source, pinlist.Plain, proxy)
+	folder, err := r.open(source, pinlist.DnfAction, proxy)
 	if err != nil {
 		return err
 	}
