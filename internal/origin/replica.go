@@ -26,6 +26,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/patch"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
@@ -330,10 +331,12 @@ func (r *replica) expire(versions ...uint64) error {
 	return r.store.Expire(versions...)
 }
 
-// linger calls release after lingerFor, or up to a limit, once no peer is fetching for a snapshot.
+// linger calls release after lingerFor, or up to a limit, once no peer is fetching for a snapshot
+// or room is short: a slow peer must not fill the disks that publishing needs.
 func (r *replica) linger(limit time.Duration, release func()) {
 	time.AfterFunc(lingerFor, func() {
-		if limit > lingerFor && r.peers.Any(func(m consensus.MemberStatus) bool { return m.FetchingSnapshot }) {
+		free, _ := r.disk.Free() // or none
+		if limit > lingerFor && free >= succession.AmpleRoom && r.peers.Any(func(m consensus.MemberStatus) bool { return m.FetchingSnapshot }) {
 			r.linger(limit-lingerFor, release)
 			return
 		}

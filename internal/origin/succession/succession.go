@@ -40,8 +40,8 @@ const (
 	ReviewTimeout = time.Second
 	// spareRoom is what a successor needs beyond the upload that failed.
 	spareRoom = 4 << 20
-	// ampleRoom is more than a disk is likely to lose between two reviews.
-	ampleRoom = 512 << 20
+	// AmpleRoom is more than a disk is likely to lose between two reviews.
+	AmpleRoom = 512 << 20
 )
 
 // A Succession decides that for one node, and answers the others.
@@ -251,7 +251,7 @@ func (s *Succession) majorityHasRoom(ctx context.Context) bool {
 func (s *Succession) stillHasRoom(ctx context.Context, member *control.Client) bool {
 	room, err := roomCall.Do(ctx, member, control.None{})
 	if err == nil {
-		s.nearlyFull.Store(member, room < ampleRoom)
+		s.nearlyFull.Store(member, room < AmpleRoom)
 	}
 	if yes := err == nil && room > spareRoom; ctx.Err() == nil {
 		s.lackedRoom.Store(member, !yes)
