@@ -98,3 +98,15 @@ func TestATakedownReachesWhatAMirrorSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAMirrorSavedCanBePublishedThoughPathsChangedKind(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("(cd tree; mkdir kept d1 d2; touch kept/a d1/a d2/a f1 f2; ln -s kept l1; ln -s kept l2); slipway publish tree; slipway backup saved; " + mirrorOnce)
+	d.sh("(cd tree; rm -r d? f? l?; mkdir f1 l1; touch f1/b l1/b d1 l2; ln -s kept d2; ln -s kept f2); slipway publish tree; " + mirrorOnce)
+	d.loseDisk()
+	d.recover(true, "content of version 2", "--state unused --backup saved")
+	d.wantServed("1", "1000000001/index")
+	d.sh(mirrorOnce + "; slipway publish --tar mirror/*.tar --base 1000000001 --delete-from mirror/*.tar.* -0")
+	d.sh("slipway get -o got; diff -r --no-dereference -x '.slipway*' got tree")
+}

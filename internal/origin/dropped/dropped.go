@@ -150,7 +150,8 @@ func (h History) deletions(ctx context.Context, nodes manifest.Loader) (paths []
 		if err != nil {
 			return nil, err
 		}
-		if c.New.Kind == manifest.Absent {
+		replacesLink := c.Old.Kind == manifest.Symlink && c.New.Kind == manifest.Dir // which a publish must be told to delete
+		if c.New.Kind == manifest.Absent || replacesLink {
 			paths = append(paths, c.Path)
 		}
 	}
