@@ -22,3 +22,12 @@ func TestKnownALandingsOwnListThatCannotBeSearchedIsRefused(t *testing.T) {
 	status := s.sh("slipway publish i --base 2 --from-stage s || echo refused")
 	testbug.Known(t, "landings-own-index-names-what-its-stage-deletes", unless(status, "refused"))
 }
+
+func TestKnownATakeOutThatFollowsTheLandingDeletesNothing(t *testing.T) {
+	s := newStagingSite(t)
+	const takeOut = "slipway publish --stage s --delete conf --overwrite; slipway publish --from-stage s"
+	s.sh("tar -cC B conf | slipway publish --tar - --stage s --overwrite; " + takeOut)
+	s.want("A", "slipway cat conf")
+	s.sh(takeOut)
+	testbug.Known(t, "take-out-run-twice-deletes-the-published-file", unless(s.sh("slipway cat conf || true"), "A"))
+}

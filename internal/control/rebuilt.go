@@ -12,7 +12,7 @@ var ErrRebuilt = errors.New("rebuilt")
 
 // Rebuilt returns the [ErrRebuilt] of a name and its outcome.
 func Rebuilt(name string, earlier Outcome) error {
-	return fail.As(ErrRebuilt, "nothing was published: the id %q was used in %s, for other content than this run has; "+
+	return fail.As(ErrRebuilt, "nothing was published: the id %q was used in %s, which isn't known to have this run's content; "+
 		"if that was this job, it is done, and otherwise give this one a new id", name, earlier.Target())
 }
 

@@ -1,6 +1,6 @@
 # Undoing what an interrupted checkout did is taken for no edit
 
-State: fixed
+State: fixed, but for an empty folder
 
 **Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
 

@@ -10,7 +10,7 @@ State: open
 
 **Fix.** The state now refuses a stamp that is an hour beyond both the logged clock and the head's (`TestAnAbsurdStampIsRefused`). The way back is not built: it must rewrite every entry's stamp, end all older bases, and get past mirrors and stock tools that hold later times.
 
-**Test.** `TestKnownStampsComeBackOnceTheClocksAreRight`
+**Test.** `TestKnownStampsComeBackOnceTheClocksAreRight`, `TestKnownAPathThatChangesOftenDatesNoFileInTheFuture`
 
 **Cost.** None.
 

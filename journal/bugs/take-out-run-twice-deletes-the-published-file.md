@@ -1,6 +1,6 @@
 # A take-out that is run twice deletes the published file
 
-State: fixed
+State: fixed, unless the stage lands between the two runs
 
 **Found by** a model that tested stages and clients' histories.
 
@@ -14,3 +14,5 @@ It deletes nothing of the head's, unless an earlier revision did so, or [a part 
 **Test.** `staged_take_out_spares_head.txt`, seen to fail without the fix. `TestStagesAgainstAModel` has the new rule.
 
 **Cost.** To delete a published file that the stage also changes now takes a `--base`, as the manual said. A stage can't land a replacement without the revision that withdraws it. Once a stage has landed whole, the same command names a path that no stage has, and so stages a deletion.
+
+That last case is open (`TestKnownATakeOutThatFollowsTheLandingDeletesNothing`). The request and the stage are then just those of a deletion that is meant, so only a separate command could tell them apart. An `--id` makes the second run harmless.
