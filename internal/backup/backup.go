@@ -118,6 +118,9 @@ func take(tryLock func() (bool, error), dir string) error {
 
 // openStore opens the backup's store, with every change going to the folder work.
 func (f *folder) openStore(work string, log *slog.Logger) (*store.Store, error) {
+	if err := f.checkPermitted(); err != nil {
+		return nil, err
+	}
 	if err := durable.MkdirPrivate(work); err != nil { // it gets the stages
 		return nil, err
 	}

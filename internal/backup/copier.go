@@ -210,5 +210,5 @@ func (c *copier) finish(ctx context.Context, origin control.Inventory) (contents
 		return contents{}, err
 	}
 	newest, _ := c.store.Newest()
-	return contents{Origin: origin, Earlier: c.earlier, Version: newest.Version, Time: time.Now().UTC()}, nil
+	return contents{Origin: origin, Earlier: c.earlier, Version: newest.Version, Root: newest.Note, Time: time.Now().UTC()}, nil
 }

@@ -52,6 +52,8 @@ type contents struct {
 	// Version is the newest in the store.
 	Version uint64    `json:"version"`
 	Time    time.Time `json:"time"`
+	// Root is a second copy of that version's signed root, without which no file could be found.
+	Root []byte `json:"root,omitempty"`
 	// Files gives, for each path in the store, the name of its file in the data folder.
 	Files map[string]string `json:"files"`
 }
@@ -133,6 +135,20 @@ func parseContents(data []byte) (c contents, err error) {
 func (f *folder) damaged(name string, cause error) error {
 	return fail.As(fail.ErrCorrupt, "the backup in %q is damaged, or was only partly copied: %s: %v; "+
 		"no run can repair that file, so copy it again, or back up into a new folder", f.dir, name, cause)
+}
+
+// checkPermitted fails if this user may not read one of the files, which the store would take for damage.
+func (f *folder) checkPermitted() error {
+	for _, name := range f.contents.Files {
+		file, err := os.Open(f.dataPath(name))
+		if errors.Is(err, fs.ErrPermission) {
+			return fmt.Errorf("this user must be able to read all of the backup: %w", err)
+		}
+		if err == nil {
+			file.Close()
+		}
+	}
+	return nil
 }
 
 func contentsName(id object.ID) string { return id.String() + ".json" }

@@ -87,6 +87,9 @@ func (r *Reader) Holdings(context.Context) (recovery.Holdings, error) {
 		held.Roots = append(held.Roots, root.Note)
 	}
 	numbers := r.store.VersionNumbers()
+	if saved := r.folder.contents; len(saved.Root) > 0 && !slices.Contains(numbers, saved.Version) {
+		held.Roots, numbers = append(held.Roots, saved.Root), append(numbers, saved.Version)
+	}
 	for _, version := range origin.Versions {
 		if _, found := slices.BinarySearch(numbers, version); !found {
 			held.Rootless = append(held.Rootless, version)

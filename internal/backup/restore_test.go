@@ -192,7 +192,7 @@ func TestABackupThatHasLostItsCatalogSaysWhatItHad(t *testing.T) {
 		must(0, os.Remove(must(filepath.Glob(filepath.Join(r.dir, dataDirName, "*catalog")))[0]))
 		must(0, r.read(func(reader *Reader) error {
 			held, err := reader.Holdings(t.Context())
-			if !slices.Equal(held.Rootless, []uint64{1, 2}) {
+			if !slices.Equal(held.Rootless, []uint64{1}) || len(held.Roots) != 1 {
 				t.Errorf("it has lost the roots of %v", held.Rootless)
 			}
 			return err

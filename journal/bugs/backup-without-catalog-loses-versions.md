@@ -13,3 +13,6 @@ State: fixed
 **Test** `TestVersionsWhoseRootsABackupHasLostAreAskedAbout`, `TestABackupThatHasLostItsCatalogSaysWhatItHad`.
 
 **Cost** Those versions are still lost unless a mirror has their roots.
+
+**With no mirror** nothing at all could be restored, as another model's test suggested. The file that lists a backup's contents now has the newest root too.
+`TestABackupThatHasLostItsCatalogRestoresItsNewestVersion` in `e2e` was seen to fail without that. A backup of 0.6.0 gains the copy at its next run.
