@@ -87,14 +87,18 @@ func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, vers
 	}
 	box.saved = false
 	p := box.publisher
+	head, err := p.Reader.PinOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	defer head.Close()
 	named, err := p.Reader.At(ctx, version)
-	expired := errors.Is(err, fail.ErrExpired)
-	if expired {
-		named, err = p.Reader.PinOrigin(ctx)
+	if errors.Is(err, fail.ErrExpired) {
+		return box.Repeated(ctx, edits, head, head, true)
 	}
 	if err != nil {
 		return err
 	}
 	defer named.Close()
-	return box.Repeated(ctx, edits, named, expired)
+	return box.Repeated(ctx, edits, named, head, false)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/indexfile"
@@ -34,7 +35,14 @@ func (s *copySource) refuseMissing(ctx context.Context, d *draft, ticket control
 		return err
 	}
 	defer drift.Close()
-	var lost indexfile.Lost
+	top, err := filepath.EvalSymlinks(s.tree.dir)
+	if err != nil {
+		return err
+	}
+	lost := indexfile.Lost{Follow: func(name string) string {
+		end, _ := filepath.EvalSymlinks(filepath.Join(top, name)) // what the copy lacks, nobody else has taken from it
+		return strings.TrimPrefix(end, top+"/")
+	}}
 	for c, err := range drift.Without(d.edits) {
 		if err != nil {
 			return err

@@ -188,6 +188,18 @@ func TestARollbackUnderAUsedIDIsNotTakenForPublished(t *testing.T) {
 	}
 }
 
+func TestAJobThatIsRunAgainOnAnotherCopyDoesNotHoldThatUp(t *testing.T) {
+	t.Parallel()
+	first, second := twoCopies(t)
+	for _, job := range []struct {
+		on   *user
+		name string
+	}{{first, "j1"}, {second, "j2"}, {second, "j1"}, {second, "j3"}} {
+		job.on.write(job.name, job.name)
+		job.on.mustPublish(named(job.name))
+	}
+}
+
 func TestASyncsIDOutlivesItsBase(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Retention: 2 * time.Second})

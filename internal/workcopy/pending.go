@@ -123,7 +123,7 @@ func (c *Copy) Landed(edits *Edits) error {
 // Repeated enters in the record those of the saved request's edits that another request has made.
 // The version is that request's. If that has expired it is the head, and any other
 // edit may have been made and undone since.
-func (c *Copy) Repeated(ctx context.Context, edits *Edits, v Version, expired bool) error {
+func (c *Copy) Repeated(ctx context.Context, edits *Edits, v, head Version, expired bool) error {
 	c.stopDraft()
 	held, err := c.changesTo(ctx, v)
 	if err != nil {
@@ -144,16 +144,34 @@ func (c *Copy) Repeated(ctx context.Context, edits *Edits, v Version, expired bo
 			return err
 		}
 	}
-	// An old job that runs again and a rollback look alike, so the next publish must not guess.
-	err = c.relabel(func(l *label) {
-		if !expired && made.Changed() && l.Seen >= v.Root().Version {
-			l.Stale = cmp.Or(l.Stale, wentBack)
+	if !expired && made.Changed() {
+		if err := c.noteGoingBack(ctx, made, v.Root().Version, head); err != nil {
+			return err
 		}
-	})
+	}
+	return c.recordEdits(made, pending{})
+}
+
+// noteGoingBack makes the copy stale if it has repeated a version that it was past, whose changes the head no longer has.
+// An old job that runs again and a rollback look alike, so the next publish must not guess.
+func (c *Copy) noteGoingBack(ctx context.Context, made *Edits, version uint64, head Version) error {
+	if l, err := readLabel(c.dir); err != nil || l.Seen < version {
+		return err
+	}
+	held, err := c.changesTo(ctx, head)
 	if err != nil {
 		return err
 	}
-	return c.recordEdits(made, pending{})
+	defer held.Close()
+	for pair, err := range align(made, held) {
+		if err != nil {
+			return err
+		}
+		if pair.left != nil && (pair.right == nil || !pair.left.New.Same(pair.right.New)) {
+			return c.relabel(func(l *label) { l.Stale = cmp.Or(l.Stale, wentBack) })
+		}
+	}
+	return nil
 }
 
 // Abandon drops the pending work, which must have had no effect.
