@@ -31,3 +31,10 @@ func TestKnownATakeOutThatFollowsTheLandingDeletesNothing(t *testing.T) {
 	s.sh(takeOut)
 	testbug.Known(t, "take-out-run-twice-deletes-the-published-file", unless(s.sh("slipway cat conf || true"), "A"))
 }
+
+func TestKnownAnIndexDoesNotLandWithoutItsPoolsLink(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir tree/real i; echo a >tree/real/a.deb; ln -s real tree/pool; slipway publish tree
+		slipway publish --delete pool --base 2; echo Filename: pool/a.deb >i/Packages`)
+	testbug.Known(t, "index-guard-misses-a-changed-folder-link", unless(s.sh("slipway publish i --base 2 || echo refused"), "refused"))
+}

@@ -7,7 +7,9 @@ import (
 	"compress/bzip2"
 	"errors"
 	"io"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -35,10 +37,13 @@ var ErrUnsearchable = errors.New("can't be searched")
 type Lost struct {
 	// Follow, if set, returns where a path's symlinks lead, even if nothing is there.
 	Follow func(path string) string
+	// Exists, if set, reports whether a real path has a file.
+	Exists func(path string) bool
 
 	paths     map[string]bool
-	lastNames map[string]bool  // of the packages
-	beneath   map[place]string // one of the packages
+	lastNames map[string]bool   // of the packages
+	beneath   map[place]string  // one of the packages
+	newSums   map[string]string // of the replaced packages
 	followed  int
 	overflow  bool
 }
@@ -63,6 +68,17 @@ func (l *Lost) Add(name string, deleted bool) {
 		}
 	case deleted && len(l.paths) < maxLost:
 		l.paths[strings.Clone(name)] = true
+	}
+}
+
+// Replace takes a file that now has another SHA-256. A list that has that hash may name it.
+func (l *Lost) Replace(name, sum string) {
+	l.Add(name, false)
+	if l.newSums == nil {
+		l.newSums = map[string]string{}
+	}
+	if l.paths[name] {
+		l.newSums[strings.Clone(name)] = sum
 	}
 }
 
@@ -108,8 +124,16 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 	isList, isSources := IsList(name), stem(path.Base(name)) == "Sources"
 	words := bufio.NewScanner(limited)
 	words.Split(splitWords)
+	listed := map[string]bool{} // whether the file has each new hash
+	for _, sum := range l.newSums {
+		listed[sum] = false
+	}
+	replaced := map[string]bool{} // those that it names
 	for found == "" && words.Scan() {
 		word := words.Bytes()
+		if _, isNew := listed[string(word)]; isNew {
+			listed[string(word)] = true
+		}
 		switch {
 		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
 		case isSources:
@@ -120,9 +144,17 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 		case len(word) >= minName:
 			found = l.resolve(name, string(word))
 		}
+		if l.newSums[found] != "" {
+			replaced[found], found = true, ""
+		}
 	}
 	if limited.N <= 0 {
 		return found, ErrUnsearchable
+	}
+	for _, pkg := range slices.Sorted(maps.Keys(replaced)) {
+		if !listed[l.newSums[pkg]] {
+			found = cmp.Or(found, pkg)
+		}
 	}
 	return found, words.Err()
 }
@@ -139,6 +171,12 @@ func (l *Lost) resolve(name, word string) string {
 		}
 		if l.paths[named] {
 			return named
+		}
+		if inLostFolder := l.beneath[place{named, path.Base(word)}]; isList && inLostFolder != "" {
+			return inLostFolder
+		}
+		if isList && !l.overflow && l.Exists != nil && l.Exists(named) { // an archive may lie in another
+			break
 		}
 		if !strings.Contains(word, "/") && (!isList || dir == archiveOf(name)) {
 			break

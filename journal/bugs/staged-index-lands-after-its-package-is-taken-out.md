@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** An index was compared with what the head and earlier revisions had lost, and never with later revisions.
 
-**Fix.** It is now searched for the packages that later revisions replace or delete. A revision that changes a list too answers for itself, as a direct publish does. Otherwise each respin of an archive whose lists are too long to search would be refused.
+**Fix.** It is now searched for the packages that later revisions replace or delete. Where a list can't be searched, a revision that changes another answers for itself, as a direct publish does. Otherwise each respin of an archive whose lists are too long to search would be refused.
 
 **Test.** `named_package_taken_out.txt`, seen to fail without the fix.
 
-**Cost.** An index that is staged before its package needs `--allow-missing`, if that package replaces one of the same name.
+**Cost.** A landing reads the later revisions once for each that has a list. The first form [refused a whole stage](index-staged-before-its-rebuilt-package-is-refused.md).

@@ -61,7 +61,7 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 		}
 	}
 	if t.Expansion != nil && head.Root == t.before.Root {
-		if err := t.refuseDeleted(ctx, indexes, t.Expansion.from.Root, head.Root); err != nil {
+		if err := ifSearchable(t.refuseLost(ctx, 0, indexes, t.changesBetween(ctx, t.Expansion.from.Root, head.Root), after)); err != nil {
 			return err
 		}
 	}
@@ -70,26 +70,28 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 	}
 	if head.Root == t.before.Root {
 		_, own, err := t.splitLists(ctx, indexes)
-		if err := cmp.Or(err, t.refuseDeleted(ctx, own, head.Root, t.withStaged.Root)); err != nil {
+		if err := cmp.Or(err, t.refuseDeletedByStage(ctx, own)); err != nil {
 			return err
 		}
 	}
 	return t.checkStagedLists(ctx, indexes, head, after)
 }
 
-// refuseDeleted searches lists for what one tree has and a later one lacks: the source of a copy and the head, or the head and a stage.
-// Most such lists were made from the later one, so one that can't be searched passes. A move of the head changes nothing in that.
-func (t *transaction) refuseDeleted(ctx context.Context, lists []string, then, now object.ID) error {
+func (t *transaction) refuseDeletedByStage(ctx context.Context, lists []string) error {
 	if len(lists) == 0 {
 		return nil
 	}
-	err := t.refuseLost(ctx, 0, lists, func(yield func(manifest.Change, error) bool) {
-		for c, err := range manifest.Diff(ctx, t.nodes, then, now) {
+	return ifSearchable(t.refuseLost(ctx, 0, lists, func(yield func(manifest.Change, error) bool) {
+		for c, err := range manifest.Diff(ctx, t.nodes, t.before.Root, t.withStaged.Root) {
 			if (err != nil || c.New.Kind == manifest.Absent) && !yield(c, err) {
 				return
 			}
 		}
-	}, t.after)
+	}, t.after))
+}
+
+// ifSearchable lets a list pass that can't be searched. It is for losses of which most lists have been told.
+func ifSearchable(err error) error {
 	if errors.Is(err, indexfile.ErrUnsearchable) {
 		return nil
 	}
@@ -185,7 +187,7 @@ func (t *transaction) checkRevisionsLists(ctx context.Context, c Condition, list
 }
 
 // checkLaterRevisions compares a revision's lists with what later ones have done to packages.
-// One that changes a list too answers for itself, as does the landing for a list that it replaces.
+// Where they can't be searched, one that changes a list too answers for itself. So does the landing for a list that it replaces.
 func (t *transaction) checkLaterRevisions(ctx context.Context, revision uint64, lists []string, hasLists map[uint64]bool, after manifest.Tree) error {
 	if after.Root != t.after.Root { // the head has moved, which changes no revision
 		return nil
@@ -194,10 +196,19 @@ func (t *transaction) checkLaterRevisions(ctx context.Context, revision uint64, 
 	if err != nil {
 		return err
 	}
-	return t.refuseLost(ctx, revision, landing, func(yield func(manifest.Change, error) bool) {
-		seen := map[string]bool{} // a path's first change has what the lists knew
+	err = t.refuseLost(ctx, revision, landing, t.replacedAfter(ctx, revision, nil), after)
+	if errors.Is(err, indexfile.ErrUnsearchable) {
+		return t.refuseLost(ctx, revision, landing, t.replacedAfter(ctx, revision, hasLists), after)
+	}
+	return err
+}
+
+// replacedAfter yields, as Old, the packages that later revisions have replaced or deleted, but for some of those revisions.
+func (t *transaction) replacedAfter(ctx context.Context, revision uint64, except map[uint64]bool) Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		seen := map[string]bool{} // a path's first change has what the revision knew
 		for _, later := range t.Staged.Revisions() {
-			if later <= revision || hasLists[later] {
+			if later <= revision || except[later] {
 				continue
 			}
 			for c, err := range t.Staged.ReplacedPackages(ctx, later) {
@@ -207,7 +218,7 @@ func (t *transaction) checkLaterRevisions(ctx context.Context, revision uint64, 
 				seen[c.Path] = true
 			}
 		}
-	}, after)
+	}
 }
 
 // A lookup is of so many of a revision's lists.
@@ -264,28 +275,40 @@ func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes [
 		unread = cmp.Or(unread, err)
 		return end
 	}}
-	var fresh []string
+	lost.Exists = func(path string) bool {
+		found, _, err := t.resolveVisible(ctx, after, path)
+		unread = cmp.Or(unread, err)
+		return found.Kind == manifest.File
+	}
+	var fresh []unnamed
 	for c, err := range changes {
 		if err != nil {
 			return err
 		}
-		if !isLeaf(c.Old) || t.isEmbargoed(c.Path) || t.unnamed[unnamed{c.Path, revision, len(indexes)}] {
+		if !isLeaf(c.Old) || t.isEmbargoed(c.Path) {
 			continue
 		}
 		now, _, err := t.resolveVisible(ctx, after, c.Path)
 		if err != nil {
 			return err
 		}
-		if now.Kind == manifest.Absent || c.Old.Kind == manifest.File && !c.Old.Same(now.Entry) {
-			lost.Add(c.Path, now.Kind == manifest.Absent)
-			fresh = append(fresh[:min(len(fresh), maxIndexes)], c.Path)
+		key := unnamed{c.Path, now.Sum, revision, len(indexes)}
+		isLost := now.Kind == manifest.Absent || c.Old.Kind == manifest.File && !c.Old.Same(now.Entry)
+		if !isLost || t.unnamed[key] {
+			continue
 		}
+		if now.Kind == manifest.File {
+			lost.Replace(c.Path, now.Sum.String())
+		} else {
+			lost.Add(c.Path, now.Kind == manifest.Absent)
+		}
+		fresh = append(fresh[:min(len(fresh), maxIndexes)], key)
 	}
 	if err := asRefusal(ctx, lost.Check(indexes, t.opener(ctx, after), advice)); err != nil || unread != nil {
 		return cmp.Or(err, unread)
 	}
-	for _, path := range fresh {
-		t.unnamed[unnamed{path, revision, len(indexes)}] = true
+	for _, key := range fresh {
+		t.unnamed[key] = true
 	}
 	return nil
 }
@@ -321,6 +344,7 @@ func (t *transaction) opener(ctx context.Context, tree manifest.Tree) func(strin
 // It spares others the wait for a second search when the request is judged again.
 type unnamed struct {
 	path     string
+	now      object.ID
 	revision uint64
 	indexes  int
 }
