@@ -9,12 +9,17 @@ import (
 	members "github.com/harborline/slipway/internal/consensus/replica"
 	"github.com/harborline/slipway/internal/manifest"
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/trust"
 )
+
+type roomyFS struct{ store.FS }
+
+func (roomyFS) Free(string) (uint64, error) { return 1 << 40, nil }
 
 func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 	t.Parallel()
@@ -35,7 +40,7 @@ func TestExpiredObjectsLingerOnlyWhileAPeerCatchesUp(t *testing.T) {
 			_, err := s.Get(t.Context(), object.Sum([]byte(content)))
 			return err == nil
 		}
-		r := &replica{store: s, peers: new(peer.Clients)}
+		r := &replica{store: s, peers: new(peer.Clients), disk: disk.New(roomyFS{}, "")}
 
 		if check(t, r.expire(1)); held("one") {
 			t.Error("a version lingers though no peer is catching up")
