@@ -3,6 +3,7 @@ package origin_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -59,6 +60,28 @@ func TestAPublishThatFitsOnlyOnTheLeaderLeavesTheFollowersRoom(t *testing.T) {
 			t.Errorf("it gave %v, and left %d bytes", err, room())
 		}
 	})
+}
+
+// Slow followers have had few of the batches when the tree comes, so none has passed the quota.
+func TestAPublishThatFitsOnlyOnTheLeaderLeavesSlowFollowersRoom(t *testing.T) {
+	for capacity, fits := range map[int64]bool{12_000_000: false, 40_000_000: true} {
+		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+			onDisks(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "one"})
+				var room func() uint64
+				for _, n := range otherNodes(c, c.Leader()) {
+					room = limit(n, capacity)
+					n.ThrottleAll(4_000_000)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+				defer cancel()
+				_, err := change{Files: files{"large": noise(1, 13_000_000)}}.Send(ctx, c.Client(c.AdminKey))
+				if (err == nil) != fits || room() == 0 {
+					t.Errorf("it gave %v, and left %d bytes", err, room())
+				}
+			})
+		})
+	}
 }
 
 func TestASmallPublishDoesNotBlockTheLogAsADiskFills(t *testing.T) {

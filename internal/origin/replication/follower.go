@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -56,10 +57,17 @@ func (f *Follower) Prefetch(ctx context.Context, request Request) error {
 	if !request.Staged {
 		f.Inbox.Priority.PauseFor(request.PushedBytes)
 	}
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	arrived := func(bytes int) {
+		if err := f.chargeRest(request, bytes); err != nil {
+			refuse(err)
+		}
+	}
 	var sources []fetch.Source
 	for _, id := range request.From {
 		if m, known := f.Members.Lookup(id); known {
-			sources = append(sources, member{f.Fetcher.Clients.Reader(m), request.Staged})
+			sources = append(sources, member{f.Fetcher.Clients.Reader(m), request.Staged, arrived})
 		}
 	}
 	pool := newChainPool(sources)
@@ -71,18 +79,45 @@ func (f *Follower) Prefetch(ctx context.Context, request Request) error {
 	} else {
 		err = f.fetchTree(ctx, request, pool)
 	}
+	if refusal := context.Cause(ctx); err != nil && errors.Is(refusal, store.ErrFull) {
+		err = refusal
+	}
 	if disk.IsFault(err) {
 		f.Leases.Evict(request.Upload)
 	}
 	return err
 }
 
+// checkQuota remembers a refusal, so that the upload's tree is refused too.
+func (f *Follower) checkQuota(upload string) error {
+	err := f.Leases.CheckQuota(upload)
+	if own, held := f.Leases.Charged(upload); err != nil && own > 0 {
+		f.tooLarge.Store(lease.PublisherOf(upload), refusedUpload{upload, f.Leases.Free() + held})
+	}
+	return err
+}
+
+// chargeRest counts what a tree's fetch brings in place of batches that this node was too slow for.
+// It checks the quota as often as those would have.
+func (f *Follower) chargeRest(request Request, bytes int) error {
+	if request.UploadBytes == 0 {
+		return nil
+	}
+	defer f.Leases.UseForLeader(request.Upload)() // a reply may outlast its request
+	own, _ := f.Leases.Charged(request.Upload)
+	if own >= request.UploadBytes {
+		return nil
+	}
+	f.Leases.Charge(request.Upload, bytes)
+	if own%BatchBytes+uint64(bytes) < BatchBytes {
+		return nil
+	}
+	return f.checkQuota(request.Upload)
+}
+
 // fetchBatch counts against the publisher's quota, as the upload may never be published.
 func (f *Follower) fetchBatch(ctx context.Context, request Request, pool *fetch.Pool) error {
-	if err := f.Leases.CheckQuota(request.Upload); err != nil {
-		if own, held := f.Leases.Charged(request.Upload); own > 0 {
-			f.tooLarge.Store(lease.PublisherOf(request.Upload), refusedUpload{request.Upload, f.Leases.Free() + held})
-		}
+	if err := f.checkQuota(request.Upload); err != nil {
 		return err
 	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
@@ -138,11 +173,15 @@ func newChainPool(sources []fetch.Source) *fetch.Pool {
 // A member is another node, which is told whether the objects are a stage's.
 type member struct {
 	fetch.Source
-	staged bool
+	staged  bool
+	arrived func(bytes int)
 }
 
 func (m member) Objects(ctx context.Context, ids []object.ID, wait time.Duration, each func(object.Record) error) error {
-	return m.Source.Objects(wire.Spreading(ctx, wire.Spread{Stage: m.staged}), ids, wait, each)
+	return m.Source.Objects(wire.Spreading(ctx, wire.Spread{Stage: m.staged}), ids, wait, func(r object.Record) error {
+		m.arrived(len(r.Data))
+		return each(r)
+	})
 }
 
 // A predecessor is the follower before this one in the chain. The pool backs off from

@@ -414,14 +414,14 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
-	last := f.stopBatches()
+	last, total := f.stopBatches(), f.size()
 	objects := slices.Concat(last.IDs, newNodes)
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
-		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, From: from, Takedowns: takedowns}
+		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, UploadBytes: total, From: from, Takedowns: takedowns}
 		if len(request.Pushed) > 0 {
 			request.PushedBytes = last.Bytes
 		}
@@ -450,6 +450,12 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 		reason += fmt.Sprint("; ", <-failures)
 	}
 	return &control.RetryError{Reason: reason} // the followers' errors are not this node's disk's
+}
+
+func (f *Forwarder) size() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return uint64(f.bytes)
 }
 
 func (f *Forwarder) pushedTo(follower uint64) []object.ID {

@@ -52,6 +52,8 @@ type Request struct {
 	Staged bool `json:"staged,omitempty"`
 	// Tree is zero for a batch.
 	Tree object.ID `json:"tree,omitzero"`
+	// UploadBytes is the size of the upload that Tree was made from. That much of the fetch counts against its publisher.
+	UploadBytes uint64 `json:"upload_bytes,omitempty"`
 	// From are the members to ask, in order. The first may still be fetching too,
 	// and the last is the leader.
 	From []uint64 `json:"from"`
