@@ -19,7 +19,7 @@ An earlier fix was undone. It refused to land or spread a stage if another priva
 | Two suites' stages that each had a shared package first blocked each other. | Only a new flag got past it |
 | The build farm's urgent fix couldn't pass the queue that also had it. | Not mended |
 
-The last is step for step the same as this bug, with the opposite right answer, unless the names' histories differ. So the leak remains if the embargo reuses a name that has landed, or the second stage's name is new too, as all are after an upgrade or a recovery. To end that, stages must be declared as embargoes, which is a new feature.
+The last is step for step the same as this bug, with the opposite right answer, unless the names' histories differ. So the leak remains if the embargo reuses a name that has landed, or the second stage's name is new too, as all are after an upgrade or a recovery. A model that tested the fix found that release day's second try reused its name; the guide now asks for a new one. To end the leak, stages must be declared as embargoes, which is a new feature.
 
 **Test.** `embargo_queue.txt`, on the real program, seen to fail without the fix. `TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo` shows what remains.
 
