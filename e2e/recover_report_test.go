@@ -34,3 +34,17 @@ func TestTheRerunOfAnInterruptedRecoveryNamesItsLosses(t *testing.T) {
 		t.Errorf("a later recovery says:\n%s", out)
 	}
 }
+
+func TestARecoveryAsksAboutALogThatLostItsEnd(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("mkdir out; echo 1 >out/pkg; slipway publish out --base 1 --stage cut-here")
+	node := d.origin.Nodes[0]
+	node.Stop()
+	log := node.Dir + "/log/log"
+	d.sh("echo torn >>%s", log)
+	d.recover(true, "Stages kept: cut-here", "--dry-run")
+	d.sh("truncate -s $(grep -abo cut-here %s | head -1 | cut -d: -f1) %[1]s", log)
+	d.recover(false, "the best log is damaged", "")
+	d.recover(true, "Staged revisions that are lost", "--without damaged-files")
+}

@@ -32,6 +32,17 @@ type Log struct {
 	committed replica.Roster
 	damaged   bool
 	cut       bool // sound records follow a damaged one, and are left out
+	torn      bool // it ends in an unreadable record, as a power cut may leave
+}
+
+// NoteShort is for a log that lacks entries which its node had applied. If its last record is
+// unreadable, that is then damage, and no torn write. It reports whether that is news.
+func (l *Log) NoteShort() bool {
+	if !l.torn || l.cut {
+		return false
+	}
+	l.damaged, l.cut = true, true
+	return true
 }
 
 // ParseLog reads what [Node.CopyLog] gave.
@@ -58,7 +69,7 @@ func ReadLog(dir string) (Log, error) {
 func (l Log) Replay(sm StateMachine) error { return l.image.Replay(sm) }
 
 func logOf(contents logContents) (log Log, err error) {
-	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Taint.Altered, cut: contents.damaged}
+	log = Log{image: contents.image, damaged: contents.damaged || contents.image.Taint.Altered, cut: contents.damaged, torn: contents.unread > 0}
 	log.Node, log.Cluster = parseOwner(contents.owner)
 	if log.committed, err = log.image.RosterAt(log.image.Commit); err != nil {
 		return log, err

@@ -94,13 +94,20 @@ func (r *run) chooseLog() (plan.Log, error) {
 	}
 	best, choice := r.old.Choose(r.folder.Log)
 	log, err := readLog(r.first, best, choice)
+	if err != nil {
+		return log, err
+	}
+	applied, _, _ := bulletin.ReadCheckpoints(r.folder.Store, r.servers.chain) // addFolder meets the same error
+	if applied.Position().After(log.Ends[len(log.Ends)-1].Position) && r.folder.Log.NoteShort() {
+		return r.chooseLog()
+	}
 	if len(best.Voters) == 1 && best.EndsAs(r.folder.Log) {
 		log.RestoredAt = r.folder.RestoredAt()
 	}
 	if len(r.servers.workingNodes()) > 0 {
 		log.Complete = false // it has gone on since it was copied
 	}
-	return log, err
+	return log, nil
 }
 
 // checkStillAMember refuses a config whose credential a checkpoint has voided, unless
