@@ -2,9 +2,11 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/session/hedge"
+	"github.com/harborline/slipway/internal/session/serverset"
 	"github.com/harborline/slipway/internal/wire"
 )
 
@@ -34,4 +36,10 @@ func (r *Reader) askOriginsVersion(ctx context.Context, origins []*wire.Client) 
 		<-done
 		return best.root.Version
 	}
+}
+
+// shunsOrigin reports whether the client may ask the origin but can name none of its nodes to a stock tool.
+// A version that only they have is then of no use to it.
+func (r *Reader) shunsOrigin(set serverset.Set) bool {
+	return !set.Named() && !slices.ContainsFunc(set.Origins, func(c *wire.Client) bool { return r.chooser.Allows(c.String()) })
 }

@@ -62,3 +62,25 @@ func TestASilentOriginCostsANewClientOneSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestANewClientKeepsToItsMirrorsIfItMayNotUseTheOrigin(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		repo.Publish(files{"f": "1"}, mirror)
+		mirror.URL = strings.Replace(mirror.URL, "http:", "https:", 1)
+		repo.List(mirror)
+		mirror.HearOf(repo.Publish(files{"f": "2"}))
+		o := options(t, repo)
+		o.HTTPSOnly = true
+		o.HTTPClient = &http.Client{Transport: withoutTLS{repo.HTTPClient.Transport}}
+		pin(t, openWith(t, o), 1)
+	})
+}
+
+type withoutTLS struct{ http.RoundTripper }
+
+func (plain withoutTLS) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Scheme = "http"
+	return plain.RoundTripper.RoundTrip(r)
+}

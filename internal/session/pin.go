@@ -213,7 +213,8 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	defer giveUp()
 	hopeEnds := time.Now().Add(staleOfferWait)
 	superseded := func(offer) bool { return false }
-	if floor.Version == 0 && !linearizable { // it may follow a job on another machine that has read a newer version
+	// With no floor, the client may follow a job on another machine that has read a newer version.
+	if floor.Version == 0 && !linearizable && !r.shunsOrigin(set) {
 		originsVersion := r.askOriginsVersion(hoping, set.Origins)
 		superseded = func(o offer) bool { return o.behind || o.root.Version < originsVersion() }
 	}

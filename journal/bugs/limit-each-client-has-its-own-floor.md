@@ -39,4 +39,4 @@ The three tests of `internal/session/newclient_test.go` were seen to fail withou
 It costs a new client 1 s where the origin is silent, as behind a firewall, and otherwise the wait for the second nearest of three nodes.
 
 **What is left.** With the origin out of reach, the client gets the very bytes that an honest mirror gives during an outage. To refuse the one is to refuse the other, and one live mirror is promised to be enough.
-`--mirror` is promised to ask no other server. A job that must see every acknowledged publish has `pin --origin`.
+`--mirror` is promised to ask no other server, and `--https-only` [can't use a plain origin](new-https-only-client-fails-beside-a-slow-mirror.md). A job that must see every acknowledged publish has `pin --origin`.
