@@ -137,3 +137,11 @@ func TestPacmanFindsItsDatabasesVersionAfterThePinIsEmptied(t *testing.T) {
 	s.sh("truncate -s 0 root/var/lib/pacman/*.list")
 	m.wantInstall(s, 1)
 }
+
+func TestPacmanNeedsNoAllowedServerForACachedPackage(t *testing.T) {
+	_, s := outdatedPacmanSite(t)
+	const download = "sh pacman --config pacman.conf --noconfirm -Sw demo"
+	s.sh(download)
+	s.setup("pacman harborline --path repo --unsigned --offline --https-only")
+	s.sh(download)
+}

@@ -63,6 +63,9 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 			}
 			r.warn(source.Name, err) // a search, or a local package, needs no server
 		}
+		if list.Version != 0 && len(list.URLs) == 0 { // pacman wants a server even for a package in its cache
+			list.URLs = []string{"file:///dev/null/no-allowed-server/"}
+		}
 		servers := pinlist.PacmanWrapper.Format(list.URLs)
 		config.Replace(included, servers)
 		usable = usable && args.local(included.File) == db.pinFile() && holds(db.pinFile(), servers)
