@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/manifest"
@@ -143,4 +144,17 @@ func deletePath(t *testing.T, c *cluster, path string) {
 	client := c.Client(c.AdminKey)
 	request := control.Request{ID: begin(t, client), Overwrite: true}
 	check(t, errorOf(client.Publish(t.Context(), request, testcluster.Sequence([]manifest.Change{{Path: path}}))))
+}
+
+func TestNoIndexFromBeforeAnErasedOneReplacesIt(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		signedNow := func() files { return files{"Release": "Date: " + time.Now().UTC().Format(time.RFC1123) + "\n"} }
+		snapshot := change{Request: control.Request{Overwrite: true}, Files: signedNow()}
+		time.Sleep(time.Second)
+		c.Publish(signedNow())
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		time.Sleep(time.Second)
+		wantRefusal(t, errorOf(snapshot.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
+		c.Publish(signedNow())
+	})
 }

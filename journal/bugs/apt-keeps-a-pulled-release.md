@@ -10,7 +10,7 @@ State: fixed while the pulled file's version is retained, unless a new symlink l
 
 **Fix.** By a model. If the head has no such file, or an erased one, the origin looks for the last in the newest 1,000 retained versions. It refuses an earlier date, and the return of the file that an erased one replaced.
 
-That misses a `Release` whose versions have all expired, one that comes back through a new symlink, and an erased one's own date.
+That misses a `Release` whose versions have all expired, and one that comes back through a new symlink.
 
 **Test.** `TestAnIndexThatWasPulledKeepsItsDate`, seen to fail without the fix. The tester's script passes. `TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate` is expected to fail.
 

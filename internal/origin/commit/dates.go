@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -106,8 +107,9 @@ func (t *transaction) checkPulledIndex(ctx context.Context, c manifest.Change) e
 	if next == nil {
 		return nil
 	}
-	last, erasedSince := t.lastUnerased(ctx, c)
-	if erasedSince && last.Sum == c.New.Sum {
+	last, erased := t.lastUnerased(ctx, c)
+	// An erased file's date went with its bytes, but it was signed before it was published.
+	if erased.Kind == manifest.File && (last.Sum == c.New.Sum || next.Unix < erased.Stamp) {
 		return olderIndex(c.Path, "that of a file which was taken down", next)
 	}
 	if last.Kind != manifest.File {
@@ -119,9 +121,9 @@ func (t *transaction) checkPulledIndex(ctx context.Context, c manifest.Change) e
 	return nil
 }
 
-// lastUnerased returns the last file that a changed path has had, and whether it passed over any that were erased.
+// lastUnerased returns the last file that a changed path has had, and the newest erased one that it passed over, if any.
 // It also passes over a version that is damaged or expires meanwhile, which should stop no publish.
-func (t *transaction) lastUnerased(ctx context.Context, c manifest.Change) (_ manifest.Entry, erasedSince bool) {
+func (t *transaction) lastUnerased(ctx context.Context, c manifest.Change) (_, erased manifest.Entry) {
 	roots := t.store.Roots()
 	for _, root := range slices.Backward(roots[max(len(roots)-pulledSearch, 0):]) {
 		file, _ := asRead(ctx, manifest.Tree{Nodes: t.store.Nodes(), Root: root.Tree}, c.Path)
@@ -129,11 +131,11 @@ func (t *transaction) lastUnerased(ctx context.Context, c manifest.Change) (_ ma
 			continue
 		}
 		if file.Sum == c.New.Sum || !t.store.Withdrawn(file) {
-			return file, erasedSince
+			return file, erased
 		}
-		erasedSince = true
+		erased = cmp.Or(erased, file)
 	}
-	return manifest.Entry{}, erasedSince
+	return manifest.Entry{}, erased
 }
 
 // checkDatePastStage holds a landing's own file against the head's, which is the one that readers have, whatever the stage made of it.

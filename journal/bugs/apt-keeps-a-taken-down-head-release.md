@@ -1,0 +1,15 @@
+# apt keeps a taken-down Release whose predecessor has expired
+
+State: fixed
+
+**Found by** a model that tested the day's fixes.
+
+**How it showed.** An old snapshot was published over a suite whose `Release` had been taken down. Every update exited 0, and kept the bad index.
+
+**Cause.** [The guard](apt-keeps-a-pulled-release.md) needed an earlier file that it could read.
+
+**Fix.** By a model. A `Date` from before the erased file was published is refused too.
+
+**Test.** `TestNoIndexFromBeforeAnErasedOneReplacesIt`, seen to fail without the fix. The tester's script passes.
+
+**Cost.** After such a takedown, a repository with fixed dates, or with stamps far ahead of the clock, needs `--allow-older-index` once.
