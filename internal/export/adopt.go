@@ -78,8 +78,13 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 	if filepath.Dir(path) == e.path(treesName) {
 		return nil, nil
 	}
-	if _, inService := e.current(); inService && isExportsTree(path) {
-		return nil, nil
+	if isExportsTree(path) {
+		if err := checkNamedInside(e.opts.Adopt, filepath.Dir(filepath.Dir(path))); err != nil {
+			return nil, err
+		}
+		if _, inService := e.current(); inService {
+			return nil, nil
+		}
 	}
 	if err := e.checkMovable(path); err != nil {
 		return nil, fail.As(fail.ErrUsage, "can't adopt %s: %w", e.opts.Adopt, err)
@@ -101,6 +106,19 @@ func (e *Export) beginAdoption(ctx context.Context) (*adoption, error) {
 		return nil, err
 	}
 	return &adoption{path: path, copy: old, lent: map[inode]manifest.Entry{}, diverged: diverged, behindStale: links.Times()}, nil
+}
+
+// checkNamedInside refuses a symlink that leads into another export from outside, since it would not follow this one.
+func checkNamedInside(given, other string) error {
+	parent, err := realPath(filepath.Join(given, ".."))
+	if err != nil {
+		return err
+	}
+	if manifest.Within(parent, other) {
+		return nil
+	}
+	return fail.As(fail.ErrUsage, "can't adopt %s: it leads into another export; adopt %s, and then point that symlink at this export's %s",
+		given, filepath.Join(other, currentName), currentName)
 }
 
 func isExportsTree(path string) bool {

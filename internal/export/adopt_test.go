@@ -106,3 +106,14 @@ func TestAdoptionLeavesAnotherExportItsVersion(t *testing.T) {
 		s.wantTree(must(filepath.EvalSymlinks(pinned)), first)
 	})
 }
+
+func TestAPathThatAnotherExportHasAdoptedIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		s.oldCopy(files{"a": "a"})
+		s.release(files{"a": "a"})
+		s.Dir += "2"
+		if _, err := s.try(); !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("got %v, though that path would stay behind", err)
+		}
+	})
+}

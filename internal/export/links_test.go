@@ -75,7 +75,7 @@ func TestASymlinkToAnErasedFileDoesNotPublishItAnew(t *testing.T) {
 
 // readLate fails if a path can be opened from an unchanged folder that has been open since before its tree was reused.
 func (s *site) readLate(dir, path string) error {
-	folder := must(os.Open(s.release(files{"pool/a": "1", "suites/stable/a": "-> ../../pool/a", "other/f": "f"}) + "/" + dir))
+	folder := must(os.Open(s.release(files{"pool/a": "1", "suites/stable/a": "-> ../../pool/a", "alias/os": "-> ../suites", "other/f": "f"}) + "/" + dir))
 	defer folder.Close()
 	s.release(files{"pool/a": "2"})
 	time.Sleep(2 * s.Grace)
@@ -89,6 +89,14 @@ func (s *site) readLate(dir, path string) error {
 func TestALateReaderGetsNoOtherVersionThroughASymlink(t *testing.T) {
 	simulate(t, func(t *testing.T, s *site) {
 		if err := s.readLate("suites/stable", "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestALateReaderGetsNoOtherVersionThroughTwoSymlinks(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		if err := s.readLate("alias", "os/stable/a"); err != nil {
 			t.Error(err)
 		}
 	})

@@ -103,23 +103,30 @@ func withKept(changes iter.Seq2[manifest.Change, error], set pathSet) iter.Seq2[
 	})
 }
 
-// appendWithLinkers also logs each folder that has a symlink to a changed path, so that [Export.renewFolders] replaces it.
+// appendWithLinkers also logs each folder that has a symlink to a changed path or to another such folder,
+// so that [Export.renewFolders] replaces it.
 func (e *Export) appendWithLinkers(ctx context.Context, s *session.Session, next head, links symlinks.Set, changes iter.Seq2[manifest.Change, error]) error {
 	linkers := newPathSet(e.log.dir)
 	defer linkers.Close()
-	byTarget, added := links.ByTarget(), map[string]bool{}
+	byTarget := links.ByTarget()
+	affected := byTarget[""]
 	for c, err := range changes {
 		if err != nil {
 			return err
 		}
-		for _, link := range byTarget[c.Path] {
-			if added[manifest.Parent(link)] {
-				continue
-			}
-			added[manifest.Parent(link)] = true
-			if err := e.addSubtree(ctx, s, linkers, link); err != nil {
-				return err
-			}
+		affected = append(affected, byTarget[c.Path]...)
+	}
+	for added := map[string]bool{"": true}; len(affected) > 0; affected = affected[1:] {
+		link := affected[0]
+		if added[manifest.Parent(link)] {
+			continue
+		}
+		if err := e.addSubtree(ctx, s, linkers, link); err != nil {
+			return err
+		}
+		for folder := manifest.Parent(link); !added[folder]; folder = manifest.Parent(folder) {
+			added[folder] = true
+			affected = append(affected, byTarget[folder]...)
 		}
 	}
 	return e.appendToLog(ctx, s, next, withKept(changes, linkers))
