@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,6 +26,9 @@ const (
 	lostAfter = 10 * time.Second
 	// excusedKey is set in the store's metadata from when a version is taken so until the head is whole.
 	excusedKey = "excused"
+	// forgoneKey lists, there too, up to maxForgone objects that an earlier start had leave to go without.
+	forgoneKey = "forgone"
+	maxForgone = 1024
 )
 
 // lostObjects remembers since when every member in touch has refused an object. The zero value is ready.
@@ -95,4 +99,26 @@ func (r *replica) checkHeadNotExcused() error {
 func (r *replica) hasExcused() bool {
 	flag, _ := r.store.Meta(excusedKey) // the store is open
 	return len(flag) > 0
+}
+
+// noteForgone saves what the store still lacks after a check that has passed.
+func (r *replica) noteForgone() {
+	if lacking, _ := r.store.Damaged(); len(lacking) > 0 {
+		data, _ := json.Marshal(lacking[:min(len(lacking), maxForgone)]) // IDs can't fail
+		_ = r.store.SetMeta(forgoneKey, data)                            // or the next start asks every peer again
+	}
+}
+
+// mustAwait is [mayYetCome], unless the store lacks only what an earlier start went without. The peers
+// said then that they lack it too, so one that is down now must not keep this node from counting.
+func (r *replica) mustAwait(err error, peers int) bool {
+	incomplete, ok := errors.AsType[*fetch.IncompleteError](err)
+	if !ok || !mayYetCome(err, peers) {
+		return mayYetCome(err, peers)
+	}
+	var forgone []object.ID
+	data, _ := r.store.Meta(forgoneKey) // the store is open
+	_ = json.Unmarshal(data, &forgone)  // there is seldom a list
+	lacking, _ := r.store.Damaged()
+	return slices.ContainsFunc(slices.Concat(lacking, incomplete.IDs), func(id object.ID) bool { return !slices.Contains(forgone, id) })
 }

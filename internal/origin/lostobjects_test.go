@@ -146,3 +146,25 @@ func TestANodeJoinsPastADamagedRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatDidWithoutAnObjectRestartsBesideADeadNode(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		lost := noise(1, 1000)
+		c.Publish(files{"f": lost})
+		stopAll(c, c.Publish(files{"f": "sound"}))
+		dead, replaced := c.Nodes[0], c.Nodes[2]
+		rot(t, dead, lost)
+		rot(t, c.Nodes[1], lost)
+		replaced.Wipe()
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		replaced.AwaitVersion(2)
+		dead.Stop()
+		for i := range 2 {
+			replaced.Stop()
+			replaced.Start()
+			c.Publish(files{"g": fmt.Sprint(i)})
+		}
+	})
+}

@@ -34,7 +34,7 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	}
 	record := view(r, (*state.State).RecordSoFar).Tree
 	taken := slices.Contains(r.store.Refs(refs.Record), refs.Hashed(refs.Record, record)) // then repairRefs judges what it lacks
-	if err := r.fetchRecord(ctx, record, 0, true); err != nil && (!taken || mayYetCome(err, len(peers))) {
+	if err := r.fetchRecord(ctx, record, 0, true); err != nil && (!taken || r.mustAwait(err, len(peers))) {
 		return err
 	}
 	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {
@@ -58,6 +58,7 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.repairRefs(ctx, peers); err != nil {
 		return err
 	}
+	r.noteForgone()
 	return r.checkHeadNotExcused()
 }
 
@@ -107,11 +108,11 @@ func (r *replica) repairRefs(ctx context.Context, peers []consensus.Member) erro
 		if _, retained := r.root(ref.Number()); ref.Kind == refs.Version && !retained {
 			continue
 		}
-		if err := r.fetcher.Tree(ctx, ref.Tree, pool); mayYetCome(err, len(peers)) {
+		if err := r.fetcher.Tree(ctx, ref.Tree, pool); r.mustAwait(err, len(peers)) {
 			return fmt.Errorf("fetch %s again: %w", ref, err)
 		}
 	}
-	if err := transfer.RepairAll(ctx, r.store, pool, r.log); mayYetCome(err, len(peers)) {
+	if err := transfer.RepairAll(ctx, r.store, pool, r.log); r.mustAwait(err, len(peers)) {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
 	return nil
