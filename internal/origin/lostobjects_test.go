@@ -168,3 +168,26 @@ func TestANodeThatDidWithoutAnObjectRestartsBesideADeadNode(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownANodeWithNewDamageRestartsBesideADeadNode(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		lost := noise(1, 1000)
+		c.Publish(files{"f": lost})
+		head := c.Publish(files{"f": "sound"})
+		for _, n := range c.Nodes {
+			n.AwaitVersion(head)
+		}
+		c.Nodes[0].Stop()
+		for _, n := range c.Nodes[1:] {
+			rot(t, n, lost)
+		}
+		restarted := c.Nodes[2]
+		for range 2 {
+			restarted.Stop()
+			restarted.Start()
+			time.Sleep(10 * time.Second)
+			get(restarted.URL + "/v/1/f")
+		}
+		testbug.Known(t, "restart-stalls-past-a-lost-object", overwrite(t, c.Client(c.AdminKey), files{"g": "new"}))
+	})
+}

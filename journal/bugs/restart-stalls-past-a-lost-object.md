@@ -1,6 +1,6 @@
 # A node that did without an object can't restart beside a dead node
 
-State: fixed
+State: partly fixed (not for damage that no start has met)
 
 **Found by** a model that tested [joining past a lost object](lost-object-keeps-new-nodes-out.md).
 
@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A check that passes saves what it went without. A later start waits for no peer if it lacks only that. Damage that no start has met yet still waits for them, since the dead node may have the last copy.
 
-**Test.** `TestANodeThatDidWithoutAnObjectRestartsBesideADeadNode`, seen to fail without the fix.
+**Test.** `TestANodeThatDidWithoutAnObjectRestartsBesideADeadNode`, seen to fail without the fix. `TestKnownANodeWithNewDamageRestartsBesideADeadNode` shows the rest.
 
 **Cost.** One key in the store's metadata.
