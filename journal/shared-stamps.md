@@ -20,7 +20,7 @@ a version may keep S unless it changes or removes a path whose time is already S
 |---|---|
 | The replaced entry has it | Its stamp. A folder's covers all beneath it. |
 | A replaced symlink or folder led to such an entry | Resolving what lay beneath it, for up to 2,048 paths |
-| A symlink with stamp S leads to the replaced entry | The leader remembers up to 512 of those. A new leader doesn't, and takes the next second. |
+| A symlink with stamp S leads to the replaced entry, or to the same file as it | The leader remembers up to 512 of those. A new leader doesn't, and takes the next second. |
 
 A new symlink to a folder takes a second of its own. A first design walked the folder, but an old symlink to `current/../shared` also gets the new time, and nothing lists those.
 

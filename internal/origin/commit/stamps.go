@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/object"
 	"github.com/harborline/slipway/internal/trust"
 )
 
@@ -114,12 +115,21 @@ func timesRise(t *transaction) rule {
 
 // checkTimes compares what a reader finds at and beneath some paths, before and after.
 func (t *transaction) checkTimes(ctx context.Context, paths []string) error {
+	// An export or a mount gives a symlink's time to its file, and so to that file's other symlinks.
+	linked := map[object.ID]bool{}
+	for _, link := range t.Links.Paths {
+		file, err := asRead(ctx, t.before, link)
+		if err != nil {
+			return err
+		}
+		linked[file.Sum] = true
+	}
 	for next := 0; next < len(paths); next++ {
 		before, err := asRead(ctx, t.before, paths[next])
 		if err != nil {
 			return err
 		}
-		if before.Kind == manifest.File && before.Stamp >= t.Stamp {
+		if before.Kind == manifest.File && (before.Stamp >= t.Stamp || linked[before.Sum]) {
 			after, err := asRead(ctx, t.after, paths[next])
 			if err != nil {
 				return err

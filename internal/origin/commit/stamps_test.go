@@ -41,6 +41,8 @@ func TestVersionsShareAStampUnlessAReaderCouldMissAChange(t *testing.T) {
 		{"g=2", "-d", 1}, // d/up gave g
 		{"new=1", "folder>d", 1},
 		{"folder>d", "d/f=2", 1},
+		{"alias>g", "link=2", 1}, // in an export, alias has given g and so link its time
+		{"alias>g", "-d", 1},
 	} {
 		m := newMemory(t)
 		head := m.force(Head{}, "d/f=1 d/up>../g g=1 link>g")
