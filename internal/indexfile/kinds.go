@@ -19,8 +19,11 @@ func stem(name string) string {
 func IsList(name string) bool {
 	name = stem(path.Base(name))
 	ext := path.Ext(strings.TrimSuffix(name, ".tar"))
-	return name == "Packages" || name == "Sources" || strings.HasSuffix(name, "primary.xml") || ext == ".db" || ext == ".files"
+	return name == "Packages" || name == "Sources" || IsPrimary(name) || ext == ".db" || ext == ".files"
 }
+
+// IsPrimary reports whether a path is that of dnf's list, which takes a new name each time that it is made.
+func IsPrimary(name string) bool { return strings.HasSuffix(stem(name), "primary.xml") }
 
 // IsPackage reports whether a path is of a kind that such a list names.
 func IsPackage(name string) bool {

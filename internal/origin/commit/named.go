@@ -68,13 +68,16 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 	if t.Staged == nil {
 		return nil
 	}
+	_, own, err := t.splitLists(ctx, indexes)
+	if err != nil {
+		return err
+	}
 	if head.Root == t.before.Root {
-		_, own, err := t.splitLists(ctx, indexes)
-		if err := cmp.Or(err, t.refuseDeletedByStage(ctx, own)); err != nil {
+		if err := t.refuseDeletedByStage(ctx, own); err != nil {
 			return err
 		}
 	}
-	return t.checkStagedLists(ctx, indexes, head, after)
+	return t.checkStagedLists(ctx, indexes, own, head, after)
 }
 
 func (t *transaction) refuseDeletedByStage(ctx context.Context, lists []string) error {
@@ -116,12 +119,21 @@ func (t *transaction) splitLists(ctx context.Context, lists []string) (staged, o
 }
 
 // checkStagedLists judges each list by the last revision that changed it.
-func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, head, after manifest.Tree) error {
+func (t *transaction) checkStagedLists(ctx context.Context, indexes, own []string, head, after manifest.Tree) error {
 	unchecked := map[string]bool{}
 	for _, path := range indexes {
 		unchecked[path] = true
 	}
 	hasLists := map[uint64]bool{}
+	renewed := map[string]bool{} // the folders in which a later list for dnf has superseded the others
+	renew := func(lists []string) {
+		for _, path := range lists {
+			if indexfile.IsPrimary(path) {
+				renewed[manifest.Parent(path)] = true
+			}
+		}
+	}
+	renew(own)
 	for c, err := range t.Staged.Conditions(ctx) {
 		if err != nil {
 			return err
@@ -134,6 +146,8 @@ func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, he
 				lists = append(lists, string(path))
 			}
 		}
+		lists = slices.DeleteFunc(lists, func(path string) bool { return indexfile.IsPrimary(path) && renewed[manifest.Parent(path)] })
+		renew(lists)
 		if len(lists) == 0 {
 			continue
 		}
