@@ -99,21 +99,3 @@ func TestASmallPublishDoesNotBlockTheLogAsADiskFills(t *testing.T) {
 		check(t, c.Admin.Revoke(t.Context(), "thief"))
 	})
 }
-
-func TestAPowerCutBesideAFullNodeNeedsNoCommand(t *testing.T) {
-	onDisks(t, 3, func(t *testing.T, c *cluster) {
-		c.Publish(files{"f": "one"})
-		stuckFollower(c)
-		c.Publish(files{"f": "two"})
-		for _, n := range c.Nodes {
-			n.Stop()
-		}
-		time.Sleep(80 * time.Second)
-		for _, n := range c.Nodes {
-			n.Start()
-		}
-		time.Sleep(30 * time.Second)
-		version := c.Publish(files{"g": "three"})
-		wantFiles(t, c.Leader(), version, files{"f": "two", "g": "three"})
-	})
-}

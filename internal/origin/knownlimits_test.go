@@ -167,3 +167,25 @@ func TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish(t *testing.T) {
 		testbug.Known(t, "022-left-behind-nodes", fault)
 	})
 }
+
+func TestKnownAPowerCutBesideAFullNodeNeedsNoCommand(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		stuck := stuckFollower(c)
+		c.Publish(files{"f": "two"})
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		time.Sleep(80 * time.Second)
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		client := c.Client(c.AdminKey)
+		_, fault := change{Files: files{"g": "three"}}.Send(t.Context(), client)
+		for _, n := range otherNodes(c, stuck) {
+			check(t, client.Vouch(t.Context(), n.Address))
+		}
+		c.Publish(files{"h": "four"})
+		testbug.Known(t, "power-cut-beside-a-full-node", fault)
+	})
+}

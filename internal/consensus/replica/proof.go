@@ -18,8 +18,7 @@ var ErrLost = errors.New("no member has its objects")
 // show two things, in either order:
 //
 //   - Its log is current: it holds every promise of earlier boots that can still
-//     matter. Any one of these shows it: a matching mark; the admin's word (vouch.go);
-//     an election by every voter (unanimous.go); or
+//     matter. Any one of these shows it: a matching mark; the admin's word (vouch.go); or
 //     applying an entry that names this boot, since that entry was committed after
 //     all those promises.
 //   - Its store is whole: it holds the objects of the entries in that log, and of
@@ -36,7 +35,6 @@ type proof struct {
 	copied, moved, trusted bool
 	// founding is the admin's word: see vouch.go.
 	founding bool
-	mandate  mandate
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
 

@@ -149,7 +149,6 @@ func (r *Replica) Tick() {
 		r.tickElection()
 	}
 	r.drain()
-	r.tickMandate()
 	r.greetPeers()
 	r.advance()
 }
