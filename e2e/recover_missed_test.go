@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed(t *testing.T) {
@@ -102,11 +104,18 @@ func TestATakedownReachesWhatAMirrorSaved(t *testing.T) {
 func TestWhatAMirrorSavedCanBePublishedThoughPathsChangedKind(t *testing.T) {
 	d := newDisaster(t)
 	d.stopMirror()
-	d.sh("(cd tree; mkdir kept d1 d2; touch kept/a d1/a d2/a f1 f2; ln -s kept l1; ln -s kept l2); slipway publish tree; slipway backup saved; " + mirrorOnce)
-	d.sh("(cd tree; rm -r d? f? l?; mkdir f1 l1; touch f1/b l1/b d1 l2; ln -s kept d2; ln -s kept f2); slipway publish tree; " + mirrorOnce)
+	d.sh("(cd tree; mkdir kept d1 d2; touch kept/a d1/a d2/a f1 f2; ln -s kept l1; ln -s kept l2; ln -s index l3; ln -s kept l4); slipway publish tree; slipway backup saved; " + mirrorOnce)
+	d.sh("(cd tree; rm -r d? f? l?; mkdir -p f1 l1 l3 l4/empty; touch f1/b l1/b d1 l2; ln -s kept d2; ln -s kept f2); slipway publish tree; " + mirrorOnce)
 	d.loseDisk()
 	d.recover(true, "content of version 2", "--state unused --backup saved")
 	d.wantServed("1", "1000000001/index")
 	d.sh(mirrorOnce + "; slipway publish --tar mirror/*.tar --base 1000000001 --delete-from mirror/*.tar.* -0")
 	d.sh("slipway get -o got; diff -r --no-dereference -x '.slipway*' got tree")
+}
+
+func TestKnownATarCanPutAnEmptyFolderInPlaceOfASymlinkToOne(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("mkdir -p tree/kept other/link; ln -s kept tree/link; slipway publish tree; tar -cf empty.tar -C other link")
+	_, fault := d.try("slipway publish --tar empty.tar --base 2 || slipway publish --tar empty.tar --base 2 --delete link")
+	testbug.Known(t, "saved-tar-with-an-empty-folder-is-refused", fault)
 }

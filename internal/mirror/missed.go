@@ -45,7 +45,11 @@ func (m *Mirror) keepSavingMissed(ctx context.Context) {
 
 func (m *Mirror) saveMissed(ctx context.Context) error {
 	s := m.board.State()
-	for epoch := range min(trust.Epoch(s.Whole), trust.Epoch(s.Checkpoint.Signed().Version)) {
+	current := trust.Epoch(s.Whole)
+	if s.Checkpoint != nil { // then the recovery's own will come, and say what is wanted
+		current = min(current, trust.Epoch(s.Checkpoint.Signed().Version))
+	}
+	for epoch := range current {
 		missed, found := m.unsavedOf(epoch)
 		if !found {
 			continue
@@ -97,8 +101,8 @@ func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
 // mayBeWanted reports whether no recovery is known to have turned an epoch's last versions down.
 // That is for those up to the first which the head descends from. Later ones judged later versions.
 func mayBeWanted(epoch uint64, keys trust.KeyList, held *checkpoint.Checkpoint) bool {
-	if held == nil { // the origin signs none yet
-		return false
+	if held == nil { // a source on release 0.5.0 gives none
+		return true
 	}
 	for next := epoch + 1; next <= keys.Epoch(); next++ {
 		if held.RecoveredAt(firstOf(next)) == 0 {

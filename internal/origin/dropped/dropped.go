@@ -150,7 +150,7 @@ func (h History) deletions(ctx context.Context, nodes manifest.Loader) (paths []
 		if err != nil {
 			return nil, err
 		}
-		replacesLink := c.Old.Kind == manifest.Symlink && c.New.Kind == manifest.Dir // which a publish must be told to delete
+		replacesLink := c.Old.Kind == manifest.Symlink && c.New.Count > 0 // a publish puts nothing beneath one unless it is deleted
 		if c.New.Kind == manifest.Absent || replacesLink {
 			paths = append(paths, c.Path)
 		}

@@ -19,14 +19,22 @@ const LostIDsWindow = 7 * 24 * time.Hour
 // lostIDs is the last such recovery, or zero.
 type lostIDs struct {
 	Epoch uint64 `json:"epoch"`
-	Since int64  `json:"since"` // its stamp, or when the origin first ran after it
-	// Waiting says that it has yet to run. The stamp may be long past by then, or follow a slow clock.
-	Waiting bool `json:"waiting,omitempty"`
+	Since int64  `json:"since"` // its stamp, which may be long past when the origin starts, or follow a slow clock
+	// Waiting says that the origin has yet to run since. FirstRun is when it did, or 0 if that time proved wrong.
+	Waiting  bool  `json:"waiting,omitempty"`
+	FirstRun int64 `json:"first_run,omitempty"`
 }
 
+// maxSetBack is more than sound clocks differ by.
+const maxSetBack = time.Hour
+
 func (l *lostIDs) noteRunning(now time.Time) {
-	if l.Waiting && !now.IsZero() {
-		l.Since, l.Waiting = max(l.Since, now.Unix()), false
+	switch {
+	case now.IsZero():
+	case l.Waiting:
+		l.FirstRun, l.Waiting = now.Unix(), false
+	case now.Add(maxSetBack).Unix() < l.FirstRun: // the clock was fast then
+		l.FirstRun = 0
 	}
 }
 
@@ -56,7 +64,7 @@ func (s *State) CheckNewName(name string, now int64) error {
 	}
 	lost := s.LostIDs
 	lost.noteRunning(time.Unix(now, 0))
-	until := time.Unix(lost.Since, 0).Add(LostIDsWindow).UTC()
+	until := time.Unix(max(lost.Since, lost.FirstRun), 0).Add(LostIDsWindow).UTC()
 	ending := fmt.Sprint("@", s.LostIDs.Epoch*trust.EpochSize+1)
 	if now >= until.Unix() || strings.HasSuffix(name, ending) {
 		return nil
