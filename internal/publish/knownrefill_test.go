@@ -27,6 +27,22 @@ func TestKnownARefillOfOneFolderDeletesNothing(t *testing.T) {
 	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
 }
 
+func TestKnownARefillOfAFlatTreeDeletesNothing(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	for _, path := range []string{"old", "fix"} {
+		u.write(path, path)
+		u.mustPublish()
+	}
+	check(t, errors.Join(os.Remove(u.at("old")), os.Remove(u.at("fix"))))
+	u.write("old", "old")
+	var fault error
+	if _, err := u.publish(nil); err == nil {
+		fault = errors.New("fix was deleted")
+	}
+	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+}
+
 // The restore is as by rsync -a --delete, from a backup that is older than the tree's first publish.
 func TestKnownARestoreThatOnlyRemovesAFileDeletesNothing(t *testing.T) {
 	t.Parallel()

@@ -44,13 +44,12 @@ const (
 
 // madeAgain reports whether the tree has been emptied and refilled round its token, as by rm -r TREE/* and cp -a OTHER/* TREE.
 // Edits leave some file alone. After a refill even the unchanged ones are new, and so are the names at the top that lead to them.
-// Since rsync and install make any file anew, one of those must be a folder, or else several files must have kept their times:
-// rsync would have left such a file alone.
+// One of those must be a folder, since rsync and install make any file anew.
 func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 	top, beneath, changes := rec.cursor(), rec.cursor(), newQueue(edits)
 	defer changes.stop()
 	defer func() { err = cmp.Or(top.close(), beneath.close(), changes.err) }()
-	witnesses, keptTimes, isRefill := 0, 0, false
+	witnesses, inFolder := 0, false
 	for piece := range top.pages("") {
 		for child := range piece.children {
 			files := beneath.beneath(child.Name)
@@ -69,20 +68,17 @@ func (c *Copy) madeAgain(rec record, edits *Edits) (_ bool, err error) {
 				if now == was.seen || birthTime(filepath.Join(c.Tree, child.Name)) <= was.seen.changed() {
 					return false, nil
 				}
-				if now.modified() == was.seen.modified() {
-					keptTimes++
-				}
-				isRefill = isRefill || child.Kind == manifest.Dir || keptTimes > 1
+				inFolder = inFolder || child.Kind == manifest.Dir
 				if witnesses++; witnesses == enough {
 					break
 				}
 			}
 			if witnesses >= maxWitnesses {
-				return isRefill, nil
+				return inFolder, nil
 			}
 		}
 	}
-	return isRefill, nil
+	return inFolder, nil
 }
 
 // tokenFingerprint is zero unless the tree has this one token.

@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder
+State: fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder or a flat tree
 
 **Found by** a model that tested this round's fixes independently.
 
@@ -57,6 +57,6 @@ To refuse one is to refuse the other, which is the manual's way to delete a file
 **A token at the first publish** was then built, and undone. Ten tests failed, most for refusing plain use: a snapshot behind a repointed link, a first publish that is refused and run again, and a tree that a second runner publishes.
 A token that only its own record heeds would spare some of those, but would still lie in every build folder, where release day's `diff -r` fails on it.
 
-**A flat tree** now shows the first sign too, if at least two of its unchanged files are new and have their recorded times. `cp -a` makes such files, where rsync would leave them alone and `install` gives a new time.
-`refill_flat.txt` was seen to fail without that. It costs `--allow-undo` to a job that deletes a file and makes *every* unchanged one anew, as by `install -p`. A flat refill that changes the times still passes.
-`TestKnownARefillOfOneFolderDeletesNothing` and `TestKnownARestoreThatOnlyRemovesAFileDeletesNothing` show what remains.
+**A sign for a flat tree** was built and undone too: every unchanged file is new, and at least two have their recorded times, as after `cp -a`. It caught the refill, but a tester showed that `tar -x` or `install -p` over a flat tree, and then a deletion, leave the same disk.
+
+The tests in `knownrefill_test.go` show what remains: one folder, a flat tree, and a restore that only removes a file.

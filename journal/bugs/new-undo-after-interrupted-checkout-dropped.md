@@ -54,5 +54,5 @@ The price is that SIGKILL counts as a power cut. A checkout that succeeds pays n
 After any cut, a file that has neither name was deleted by somebody, and is a conflict.
 `TestAFileThatIsDeletedAfterAPowerCutIsNotFetchedAgain` was seen to fail without it. So was the real program, killed, with its state folder's volume rolled back to what had reached the device; with no deletion it still resumes.
 
-That costs two syncs for each 4 MiB. A checkout of 65,000 files and 300 MB took 5 to 6 s, and 6 to 7 s before, on a shared machine with a fast disk; a slow disk wasn't tried. A kill now loses up to 128 MiB of small files that had arrived.
+That costs two syncs for each 4 MiB. A checkout of 65,000 files and 300 MB took 5 to 6 s, and 6 to 7 s before, on a shared machine with a fast disk; a slow disk wasn't tried. A kill now loses up to 128 MiB of small files that had arrived, and a checkout needs that much more spare room.
 Temporary files that are deleted by hand after a kill make their paths conflicts. An empty folder that is deleted after a power cut is still made again.
