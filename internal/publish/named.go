@@ -43,6 +43,7 @@ func (s *copySource) refuseMissing(ctx context.Context, d *draft, ticket control
 		end, _ := filepath.EvalSymlinks(filepath.Join(top, name)) // what the copy lacks, nobody else has taken from it
 		return strings.TrimPrefix(end, top+"/")
 	}}
+	lost.Exists = func(end string) bool { return end != "" }
 	for c, err := range drift.Without(d.edits) {
 		if err != nil {
 			return err

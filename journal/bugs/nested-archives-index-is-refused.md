@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A list's word was tried from each folder above, even once it had led to a file.
 
-**Fix.** The origin's search stops at the first file.
+**Fix.** The search stops at the first file, at the origin and in a working copy.
 
 **Test.** `named_nested_archive.txt`, seen to fail without the fix.
 
