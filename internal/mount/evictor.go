@@ -3,15 +3,21 @@ package mount
 import (
 	"context"
 	"maps"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/manifest"
 )
 
 // evictEvery is how often the open files are compared with the orders.
 const evictEvery = 30 * time.Second
+
+// aliasPrefix and its inode's number make an unlisted name, at the top, for an open file that is
+// taken down. Its own path may have gone with its version.
+const aliasPrefix = ".taken-down-"
 
 // The evictor takes back the pages of a mapped file that has been taken down, for which the kernel would never ask again.
 // The mount may send no notification, so it has [ListAhead] open the file, and [fileSystem.Open] then keeps no cache.
@@ -24,8 +30,7 @@ type evictor struct {
 }
 
 type openFile struct {
-	path    string
-	sum     object.ID
+	entry   manifest.Entry
 	handles int
 	evicted uint64 // the serial of the orders when its pages were last dropped
 }
@@ -33,11 +38,27 @@ type openFile struct {
 func (e *evictor) noteOpen(n inode) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.files[n.number()] = openFile{path: n.path, sum: n.Sum, handles: e.files[n.number()].handles + 1}
+	e.files[n.number()] = openFile{entry: n.Entry, handles: e.files[n.number()].handles + 1}
 }
 
 func (e *evictor) noteRelease(number uint64) {
 	e.update(number, func(file *openFile) { file.handles-- })
+}
+
+// takenDown returns the entry of an open file, and whether an order is in force against it.
+func (e *evictor) takenDown(number uint64) (manifest.Entry, bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	file, open := e.files[number]
+	return file.entry, open && e.versions.reader.KnownTakedowns().Check(file.entry.Sum) != nil
+}
+
+// parseAlias returns 0, which is no inode, for any other name.
+func parseAlias(name string) (number uint64) {
+	if digits, ok := strings.CutPrefix(name, aliasPrefix); ok {
+		number, _ = strconv.ParseUint(digits, 10, 64)
+	}
+	return number
 }
 
 func (e *evictor) noteEvicted(number uint64) {
@@ -62,10 +83,9 @@ func (e *evictor) run(ctx context.Context, every time.Duration) {
 		files := maps.Clone(e.files)
 		e.mu.Unlock()
 		for number, file := range files {
-			version := e.versions.number(number >> rankBits)
-			e.versions.listen(ctx, version)
-			if orders := e.versions.reader.Takedowns(ctx); orders.Serial != file.evicted && orders.Check(file.sum) != nil {
-				_ = e.lister.write([]byte(e.lister.folderOf(version) + file.path + "\x00")) // the next round tries again
+			e.versions.listen(ctx, e.versions.number(number>>rankBits))
+			if orders := e.versions.reader.Takedowns(ctx); orders.Serial != file.evicted && orders.Check(file.entry.Sum) != nil {
+				_ = e.lister.write([]byte(e.lister.dir + "/" + aliasPrefix + strconv.FormatUint(number, 10) + "\x00")) // the next round tries again
 			}
 		}
 	}

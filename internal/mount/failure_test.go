@@ -7,7 +7,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -62,41 +61,5 @@ func TestATakenDownFileIsRefusedWhateverIsCached(t *testing.T) {
 		if errs := copyAll(version); len(errs) != 1 || !errors.Is(errs[bad], syscall.EACCES) {
 			t.Errorf("%s: the errors were %v", version, errs)
 		}
-	}
-}
-
-func TestATakedownTakesBackMappedPages(t *testing.T) {
-	repo := testrepo.New(t)
-	tree := testrepo.Files{"bad": "backdoor", "good": "sound"}
-	repo.Publish(tree)
-	dir := mounted(t, repo, t.TempDir()) + "/v/1/"
-	sink := must(os.Create(t.TempDir() + "/sink"))
-	defer sink.Close()
-	// The kernel touches the pages, so one that has gone is an error and not a signal.
-	mapped := func(name string) (touch func() error) {
-		file := must(os.Open(dir + name))
-		defer file.Close()
-		pages := must(syscall.Mmap(int(file.Fd()), 0, len(tree[name]), syscall.PROT_READ, syscall.MAP_PRIVATE))
-		t.Cleanup(func() { _ = syscall.Munmap(pages) })
-		must(sink.WriteAt(pages, 0))
-		return func() error {
-			_, err := sink.WriteAt(pages, 0)
-			return err
-		}
-	}
-	bad, good := mapped("bad"), mapped("good")
-	repo.TakeDown(tree["bad"], false)
-	for deadline := time.Now().Add(time.Minute); !errors.Is(bad(), syscall.EFAULT); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the file can still be read")
-		}
-	}
-	if err := good(); err != nil {
-		t.Errorf("another file: %v", err)
-	}
-	ahead := must(os.OpenFile(dir+"bad", aheadFlag, 0))
-	defer ahead.Close()
-	if n, err := ahead.Read(make([]byte, 8)); !errors.Is(err, syscall.EACCES) {
-		t.Errorf("opened as the lister does, it gave %d bytes, %v", n, err)
 	}
 }

@@ -85,13 +85,13 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	if isLatest(in.NodeId) {
 		return fuse.OK
 	}
-	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
-	file, err := f.readable(in.NodeId)
-	if errors.Is(err, fail.ErrTakenDown) && isAhead(in.Flags) {
+	if _, takenDown := f.evictor.takenDown(in.NodeId); takenDown && isAhead(in.Flags) {
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO // the kernel drops its pages, and every read is refused
 		f.evictor.noteEvicted(in.NodeId)
 		return fuse.OK
 	}
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	file, err := f.readable(in.NodeId)
 	if err != nil {
 		return f.status(err)
 	}
@@ -271,6 +271,11 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 			return f.describe(out, versionsInode, manifest.Entry{Kind: manifest.Dir})
 		case "latest":
 			return f.lookUpLatest(in.Pid, out)
+		}
+		number := parseAlias(name)
+		if entry, takenDown := f.evictor.takenDown(number); takenDown {
+			defer out.SetEntryTimeout(0)
+			return f.describe(out, number, entry)
 		}
 		return fuse.ENOENT
 	case versionsInode:

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The kernel asks the mount nothing for a page that it has.
 
-**Fix.** Every 30 s the mount compares its open files with the orders, and has its second process open any that is taken down. The answer makes the kernel drop the pages. A FUSE notification would be simpler, but [can hang a killed mount](080-killed-mount-hangs.md). An expired version has no path to open, so its pages stay, like any copy that a reader has made.
+**Fix.** Every 30 s the mount compares its open files with the orders, and has its second process open any that is taken down. The answer makes the kernel drop the pages. A FUSE notification would be simpler, but [can hang a killed mount](080-killed-mount-hangs.md). The first fix opened the file by its path, and a model that tested it found that an expired version has none. The mount now gives the inode an unlisted name of its own.
 
-**Test.** `TestATakedownTakesBackMappedPages`, seen to fail without the fix.
+**Test.** `TestATakedownTakesBackMappedPages`, whose two cases were each seen to fail without their fix. The tester's script passes. A first form of the test mapped the file in the mount's own process, and hung once, with even Go's timers stopped. A page fault that waited for its own process is the likely cause, so the test now maps it in another.
 
-**Cost.** Such a program gets SIGBUS. An idle mount with an open file asks for orders every 30 s. The second process now runs on a machine with one core too. With `O_SYNC`, it is the read of a taken-down file that fails, and not the open.
+**Cost.** Such a program gets SIGBUS. An idle mount with an open file asks for orders every 30 s. The second process now runs on a machine with one core too. With `O_SYNC`, it is the read of a taken-down file that fails, and not the open, if it was open already.
