@@ -148,7 +148,6 @@ func deletePath(t *testing.T, c *cluster, path string) {
 
 func TestNoIndexFromBeforeAnErasedOneReplacesIt(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		signedNow := func() files { return files{"Release": "Date: " + time.Now().UTC().Format(time.RFC1123) + "\n"} }
 		snapshot := change{Request: control.Request{Overwrite: true}, Files: signedNow()}
 		time.Sleep(time.Second)
 		c.Publish(signedNow())
@@ -157,4 +156,20 @@ func TestNoIndexFromBeforeAnErasedOneReplacesIt(t *testing.T) {
 		wantRefusal(t, errorOf(snapshot.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
 		c.Publish(signedNow())
 	})
+}
+
+func TestAFreshIndexReplacesAnErasedOneWhoseStampIsAhead(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		for i := range 10 {
+			c.Publish(files{"hot": fmt.Sprint(i)})
+		}
+		c.Publish(signedNow())
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		time.Sleep(time.Second)
+		c.Publish(signedNow())
+	})
+}
+
+func signedNow() files {
+	return files{"Release": "Date: " + time.Now().UTC().Format(time.RFC1123) + "\n"}
 }

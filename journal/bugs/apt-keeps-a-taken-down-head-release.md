@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestNoIndexFromBeforeAnErasedOneReplacesIt`, seen to fail without the fix. The tester's script passes.
 
-**Cost.** After such a takedown, a repository with fixed dates, or with stamps far ahead of the clock, needs `--allow-older-index` once.
+**Cost.** After such a takedown, a repository with fixed dates needs `--allow-older-index` once.

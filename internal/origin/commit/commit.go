@@ -177,6 +177,7 @@ type transaction struct {
 	before, after manifest.Tree // after is set once all the changes are in
 	withStaged    manifest.Tree // what the request's own changes meet: before, with any stage that it lands
 	stagedCount   uint64        // of its entries
+	now           int64         // which a stamp may be ahead of
 	rules         []rule
 	exclusions    exclusions
 	result        Result
@@ -190,8 +191,8 @@ type transaction struct {
 	otherDateFell bool
 }
 
-func (c *Commit) try(ctx context.Context, head Head, stamp int64, rules []func(*transaction) rule) (*transaction, error) {
-	t := &transaction{Commit: c, Head: head, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
+func (c *Commit) try(ctx context.Context, head Head, now, stamp int64, rules []func(*transaction) rule) (*transaction, error) {
+	t := &transaction{Commit: c, Head: head, now: now, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
 	t.result = Result{On: head, Stamp: stamp, transaction: t}
 	t.exclusions.transaction = t
 	for _, newRule := range rules {

@@ -108,8 +108,9 @@ func (t *transaction) checkPulledIndex(ctx context.Context, c manifest.Change) e
 		return nil
 	}
 	last, erased := t.lastUnerased(ctx, c)
-	// An erased file's date went with its bytes, but it was signed before it was published.
-	if erased.Kind == manifest.File && (last.Sum == c.New.Sum || next.Unix < erased.Stamp) {
+	// An erased file's date went with its bytes, but it was signed before it was published. A stamp that is still to come says nothing.
+	mayBeOlder := next.Unix < erased.Stamp && erased.Stamp <= t.now
+	if erased.Kind == manifest.File && (last.Sum == c.New.Sum || mayBeOlder) {
 		return olderIndex(c.Path, "that of a file which was taken down", next)
 	}
 	if last.Kind != manifest.File {

@@ -26,12 +26,12 @@ var errStampTaken = errors.New("the head's stamp can't be shared")
 // withStamp runs a transaction under the first stamp that it may have, at or after now.
 func (c *Commit) withStamp(ctx context.Context, head Head, now int64, rules []func(*transaction) rule) (*transaction, error) {
 	if now <= head.Stamp && head.mayShareStamp() {
-		t, err := c.try(ctx, head, head.Stamp, rules)
+		t, err := c.try(ctx, head, now, head.Stamp, rules)
 		if !errors.Is(err, errStampTaken) {
 			return t, err
 		}
 	}
-	return c.try(ctx, head, max(now, head.Stamp+1), rules)
+	return c.try(ctx, head, now, max(now, head.Stamp+1), rules)
 }
 
 // mayShareStamp is false after a takedown, which withdraws every entry up to its stamp for good.
