@@ -173,3 +173,18 @@ func TestAFreshIndexReplacesAnErasedOneWhoseStampIsAhead(t *testing.T) {
 func signedNow() files {
 	return files{"Release": "Date: " + time.Now().UTC().Format(time.RFC1123) + "\n"}
 }
+
+func TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne(t *testing.T) {
+	var fault error
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		bad := signedNow()
+		time.Sleep(time.Second)
+		newer := change{Request: control.Request{Overwrite: true}, Files: signedNow()}
+		time.Sleep(time.Second)
+		c.Publish(bad)
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		time.Sleep(time.Second)
+		_, fault = newer.Send(t.Context(), c.Client(c.AdminKey))
+	})
+	testbug.Known(t, "newer-release-refused-after-a-takedown", fault)
+}

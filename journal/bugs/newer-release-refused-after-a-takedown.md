@@ -1,0 +1,15 @@
+# A newer Release is refused after a takedown
+
+State: open
+
+**Found by** a model that tested the day's fixes.
+
+**How it showed.** One that was signed after the taken-down one, but before that was published, is refused as older.
+
+**Cause.** The erased file's date went with its bytes, so [its stamp stands in](apt-keeps-a-taken-down-head-release.md).
+
+**Fix.** None. The origin can't tell it from an older one, which apt would ignore in silence. That was worse, so the guard stays. An order could keep the date, which would change the replicated state.
+
+**Test.** `TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne`, expected to fail.
+
+**Cost.** Sign it again, or give `--allow-older-index`.
