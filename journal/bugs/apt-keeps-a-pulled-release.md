@@ -14,4 +14,4 @@ That misses a `Release` whose versions have all expired, and one that comes back
 
 **Test.** `TestAnIndexThatWasPulledKeepsItsDate`, seen to fail without the fix. The tester's script passes. `TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate` is expected to fail.
 
-**Cost.** Up to 1,000 lookups for each new suite's dated `Release`.
+**Cost.** Up to 1,000 lookups for each new suite's dated `Release`. In a tester's run, 3,000 new ones over 1,000 versions took 6 s, where they took 0.35.

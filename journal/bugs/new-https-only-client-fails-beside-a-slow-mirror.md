@@ -12,4 +12,4 @@ State: fixed, and in no release
 
 **Test.** `TestANewClientKeepsToItsMirrorsIfItMayNotUseTheOrigin`, seen to fail without the fix. The tester's script passes.
 
-**Cost.** Such a client can take an older version, as in 0.6.0.
+**Cost.** Such a client can take an older version, as in 0.6.0, even from a mirror that says it is behind.
