@@ -41,12 +41,14 @@ type Lost struct {
 	Exists func(path string) bool
 
 	paths     map[string]bool
-	lastNames map[string]bool   // of the packages
-	beneath   map[place]string  // one of the packages
-	newSums   map[string]string // of the replaced packages
+	lastNames map[string]bool  // of the packages
+	beneath   map[place]string // one of the packages
+	replaced  map[string]replacement
 	followed  int
 	overflow  bool
 }
+
+type replacement struct{ old, now string }
 
 // A place is a folder, and the last name of something beneath it or "" for any.
 type place struct{ dir, lastName string }
@@ -71,14 +73,14 @@ func (l *Lost) Add(name string, deleted bool) {
 	}
 }
 
-// Replace takes a file that now has another SHA-256. A list that has that hash may name it.
-func (l *Lost) Replace(name, sum string) {
+// Replace takes a file that now has another SHA-256. A list may name it if it has the new one, and not the old.
+func (l *Lost) Replace(name, oldSum, newSum string) {
 	l.Add(name, false)
-	if l.newSums == nil {
-		l.newSums = map[string]string{}
+	if l.replaced == nil {
+		l.replaced = map[string]replacement{}
 	}
 	if l.paths[name] {
-		l.newSums[strings.Clone(name)] = sum
+		l.replaced[strings.Clone(name)] = replacement{oldSum, newSum}
 	}
 }
 
@@ -124,39 +126,82 @@ func (l *Lost) search(name string, content io.Reader, left *int64) (found string
 	isList, isSources := IsList(name), stem(path.Base(name)) == "Sources"
 	words := bufio.NewScanner(limited)
 	words.Split(splitWords)
-	listed := map[string]bool{} // whether the file has each new hash
-	for _, sum := range l.newSums {
-		listed[sum] = false
+	listed := map[string]bool{} // whether the file has each hash of a replaced package
+	for _, sums := range l.replaced {
+		listed[sums.old], listed[sums.now] = false, false
 	}
 	replaced := map[string]bool{} // those that it names
+	note := func(lost string) {
+		if _, isThere := l.replaced[lost]; isThere {
+			replaced[lost] = true
+		} else {
+			found = cmp.Or(found, lost)
+		}
+	}
+	source := stanza{Lost: l, list: name, note: note, names: map[string]bool{}}
 	for found == "" && words.Scan() {
 		word := words.Bytes()
-		if _, isNew := listed[string(word)]; isNew {
+		if _, matters := listed[string(word)]; matters {
 			listed[string(word)] = true
 		}
 		switch {
-		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
 		case isSources:
-			archive := archiveOf(name)
-			found = cmp.Or(l.beneath[place{archive, string(word)}], l.beneath[place{l.follow(path.Join(archive, "pool")), string(word)}])
+			source.add(word)
+		case isList && !l.lastNames[string(word[bytes.LastIndexByte(word, '/')+1:])]:
 		case !isList && !utf8.Valid(word): // it is no text
 			return "", nil
 		case len(word) >= minName:
-			found = l.resolve(name, string(word))
-		}
-		if l.newSums[found] != "" {
-			replaced[found], found = true, ""
+			note(l.resolve(name, string(word)))
 		}
 	}
 	if limited.N <= 0 {
 		return found, ErrUnsearchable
 	}
+	source.end()
 	for _, pkg := range slices.Sorted(maps.Keys(replaced)) {
-		if !listed[l.newSums[pkg]] {
+		if sums := l.replaced[pkg]; listed[sums.old] || !listed[sums.now] {
 			found = cmp.Or(found, pkg)
 		}
 	}
 	return found, words.Err()
+}
+
+// A stanza is one package of apt's Sources, which gives its files' last names and their folder apart.
+type stanza struct {
+	*Lost
+	list string
+	note func(lost string)
+
+	names       map[string]bool // those that lost files have
+	directory   string
+	atDirectory bool
+}
+
+func (s *stanza) add(word []byte) {
+	switch {
+	case len(word) == 0:
+		return
+	case s.atDirectory:
+		s.directory = string(word)
+	case string(word) == "Package:":
+		s.end()
+	case s.lastNames[string(word)]:
+		s.names[string(word)] = true
+	}
+	s.atDirectory = string(word) == "Directory:"
+}
+
+func (s *stanza) end() {
+	archive := archiveOf(s.list)
+	for name := range s.names {
+		if s.directory != "" {
+			s.note(s.resolve(s.list, s.directory+"/"+name))
+		} else {
+			s.note(cmp.Or(s.beneath[place{archive, name}], s.beneath[place{s.follow(path.Join(archive, "pool")), name}]))
+		}
+	}
+	clear(s.names)
+	s.directory = ""
 }
 
 // resolve returns the lost file that a word leads to from some folder above a file, if any.

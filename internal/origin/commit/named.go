@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborline/slipway/internal/control"
@@ -77,7 +78,46 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 			return err
 		}
 	}
-	return t.checkStagedLists(ctx, indexes, own, head, after)
+	current, err := t.withoutSuperseded(ctx, indexes, own)
+	if err != nil {
+		return err
+	}
+	return t.checkStagedLists(ctx, current, head, after)
+}
+
+// withoutSuperseded leaves out each list for dnf whose folder has one that was staged later, or is the request's own.
+// Of those that one revision names, one that it changes is later than one that it only keeps.
+func (t *transaction) withoutSuperseded(ctx context.Context, lists, own []string) ([]string, error) {
+	changedBy := map[control.Path]uint64{}
+	for c, err := range t.Staged.Conditions(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range c.Lists {
+			changedBy[path] = max(changedBy[path], c.Revision)
+		}
+	}
+	named, newest := map[string]uint64{}, map[string]uint64{}
+	for _, path := range lists {
+		if !indexfile.IsPrimary(path) {
+			continue
+		}
+		last, _, err := t.Staged.Naming(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		rank := 2 * last
+		switch {
+		case slices.Contains(own, path):
+			rank = math.MaxUint64
+		case changedBy[control.Path(path)] == last:
+			rank++
+		}
+		named[path], newest[manifest.Parent(path)] = rank, max(rank, newest[manifest.Parent(path)])
+	}
+	return slices.DeleteFunc(slices.Clone(lists), func(path string) bool {
+		return indexfile.IsPrimary(path) && named[path] < newest[manifest.Parent(path)]
+	}), nil
 }
 
 func (t *transaction) refuseDeletedByStage(ctx context.Context, lists []string) error {
@@ -119,21 +159,12 @@ func (t *transaction) splitLists(ctx context.Context, lists []string) (staged, o
 }
 
 // checkStagedLists judges each list by the last revision that changed it.
-func (t *transaction) checkStagedLists(ctx context.Context, indexes, own []string, head, after manifest.Tree) error {
+func (t *transaction) checkStagedLists(ctx context.Context, indexes []string, head, after manifest.Tree) error {
 	unchecked := map[string]bool{}
 	for _, path := range indexes {
 		unchecked[path] = true
 	}
 	hasLists := map[uint64]bool{}
-	renewed := map[string]bool{} // the folders in which a later list for dnf has superseded the others
-	renew := func(lists []string) {
-		for _, path := range lists {
-			if indexfile.IsPrimary(path) {
-				renewed[manifest.Parent(path)] = true
-			}
-		}
-	}
-	renew(own)
 	for c, err := range t.Staged.Conditions(ctx) {
 		if err != nil {
 			return err
@@ -146,8 +177,6 @@ func (t *transaction) checkStagedLists(ctx context.Context, indexes, own []strin
 				lists = append(lists, string(path))
 			}
 		}
-		lists = slices.DeleteFunc(lists, func(path string) bool { return indexfile.IsPrimary(path) && renewed[manifest.Parent(path)] })
-		renew(lists)
 		if len(lists) == 0 {
 			continue
 		}
@@ -312,7 +341,7 @@ func (t *transaction) refuseLost(ctx context.Context, revision uint64, indexes [
 			continue
 		}
 		if now.Kind == manifest.File {
-			lost.Replace(c.Path, now.Sum.String())
+			lost.Replace(c.Path, c.Old.Sum.String(), now.Sum.String())
 		} else {
 			lost.Add(c.Path, now.Kind == manifest.Absent)
 		}
