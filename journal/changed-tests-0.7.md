@@ -81,3 +81,21 @@ The store's fault and takedown models then passed 3,000 cases each, and the reco
 
 ## Read last
 A model that had written none of them read a606cb91, c398a742, aaa5f08e and the drill's change in 4ab2ec0a. Each is stricter than before.
+
+## Changed after d3b518e9
+A model that wrote none of these changes read them in the same way.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The two tests of rot, in 72012aeb | They wait for the sound node to have the version | The old ones were wrong, since they could rot every copy. As strict, with the same times and checks. |
+| The drill `unsaved`, in b4841139 | It cuts the power once a mirror refuses the file in its latest version, not in the one that added it | The old one was wrong, since a mirror may skip that version. As strict, with the same limit, last check and judge. |
+| `TestANodeJoinsPastADamagedRecord` | No longer an expected failure, but it has one node where it had three | **Weaker in one way.** The three are back, as a test of their own, which passes. |
+| `TestStagesAgainstAModel`, `TestAStageIsASlowPublish` | They have the new rules for take-outs and reverts | As strict, with the same seeds: each new conflict is demanded. The second now shares one rule with the product. |
+| `TestOriginIsLeftAlone`, `TestStaleHeartbeatGoesElsewhereThenWarns` | A new client asks the origin for its head | As strict: the counts are still exact. That request is a fix's cost. |
+| `TestFoldersThatAreRefused` | It reads the new export, not the adopted path | The old one required the bug. As strict: a new test wants that path left alone. |
+| `TestKnownAnUnknownPieceIsWithheldDuringARecount` | An ordinary test now, with no fix | The old one was wrong, since it left out the server's check that an object is public. As strict: a new expected failure shows the real leak. |
+| `TestUnknownIDsAreRefusedForAWeek…`, `TestABackupThatHasLostItsCatalog…`, `TestWhatEachReasonAllows` | They want a week from the first command, the newest root, and no rotation while cut off | Stricter |
+| The expected failures of two recoveries and of a new client | Ordinary tests now. The second has a new one for what remains. | Stricter |
+| Tests of a power cut beside a full node, and `refill_flat` | They went with their fixes, which were undone | As before: each bug has an expected failure |
+| `TestATakedownTakesBackMappedPages`, `TestWhatAMirrorSavedCanBePublished…` | More cases, and another process maps the file | Stricter |
+| The lab's slow disk; helpers in `e2e`, `mount`, `origin`, `origin/disk`, `publish` and `serve` | Shared functions, new fields, a disk with room | No assertion changed |
