@@ -1,6 +1,6 @@
 # 44. A `Release` date or a path's time goes back
 
-State: fixed, but for [one layout of symlinks](new-relinked-folder-hides-older-release.md)
+State: fixed, with [a later fix](new-relinked-folder-hides-older-release.md) for one layout of symlinks
 
 **Found by** a model's independent test of 0.4.0, and in the project's own manual.
 

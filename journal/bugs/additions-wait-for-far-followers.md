@@ -1,6 +1,6 @@
 # An addition to a stage waits for far or slow followers
 
-State: fixed
+State: fixed, but for a far builder's own upload
 
 **Found by** a model that traced `slipway-lab faults --far` on a quiet host.
 
@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestALoneBuildersUploadTakesIdleLanes` and `TestASlowFollowerThatNeverStallsHoldsNoBuilderForFiveSeconds`, seen to fail without the fix.
 
 **Cost.** A fix may wait on the lanes behind 16 MB of a stage, and a slow follower may fall further behind. Neither was measured. A far builder's own upload still has few connections.
+
+`TestKnownAFarBuilderUploadsOverManyConnections` shows what remains.

@@ -13,3 +13,5 @@ State: fixed, but for unknown formats that give no paths
 **Test.** `TestARevertRestoresNoIndexWithoutItsPackage`, and the script `named_files`.
 
 **Cost.** A restored file that merely mentions a deleted path needs `--allow-missing`.
+
+`TestKnownARevertRestoresNoIndexOfAnUnknownFormatWithoutItsPackage` shows what remains.

@@ -1,6 +1,6 @@
 # An `apt-get update` of another source moves the pin
 
-State: fixed
+State: fixed, but for 0.5.0's recipe
 
 **Found by** a model's independent test of the readers. 0.4.0 has it.
 

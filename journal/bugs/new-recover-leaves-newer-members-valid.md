@@ -1,6 +1,6 @@
 # `recover` from an old backup leaves newer members valid
 
-State: partly fixed (the credential of a member that 0.4.0 added after the backup is not void, unless its config is at hand)
+State: fixed, with [a later fix](members-newer-than-the-backup-lose-a-publish.md)
 
 **Found by** a model's independent test of this round's fixes.
 

@@ -1,6 +1,6 @@
 # Restarts put off the erasure of a contained file
 
-State: merged into [bug 62](062-erasure-never-finishes.md), whose remainder is open
+State: merged into [bug 62](062-erasure-never-finishes.md), which is fixed
 
 **Found by** a model's independent test of the fixes to the store. 0.4.0 never erases such bytes.
 

@@ -1,6 +1,6 @@
 # After a recovery, apt with a plain URL kept a lost index
 
-State: fixed
+State: fixed, but apt then fails until a `Release` is signed again
 
 **Found by** the project's own journal, and reproduced by a model.
 

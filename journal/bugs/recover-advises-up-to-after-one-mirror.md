@@ -1,6 +1,6 @@
 # `recover` advises giving up versions that other mirrors hold
 
-State: fixed
+State: fixed, but for a mirror that nothing names
 
 **Found by** a model that ran the `backup-expired` drill with twelve deleters, once in eight runs (seed 4).
 

@@ -1,6 +1,6 @@
 # A flood of small requests starves a crowd's downloads
 
-State: fixed, and in no release
+State: partly fixed (small requests still go first)
 
 **Found by** a model, on the real programs.
 

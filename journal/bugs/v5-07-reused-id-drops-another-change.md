@@ -1,6 +1,6 @@
 # A reused id drops another change
 
-State: fixed, unless the second change has the same paths as the first, or all of those and more, or only some of them
+State: fixed, with [a later fix](reused-id-drops-other-bytes.md) for changes to the same paths
 
 **Found by** a model that tried 0.5.0 as a release engineer would.
 

@@ -1,6 +1,6 @@
 # A dropped stage returns in a recovery, and spreads what is added to it
 
-State: fixed
+State: fixed, but a drop or revision that survives nowhere is still missed
 
 **Found by** a model that read the code, before stages were released.
 

@@ -1,6 +1,6 @@
 # Wget resume splices through redirector
 
-State: fixed
+State: fixed, but a sound resume of a changed path is refused too
 
 **Found by** a model that tested exports, caches, CDNs, the redirector and offline mirrors.
 
@@ -11,3 +11,5 @@ State: fixed
 **Fix** By a model. Every client's redirect gets `?no-resume` unless the path is shown unchanged. At first wget then saved the query in the file's name, so the mirror now names the file.
 
 **Test** `TestEveryClientIsKeptFromResumingAChangedFileAtTheMirror`, which fails on 0.6.0.
+
+**Cost** A resume doesn't say what it began with, so one that began after the change is refused too. `TestKnownADownloadThatBeganAfterAChangeCanResume` shows that.

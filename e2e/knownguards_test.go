@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
+)
+
+func TestKnownARevertRestoresNoIndexOfAnUnknownFormatWithoutItsPackage(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir tree/pool; for v in 1 2; do echo $v >tree/pool/demo-$v.pkg; echo "name=demo version=$v" >tree/index; slipway publish tree; done
+		slipway publish --delete pool/demo-1.pkg --base 3`)
+	testbug.Known(t, "limit-revert-breaks-set", unless(s.sh("slipway revert 3 || echo refused"), "refused"))
+}
+
+func TestKnownACopiedListThatCannotBeSearchedIsRefused(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir tree/pool; for p in a b; do rm -f tree/pool/*; echo $p >tree/pool/$p.deb
+		echo Filename: pool/$p.deb | xz --x86 --lzma2 >tree/Packages.xz; slipway publish tree; done`)
+	status := s.sh("slipway cp --version 2 Packages.xz Packages.xz --base 3 || echo refused")
+	testbug.Known(t, "landings-own-index-names-what-its-stage-deletes", unless(status, "refused"))
+}
+
+func TestKnownAnIndexDoesNotLandOnceItsPoolsLinkIsRepointed(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir tree/one tree/two i; echo a | tee tree/one/a.deb tree/two/b.deb; ln -s one tree/pool; slipway publish tree
+		ln -sfn two tree/pool; slipway publish tree; echo Filename: pool/a.deb >i/Packages`)
+	testbug.Known(t, "index-guard-misses-a-changed-folder-link", unless(s.sh("slipway publish i --base 2 || echo refused"), "refused"))
+}
+
+func TestKnownAnEmbargoHoldsUnderANameThatHasLandedBefore(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`for name in incoming used; do mkdir $name; echo $name >$name/$name; slipway publish $name --base 1 --stage $name; slipway publish --from-stage $name; done`)
+	leak := func(embargo string) string {
+		s.sh("mkdir -p secret; echo secret of %[1]s >secret/fix; tar -cC secret fix | slipway publish --tar - --base 3 --stage %[1]s", embargo)
+		return s.sh("(tar -cC secret fix | slipway publish --tar - --base 3 --stage incoming && slipway publish --from-stage incoming) >said 2>&1 || true; slipway cat fix 2>said || echo private")
+	}
+	if err := unless(leak("new"), "private"); err != nil {
+		t.Fatal(err)
+	}
+	testbug.Known(t, "other-stages-landing-ends-an-embargo", unless(leak("used"), "private"))
+}
+
+func TestKnownASourceThatIsClosedThroughoutIsRefused(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh("mkdir -p closed/inner; echo secret >closed/inner/f; chmod -R go= closed")
+	testbug.Known(t, "v5-21-closed-folder-goes-public", unless(s.sh("slipway publish closed --base 1 || echo refused"), "refused"))
+}
+
+func TestKnownAFoldersExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh("echo secret >tree/passwords.db; slipway publish tree; slipway publish B --base 2 --exclude '*.db' 2>said")
+	testbug.Known(t, "limit-excluded-path-stays", unless(s.sh("grep -om1 passwords.db said || true"), "passwords.db"))
+}
+
+func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`cp "$SLIPWAY_KEY" printed; echo 2 >tree/conf; slipway publish tree --check "cat $PWD/printed" >said 2>&1`)
+	shown := s.sh(`grep -A1 'BEGIN.*PRIVATE KEY' printed | tail -1 >secret; test -s secret; if grep -qFf secret said; then echo shown; else echo hidden; fi`)
+	testbug.Known(t, "v5-20-key-in-variable-is-printed", unless(shown, "hidden"))
+}
