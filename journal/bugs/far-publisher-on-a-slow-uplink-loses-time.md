@@ -10,4 +10,4 @@ State: only slow
 
 **Fix.** None.
 
-**Test.** None. The tests' network has no TCP connections that compete for a link.
+**Test.** `TestKnownLanesCostASlowUplinkNoTime`.
