@@ -86,7 +86,7 @@ func (t *transaction) checkNamed(ctx context.Context, indexes []string, head, af
 }
 
 // withoutSuperseded leaves out each list for dnf whose folder has one that was staged later, or is the request's own.
-// Of those that one revision names, one that it changes is later than one that it only keeps.
+// Of those that one revision names, the last to have changed counts.
 func (t *transaction) withoutSuperseded(ctx context.Context, lists, own []string) ([]string, error) {
 	changedBy := map[control.Path]uint64{}
 	for c, err := range t.Staged.Conditions(ctx) {
@@ -97,7 +97,7 @@ func (t *transaction) withoutSuperseded(ctx context.Context, lists, own []string
 			changedBy[path] = max(changedBy[path], c.Revision)
 		}
 	}
-	named, newest := map[string]uint64{}, map[string]uint64{}
+	ranks, newest := map[string][]uint64{}, map[string][]uint64{}
 	for _, path := range lists {
 		if !indexfile.IsPrimary(path) {
 			continue
@@ -106,17 +106,16 @@ func (t *transaction) withoutSuperseded(ctx context.Context, lists, own []string
 		if err != nil {
 			return nil, err
 		}
-		rank := 2 * last
-		switch {
-		case slices.Contains(own, path):
-			rank = math.MaxUint64
-		case changedBy[control.Path(path)] == last:
-			rank++
+		if slices.Contains(own, path) {
+			last = math.MaxUint64
 		}
-		named[path], newest[manifest.Parent(path)] = rank, max(rank, newest[manifest.Parent(path)])
+		ranks[path] = []uint64{last, changedBy[control.Path(path)]}
+		if dir := manifest.Parent(path); slices.Compare(ranks[path], newest[dir]) > 0 {
+			newest[dir] = ranks[path]
+		}
 	}
 	return slices.DeleteFunc(slices.Clone(lists), func(path string) bool {
-		return indexfile.IsPrimary(path) && named[path] < newest[manifest.Parent(path)]
+		return indexfile.IsPrimary(path) && slices.Compare(ranks[path], newest[manifest.Parent(path)]) < 0
 	}), nil
 }
 
