@@ -86,6 +86,13 @@ func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, vers
 		return box.remove(edits, false)
 	}
 	box.saved = false
+	if err := box.recordRepeated(ctx, edits, version); err != nil {
+		return errors.Join(err, box.RecordUnknown(edits))
+	}
+	return nil
+}
+
+func (box *copyOutbox) recordRepeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
 	p := box.publisher
 	head, err := p.Reader.PinOrigin(ctx)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestAWorkingCopysListKeepsAPackageBehindASymlink(t *testing.T) {
@@ -18,4 +20,21 @@ func TestAWorkingCopysListKeepsAPackageBehindASymlink(t *testing.T) {
 
 	indexer.write("Packages", "Filename: linked/a.deb\n")
 	indexer.wantRefusedPublish()
+}
+
+func TestKnownAWorkingCopysListFollowsAMovedPool(t *testing.T) {
+	t.Parallel()
+	indexer, mover := twoCopies(t)
+	indexer.write("old/a.deb", "a")
+	check(t, os.Symlink("old", filepath.Join(indexer.dir, "linked")))
+	indexer.mustPublish()
+	check(t, mover.checkout(steady()))
+	check(t, os.Rename(filepath.Join(mover.dir, "old"), filepath.Join(mover.dir, "new")))
+	check(t, os.Remove(filepath.Join(mover.dir, "linked")))
+	check(t, os.Symlink("new", filepath.Join(mover.dir, "linked")))
+	mover.mustPublish()
+
+	indexer.write("Packages", "Filename: linked/a.deb\n")
+	_, fault := indexer.publish(nil)
+	testbug.Known(t, "copy-refused-after-a-pool-moves", fault)
 }

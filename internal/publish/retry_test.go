@@ -3,6 +3,8 @@ package publish
 import (
 	"errors"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/fail"
 	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/session"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
@@ -198,6 +201,28 @@ func TestAJobThatIsRunAgainOnAnotherCopyDoesNotHoldThatUp(t *testing.T) {
 		job.on.write(job.name, job.name)
 		job.on.mustPublish(named(job.name))
 	}
+}
+
+func TestARepeatedJobThatCouldReadNoVersionUndoesNoRevert(t *testing.T) {
+	t.Parallel()
+	first, second := twoCopies(t)
+	first.write("bad", "x")
+	second.write("bad", "x")
+	landed, err := first.publish(nil, named("job"))
+	check(t, err)
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer down.Close()
+	unreadable := second.repo
+	unreadable.PublicURLs = []string{down.URL}
+	blind, err := session.Open(session.Options{Repo: unreadable, StateDir: t.TempDir(), Timeout: time.Second})
+	check(t, err)
+	defer blind.Close()
+	second.mustPublish(named("job"), func(p *Publisher) { p.Reader = blind })
+
+	_, err = first.revert(landed.Version)
+	check(t, err)
+	second.write("next", "")
+	second.wantRefusedPublish()
 }
 
 func TestASyncsIDOutlivesItsBase(t *testing.T) {

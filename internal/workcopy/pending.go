@@ -67,7 +67,7 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 	}
 	switch outcome, landed, err := settle(ctx, p.Request, p.Publisher); {
 	case errors.Is(err, control.ErrForgotten):
-		return c.finish(markUnknown(edits), nil)
+		return c.RecordUnknown(edits)
 	case err != nil:
 		return err
 	case landed:
@@ -172,6 +172,15 @@ func (c *Copy) noteGoingBack(ctx context.Context, made *Edits, version uint64, h
 		}
 	}
 	return nil
+}
+
+// RecordUnknown is for a saved request whose edits another may have made. It does nothing once they are being recorded.
+func (c *Copy) RecordUnknown(edits *Edits) error {
+	if c.work.Stage != publishing {
+		return nil
+	}
+	c.stopDraft()
+	return c.finish(markUnknown(edits), nil)
 }
 
 // Abandon drops the pending work, which must have had no effect.

@@ -1,0 +1,15 @@
+# A working copy's index is refused after its pool moves
+
+State: open
+
+**Found by** a model that tested the fixes of 0.7.0.
+
+**How it showed.** Somebody moved the folder behind a pool's symlink, and repointed that. Another copy's sound index then exited 3.
+
+**Cause.** [The guard](working-copys-index-guard-follows-no-symlink.md) follows the copy's symlinks, and not the head's.
+
+**Fix.** None yet. The checkout that the error advises cures it, and the broken index that the guard stops was worse. To try: follow the head's links, with the copy's edits laid over them.
+
+**Test.** `TestKnownAWorkingCopysListFollowsAMovedPool`, expected to fail.
+
+**Cost.** None.
