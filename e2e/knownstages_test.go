@@ -38,3 +38,13 @@ func TestKnownAnIndexDoesNotLandWithoutItsPoolsLink(t *testing.T) {
 		slipway publish --delete pool --base 2; echo Filename: pool/a.deb >i/Packages`)
 	testbug.Known(t, "index-guard-misses-a-changed-folder-link", unless(s.sh("slipway publish i --base 2 || echo refused"), "refused"))
 }
+
+func TestKnownARetainedListThatIsCurrentAgainIsChecked(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`echo a >tree/a.rpm; slipway publish tree; mkdir repodata
+		stage() { echo $1-primary.xml >repodata/repomd.xml; tar -c repodata | slipway publish --tar - --stage s --overwrite; }
+		echo '<location href="a.rpm"/>' >repodata/1-primary.xml; stage 1
+		echo none >repodata/2-primary.xml; stage 2; stage 1
+		slipway publish --delete a.rpm --base 2`)
+	testbug.Known(t, "respin-then-any-revision-is-refused", unless(s.sh("slipway publish --from-stage s || echo refused"), "refused"))
+}

@@ -1,6 +1,6 @@
 # A respin and then any revision is refused
 
-State: fixed
+State: fixed, but a retained list that is current again goes unchecked
 
 **Found by** a model that tested the latest fixes.
 
@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `named_superseded_primary.txt`, seen to fail without the fix.
 
-**Cost.** None. The origin doesn't read `repomd.xml`, so one that goes back to a retained list isn't noticed; that is from reading.
+**Cost.** None. The origin doesn't read `repomd.xml`, so one that goes back to a retained list isn't noticed (`TestKnownARetainedListThatIsCurrentAgainIsChecked`).
