@@ -38,7 +38,7 @@ A number with several causes has a page for each.
 | [27. A publish is acknowledged over a rotten chunk](027-publish-acknowledged-over-rot.md) | fixed |
 | [28. `verify` passes a backup that can't be used, and a hard-linked backup is spoilt](028-verify-passes-unusable-backup.md) | fixed |
 | [29. Versions expire early](029-versions-expire-early.md) | fixed |
-| [30. After `recover`, an acknowledged version's number reads as expired](030-acknowledged-number-lost.md) | partly fixed |
+| [30. After `recover`, an acknowledged version's number reads as expired](030-acknowledged-number-lost.md) | partly fixed (when nobody at hand has the signed root) |
 | [31. A failed read in the mount is an empty or cut file](031-mount-failed-read.md) | fixed |
 | [32. The rclone recipe deletes most of a good copy](032-rclone-recipe.md) | fixed |
 | [33. The curl and wget recipes replace a good copy with something else](033-curl-and-wget-recipes.md) | fixed |
@@ -54,7 +54,7 @@ A number with several causes has a page for each.
 | [42. `revert --run` drops what it writes to an ignored path](042-revert-run-drops-ignored.md) | fixed |
 | [43. Deletions are dropped with exit 0](043-deletions-dropped.md) | fixed |
 | [44. After `recover`, stock tools keep the index of a lost version](044-recover-leaves-stock-index.md) | fixed; apt with a plain URL [now gets an error](plain-apt-keeps-a-lost-release.md) |
-| [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed, but for [one layout of symlinks](new-relinked-folder-hides-older-release.md) |
+| [44. A `Release` date or a path's time goes back](044-times-go-back.md) | fixed, with [a later fix](new-relinked-folder-hides-older-release.md) for one layout of symlinks |
 | [45. Ignore patterns differ from git's](045-ignore-differs-from-git.md) | fixed |
 | [46. After `recover`, an `--id` lands twice](046-id-lands-twice-after-recover.md) | fixed, except for an id that no surviving log or checkpoint has, for which no fix is possible |
 | [47. After `recover`, the record blames the wrong publisher](047-record-blames-wrong-publisher.md) | fixed |
@@ -72,13 +72,13 @@ A number with several causes has a page for each.
 | [58. A revert that can never work says "try again"](058-revert-says-try-again.md) | fixed |
 | [58. A taken-down file says "try again"](058-takedown-says-unavailable.md) | fixed (the other cases of 58 have their own entries) |
 | [59. A publisher lands a false SHA-256](059-false-hash-lands.md) | fixed |
-| [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed |
+| [60. `recover` brings a revoked key back](060-recover-restores-revoked-key.md) | partly fixed (a revocation that reached no mirror, whose note is lost, and after which nothing that survives moved on) |
 | [61. The mount serves a taken-down file](061-mount-serves-taken-down.md) | fixed |
 | [62. Some taken-down bytes are never erased](062-erasure-never-finishes.md) | fixed |
 | [62. Servers give taken-down bytes by hash](062-taken-down-bytes-by-hash.md) | fixed |
 | [63. An origin node goes on giving a taken-down file](063-origin-node-serves-taken-down.md) | fixed (the restarted mirror has its own entry) |
 | [63. A restarted mirror gives a taken-down file](063-restarted-mirror-serves.md) | fixed |
-| [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | partly fixed |
+| [64. `recover` drops takedown orders](064-recover-drops-takedowns.md) | partly fixed (an order that no log, server or copy at hand has) |
 | [65. Taken-down bytes stay on disk](065-taken-down-bytes-stay-on-disk.md) | fixed |
 | [66. One mirror's URL wedges every client's pinned list](066-pin-list-wedged.md) | fixed |
 | [67. Anonymous slow readers take a server past its memory](067-slow-readers-eat-memory.md) | fixed |
@@ -131,7 +131,7 @@ A number with several causes has a page for each.
 | [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
 | [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
 | [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
-| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | only slow |
+| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | only slow; no promise is broken |
 | [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
 | [115. The leader's memory grows with retained versions, and slow peers can hold a fast mirror](115-memory-and-slow-peers.md) | only costly and slow |
 
@@ -147,7 +147,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A cluster that starts whole on old disks asks no mirror](new-all-on-old-disks-ask-no-mirror.md) | fixed |
 | [A cluster that starts whole on old disks forgets a takedown](new-all-on-old-disks-forget-takedown.md) | fixed |
 | [A file with an allowed key stops other copies' publishes](new-allowed-key-blocks-other-copies.md) | fixed |
-| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | fixed |
+| [An `apt-get update` of another source moves the pin](new-apt-partial-update-moves-pin.md) | fixed, but for 0.5.0's recipe |
 | [A one-node origin on a backup forgets a takedown](new-backup-forgets-takedown.md) | fixed |
 | [`recover` counts a backup's log as a vote](new-backups-log-counts-as-vote.md) | fixed |
 | [One highly compressed member ends the search for keys](new-bomb-ends-key-search.md) | fixed |
@@ -316,7 +316,7 @@ Some were in 0.4.0, and some came from a fix.
 | [`recover` passes over a `--key` that isn't there](new-recover-ignores-missing-admin-key.md) | fixed |
 | [`recover` ignores a later version that the state folder has seen](new-recover-ignores-newer-state.md) | fixed |
 | [`recover` passes over a `--mirror` that it can't use](new-recover-ignores-unusable-mirror-flag.md) | fixed |
-| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | partly fixed (the credential of a member that 0.4.0 added after the backup is not void, unless its config is at hand) |
+| [`recover` from an old backup leaves newer members valid](new-recover-leaves-newer-members-valid.md) | fixed, with [a later fix](members-newer-than-the-backup-lose-a-publish.md) |
 | [`recover` misses the admin's orders when `admin.key` leads nowhere](new-recover-misses-orders-beside-absent-key.md) | fixed |
 | [`recover` drops a publish that was acknowledged while it ran](new-recover-misses-publish-made-meanwhile.md) | fixed |
 | [`recover` takes a lone leader's last entry for a working origin](new-recover-refuses-beside-deposed-leader.md) | fixed |
@@ -351,7 +351,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A restarted origin forgets its last mirror list](new-restart-forgets-last-mirror-list.md) | fixed |
 | [A full mirror that restarts drops what it had fetched](new-restarted-full-mirror-drops-progress.md) | fixed |
 | [`recover` can't read from a survivor that waits for takedown orders](new-restarted-survivor-hangs-recover.md) | fixed |
-| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged |
+| [Restarts put off the erasure of a contained file](new-restarts-put-off-contained-erasure.md) | merged into [bug 62](062-erasure-never-finishes.md), which is fixed |
 | [An `--id` that a recovery restored is refused for good after `--up-to`](new-restored-id-refused-after-up-to.md) | fixed |
 | [`grant resume` succeeds on a node that can't resume](new-resume-passes-on-old-release.md) | fixed |
 | [A node back from a spare machine offers its old head, though its peer knows better](new-returned-node-offers-old-head.md) | fixed |
@@ -403,7 +403,7 @@ Some were in 0.4.0, and some came from a fix.
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [Beside a switched-off node, the loss of the leader makes a publish wait 6.7 s](new-two-dark-nodes-publish-waits-over-5s.md) | fixed |
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
-| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | fixed |
+| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | fixed, but for an empty folder |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
@@ -429,7 +429,7 @@ Those that had no page above.
 |---|---|
 | [The publisher's guards see an old head, and a dry run passes what a publish refuses](v5-02-guards-see-an-old-head.md) | fixed |
 | [One dead address hides a mirror from every safety check](v5-06-dead-address-hides-mirror.md) | fixed |
-| [A reused id drops another change](v5-07-reused-id-drops-another-change.md) | fixed, unless the second change has the same paths as the first, or all of those and more, or only some of them |
+| [A reused id drops another change](v5-07-reused-id-drops-another-change.md) | fixed, with [a later fix](reused-id-drops-other-bytes.md) for changes to the same paths |
 | [The origin never repairs from a mirror that has the file](v5-08-origin-never-repairs-from-mirror.md) | fixed |
 | [A restore orphans every key that was granted after the backup](v5-09-restore-orphans-keys.md) | fixed |
 | [A running mount keeps a version that a recovery gave up](v5-10-mount-keeps-given-up-version.md) | fixed |
@@ -437,7 +437,7 @@ Those that had no page above.
 | [An index lands without a package that another job has deleted](v5-13-index-lands-without-its-package.md) | fixed |
 | [dnf 5 misses a new version, and prints expired URLs](v5-16-dnf5-recipe.md) | fixed |
 | [17. Some HTTP clients stop at the first Zstandard frame](v5-17-zstd-frames-cut-a-download.md) | fixed |
-| [A key that is given in place of a file's name is printed](v5-20-key-in-variable-is-printed.md) | fixed |
+| [A key that is given in place of a file's name is printed](v5-20-key-in-variable-is-printed.md) | fixed, but for short parts of a key |
 | [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | partly fixed (a closed file, and a source that is closed throughout, still pass) |
 | [systemd never restarts a server that has crashed](v5-26-crash-exits-as-a-config-mistake.md) | fixed |
 | [27. A far follower replays an entry a second](v5-27-far-follower-stalls-failover.md) | fixed |
@@ -477,7 +477,7 @@ Those that had no page above.
 | [A release lacks a staged file that the head once had](staged-file-equal-to-head-is-lost.md) | fixed |
 | [A recovery lets a revoked key's staged changes land](suspended-keys-stage-lands.md) | fixed |
 | [A symlink confirms a guessed path under embargo](symlink-confirms-staged-path.md) | fixed |
-| [A takedown cut no download until earlier erasures had ended](takedown-waits-for-earlier-erasure.md) | fixed |
+| [A takedown cut no download until earlier erasures had ended](takedown-waits-for-earlier-erasure.md) | partly fixed |
 | [A staged file lands though it has rotted unseen](unseen-damage-in-a-stage-lands.md) | fixed |
 | [Four dead ends in restoring](v6-backup-dead-ends.md) | fixed |
 | [The secret filter hides the repository's name](v6-filter-hides-repository-name.md) | fixed |
@@ -516,10 +516,10 @@ Those that had no page above.
 | [A mirror joins the fleet as the admin, and can't be removed](v6-mirror-joins-as-admin.md) | fixed |
 | [A tree conflicts with its own landed stage](v6-own-stage-conflicts.md) | fixed |
 | [A staged tree's next publish goes to the root](v6-staged-tree-forgets-prefix.md) | fixed |
-| [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed |
+| [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed, but for a mirror that nothing names |
 | [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | fixed |
 | [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | fixed |
-| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed, and in no release |
+| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | partly fixed (small requests still go first) |
 | [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
 | [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
 | [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
@@ -530,7 +530,7 @@ Those that had no page above.
 | [Behind nginx, `Last-Modified` can be after `Date`](nginx-dates-file-after-response.md) | fixed |
 | [A follower keeps a taken-down file's pieces for as long as publishing goes on](reuploaded-piece-stays-on-follower.md) | fixed |
 | [With no `InRelease`, apt's update fails while the origin is down](apt-fails-on-absent-index.md) | fixed |
-| [A dropped stage returns in a recovery, and spreads what is added to it](v6-dropped-stage-returns.md) | fixed |
+| [A dropped stage returns in a recovery, and spreads what is added to it](v6-dropped-stage-returns.md) | fixed, but a drop or revision that survives nowhere is still missed |
 | [An expired version keeps a taken-down file's pieces readable](v6-expired-version-keeps-taken-down-pieces.md) | fixed |
 | [A backup from before an earlier recovery gives no stages](v6-old-backup-gives-no-stages.md) | fixed |
 | [After a recovery, a renumbered version's id refuses its own job, and swallows another](v6-renumbered-id-has-no-paths.md) | fixed |
@@ -545,11 +545,11 @@ Those that had no page above.
 | Bug | State |
 |---|---|
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed (for changes to different paths) |
-| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed for the mount, and for a new client whose mirror knows that it is behind; the rest is open |
+| [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed, but for a new client that can't reach the origin or is told not to |
 | [An excluded path stays published](limit-excluded-path-stays.md) | partly fixed (a tar names no published path that it lacks) |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
-| [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed |
+| [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed (on an empty folder, a backup or a minority's log, nothing shows a theft, so the admin must say `--stolen`) |
 | [Readers that name no session can mix versions](limit-requests-that-name-no-session.md) | fixed for the defaults; open for those who choose `--unpinned` |
 | [A revert can restore an index whose package is gone](limit-revert-breaks-set.md) | fixed, but for unknown formats that give no paths |
 | [Nodes whose copies have rotted count as sound](limit-rotten-nodes.md) | partly fixed |
@@ -692,8 +692,8 @@ Those that had no page above.
 | [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | open |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
-| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | fixed |
-| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the permanent record or a stage) |
+| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (the retired key can still revoke keys and withhold files) |
+| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the head or a stage) |
 | [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
 | [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
 | [A mark on a rolled-back disk proves it current](mark-on-a-rolled-back-disk-loses-a-publish.md) | fixed |
@@ -714,7 +714,7 @@ Those that had no page above.
 | [A narrow key spread a release's stage in advance](narrow-key-spreads-stage-in-advance.md) | fixed |
 | [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed, but for files of unknown formats at an older export |
 | [A new publisher's request is called malformed by a leader on 0.6.0](new-publisher-fails-at-an-old-leader.md) | fixed |
-| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed for a second redirector that saw the change; open for one that started later, and for paths through symlinks |
+| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed for a redirector that saw the change; open for one that started later, and for some paths through symlinks |
 | [`SlipwayNoLeader` misses a dead origin](no-leader-alert-misses-a-dead-origin.md) | fixed |
 | [A noted revocation is dropped, and a late mirror brings the key back](noted-revocation-is-dropped-and-key-returns.md) | fixed |
 | [An offline site never got a lifted file](offline-site-never-gets-lifted-file.md) | fixed |
@@ -867,7 +867,7 @@ Those that had no page above.
 | [`watch` ignores `origin_urls`](watch-ignores-origin-urls.md) | fixed |
 | [The example of `watch` announced an empty change](watch-recipe-announces-an-empty-change.md) | fixed |
 | [`watch` skips a version that has expired](watch-skips-an-expired-version.md) | fixed |
-| [Wget resume splices through redirector](wget-resume-splices-through-redirector.md) | fixed |
+| [Wget resume splices through redirector](wget-resume-splices-through-redirector.md) | fixed, but a sound resume of a changed path is refused too |
 | [wget saved a download as `NAME?no-resume`](wget-saves-no-resume-in-the-name.md) | fixed |
 | [--when-spread conflicts with its own stage](when-spread-conflicts-with-its-own-stage.md) | fixed |
 | [A fix with `--when-spread` waits behind a release](when-spread-fix-waits-behind-a-release.md) | fixed |
@@ -875,7 +875,7 @@ Those that had no page above.
 | [--when-spread is refused because its base has expired](when-spread-outlasts-its-base.md) | fixed |
 | [A wider revert under a used id exits 0 and reverts nothing](wider-revert-with-a-used-id-says-done.md) | fixed |
 | [A refusal's advice leaves an index that names a deleted package](withdrawing-a-colleagues-package-is-refused.md) | fixed |
-| [An addition to a stage waits for far or slow followers](additions-wait-for-far-followers.md) | fixed |
+| [An addition to a stage waits for far or slow followers](additions-wait-for-far-followers.md) | fixed, but for a far builder's own upload |
 | [apt took a round trip for each package](apt-install-takes-a-round-trip-per-package.md) | fixed |
 | [aria2 saved the Metalink under the image's name](aria2-saves-the-metalink-as-the-iso.md) | fixed |
 | [A cache's miss outlasted its timeout](cache-miss-outlasts-its-timeout.md) | fixed |
@@ -893,10 +893,10 @@ Those that had no page above.
 | [A late takedown was recorded under a stage's inner path](late-takedown-names-a-stages-inner-path.md) | fixed |
 | [A leader keeps the lead while it recounts](leader-keeps-the-lead-while-it-recounts.md) | partly fixed (not without a majority of others) |
 | [A node that was left behind misses what the recovery lacks](left-behind-node-misses-what-the-recovery-lacks.md) | fixed |
-| [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | open |
+| [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | partly fixed (a name that no log, backup, mirror or note has) |
 | [A mirror with no room for the next version beside its own stays behind](mirror-needs-room-for-two-versions.md) | no fix possible |
 | [Behind a proxy, a mirror's name could lead a client to a private address](name-leads-inside-behind-a-proxy.md) | fixed, as far as a client can |
-| [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | open |
+| [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | partly fixed |
 | [A publish whose leader pauses waits 5.5 s](paused-leader-is-asked-late.md) | fixed |
 | [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | partly fixed |
 | [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
@@ -934,11 +934,88 @@ Those that had no page above.
 | [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
 | [A restored file is refused during a recount](restored-file-is-refused-during-a-recount.md) | fixed |
 | [A stage that lands in two parts deletes a file that was published meanwhile](split-landing-deletes-a-file-published-meanwhile.md) | fixed |
-| [An edit after a burst looks like a restore](edit-after-a-burst-looks-restored.md) | open |
-| [A mirror frees a missed version that it couldn't save](mirror-deletes-a-missed-version-it-could-not-save.md) | open |
-| [A mirror's tar outlasts a takedown](mirrors-saved-tar-outlasts-a-takedown.md) | open |
-| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | open |
+| [An edit after a burst looks like a restore](edit-after-a-burst-looks-restored.md) | fixed |
+| [A mirror frees a missed version that it couldn't save](mirror-deletes-a-missed-version-it-could-not-save.md) | fixed |
+| [A mirror's tar outlasts a takedown](mirrors-saved-tar-outlasts-a-takedown.md) | fixed |
+| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | fixed, but for a damaged listing |
 | [A replacement looks caught up without a file](replacement-looks-caught-up-without-a-file.md) | fixed |
-| [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | open |
-| [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | open |
-| [A mount refuses a file that has just been restored](mount-refuses-a-restored-file.md) | open |
+| [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | fixed |
+| [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | fixed |
+| [A mount refuses a file that has just been restored](mount-refuses-a-restored-file.md) | fixed |
+| [apt keeps a lost Release with an asctime date](apt-keeps-a-lost-release-with-an-asctime-date.md) | fixed |
+| [apt keeps a Release that was pulled before its revert](apt-keeps-a-pulled-release.md) | fixed while the pulled file's version is retained, unless a new symlink leads to its successor |
+| [apt keeps a taken-down Release whose predecessor has expired](apt-keeps-a-taken-down-head-release.md) | fixed |
+| [A closed file and a takedown stopped an export](closed-file-and-takedown-stop-an-export.md) | fixed |
+| [A copied index names a rebuilt package](copied-index-names-a-rebuilt-package.md) | fixed |
+| [A working copy's index is refused after its pool moves](copy-refused-after-a-pool-moves.md) | open |
+| [Nodes that are cut off acknowledge rotations and takedowns](cut-off-nodes-take-rotations-and-takedowns.md) | fixed |
+| [dnf 5's user is told to run `slipway pin`](dnf5-is-told-to-run-slipway-pin.md) | fixed |
+| [A drop of a revoked key turns a take-out into a deletion](drop-revoked-turns-a-take-out-into-a-deletion.md) | fixed |
+| [A read of an erased file outlasts its timeout beside a paused mirror](erased-file-waits-for-a-paused-mirror.md) | open |
+| [An export dates a replaced symlink alike](export-dates-a-replaced-symlink-alike.md) | fixed |
+| [An export dates a restored file back after a recovery](export-dates-a-restored-file-back-after-recover.md) | fixed |
+| [An export dates two indexes alike after a recovery](export-dates-two-indexes-alike-after-recover.md) | fixed |
+| [An export kept a damaged copy of a taken-down file](export-keeps-a-damaged-taken-down-file.md) | fixed |
+| [A late reader of an export gets another version through a symlink](export-reader-gets-another-version-through-a-symlink.md) | fixed for symlinks; open for `..` |
+| [A late reader of an export gets another version through two symlinks](export-reader-gets-another-version-through-two-symlinks.md) | fixed |
+| [Mending an export puts another version under a pinned URL](export-repair-puts-another-version-under-a-pinned-url.md) | fixed |
+| [A far publisher on a slow uplink loses 2 to 4 s](far-publisher-on-a-slow-uplink-loses-time.md) | only slow |
+| [A fast clock stretched the week of lost ids](fast-clock-stretches-the-week-of-lost-ids.md) | fixed |
+| [A fix waits behind a stage that has landed](fix-waits-behind-a-landed-stage.md) | no fix possible |
+| [A flat rpm repository's index lands without its package](flat-rpm-index-lands-without-its-package.md) | fixed |
+| [A fleet that is short of CPU is slow](fleet-short-of-cpu-is-slow.md) | only slow |
+| [A freshly signed Release is refused after a takedown](freshly-signed-release-is-refused-after-a-takedown.md) | fixed, and in no release |
+| [An install falls back to servers that setup no longer allows](https-only-apt-falls-back-to-plain-http.md) | fixed |
+| [The guard on indexes misses a changed link to a folder](index-guard-misses-a-changed-folder-link.md) | partly fixed (a link that is deleted or repointed is missed) |
+| [The guard on indexes misses a package behind a symlink](index-guard-misses-a-package-behind-a-symlink.md) | fixed |
+| [The index of a staged rebuild can't be staged](index-of-a-staged-rebuild-cant-be-staged.md) | fixed |
+| [An index that is staged before its rebuilt package is refused](index-staged-before-its-rebuilt-package-is-refused.md) | fixed |
+| [A job that is run again on a second runner blocks its copy](job-rerun-on-a-second-runner-blocks-its-copy.md) | fixed |
+| [A redirector that is held at an old version splices a resume](lagging-redirector-splices-a-resume.md) | fixed, but for the seconds in which a version spreads |
+| [A landing brings back a new package that was reverted](landing-brings-back-a-reverted-new-package.md) | fixed |
+| [A landing's own index names what its stage deletes](landings-own-index-names-what-its-stage-deletes.md) | fixed, but for a list that can't be searched |
+| [A later list hides a rebuild from another list](later-list-hides-a-rebuild-from-another-list.md) | fixed |
+| [A leftover `SLIPWAY_VERSION` takes an export back](leftover-variable-takes-an-export-back.md) | fixed |
+| [A stale list has the new hash under another name](list-has-the-new-hash-under-another-name.md) | fixed |
+| [A mapped file of an expired version outlasted a takedown](mapped-file-of-an-expired-version-outlives-a-takedown.md) | fixed |
+| [A mount's mapped pages outlasted a takedown](mapped-pages-outlast-a-takedown.md) | fixed |
+| [A mirror's mark keeps a pledge that was dropped](mark-keeps-a-pledge-that-was-dropped.md) | fixed |
+| [A mirror with no checkpoint freed a version that a recovery missed](mirror-behind-an-old-relay-frees-a-missed-version.md) | fixed |
+| [The index of an archive inside another is refused](nested-archives-index-is-refused.md) | fixed |
+| [A new `--https-only` client fails beside a mirror that is behind](new-https-only-client-fails-beside-a-slow-mirror.md) | fixed, and in no release |
+| [A new symlink makes an export copy the files behind it](new-symlink-makes-an-export-copy.md) | open |
+| [A newer Release is refused after a takedown](newer-release-refused-after-a-takedown.md) | open |
+| [An old id is said to differ](old-id-is-said-to-differ.md) | fixed |
+| [The packaged nginx cache splices a resume](packaged-nginx-cache-splices-a-resume.md) | fixed |
+| [pacman can't install a cached package with no allowed server](pacman-cant-install-a-cached-package.md) | fixed, and in no release |
+| [A power cut empties what the Go package has downloaded](power-cut-empties-what-go-download-finished.md) | fixed |
+| [The record showed a lift that nobody gave](record-invents-a-lift.md) | fixed |
+| [`recover` didn't ask about a log that had lost its end](recover-takes-a-cut-log-for-torn.md) | fixed |
+| [The first fix after release day is refused](release-days-first-fix-is-refused.md) | fixed |
+| [An interrupted `recover` never named its losses](rerun-of-recover-hides-its-losses.md) | fixed |
+| [A rerun that can't read the origin undoes a later revert](rerun-with-the-origin-unread-undoes-a-revert.md) | fixed |
+| [A respin is refused for a superseded primary.xml](respin-is-refused-for-a-superseded-primary.md) | fixed |
+| [A respin and then any revision is refused](respin-then-any-revision-is-refused.md) | fixed, but a retained list that is current again goes unchecked |
+| [A primary.xml that is staged again is not checked](restaged-primary-is-not-checked.md) | fixed |
+| [A rolled-back node gives an old version after a restart](restart-ends-a-mandates-silence.md) | fixed (by undoing the change that caused it, before its release) |
+| [A node that did without an object can't restart beside a dead node](restart-stalls-past-a-lost-object.md) | partly fixed (not for damage that no start has met) |
+| [A download that resumes at a CDN mixes a file](resume-at-a-cdn-mixes-a-file.md) | fixed for aria2; open for wget behind a CDN that drops `Range` |
+| [The test of a rebooted node sometimes rotted every copy](rot-test-rots-every-copy.md) | fixed |
+| [A saved tar was refused if a folder had replaced a symlink](saved-tar-is-refused.md) | fixed |
+| [A saved tar was refused if an empty folder had replaced a symlink](saved-tar-with-an-empty-folder-is-refused.md) | partly fixed (not if the symlink led to a folder) |
+| [A second adoption leaves the served path behind](second-adoption-leaves-the-served-path-behind.md) | fixed, and in no release |
+| [A second staged incremental tar is refused](second-staged-incremental-tar-is-refused.md) | open |
+| [A release's second try had no guard against other stages](second-try-at-a-release-has-no-embargo.md) | open |
+| [A slow node fills the other nodes' disks](slow-node-fills-the-others-disks.md) | fixed |
+| [A small publish on a damaged head blocks the log](small-publish-on-a-damaged-head-blocks-the-log.md) | fixed |
+| [A staged index lands after its package is taken out](staged-index-lands-after-its-package-is-taken-out.md) | fixed |
+| [A staged Sources is refused after a move to main](staged-sources-refused-after-a-move-to-main.md) | fixed |
+| [An origin that is short of CPU keeps changing leaders](starved-origin-changes-leaders.md) | open |
+| [A take-out after a second staging deletes the published file](take-out-after-a-restage-deletes-the-published-file.md) | fixed |
+| [A take-out that is run twice deletes the published file](take-out-run-twice-deletes-the-published-file.md) | fixed, unless the stage lands between the two runs |
+| [A backup's file that the user might not read was called damaged](unreadable-backup-is-called-damaged.md) | fixed |
+| [After `--up-to`, the record lost what the dropped versions had changed](up-to-loses-the-records-paths.md) | fixed |
+| [A used `--id` hides a working copy's rollback](used-id-hides-a-working-copys-rollback.md) | fixed |
+| [A used id swallows a later deletion](used-id-swallows-a-later-deletion.md) | fixed |
+| [One bad bit in a backup's index lost sound files](verified-backup-loses-files.md) | fixed |
+| [A working copy's guard on indexes follows no symlink](working-copys-index-guard-follows-no-symlink.md) | fixed |

@@ -12,4 +12,4 @@ State: open
 
 **Test.** `TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne`, expected to fail.
 
-**Cost.** Sign it again, or give `--allow-older-index`.
+**Cost.** Sign it again, or give `--allow-older-index`. `TestScripts/takedown` replaced such an index with one of a fixed date, and so failed. It now wants an older one refused, and a fresh one taken.
