@@ -166,7 +166,26 @@ func TestAFreshIndexReplacesAnErasedOneWhoseStampIsAhead(t *testing.T) {
 		c.Publish(signedNow())
 		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
 		time.Sleep(time.Second)
+		_, err := change{Request: control.Request{Overwrite: true}, Files: files{"Release": "Date: Fri, 01 Jan 1999 10:00:00 UTC\n"}}.Send(t.Context(), c.Client(c.AdminKey))
+		wantRefusal(t, err, "taken down")
 		c.Publish(signedNow())
+	})
+}
+
+func TestKnownARecentIndexReplacesNoErasedOneWhoseStampIsAhead(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		snapshot := change{Request: control.Request{Overwrite: true}, Files: signedNow()}
+		time.Sleep(time.Second)
+		for i := range 10 {
+			c.Publish(files{"hot": fmt.Sprint(i)})
+		}
+		c.Publish(signedNow())
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		var fault error
+		if outcome, err := snapshot.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
+			fault = fmt.Errorf("version %d has an older index, which apt would ignore", outcome.Version)
+		}
+		testbug.Known(t, "apt-keeps-a-taken-down-head-release", fault)
 	})
 }
 

@@ -1,6 +1,6 @@
 # apt keeps a taken-down Release whose predecessor has expired
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the day's fixes.
 
@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestNoIndexFromBeforeAnErasedOneReplacesIt`, seen to fail without the fix. The tester's script passes.
 
 **Cost.** After such a takedown, a repository with fixed dates needs `--allow-older-index` once.
+
+**What remains.** While the erased file's stamp is ahead of the clock, it says nothing of its date. Any older index passed then, as `TestScripts/takedown` showed. Now only one from the last hour does: `TestKnownARecentIndexReplacesNoErasedOneWhoseStampIsAhead`.

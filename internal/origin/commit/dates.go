@@ -108,8 +108,10 @@ func (t *transaction) checkPulledIndex(ctx context.Context, c manifest.Change) e
 		return nil
 	}
 	last, erased := t.lastUnerased(ctx, c)
-	// An erased file's date went with its bytes, but it was signed before it was published. A stamp that is still to come says nothing.
-	mayBeOlder := next.Unix < erased.Stamp && erased.Stamp <= t.now
+	// An erased file's date went with its bytes, but it was signed before it was published.
+	// If its stamp is still to come, any index from the last hour counts as fresh.
+	const hour = 3600
+	mayBeOlder := next.Unix < erased.Stamp && (erased.Stamp <= t.now || next.Unix < t.now-hour)
 	if erased.Kind == manifest.File && (last.Sum == c.New.Sum || mayBeOlder) {
 		return olderIndex(c.Path, "that of a file which was taken down", next)
 	}
