@@ -98,4 +98,6 @@ A model that wrote none of these changes read them in the same way.
 | The expected failures of two recoveries and of a new client | Ordinary tests now. The second has a new one for what remains. | Stricter |
 | Tests of a power cut beside a full node, and `refill_flat` | They went with their fixes, which were undone | As before: each bug has an expected failure |
 | `TestATakedownTakesBackMappedPages`, `TestWhatAMirrorSavedCanBePublished…` | More cases, and another process maps the file | Stricter |
+| `named_superseded_primary` | The respin sends the old list too | **Weaker in one way:** none left it out. That is back, as `named_primary_left_in_stage`, which passes. |
+| `takedown`, in bbbe83ab | A taken-down `Release` is replaced by a fresh one, not by one dated a day after it. An older one must be refused. | **Weaker, and not restored:** the old step now fails, which is [a fix's cost](bugs/newer-release-refused-after-a-takedown.md) with an expected failure. The new step raced the clock, so this reader dated it a minute ahead, and added an expected failure for the race. |
 | The lab's slow disk; helpers in `e2e`, `mount`, `origin`, `origin/disk`, `publish` and `serve` | Shared functions, new fields, a disk with room | No assertion changed |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
@@ -19,5 +20,19 @@ func TestKnownAnIndexThatWasPulledKeepsItsDateOnceItHasExpired(t *testing.T) {
 			fault = errors.New("the older index was published")
 		}
 		testbug.Known(t, "apt-keeps-a-pulled-release", fault)
+	})
+}
+
+func TestKnownAnIndexThatWasSignedWhileTheStampWasAheadReplacesAnErasedOne(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		for i := range byte(10) {
+			c.Publish(files{"hot": noise(i, 10)})
+		}
+		c.Publish(signedNow())
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		time.Sleep(time.Second)
+		fresh := signedNow()
+		time.Sleep(time.Minute)
+		testbug.Known(t, "newer-release-refused-after-a-takedown", overwrite(t, c.Client(c.AdminKey), fresh))
 	})
 }

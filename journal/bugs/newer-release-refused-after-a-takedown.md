@@ -13,3 +13,5 @@ State: open
 **Test.** `TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne`, expected to fail.
 
 **Cost.** Sign it again, or give `--allow-older-index`. `TestScripts/takedown` replaced such an index with one of a fixed date, and so failed. It now wants an older one refused, and a fresh one taken.
+
+**While stamps are ahead,** one that is signed after the takedown is refused too, if the clock passes the stamp before it arrives. A model found that, as the script `takedown` failed in 2 runs of 24. `TestKnownAnIndexThatWasSignedWhileTheStampWasAheadReplacesAnErasedOne` shows it.

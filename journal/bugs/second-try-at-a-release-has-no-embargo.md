@@ -10,6 +10,6 @@ State: open
 
 **Fix.** None in the code. The guide now asks for a new stage name.
 
-**Test.** `TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo` shows the leak between stages.
+**Test.** `TestKnownAnEmbargoHoldsUnderANameThatHasLandedBefore`.
 
 **Cost.** None.
