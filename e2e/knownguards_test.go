@@ -59,3 +59,13 @@ func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {
 	shown := s.sh(`grep -A1 'BEGIN.*PRIVATE KEY' printed | tail -1 >secret; test -s secret; if grep -qFf secret said; then echo shown; else echo hidden; fi`)
 	testbug.Known(t, "v5-20-key-in-variable-is-printed", unless(shown, "hidden"))
 }
+
+func TestKnownARetainedListOfAnUndoneAdditionStopsNoLanding(t *testing.T) {
+	s := newStagingSite(t)
+	s.sh(`mkdir -p w/repodata; echo none >w/repodata/1-primary.xml; echo 1-primary.xml >w/repodata/repomd.xml; slipway publish w --prefix w
+		stage() { echo $1-primary.xml >w/repodata/repomd.xml; slipway publish w --prefix w --stage s --sync --overwrite --allow-mass-delete --base 2; }
+		echo b >w/b.rpm; echo '<location href="b.rpm"/>' >w/repodata/2-primary.xml; stage 2
+		rm w/b.rpm; stage 1`)
+	out, _ := s.try("slipway publish --from-stage s")
+	testbug.Known(t, "retained-primary-of-an-undone-addition-is-refused", unless(out, "3"))
+}
