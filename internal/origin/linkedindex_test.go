@@ -140,6 +140,20 @@ func TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate(t *testing.T) {
 	testbug.Known(t, "apt-keeps-a-pulled-release", fault)
 }
 
+func TestKnownAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"current": datedTuesday + indexSums})
+		check(t, publishSymlink(t, c, "Release", "current"))
+		deletePath(t, c, "current")
+		var fault error
+		older := change{Request: control.Request{Overwrite: true}, Files: files{"current": datedMonday + indexSums}}
+		if _, err := older.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
+			fault = errors.New("the older index was published")
+		}
+		testbug.Known(t, "apt-keeps-a-pulled-release-behind-an-old-symlink", fault)
+	})
+}
+
 func deletePath(t *testing.T, c *cluster, path string) {
 	client := c.Client(c.AdminKey)
 	request := control.Request{ID: begin(t, client), Overwrite: true}

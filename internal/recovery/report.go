@@ -61,6 +61,8 @@ type Report struct {
 	RenamedStages []string `json:"renamed_stages,omitempty"`
 	// LostTags have been deleted, since their versions could not be kept. The names stay taken.
 	LostTags []string `json:"lost_tags,omitempty"`
+	// DisputedTags are in force, though a stolen or retired key has deleted them.
+	DisputedTags []string `json:"disputed_tags,omitempty"`
 	// EarlierLosses are the lines that an interrupted run on this folder would have printed of its losses.
 	EarlierLosses []string `json:"earlier_losses,omitempty"`
 
@@ -124,6 +126,7 @@ func (r *run) describe(p plan.Plan, lostFiles []string, head uint64) Report {
 		report.LostStages = append(report.LostStages, fmt.Sprint(stage.Name, "@", stage.Revision))
 	}
 	report.RenamedStages, report.PartialStages = p.RenamedStages, p.PartialStages
+	report.DisputedTags = p.DisputedTags
 	for _, tag := range p.LostTags {
 		report.LostTags = append(report.LostTags, tag.Name)
 	}
@@ -201,6 +204,7 @@ func (r Report) addLosses(text *lines) {
 	}
 	text.addIf(len(r.Unreadable) > 0, "These earlier versions could not be kept, so they have expired: %v.", r.Unreadable)
 	text.addIf(len(r.LostTags) > 0, "These tags could not be kept, and their names can't be used again: %s.", strings.Join(r.LostTags, ", "))
+	text.addIf(len(r.DisputedTags) > 0, "These tags are in force again, since a thief may have deleted them; if you did, run \"slipway tag --delete NAME\": %s.", strings.Join(r.DisputedTags, ", "))
 	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
 	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)
 	text.addIf(r.Parted > 0, "The two may have parted as early as version %d, so the numbers are withdrawn from there on.", r.Parted)

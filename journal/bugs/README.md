@@ -944,7 +944,7 @@ Those that had no page above.
 | [A mount refuses a file that has just been restored](mount-refuses-a-restored-file.md) | fixed |
 | [apt keeps a lost Release with an asctime date](apt-keeps-a-lost-release-with-an-asctime-date.md) | fixed |
 | [apt keeps a Release that was pulled before its revert](apt-keeps-a-pulled-release.md) | fixed while the pulled file's version is retained, unless a new symlink leads to its successor |
-| [apt keeps a taken-down Release whose predecessor has expired](apt-keeps-a-taken-down-head-release.md) | fixed |
+| [apt keeps a taken-down Release whose predecessor has expired](apt-keeps-a-taken-down-head-release.md) | partly fixed |
 | [A closed file and a takedown stopped an export](closed-file-and-takedown-stop-an-export.md) | fixed |
 | [A copied index names a rebuilt package](copied-index-names-a-rebuilt-package.md) | fixed |
 | [A working copy's index is refused after its pool moves](copy-refused-after-a-pool-moves.md) | open |
@@ -1019,3 +1019,8 @@ Those that had no page above.
 | [A used id swallows a later deletion](used-id-swallows-a-later-deletion.md) | fixed |
 | [One bad bit in a backup's index lost sound files](verified-backup-loses-files.md) | fixed |
 | [A working copy's guard on indexes follows no symlink](working-copys-index-guard-follows-no-symlink.md) | fixed |
+| [A job conflicts after a rerun that could read no version](job-after-an-unread-rerun-conflicts.md) | open |
+| [The retained list of an undone addition stops a landing](retained-primary-of-an-undone-addition-is-refused.md) | open |
+| [A retained list that is current again goes unchecked](retained-primary-restaged-is-not-checked.md) | open |
+| [apt keeps a pulled Release behind an old symlink](apt-keeps-a-pulled-release-behind-an-old-symlink.md) | open |
+| [`recover --stolen` revives a deleted tag in silence](stolen-recovery-revives-a-deleted-tag.md) | fixed |

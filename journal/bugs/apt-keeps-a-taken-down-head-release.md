@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** An old snapshot was published over a suite whose `Release` had been taken down. Every update exited 0, and kept the bad index.
 

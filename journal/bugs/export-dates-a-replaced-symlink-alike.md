@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** One publish added a second symlink to a file, and the next, under the same stamp, replaced the first. That path gave two contents with one time in an export or a mount, so `rsync -aL` exited 0 with a mix.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** As [through one](export-reader-gets-another-version-through-a-symlink.md), but by a symlink to a folder of symlinks.
 

@@ -2,7 +2,7 @@
 
 State: fixed, and in no release
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** After a burst of publishes, the successor of a taken-down `Release` was refused and told to sign again, though it had just been signed.
 

@@ -17,7 +17,7 @@ If servers have skipped the versions between that one and the first that differs
 **Cost** One more request to each such server, or up to 30 s if it has skipped many versions. After a fork, a rerun of a job that both histories have may exit 1.
 
 **What remains** A root names only its parent, so the roots at hand are the same whether the histories parted early in a gap or late. A doubtful id must land in one case and not in the other, so it can only be refused
-(`TestKnownAnIDOfAForkThatTheMirrorSkippedCanLandAgain`). After 20,000 decisions the permanent record answers for it, and says that it landed.
+(`TestAnIDOfAForkThatTheMirrorSkippedCanLandAgain`). After 20,000 decisions the permanent record answers for it, and says that it landed.
 If the gap reaches past the log's end, nothing tells a fork from a node that was merely behind, and its ids still count (`TestKnownAForkIsFoundAcrossAGap`). To doubt them all would fail old jobs after most recoveries from a backup.
 
 **For the changelog** A job whose version `recover` dropped with a second history can be run again with its `--id`.

@@ -2,7 +2,7 @@
 
 State: fixed, and in no release
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** With an origin that has no HTTPS, every update of a fresh container exited 100, and a new redirector gave 503, though the HTTPS mirror was whole.
 

@@ -10,4 +10,4 @@ State: merged into [bug 62](062-erasure-never-finishes.md), which is fixed
 
 **Fix** The wait has gone with [the automatic replacement](new-replaced-order-breaks-old-mirror.md). Restarts no longer matter: the bytes stay until the next `takedown`.
 
-**Test** `TestKnownAContainedFileIsErasedWhenItsContainerExpires`, which is expected to fail.
+**Test** `TestAContainedFileIsErasedWhenItsContainerExpires`, which is expected to fail.

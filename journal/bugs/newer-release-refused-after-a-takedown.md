@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** One that was signed after the taken-down one, but before that was published, is refused as older.
 

@@ -2,7 +2,7 @@
 
 State: fixed, and in no release
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** After `setup` with another `--mirror`, an offline `pacman -S` of a cached package said "no servers configured".
 

@@ -2,7 +2,7 @@
 
 State: fixed, and in no release
 
-**Found by** a model that tested the day's fixes.
+**Found by** a model that tested the fixes of 0.7.0.
 
 **How it showed.** A path that one export had adopted was adopted into another. That exited 0, but the path stayed on the old version, with taken-down files.
 

@@ -39,6 +39,8 @@ type Plan struct {
 	RenamedStages []string
 	// LostTags are those that it deletes, since their versions can't be kept.
 	LostTags []checkpoint.Tag
+	// DisputedTags are kept, though a stolen or retired key has deleted them.
+	DisputedTags []string
 	// Exports are the histories whose changes are left out of the head.
 	Exports []Export
 	// OtherRecords have acts that the kept record lacks, since they are of another history.

@@ -35,6 +35,9 @@ func (d *decision) mergeTags() error {
 			p.LostTags = append(p.LostTags, t.Tag)
 			t.Deleted = true
 		}
+		if t.disputed && !t.Deleted {
+			p.DisputedTags = append(p.DisputedTags, name)
+		}
 		p.Checkpoint.Tags = append(p.Checkpoint.Tags, t.Tag)
 	}
 	var questions []Question
@@ -57,6 +60,7 @@ func (d *decision) mergeTags() error {
 type witnessedTag struct {
 	checkpoint.Tag
 	doubted   bool // only a stolen or retired key has signed it
+	disputed  bool // such a key has deleted it
 	ambiguous bool // it has meant two versions
 }
 
@@ -70,8 +74,10 @@ func (d *decision) witnessedTags() map[string]witnessedTag {
 			switch {
 			case !met && len(tags) < checkpoint.MaxTags:
 				known = witnessedTag{Tag: t, doubted: doubted}
-			case !met, doubted: // a thief ends no tag
+			case !met:
 				continue
+			case doubted: // a thief ends no tag
+				known.disputed = known.disputed || t.Deleted
 			case known.Version != t.Version:
 				known.ambiguous = true
 			case w.believed:

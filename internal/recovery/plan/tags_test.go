@@ -45,7 +45,7 @@ func TestWhichTagsAreKept(t *testing.T) {
 		"or is not":                     {retired().with("--without", plan.DoubtedCheckpoints), "-x lost [x]"},
 		"a deletion that the log lacks": {onOwnDisks(two).withMirror(two.tagged("x", 0), 2), doubts},
 		"and that is trusted":           {onOwnDisks(two).withMirror(two.tagged("x", 0), 2).with("--trust-checkpoints"), "-x lost []"},
-		"a thief's":                     {onOwnDisks(two).withMirror(two.tagged("x", 0).tagged("y", 2), 2).with("--stolen"), "x=1 -y lost [y]"},
+		"a thief's":                     {onOwnDisks(two).withMirror(two.tagged("x", 0).tagged("y", 2), 2).with("--stolen"), "x=1 -y x is disputed lost [y]"},
 	}.check(t, func(p plan.Plan, recovered origin) (text string) {
 		for range 3 {
 			recovered.expire()
@@ -61,6 +61,9 @@ func TestWhichTagsAreKept(t *testing.T) {
 			case retained && root.ID() == tag.Root:
 				text += fmt.Sprint(tag.Name, "=", tag.Number, " ")
 			}
+		}
+		for _, name := range p.DisputedTags {
+			text += name + " is disputed "
 		}
 		lost := []string{}
 		for _, tag := range p.LostTags {

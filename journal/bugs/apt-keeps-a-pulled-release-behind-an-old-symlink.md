@@ -1,0 +1,15 @@
+# apt keeps a pulled Release behind an old symlink
+
+State: open
+
+**Found by** a model that tested the fixes of 0.7.0.
+
+**How it showed.** `Release` was a symlink to a file of another name. That was taken down or deleted, an older one followed, and apt silently kept the bad index.
+
+**Cause.** [The guard](apt-keeps-a-pulled-release.md) looks back only for a new file that has a `Release`'s name.
+
+**Fix.** None, as it was found too late. Knowing one by its content would read every new file of an import. To try: resolve the head's symlinks of that name, as the guard on changed files does.
+
+**Test.** `TestKnownAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate`, expected to fail.
+
+**Cost.** None.
