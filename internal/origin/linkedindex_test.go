@@ -154,6 +154,18 @@ func TestKnownAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate(t *testing.T) {
 	})
 }
 
+func TestKnownAnOlderInReleaseReplacesNoRelease(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"Release": datedTuesday})
+		var fault error
+		older := change{Request: control.Request{Overwrite: true}, Files: files{"InRelease": datedMonday}}
+		if _, err := older.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
+			fault = errors.New("the older index was published")
+		}
+		testbug.Known(t, "older-inrelease-replaces-a-release", fault)
+	})
+}
+
 func deletePath(t *testing.T, c *cluster, path string) {
 	client := c.Client(c.AdminKey)
 	request := control.Request{ID: begin(t, client), Overwrite: true}

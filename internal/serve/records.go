@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/store"
 )
 
 // wholeRecord is the span of all of a record's data.
@@ -44,6 +45,9 @@ func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length
 		}
 		return p, err
 	})
+	if errors.Is(err, store.ErrIndexDamaged) || errors.Is(err, store.ErrRebuilding) {
+		return held, err // it may well have the object, and a recovery takes a denial as final
+	}
 	if !held {
 		return false, s.ctx.Err()
 	}

@@ -1024,3 +1024,5 @@ Those that had no page above.
 | [A retained list that is current again goes unchecked](retained-primary-restaged-is-not-checked.md) | open |
 | [apt keeps a pulled Release behind an old symlink](apt-keeps-a-pulled-release-behind-an-old-symlink.md) | open |
 | [`recover --stolen` revives a deleted tag in silence](stolen-recovery-revives-a-deleted-tag.md) | fixed |
+| [A mirror's damaged index makes `recover` drop sound files](mirrors-bad-index-makes-recover-drop-files.md) | fixed |
+| [An older InRelease replaces a Release](older-inrelease-replaces-a-release.md) | open |
