@@ -101,3 +101,5 @@ A model that wrote none of these changes read them in the same way.
 | `named_superseded_primary` | The respin sends the old list too | **Weaker in one way:** none left it out. That is back, as `named_primary_left_in_stage`, which passes. |
 | `takedown`, in bbbe83ab | A taken-down `Release` is replaced by a fresh one, not by one dated a day after it. An older one must be refused. | **Weaker, and not restored:** the old step now fails, which is [a fix's cost](bugs/newer-release-refused-after-a-takedown.md) with an expected failure. The new step raced the clock, so this reader dated it a minute ahead, and added an expected failure for the race. |
 | The lab's slow disk; helpers in `e2e`, `mount`, `origin`, `origin/disk`, `publish` and `serve` | Shared functions, new fields, a disk with room | No assertion changed |
+
+A model that hadn't written it read 97fe61ca. It dates the fresh `Release` in `takedown.txt` a minute ahead, and so no longer meets the race with a stamp that is ahead. That refusal is real, and has its own test that is expected to fail.
