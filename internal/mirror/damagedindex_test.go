@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/object"
@@ -30,11 +31,14 @@ func TestAServerWithADamagedIndexDeniesNoObject(t *testing.T) {
 			check(t, errors.Join(err, file.Close()))
 		}
 		ids := []object.ID{object.Sum([]byte(content))}
-		_ = wire.NewClient(m.url, http.DefaultClient).Objects(t.Context(), ids, 0, func(r object.Record) error { // it may fail
+		err := wire.NewClient(m.url, http.DefaultClient).Objects(t.Context(), ids, 0, func(r object.Record) error {
 			if r.Codec == object.Missing {
 				t.Error("it says that it lacks a sound object")
 			}
 			return nil
 		})
+		if err != nil && !strings.Contains(err.Error(), "cut short") { // as a reply is that leaves one out
+			t.Errorf("one object that it can't look up fails the whole batch: %v", err)
+		}
 	})
 }

@@ -153,6 +153,9 @@ func (b *batch) sendAll(ids []object.ID) error {
 			b.reader.want(ids[i:min(i+wantedAtOnce, len(ids))]...)
 		}
 		held, err := b.sendIfHeld(id)
+		if !held && isIndexFault(err) {
+			continue // the answer ends short, which denies nothing
+		}
 		if err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (s *sender) sendRecord(id object.ID, span object.Span, announce func(length
 		}
 		return p, err
 	})
-	if errors.Is(err, store.ErrIndexDamaged) || errors.Is(err, store.ErrRebuilding) {
+	if isIndexFault(err) {
 		return held, err // it may well have the object, and a recovery takes a denial as final
 	}
 	if !held {
@@ -60,4 +60,8 @@ func storedForm(r object.Record) uint32 {
 		return 0
 	}
 	return crc32.ChecksumIEEE(r.Data) | 1
+}
+
+func isIndexFault(err error) bool {
+	return errors.Is(err, store.ErrIndexDamaged) || errors.Is(err, store.ErrRebuilding)
 }

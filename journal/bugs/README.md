@@ -1026,3 +1026,4 @@ Those that had no page above.
 | [`recover --stolen` revives a deleted tag in silence](stolen-recovery-revives-a-deleted-tag.md) | fixed |
 | [A mirror's damaged index makes `recover` drop sound files](mirrors-bad-index-makes-recover-drop-files.md) | fixed |
 | [An older InRelease replaces a Release](older-inrelease-replaces-a-release.md) | open |
+| [An index that can't be rebuilt withholds sound objects](stuck-bad-index-withholds-sound-objects.md) | partly fixed |

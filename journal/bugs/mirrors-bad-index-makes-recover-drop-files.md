@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A server answered that it lacked any object that it couldn't look up, and `recover` takes that as final.
 
-**Fix.** While its index is damaged or being rebuilt, a server fails the request. `recover` then tries again, and asks about a silent mirror before it drops anything.
+**Fix.** While its index is damaged or being rebuilt, a server leaves such an object out of its answer. `recover` then tries again, and asks about a silent mirror before it drops anything.
 
 **Test.** `TestAServerWithADamagedIndexDeniesNoObject`
 
