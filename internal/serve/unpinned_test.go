@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/harborline/slipway/internal/testutil/testport"
@@ -150,6 +151,8 @@ func TestADeletedEntryPointIsGoneAtOnce(t *testing.T) {
 
 func TestANewConnectionFromTheSamePortGetsTheNewestVersion(t *testing.T) {
 	s := newSite(t, withAliases("/d=/"))
+	syscall.ForkLock.RLock() // or another test's child could hold the socket, and so the port, until its exec
+	defer syscall.ForkLock.RUnlock()
 	dialer := net.Dialer{LocalAddr: must(net.ResolveTCPAddr("tcp", testport.Addr(t, "127.0.0.1")))}
 	for i, name := range []string{"a", "b"} {
 		version := strconv.Itoa(i + 1)

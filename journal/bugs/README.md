@@ -1027,3 +1027,4 @@ Those that had no page above.
 | [A mirror's damaged index makes `recover` drop sound files](mirrors-bad-index-makes-recover-drop-files.md) | fixed |
 | [An older InRelease replaces a Release](older-inrelease-replaces-a-release.md) | open |
 | [An index that can't be rebuilt withholds sound objects](stuck-bad-index-withholds-sound-objects.md) | partly fixed |
+| [A test finds its own port still taken](same-port-test-finds-its-port-taken.md) | fixed |
