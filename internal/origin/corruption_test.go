@@ -29,7 +29,7 @@ func TestARebootedNodeFindsAndMendsItsRot(t *testing.T) {
 	})
 }
 
-// A quick restart reads no content, so nothing tells the operator that only one sound copy is left.
+// Between scrubs, nothing tells the operator that only one sound copy is left.
 func TestNodesWithRottenCopiesDoNotAllCountAsSound(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		content := noise(1, 1000)
@@ -37,11 +37,13 @@ func TestNodesWithRottenCopiesDoNotAllCountAsSound(t *testing.T) {
 		c.Nodes[0].AwaitVersion(version) // the other two can acknowledge without it
 		for _, n := range c.Nodes[1:] {
 			n.AwaitVersion(version)
-			n.Stop()
-			rot(t, n, content)
+			n.Stop() // which empties its cache
 			n.Start()
 			n.AwaitVersion(version)
 		}
+		time.Sleep(time.Second) // a node that is starting may read the file, and mend it
+		rot(t, c.Nodes[1], content)
+		rot(t, c.Nodes[2], content)
 		c.Nodes[0].Stop()
 		var fault error
 		if _, body := get(c.Nodes[1].URL + "/v/1/f"); body != content {

@@ -15,3 +15,5 @@ Our wrong guess was that the repair's retries had stuck after an attempt that ca
 **Test.** The same load then gave no failure in 311 runs.
 
 **Cost.** None.
+
+The second test, which is expected to fail, later passed once in CI: a restarting node read its rotten copy, and mended it. It now rots the copies after the restarts. That edit has had no second reader.
