@@ -22,97 +22,84 @@ linters:
       # those below. One that is not listed here can be imported only by programs.
       rules:
         base:
-          files: ["**/internal/{fail,redact,delay,release,durable,decompress,units,progress,spill}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/base/**", "!**/internal/base/{config,pathlist}/**", "!$test"]
           list-mode: lax
           deny: &upward [{ pkg: github.com/harborline/slipway, desc: "imports point down the layers" }]
           allow:
-            - &fail github.com/harborline/slipway/internal/fail
-            - &durable github.com/harborline/slipway/internal/durable
-            - &units github.com/harborline/slipway/internal/units
-            - &decompress github.com/harborline/slipway/internal/decompress
-            - &progress github.com/harborline/slipway/internal/progress
-            - &spill github.com/harborline/slipway/internal/spill
-            - &delay github.com/harborline/slipway/internal/delay
-            - &release github.com/harborline/slipway/internal/release
+            - &fail github.com/harborline/slipway/internal/base/fail
+            - &durable github.com/harborline/slipway/internal/base/durable
+            - &units github.com/harborline/slipway/internal/base/units
+            - &decompress github.com/harborline/slipway/internal/base/decompress
+            - &progress github.com/harborline/slipway/internal/base/progress
+            - &spill github.com/harborline/slipway/internal/base/spill
+            - &delay github.com/harborline/slipway/internal/base/delay
+            - &release github.com/harborline/slipway/internal/base/release
         formats:
-          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule,indexfile}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{format,store/retention,transfer/schedule,distro/indexfile}/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
               *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release,
-              &object github.com/harborline/slipway/internal/object,
-              &manifest github.com/harborline/slipway/internal/manifest,
-              &delta github.com/harborline/slipway/internal/delta,
-              &trust github.com/harborline/slipway/internal/trust,
-              &takedown github.com/harborline/slipway/internal/takedown,
-              &checkpoint github.com/harborline/slipway/internal/checkpoint,
-              &retention github.com/harborline/slipway/internal/retention,
-              &schedule github.com/harborline/slipway/internal/schedule,
-              &indexfile github.com/harborline/slipway/internal/indexfile,
+              &format github.com/harborline/slipway/internal/format,
+              &retention github.com/harborline/slipway/internal/store/retention,
+              &schedule github.com/harborline/slipway/internal/transfer/schedule,
+              &indexfile github.com/harborline/slipway/internal/distro/indexfile,
             ]
         parts:
-          files: ["**/internal/{config,credential,pathlist,pinlist,symlinks,store,fetch,wire,control,bulletin,fleet}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{base/config,base/pathlist,protocol,distro/pinlist,read/symlinks,store,transfer/fetch,transfer/bulletin,origin/fleet}/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule,
-              github.com/harborline/slipway/internal/redact,
-              &config github.com/harborline/slipway/internal/config,
-              &credential github.com/harborline/slipway/internal/credential,
-              &pathlist github.com/harborline/slipway/internal/pathlist,
-              &pinlist github.com/harborline/slipway/internal/pinlist,
-              &symlinks github.com/harborline/slipway/internal/symlinks,
+              *format, *schedule,
+              &base github.com/harborline/slipway/internal/base,
+              &protocol github.com/harborline/slipway/internal/protocol,
+              &pinlist github.com/harborline/slipway/internal/distro/pinlist,
+              &symlinks github.com/harborline/slipway/internal/read/symlinks,
               &store github.com/harborline/slipway/internal/store,
-              &fetch github.com/harborline/slipway/internal/fetch,
-              &wire github.com/harborline/slipway/internal/wire,
-              &control github.com/harborline/slipway/internal/control,
-              &bulletin github.com/harborline/slipway/internal/bulletin,
-              &fleet github.com/harborline/slipway/internal/fleet,
+              &fetch github.com/harborline/slipway/internal/transfer/fetch,
+              &bulletin github.com/harborline/slipway/internal/transfer/bulletin,
+              &fleet github.com/harborline/slipway/internal/origin/fleet,
             ]
         services:
-          files: ["**/internal/{serve,session,transfer,consensus,mirrorcheck}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{serve,read/session,transfer,origin/consensus,origin/mirrorcheck}/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet,
+              *base, *format, *indexfile, *protocol, *pinlist, *symlinks, *store, *fleet,
               &serve github.com/harborline/slipway/internal/serve,
-              &session github.com/harborline/slipway/internal/session,
               &transfer github.com/harborline/slipway/internal/transfer,
-              &mirrorcheck github.com/harborline/slipway/internal/mirrorcheck,
-              &patch github.com/harborline/slipway/internal/patch,
-              &consensus github.com/harborline/slipway/internal/consensus,
+              github.com/harborline/slipway/internal/read/session,
+              github.com/harborline/slipway/internal/origin/mirrorcheck,
+              github.com/harborline/slipway/internal/origin/consensus,
             ]
         roles:
-          files: ["**/internal/{origin,mirror,publish,workcopy,mount,export,cache,redirector}/**", "**/client/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{origin,mirror,publish,read}/**", "**/client/*.go", "!**/cmd/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck,
+              *base, *format, *indexfile, *protocol, *pinlist, *symlinks, *store, *serve, *transfer,
+              &session github.com/harborline/slipway/internal/read/session,
               &origin github.com/harborline/slipway/internal/origin,
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
-              &workcopy github.com/harborline/slipway/internal/workcopy,
-              &mount github.com/harborline/slipway/internal/mount,
+              &mount github.com/harborline/slipway/internal/read/mount,
             ]
         tools:
-          files: ["**/internal/{admin,recovery,backup,setup,indexcheck,localcluster}/**", "!**/cmd/**", "!$test"]
+          files: ["**/internal/{operate,distro}/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
             [
-              *fail, *durable, *decompress, *units, *progress, *spill, *delay, *release, *object, *manifest, *delta, *trust, *takedown, *checkpoint, *retention, *schedule, *indexfile, *config, *credential, *pathlist, *pinlist, *symlinks, *store, *fetch, *wire, *control, *bulletin, *fleet, *serve, *session, *transfer, *patch, *consensus, *mirrorcheck, *origin, *mirror, *publish, *workcopy, *mount,
-              &admin github.com/harborline/slipway/internal/admin,
-              &recovery github.com/harborline/slipway/internal/recovery,
-              &backup github.com/harborline/slipway/internal/backup,
-              &setup github.com/harborline/slipway/internal/setup,
-              &localcluster github.com/harborline/slipway/internal/localcluster,
+              *base, *format, *protocol, *symlinks, *store, *serve, *transfer, *session, *origin, *mirror, *publish, *mount,
+              github.com/harborline/slipway/internal/operate,
+              github.com/harborline/slipway/internal/distro,
             ]
         decisions:
-          files: ["**/internal/{object,manifest,delta,trust,takedown,checkpoint,retention,schedule,indexfile,fleet,origin/state,origin/commit,origin/standing,recovery/plan,consensus/replica}/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/internal/format/*/*.go", "**/internal/{store/retention,transfer/schedule,distro/indexfile,origin/fleet,origin/state,origin/commit,origin/standing,operate/recovery/plan,origin/consensus/replica}/*.go", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
@@ -123,12 +110,14 @@ linters:
             - { pkg: github.com/harborline/slipway/internal/origin/record, desc: *stateless }
             - { pkg: *serve, desc: *stateless }
         readers:
-          files: ["**/client/*.go", "**/internal/{session,fetch,wire,bulletin,fleet,config}/*.go", "**/internal/session/*/*.go", "!**/cmd/**", "!$test"]
+          files: ["**/client/*.go", "**/internal/{read/session,transfer/fetch,protocol/wire,transfer/bulletin,origin/fleet,base/config}/*.go", "**/internal/read/session/*/*.go", "!**/cmd/**", "!$test"]
+          list-mode: lax
           deny:
             - { pkg: *store, desc: &light "the public client links no server" }
             - { pkg: *serve, desc: *light }
             - { pkg: *transfer, desc: *light }
-            - { pkg: *consensus, desc: *light }
+            - { pkg: *origin, desc: *light }
+          allow: [*retention, *schedule, *fetch, *bulletin, *fleet, github.com/harborline/slipway/internal/transfer/patch]
         product:
           files: ["**/cmd/slipway/*.go", "!$test"]
           deny:

@@ -13,9 +13,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // The ways in which a read fails. Match them with [errors.Is].

@@ -8,8 +8,8 @@ import (
 	"path"
 	"time"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // Info describes an entry. It implements [fs.FileInfo].

@@ -8,9 +8,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/session/download"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/read/session"
+	"github.com/harborline/slipway/internal/read/session/download"
 )
 
 // Session reads one version. It is safe for concurrent use.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testhost"
 	"github.com/harborline/slipway/internal/testutil/testport"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // newUnfounded returns a shell with a new repository's files in keys, and none of its nodes started.

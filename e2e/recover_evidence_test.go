@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testport"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestGivingUpAServerDoesNotGiveUpAnAcknowledgedVersion(t *testing.T) {

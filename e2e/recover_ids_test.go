@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // namedJob starts a publish on the head from a machine that keeps no state. The id comes next.

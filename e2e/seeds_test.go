@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
 )
 
 func TestANewClientNeedsOnlyARefreshedRepoFile(t *testing.T) {

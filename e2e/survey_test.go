@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testport"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // A disaster is a one-node origin with a backup of version 1, and a mirror that the backup doesn't know.

@@ -21,7 +21,7 @@ the tree before each proposal. And a full mirror can't store objects, though tha
 The table needs no history of earlier checkpoints. A first plan kept the last few hundred, to compare with. But at 75 publishes a second that is seconds, and a slow mirror that fell
 outside them would fetch a megabyte, and so fall outside them again. The price is that nothing can be deleted: ids and versions lie in rings, and a deleted tag will need an empty record.
 
-A mirror takes 0.10 ms to verify and apply a publish's changes, and 27 ms for a whole checkpoint. `go test -bench . ./internal/checkpoint` gives these.
+A mirror takes 0.10 ms to verify and apply a publish's changes, and 27 ms for a whole checkpoint. `go test -bench . ./internal/format/checkpoint` gives these.
 A grant or revocation compares all grants with the table, since the log entry already costs a pass over them.
 
 ## On the way to a mirror

@@ -7,7 +7,7 @@ cache must be bounded, shared by processes that may be killed, and cheap for 2,0
 ## Options
 - **A file for each chunk:** 2,000 creations on first use, and a scan to enforce the bound.
 - **The last copy of each file:** rewrites 32 MB in every session.
-- **One sparse ring file with a hash table** (`internal/session/diskcache.go`). Chosen, and
+- **One sparse ring file with a hash table** (`internal/read/session/diskcache.go`). Chosen, and
   the only one built. The ring is its own bound. Every hit is checked against its hash, so it
   needs no sync, no recovery and no lock beyond moving the cursor. A hit that has grown old
   is written again, and one session may add only a third of the ring, so a large download

@@ -8,7 +8,7 @@ Release 0.3.0 drew mirrors by uplink alone. On the Internet fleet an install's p
 - **Regions in the signed list, or GeoIP at the origin.** The origin would be asked by every client, or a mirror's word believed. 0.3.0 also refuses a list with a new field. Not built.
 - **The quickest mirror.** Every client in a city would take the same one. Not built.
 - **Time 32 mirrors in every session.** It needs no state, but costs 32 name lookups and handshakes a command, and the first lookup can't be aimed. Kept for new clients only.
-- **Remember timings, and shuffle among the near ones.** Chosen; `internal/session/serverset` has the steps. "Near" is a class, within 30 ms or half again of the quickest.
+- **Remember timings, and shuffle among the near ones.** Chosen; `internal/read/session/serverset` has the steps. "Near" is a class, within 30 ms or half again of the quickest.
   A smooth weight doesn't do: even at the fourth power of latency, the four distant mirrors for each near one would draw about 6% of `asia`'s sessions, and set its p99.
 
 The time measured is from having a connection to the first byte. So HTTPS isn't counted as distance, and an overloaded mirror is.

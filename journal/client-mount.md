@@ -47,7 +47,7 @@ We expected the first listing's time in the descent from rank to entry. That was
 ## Listing ahead
 Every version has its own inodes, so the kernel's caches start cold. FUSE has no way to push a listing into the kernel, and lets a folder have only one parent,
 so versions can't share theirs. That leaves the table's last row: ask in parallel, ahead of the reader. The mount can't do so itself, since killed while waiting for
-its own answer it could never exit. So it names the folders and symlinks of the next blocks of ranks to a second process (`internal/mount/lister.go`).
+its own answer it could never exit. So it names the folders and symlinks of the next blocks of ranks to a second process (`internal/read/mount/lister.go`).
 
 Once the kernel has the answers the mount no longer sees the reader, until it comes out past the last block listed. So a reader lists one block in 65 itself, and that
 starts the next 64. A look at a few folders starts nothing, and a first walk only four blocks.

@@ -11,7 +11,7 @@ about 290,000 folders, which at 300 ms is a day.
    cursor. It also needs its own defence against a trickling server. Not built.
 2. **The server sends a bounded subtree for each miss.** After a reply is cut off, every
    remaining sibling is a miss of its own, so the client needs a frontier anyway. Not built.
-3. **The client keeps the frontier** (`internal/session/scout.go`), sorted in the order the
+3. **The client keeps the frontier** (`internal/read/session/scout.go`), sorted in the order the
    walk will need it, and fetches the first 4,096 nodes at once by hash. Chosen: it needs
    nothing new on the wire, and inherits failover and racing from the pool.
 

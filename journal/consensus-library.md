@@ -16,7 +16,7 @@ once more for each entry than Raft requires. HashiCorp's has its defaults, plain
 | One caller, until all three have applied | 2.3 ms (2.1-3.8) | 90 ms (82-92) |
 | Leader down, one follower lagging, the other wiped | waits for the leader | elects a leader with none of 10 acknowledged entries |
 
-    go test ./internal/consensus -run '^$' -bench .
+    go test ./internal/origin/consensus -run '^$' -bench .
     (cd journal/experiments/hashicorp-raft && go test -bench .)
 
 Speed doesn't separate them: a publish has about 50 ms, and the target is one a second. The third row is a default, not a limit.

@@ -133,7 +133,7 @@ Stalls this rare can pass 200 runs, so the evidence for each fix is its own test
   prints the current number. Each has a case in the judge's tests, beside one that must still fail.
 - **Three planted bugs got by in four seeds.** An acknowledgement after 300 ms of silence needed a fault within the few milliseconds
   of a commit. A longer election timeout was hidden by the streams' own 3 s. Both plants were made plainer, so the runner's power to
-  hit a window of milliseconds is unproven; the simulation in `internal/consensus/replica` is for those. The third, retention on
+  hit a window of milliseconds is unproven; the simulation in `internal/origin/consensus/replica` is for those. The third, retention on
   the wall clock, had met no forward jump on a running mirror, so clocks now jump three times as often.
 - **A false alarm that only a starved machine raised.** Beside eight busy loops on two cores, with every process frozen for up to 3 s at a time,
   both editors' first `checkout` said that the run's folder didn't exist. A client with no floor may be given any version on offer, so a follower that

@@ -16,7 +16,7 @@ Order was not a cause. Parent and child ask for blobs in the same order, and onl
 ## Finding it on one machine
 
 `slipway-lab fleet` hardly showed it: 4.95 and 5.27 copies at 40 mirrors and 250 MB, and 5.49 at 80 unshaped mirrors and 500 MB. What memory allows is over
-too soon. So real pools were put in a simulated tree on a fake clock (`internal/fetch/tree_test.go`), where 284 mirrors copy 1 GB in seconds of CPU.
+too soon. So real pools were put in a simulated tree on a fake clock (`internal/transfer/fetch/tree_test.go`), where 284 mirrors copy 1 GB in seconds of CPU.
 It has fair shared links, and no TCP, CPU or planner. With uneven uplinks and short freezes it gave 18 copies.
 
 ## The options

@@ -19,9 +19,9 @@ against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-f
 | Nodes that a recovery left behind stop acknowledging | Drill `left-behind` |
 | With the origin down, a new client reads, and a restored mirror offers nothing older | Drill `origin-down` |
 | The mesh survives dead, frozen, full and lying relays | Faults, on six mirrors |
-| The origin sends a few copies, and a trickling relay costs a moment | **Not in the record:** `internal/fleetsim`, and `slipway-lab fleet` |
+| The origin sends a few copies, and a trickling relay costs a moment | **Not in the record:** `internal/testutil/fleetsim`, and `slipway-lab fleet` |
 | A patch, plain or of gzip, gives the exact bytes, though a relay garbles patches and parts | Faults |
-| A publisher's or a client's own patches do too | **Not in the record**, whose links are fast: `internal/publish`, `internal/session` |
+| A publisher's or a client's own patches do too | **Not in the record**, whose links are fast: `internal/publish`, `internal/read/session` |
 | A renamed or copied folder is exact | Faults, upgrades |
 | An unpinned URL gives a file of the version that it names, keeps deleted packages, and keeps a connection's version | Faults, on mirrors |
 | A takedown is explicit, reaches every server, erases the bytes, bars them, and harms nothing else | Faults |

@@ -16,7 +16,7 @@ mirrors to each other, and sign a list for clients. [The manual](../docs/registe
 costs a mirror one slow source, which it drops. The centres are found by greedy k-medians. By arithmetic, not by a run: with regions at 10, 90 and 150 ms, k-means
 would sooner merge the last two (a squared error of 458) than absorb 5% of full links at 300 ms (900), and k-medians would not (12 against 7.5).
 
-**Three wrong guesses,** each caught by the simulated fleet in `internal/fleet`:
+**Three wrong guesses,** each caught by the simulated fleet in `internal/origin/fleet`:
 
 | First try | What happened | Now |
 |---|---|---|
@@ -27,7 +27,7 @@ would sooner merge the last two (a squared error of 458) than absorb 5% of full 
 Overlap is the price of leaving no hole: in that cold start, parts of the ring have up to 7 seeds for about 2 s.
 
 **Cost.** Ten simulated seconds of 2,000 relays, all usable, took 0.52 s of one core when each list sorted its region, and 0.26 s keeping only the best few
-(`go test ./internal/fleet -bench .`, on a shared AMD EPYC machine). That is under 3% of a core, and includes building the signed list each second.
+(`go test ./internal/origin/fleet -bench .`, on a shared AMD EPYC machine). That is under 3% of a core, and includes building the signed list each second.
 
 ## Checks from outside
 

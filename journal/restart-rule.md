@@ -43,7 +43,7 @@ process alone cost nothing, thanks to the mark. [Later changes](restart-proofs.m
 
 ## What the simulator found
 
-It runs the real replica and the real library on a made-up network, disks and clock (`internal/consensus/replica/sim*_test.go`).
+It runs the real replica and the real library on a made-up network, disks and clock (`internal/origin/consensus/replica/sim*_test.go`).
 A history is 25 faults under load: crashes, power cuts, old and empty disks, lost objects, one-way partitions, loss, delay,
 duplicates, pauses, slow and failing disks, slow fetches, and members being replaced. After every step it checks commits, leaders,
 reads and objects against all that went before. At the end, a proven majority must commit, and then every member must answer.

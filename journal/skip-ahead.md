@@ -5,7 +5,7 @@ A mirror on 1 Mbit/s needs 37 days for 400 GB. Meanwhile 10,000 versions are pub
 days. Whatever it aims for will expire, and a mirror that always aims for the newest spends its link on files that change again.
 
 ## Policies
-`internal/retention` has a simulated origin and mirror that move bytes and leave every decision to the real code: 20,000 packages of
+`internal/store/retention` has a simulated origin and mirror that move bytes and leave every decision to the real code: 20,000 packages of
 20 MB, 5 GB a day of Zipf churn, a publish every 5 minutes that rewrites a 10 MB index, and 48 h of retention with holds to 96 h. Chunks
 save nothing, and manifests are free. The rivals are in `experiments/skip-ahead`.
 

@@ -1,7 +1,7 @@
 # Tests that don't depend on the machine's speed
 
 ## The problem
-Two tests of `internal/session` failed in CI on a commit that had passed on 32 cores and on two. Each took 2.5 s, and neither had a timeout in it.
+Two tests of `internal/read/session` failed in CI on a commit that had passed on 32 cores and on two. Each took 2.5 s, and neither had a timeout in it.
 They raced one of the product's: once a named server has offered a version, the others have half a second to beat it. On a busy machine the better server missed that.
 The client was right, and the tests assumed a fast machine.
 

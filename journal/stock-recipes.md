@@ -37,7 +37,7 @@ file, wherever it came from. `pin --renew` does so, and names the command to run
 The floor, the list and the disk cache each took `flock`. A reader suspended by Ctrl-Z, or in a paused container, held it for ever. A timeout would only turn the hang into a failure.
 
 - The floor is now a folder with a file for each root, and is the highest of them. Nothing is replaced, so nothing can be replaced by something lower.
-- A tool's list must be one file. Writers make a draft first and delete lower drafts, so a late writer's rename fails (`internal/pinlist/file.go`).
+- A tool's list must be one file. Writers make a draft first and delete lower drafts, so a late writer's rename fails (`internal/distro/pinlist/file.go`).
 - The cache checks every hit against its hash, so a race on its cursor costs a miss. Its lock had never been needed.
 
 ## With the origin down

@@ -29,7 +29,7 @@ The first wait grows with the tree, and is a download of all its listings. A cop
 repointing, with all that their symlinks lead to. A count of symlinks in each manifest node would end the first cost, and is a change of format.
 
 ## In an export
-nginx and `rsync -L` have the same fault on an export, and the rule is the same (`internal/symlinks`). But a time belongs to an inode, and the trees share those.
+nginx and `rsync -L` have the same fault on an export, and the rule is the same (`internal/read/symlinks`). But a time belongs to an inode, and the trees share those.
 
 | Option | Verdict |
 |---|---|

@@ -132,7 +132,7 @@ succeed. Opening them all at once would swamp a 1 Mbit/s link before anything is
 
 ## Whose fault is a slow transfer?
 A trickling source and a slow link of one's own look alike, and any fixed deadline is wrong for either 1 Gbit/s or
-1 Mbit/s. So `internal/fetch` counts bytes and not objects, leaves out time spent in its own limiter or store, and races
+1 Mbit/s. So `internal/transfer/fetch` counts bytes and not objects, leaves out time spent in its own limiter or store, and races
 a source only when all requests together use under a quarter of what the link has been seen to carry. The rival starts
 from the far end of the batch, so a false alarm wastes only what is in flight where the two meet. A race that ends level
 lowers the estimate of the link. The cost: a pool with no history takes four times as long, 1.6 s, to question a source

@@ -48,7 +48,7 @@ still open. They are in Pebble's columnar format, so a switch would keep Pebble 
 
 ## Unordered work, then a sort
 The origin wants changes in tree order. An ordered parallel walk lets one large file hold up everything behind it, and a tar comes in
-any order, so it needs a sort regardless. So every source feeds one on-disk sorter (`internal/spill`), which a small publish never
+any order, so it needs a sort regardless. So every source feeds one on-disk sorter (`internal/base/spill`), which a small publish never
 spills. In a 2-million-file import it took 4 of the publisher's 247 CPU-seconds. Hard links are resolved by the same sort: a link is
 filed under its target, so no table of names is needed. A dry run of a tar of 20 million files, which sorts and sends every change but uploads
 nothing, peaked at 330 MiB.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/bench"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 func init() { register(newBenchCommand) }

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {

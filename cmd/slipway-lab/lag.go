@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
 )
 
 func init() { register(newLagCommand) }

@@ -16,8 +16,8 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 func init() {

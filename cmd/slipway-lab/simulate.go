@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/fleetsim"
+	"github.com/harborline/slipway/internal/testutil/fleetsim"
 )
 
 func init() { register(newSimulateCommand) }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 func init() { register(newTreeCommand) }

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/trickle"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 func init() { register(newTrickleCommand) }

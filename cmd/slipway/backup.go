@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/backup"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/progress"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/progress"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/operate/backup"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func init() { register(newBackupCommand) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/cache"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/mirror"
+	"github.com/harborline/slipway/internal/read/cache"
 )
 
 func init() { register(newCacheCommand) }

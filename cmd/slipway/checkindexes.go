@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/indexcheck"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/distro/indexcheck"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newCheckIndexesCommand) }

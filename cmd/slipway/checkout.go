@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/progress"
-	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/progress"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/publish/workcopy"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newCheckoutCommand) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newCmpCommand) }

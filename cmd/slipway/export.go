@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/export"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/progress"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/base/progress"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/read/export"
 )
 
 func init() { register(newExportCommand) }

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // shared holds the flags that every command takes.

@@ -10,13 +10,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/progress"
-	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/session/download"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/base/progress"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/read/session"
+	"github.com/harborline/slipway/internal/read/session/download"
 )
 
 func init() { register(newGetCommand) }

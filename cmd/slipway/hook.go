@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/setup/hook"
+	"github.com/harborline/slipway/internal/distro/setup/hook"
 )
 
 func init() { register(newHookCommand) }

@@ -16,11 +16,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/progress"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/mirror"
-	"github.com/harborline/slipway/internal/progress"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 func init() { register(newMirrorCommand) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/mount"
+	"github.com/harborline/slipway/internal/read/mount"
 )
 
 func init() {

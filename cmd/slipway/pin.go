@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/pinlist"
-	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/setup"
-	"github.com/harborline/slipway/internal/setup/pin"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/pinlist"
+	"github.com/harborline/slipway/internal/distro/setup"
+	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newPinCommand) }

@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish"
-	"github.com/harborline/slipway/internal/session"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newPublishCommand) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // recordFlags are those of "log --all".

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/backup"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/recovery"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/operate/backup"
+	"github.com/harborline/slipway/internal/operate/recovery"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newRecoverCommand) }

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/mirror"
-	"github.com/harborline/slipway/internal/redirector"
+	"github.com/harborline/slipway/internal/read/redirector"
 )
 
 func init() { register(newRedirectorCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/operate/admin"
 )
 
 func init() { register(newRotateCommand) }

@@ -4,8 +4,8 @@ import (
 	"os"
 	"strings"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/redact"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/redact"
 )
 
 // stderr takes every error and log line.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/setup"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/packaging/dnf"
 )
 

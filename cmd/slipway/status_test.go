@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 func TestStatusDoesNotTakeNoOfferForVersionZero(t *testing.T) {

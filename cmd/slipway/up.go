@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/localcluster"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/operate/localcluster"
 )
 
 func init() { register(newUpCommand) }

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/localcluster"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/operate/localcluster"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"

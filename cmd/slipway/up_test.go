@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harborline/slipway/internal/localcluster"
+	"github.com/harborline/slipway/internal/operate/localcluster"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )

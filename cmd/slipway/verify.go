@@ -10,13 +10,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/slipway/internal/backup"
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/mirror"
+	"github.com/harborline/slipway/internal/operate/backup"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/units"
 )
 
 func init() { register(newVerifyCommand) }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/slipway/internal/release"
+	"github.com/harborline/slipway/internal/base/release"
 )
 
 func init() { register(newVersionCommand) }

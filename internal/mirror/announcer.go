@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/release"
+	"github.com/harborline/slipway/internal/base/release"
+	"github.com/harborline/slipway/internal/operate/admin"
 )
 
 func TestCheckInsGetMoreTimeOnlyWhileTheMirrorFillsItsLink(t *testing.T) {

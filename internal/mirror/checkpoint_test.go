@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // grant signs a checkpoint with so many more mirrors' keys.

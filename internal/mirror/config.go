@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // Config holds a mirror's settings. Each is also a flag of the mirror command.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 func TestConfigMistakesAreNamedByLine(t *testing.T) {

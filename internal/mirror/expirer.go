@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // expirer keeps each version that the mirror has served for its retention,

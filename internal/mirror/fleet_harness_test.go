@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 func TestMirrorsWithNoKeyOrNoAddressFetchFromRelays(t *testing.T) {

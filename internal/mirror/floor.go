@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // floor is the highest version that a mirror is known to have offered. A disk

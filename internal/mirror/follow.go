@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/retention"
 	"github.com/harborline/slipway/internal/transfer"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 const (

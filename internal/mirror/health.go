@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // activity is something that a mirror keeps doing, and that can go wrong.

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 const (

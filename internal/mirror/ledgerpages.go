@@ -6,8 +6,8 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/harborline/slipway/internal/retention"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // versionsPerPage is how many consecutive numbers have their terms under one key.

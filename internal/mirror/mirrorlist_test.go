@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // list signs and posts a mirror list.

@@ -3,8 +3,8 @@ package mirror
 import (
 	"testing"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/dropped"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestAMirrorWithNoCheckpointSavesWhatARecoveryMissed(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 var modelSeeds = flag.Uint64("seeds", 4, "how many histories TestAMirrorWithRoomForTwoVersionsBecomesCurrent tries")

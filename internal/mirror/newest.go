@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 var errKnowsNoVersion = errors.New("it knows of no version")

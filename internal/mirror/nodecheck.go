@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 const (

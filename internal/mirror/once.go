@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // Synced is the outcome of [Mirror.SyncOnce].

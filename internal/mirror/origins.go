@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // setOrigins takes the origin's nodes from the signed list. Those in repo.toml

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
 )

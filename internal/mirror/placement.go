@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // placement is a mirror's place in the fleet. It is saved, so that a restart of

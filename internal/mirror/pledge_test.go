@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/operate/admin"
 )
 
 // fallBehind publishes a version that takes the mirror 48 s, and returns the mirror's disk as it is 5 s later.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
 )
 
 func TestAKeylessMirrorHearsOfAnOrderThatItsRelayMisses(t *testing.T) {

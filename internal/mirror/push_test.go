@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // distantHolder is a holder that reaches the origin's nodes through proxies that are far away.

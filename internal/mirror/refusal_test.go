@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAMirrorStatesAFullDiskBeforeItsSyncHasEnded(t *testing.T) {

@@ -1,7 +1,7 @@
 package mirror
 
 import (
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/serve"
 )
 

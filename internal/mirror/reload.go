@@ -11,7 +11,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/serve"
 )
 

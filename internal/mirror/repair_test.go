@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // loseContent leaves a stopped mirror its list of versions and nothing else.

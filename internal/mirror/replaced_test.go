@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 func TestFirstCopyLeavesReplacedFilesUntilLast(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestAMirrorThatReachesNobodyInTheListUsesTheOneInItsRepoFile(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 func TestARestartedMirrorTakesAPeersOrdersWhileTheOriginIsSilent(t *testing.T) {

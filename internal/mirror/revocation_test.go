@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // A list that is dated ahead gives way to any origin node's, even one from before a revocation.

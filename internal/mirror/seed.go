@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // DiskNeeded is the most that a first copy of a version takes: its files, and

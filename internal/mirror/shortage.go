@@ -5,11 +5,11 @@ import (
 	"errors"
 	"math"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // A full mirror frees room in one order: patches, stages, an unfinished tag, and whatever the

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // pingEvery is how often a mirror with nothing to fetch makes sure that its announcer is alive.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 const (

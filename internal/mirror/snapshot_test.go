@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // snapshotAtOne runs a mirror up to version 2, and returns the config of its disk as it was at

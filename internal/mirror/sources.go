@@ -13,12 +13,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // drawnRelays is how many relays a mirror picks for itself from the signed list.

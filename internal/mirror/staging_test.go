@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 func TestAVersionOvertakesATreeThatSpreadsBehindIt(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // A stallingStore takes no object while it is stalled.

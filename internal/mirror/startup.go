@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 const (

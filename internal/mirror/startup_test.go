@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // order signs and adopts a takedown of a small file, as the first change under the current key.

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/retention"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // A full mirror that holds only the version which it serves gets no more room by waiting. A

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestARestartedMirrorGivesNoObjectBeforeItHasAskedForOrders(t *testing.T) {

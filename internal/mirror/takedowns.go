@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/origin/dropped"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // enforceTakedowns erases what the orders name, and reports that, until ctx ends.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 func TestAMirrorKeepsItsTargetThroughAnOutage(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // watch long-polls the announcer, whichever source that is at the time, and

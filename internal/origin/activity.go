@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/disk"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // reportEvery is how often a waiting caller may be told that the node is at work.

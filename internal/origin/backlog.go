@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // A follower takes the log in order, and an entry waits for its objects. Two things

@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // backupRoutes serves slipway backup. Objects go by TLS, since those of stages and the permanent record aren't public.

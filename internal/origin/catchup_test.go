@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAFollowersRoundTripsDoNotGrowWithTheEntriesThatItMissed(t *testing.T) {

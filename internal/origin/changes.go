@@ -9,14 +9,14 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/spool"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 type changeSeq = iter.Seq2[manifest.Change, error]

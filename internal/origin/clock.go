@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/origin/succession"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 const (

@@ -3,11 +3,11 @@ package origin
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // newJudge prepares the request for package commit.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/units"
 )
 
 const (

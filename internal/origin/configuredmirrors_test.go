@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // A simulated origin is on loopback, so the only narrower way to this mirror is the unspecified address.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/spill"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/spool"
-	"github.com/harborline/slipway/internal/spill"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // expandCopies adds the changes that the request's copies and moves stand for. The

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // A version is dated when its entry is proposed. That is wrong if the entry commits late, and

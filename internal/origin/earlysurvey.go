@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/consensus"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // earlySurveyLife is how long after its start an earlySurvey counts.

@@ -10,15 +10,15 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/decompress"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // maxNamedEmbargoed is how many paths a refusal names, and maxComparedEmbargoed how many files one reading of a stage looks for.

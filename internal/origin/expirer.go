@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/retention"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // firstTick is the longest that a new leader waits before it counts time.

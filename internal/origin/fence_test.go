@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/durable"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 

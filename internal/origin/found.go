@@ -3,8 +3,8 @@ package origin
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // found serves [control.Found]. Any node takes the word, and only the leader reports success.

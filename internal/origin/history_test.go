@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 

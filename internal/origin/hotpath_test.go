@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestKnownAPathThatChangesOftenDatesNoFileInTheFuture(t *testing.T) {

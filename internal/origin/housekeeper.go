@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // The housekeeper releases leases, refs and log entries, on every node.

@@ -3,8 +3,8 @@ package origin
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestNodesLeftBehindAcknowledgeNothingThoughNobodyCanTellThem(t *testing.T) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // updateLanding reads what a landing depends on, beside the head and its own revisions.

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/sequencer"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestExpiredObjectsWaitForASlowPeerOnlyWhileThereIsRoom(t *testing.T) {

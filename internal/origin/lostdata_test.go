@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // listMirror has the origin list a mirror of its first node. From when freeze is called, that

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // A node takes a version only once it is whole. But if a committed version has lost an object everywhere, no node could

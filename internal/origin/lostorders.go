@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // A mirror may have a well-signed takedown order, or a lift, that this node lacks. Then the

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // forgetOldVersion has version 1 outlast version 2, and then takes it out of a node's catalog, as a lost line would.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestFoldersThatStayDoNotExcuseFilesThatGo(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 

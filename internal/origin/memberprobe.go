@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/origin/succession"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // progressCall asks a member how far it has got.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 

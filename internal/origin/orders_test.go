@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // forkWithAnOrder has two nodes go on from old disks, while the third is down with its own.

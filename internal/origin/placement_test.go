@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/origin/consensus"
 )
 
 func TestPublishesWhileANodeWasDownDoNotCountAgainstIt(t *testing.T) {

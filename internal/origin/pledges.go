@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"sync"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // pledges has the ID of each mirror's pledge, for one term as leader.

@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/control/gate"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/standing"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/control/gate"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // serveControl serves the TLS port, and returns once no call is using the store.

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delta"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/delta"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // maxRebuildWork is about twice what a publisher's largest patch takes.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAMajorityThatComesBackAsksTheSurvivorBeforeItLeads(t *testing.T) {

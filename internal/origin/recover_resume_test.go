@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 func TestANameThatWasRevokedOnAnOlderBackupIsNotResumedUnnamedOnANewerOne(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // beginRotation does what rotate does before it sends its list, with the head at version 1.

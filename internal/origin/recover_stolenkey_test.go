@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin"
-	"github.com/harborline/slipway/internal/recovery/plan"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )

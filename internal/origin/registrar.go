@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/mirrorcheck"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/origin/mirrorcheck"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 const (

@@ -3,8 +3,8 @@ package origin
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // renew serves [control.Renew]. It costs a log entry only for an id that many others have overtaken.

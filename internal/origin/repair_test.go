@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // listCopy lists a mirror that gives objects from a copy of the first node's store.

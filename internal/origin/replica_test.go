@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
-	members "github.com/harborline/slipway/internal/consensus/replica"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/consensus"
+	members "github.com/harborline/slipway/internal/origin/consensus/replica"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 type roomyFS struct{ store.FS }

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/operate/admin"
 	"github.com/harborline/slipway/internal/origin/dropped"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/filefinder"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/takedown"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // Once a lifted file has been published anew, its old entries can be read again. But they keep nothing, and

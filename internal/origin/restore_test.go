@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )

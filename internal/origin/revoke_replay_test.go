@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 const saveTablesEvery = 5 * time.Second

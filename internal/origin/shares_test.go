@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // settleMany has so many made-up requests decided, or as many as ctx allows.

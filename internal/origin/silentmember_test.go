@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestARestartedNodeTakesOrdersFromOneMemberWhileAnotherIsSilent(t *testing.T) {

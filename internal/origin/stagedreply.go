@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control/gate"
 	"github.com/harborline/slipway/internal/origin/priority"
+	"github.com/harborline/slipway/internal/protocol/control/gate"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // stagedUnsent is the most that the kernel may take of a stage's batch ahead of sending it, since that can't be paused.

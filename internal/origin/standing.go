@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // newStanding says which part of the node knows of each reason. A [control.RetryError]

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/standing"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const keysSuspended = `publishers' and mirrors' keys suspended since the recovery: %d; "slipway grants" lists them, and "slipway grant resume" or "slipway revoke" ends that`

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 func problemsInStatus(t *testing.T, c *cluster) string {

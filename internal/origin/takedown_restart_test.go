@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestARestartedNodeGivesNoObjectBeforeItHasAskedForOrders(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"

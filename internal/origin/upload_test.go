@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 

@@ -3,7 +3,7 @@ package origin
 import (
 	"slices"
 
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // These run for every entry that is applied or replayed, on lists of thousands

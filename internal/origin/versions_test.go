@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // subset returns the versions whose bits are set, as roots and as numbers.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 func TestAnAllowedKeyStopsOnlyAPublishThatChangesItsFile(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // An archive is a tar that can be read again: to learn its ignore files before anything

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // ignoring obeys ignore files.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // What passes a check is what is published. So the tree must not change meanwhile, a list must

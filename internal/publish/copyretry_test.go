@@ -3,7 +3,7 @@ package publish
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestAnInterruptedCopyIsKnownAgain(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/harborline/slipway/internal/decompress"
+	"github.com/harborline/slipway/internal/base/decompress"
 )
 
 const tarBuffer = 128 << 10

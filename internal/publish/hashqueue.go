@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // One goroutine reads a tar. It copies the files into blocks and moves on, while other

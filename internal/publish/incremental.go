@@ -9,10 +9,10 @@ import (
 	"io"
 	"strings"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // In an incremental tar each directory lists its names, and restoring it deletes all others. A

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // detach skips the content of the present member, and returns the part of the

@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // unpackFile reads a tar as if it were a file that had that size when it was opened.

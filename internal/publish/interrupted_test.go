@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 func TestAnEditAfterAnInterruptedCheckoutDoesNotUndoARevert(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 

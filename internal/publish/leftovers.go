@@ -8,9 +8,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // A [WhenSpread] names its stage by its changes, so a rerun with other changes would never meet the stage of a run that

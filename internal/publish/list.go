@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // A listed path that is neither on disk nor in a record is a deletion, which says nothing of what it deletes.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 func TestAListsMisspeltDeletionIsRefused(t *testing.T) {

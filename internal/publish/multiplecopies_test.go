@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // otherCopy returns a second working copy with the user's state folder.

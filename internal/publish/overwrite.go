@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A working copy and a revert each stand for a whole set of files, of which they

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // beforeSecondRequest lets another publish land after --overwrite has compared its set with the head.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/harborline/slipway/internal/session"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func TestOverwritingAFileThatHasBecomeAFolderDeletesNothingExcluded(t *testing.T) {

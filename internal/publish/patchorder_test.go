@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 

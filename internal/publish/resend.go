@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // interruptedDeletion has a working copy whose publish of a list deleted a, as version 2, and never heard so.

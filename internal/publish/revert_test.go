@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestARetriedRevertUndoesNothingMore(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/decompress"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"github.com/ulikunitz/xz"
 	"github.com/ulikunitz/xz/lzma"
 
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/decompress"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // An archive or compressed file may hold keys, so each window of it is searched inside. Whatever its format,

@@ -11,9 +11,9 @@ import (
 
 	"github.com/ulikunitz/xz"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // helloBzip2 is what bzip2 makes of "hello".

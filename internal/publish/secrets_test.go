@@ -13,11 +13,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
 
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 func compress(t testing.TB, codec, text string) string {

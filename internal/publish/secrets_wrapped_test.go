@@ -13,7 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // cutStreams returns deflate streams that end within a block. Most run on through a short member, and then through zeros without end.

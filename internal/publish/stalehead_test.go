@@ -5,8 +5,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // deposed gives unconfirmed tickets for a head that has been superseded.

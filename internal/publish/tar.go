@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 var errCutOff = errors.New("the tar is cut off")

@@ -9,9 +9,9 @@ import (
 	"path"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // maxIgnoreBytes bounds the ignore files of one tar, which are held in memory.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/durable"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/workcopy"
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // Tree publishes what has changed in a working copy. Unless paths is nil, it

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/publish/workcopy"
 	"github.com/harborline/slipway/internal/testutil/testhost"
-	"github.com/harborline/slipway/internal/workcopy"
 )
 
 func TestAPowerCutLeavesNoTreeBehindItsRecord(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // openAccessLog opens the log, if there is to be one. It is only ever appended to,

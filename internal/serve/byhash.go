@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/pages"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // For [Settings.RedirectByHash], a file also has the URL /slipway-files/SHA256-TIME/PATH/-,

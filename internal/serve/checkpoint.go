@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 )
 
 var errNoCheckpoint = refusal{http.StatusNotFound, "this server has no such checkpoint"}

@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve/copies"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // smallFile is the largest file whose bytes are cached.

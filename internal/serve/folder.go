@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 const (

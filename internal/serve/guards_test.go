@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
 // raw sends a request as it is, and returns the reply's head.

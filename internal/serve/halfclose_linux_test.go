@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // halfClosed asks for a path, and closes the sending half of the connection, as nc -N and socat do.

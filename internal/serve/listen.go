@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // defaultDrain is how long responses under way get once a server is told to stop.

@@ -5,9 +5,9 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve/pages"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // wideListing is how many entries, at any depth, a folder may have and be listed without waiting its turn.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // expiryCheck is how long a download may keep all of a version that has expired.

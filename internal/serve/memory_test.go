@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testnet"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // These tests are of what a reply may hold while its reader takes its time.

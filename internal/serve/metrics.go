@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/pages"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // metrics counts what the HTTP reader does. docs/monitoring.md lists them all.

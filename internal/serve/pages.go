@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/pages"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // How many rows each page shows.

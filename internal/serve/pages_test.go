@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/pages"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 const markup = `"><script>alert(1)</script>`

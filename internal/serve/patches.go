@@ -3,7 +3,7 @@ package serve
 import (
 	"net/http"
 
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // patches answers GET /patches.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 const aliasProbed = "/alias/"

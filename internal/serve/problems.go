@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/progress"
+	"github.com/harborline/slipway/internal/base/progress"
 )
 
 // plainProblems makes each problem one printable line, and drops any that

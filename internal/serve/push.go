@@ -11,13 +11,13 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
+	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 // pushSettles is when a stream's parts have arrived, and it is known whether a packet was lost.

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/schedule"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 func newPushingSite(t *testing.T) *site {

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // enoughRelays is how many working relays a fleet must have to be left to feed itself. With fewer,

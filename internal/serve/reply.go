@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // reply holds the status back until the first byte of the body, so that a

@@ -6,8 +6,8 @@ import (
 	"path"
 	"strings"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // route is one kind of request.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // RFC 9110 §8.6 and §9.3.2.

@@ -32,18 +32,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/fleet"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/schedule"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
+	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 // Node is the mirror, origin node or cache that a Server speaks for.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 func TestATakedownCutsAResponseThatOnlyTheKernelStillHas(t *testing.T) {

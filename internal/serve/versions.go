@@ -9,11 +9,11 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 var errNoVersion = unavailable{errors.New(wire.ReasonNoVersion)}

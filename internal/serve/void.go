@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // A key list can void a version that a server already holds. It is a thief's, or else the origin has lost it.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testbug"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {

@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // arrival is an object that someone awaits.

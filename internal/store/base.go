@@ -3,10 +3,10 @@ package store
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/overlap"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // A tree that arrives or is freed is compared with a counted one, its base (package overlap). An

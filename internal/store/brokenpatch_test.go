@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // breakOffPatch uploads all but the last of a patch's objects, and takes its file down. left returns

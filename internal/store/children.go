@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/index"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // child is a node's reference with the entry that it leads to.

@@ -9,8 +9,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/delta"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/delta"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // [Store.Erase] removes what it can tie to an order, and waits for no writer. Two things may be left:

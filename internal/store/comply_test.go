@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // wantPending wants pieces of a file withheld, and no claim that they are gone.

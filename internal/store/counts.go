@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
 )

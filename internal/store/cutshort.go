@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/index"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // Only the index says which packs an erasure has yet to rewrite. If it is lost meanwhile, a rebuild

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testfs"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // onePack keeps a small test's objects together, so that compaction leaves a little dead space be.

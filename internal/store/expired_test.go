@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 func wantWithheld(t *testing.T, s *Store, piece object.ID, want bool) {

@@ -3,11 +3,11 @@ package store
 import (
 	"io"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // An Extent is where a record's data lies in a pack, for a server that reads it again as a client takes it.

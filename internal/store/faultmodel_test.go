@@ -17,13 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testfs"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // faultModel lets a fault strike in the middle of any step, with the collector running beside it.

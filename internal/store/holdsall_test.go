@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestAStoreKnowsWhatItHoldsDuringARecount(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testfs"
-	"github.com/harborline/slipway/internal/units"
 )
 
 func TestCleanUpStaysWithinTheDiskLimit(t *testing.T) {

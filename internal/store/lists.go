@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // The same bytes can be a withdrawn file's chunk list and another file's content. That file

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestAFileWithAChunkListsBytesKeepsNoChunk(t *testing.T) {

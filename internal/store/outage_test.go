@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/testutil/testfs"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // While a chunk list can't be read, nothing shows that its file has a part that an order names.

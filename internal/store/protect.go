@@ -1,7 +1,7 @@
 package store
 
 import (
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/index"
 )
 

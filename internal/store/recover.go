@@ -13,12 +13,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // The recoverer makes the entryTable agree with the packs and the catalog, at a start or after damage.

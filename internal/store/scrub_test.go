@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // Bad memory may change an object after it was hashed, and before its frame got a CRC.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 func TestASharedCursorReadsOnceWithinItsLimitAndObeysATakedown(t *testing.T) {

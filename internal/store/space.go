@@ -5,12 +5,12 @@ import (
 	"math"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // diskSpace keeps the store within its limit, and keeps the room that clean-up needs to make more.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/testutil/testfs"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )

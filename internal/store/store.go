@@ -33,12 +33,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/store/catalog"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/index"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // DirName is the store's folder inside a node's data folder.

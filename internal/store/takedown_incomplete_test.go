@@ -4,10 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/testutil/testbug"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 func TestNothingIsWithheldWhileAVersionLacksANode(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/refs"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // cachedVersions is how many versions back the node cache keeps what has been

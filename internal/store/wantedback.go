@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/takedown"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 )
 
 // searchedTrees remembers, for each restored file, the trees that have no old entry of it. The zero value is ready.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // packages returns the files of a directory that is both wide and deep.

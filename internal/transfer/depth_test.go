@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
 )
 
 // A publisher can upload any chain of nodes, and one long enough would overflow the stack.

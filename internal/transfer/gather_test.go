@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func TestGatheredVersionsShareTheirRequests(t *testing.T) { gatherVersions(t, false) }

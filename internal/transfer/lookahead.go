@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/harborline/slipway/internal/fetch"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 const (

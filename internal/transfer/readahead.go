@@ -3,7 +3,7 @@ package transfer
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 const (

@@ -3,9 +3,9 @@ package transfer
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 func TestRequestsAreForgottenOnlyAfterTheyHaveArrived(t *testing.T) {

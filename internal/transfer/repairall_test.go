@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // forgetful has lost the objects of an expired version.

@@ -3,7 +3,7 @@ package transfer
 import (
 	"encoding/binary"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // keptAfterArrival is how many objects stay in the set after they have arrived. A reader's

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // outageFS fails every read of a pack while down is set, after a wait.

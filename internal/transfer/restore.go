@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // restoreLease keeps the objects of restored files until the store has given them to their entries.

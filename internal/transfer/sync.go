@@ -26,9 +26,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // SyncOptions tunes a Sync. The zero value is ready to use.

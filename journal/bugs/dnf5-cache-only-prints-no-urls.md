@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** With dnf 5, `-C download --url` and `-C repoquery --location` exit 0 and print no URL and no message, where a plain repository gives one.
 
-**Cause** internal/setup/hook/dnf.go, pinForDnf gives only the URL that is made of variables when cacheonly is "all", and sets neither variable.
+**Cause** internal/distro/setup/hook/dnf.go, pinForDnf gives only the URL that is made of variables when cacheonly is "all", and sets neither variable.
 
 **Fix** By a model. With `-C`, dnf gets the saved pin of its cached index.
 

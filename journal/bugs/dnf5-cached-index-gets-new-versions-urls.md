@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** With dnf 5, a build that runs `makecache` and then installs with `--setopt=cacheonly=metadata` asks the newest version for the old index's packages after any publish, and fails with 404 though every server keeps the old version.
 
-**Cause** internal/setup/hook/dnf.go, pinForDnf knows only cacheonly=all. With "metadata" it pins the newest, and dnf ignores the expiry mark.
+**Cause** internal/distro/setup/hook/dnf.go, pinForDnf knows only cacheonly=all. With "metadata" it pins the newest, and dnf ignores the expiry mark.
 
 **Fix** By a model. Pins are kept in dnf's cache under the hash of their index. That costs a lookup in each command.
 

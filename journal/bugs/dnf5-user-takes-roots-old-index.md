@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** With dnf 5 and a machine-wide `[*] metadata_expire=7d` override, an ordinary user's first command pairs root's old index with the new version's URLs: a query exits 0 with the old package, and `download` gets 404 (the next command is right).
 
-**Cause** internal/setup/hook/dnf.go, expireDnfCaches marks only the caches that the user has. dnf then copies root's, with no mark.
+**Cause** internal/distro/setup/hook/dnf.go, expireDnfCaches marks only the caches that the user has. dnf then copies root's, with no mark.
 
 **Fix** By a model. The hook sets `metadata_expire` to 0 in dnf's process.
 

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** `export --prefix debian` exits 0 and silently leaves out a published `debian/lost+found/`.
 
-**Cause** internal/export/export.go, Open, uses pathlist.NewRules, which begins with the publisher's built-in "/lost+found/".
+**Cause** internal/read/export/export.go, Open, uses pathlist.NewRules, which begins with the publisher's built-in "/lost+found/".
 
 **Fix** By a model. Only the command line's patterns exclude. An older export compares everything once.
 

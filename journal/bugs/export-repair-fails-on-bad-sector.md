@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** The manual's check-and-mend recipe (and any `--adopt`) exits 1 at every run on a file with an unreadable sector, and mends nothing.
 
-**Cause** internal/export/adopt.go, lend, returns the error of reading the copy. copyFromSource, in build.go, downloads such a file.
+**Cause** internal/read/export/adopt.go, lend, returns the error of reading the copy. copyFromSource, in build.go, downloads such a file.
 
 **Fix** By a model. A file of the copy that can't be read is downloaded.
 

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** An export serves a damaged file with 200 after a restart, links it into each new tree, and never says so.
 
-**Cause** internal/export/build.go links files from older trees, and nothing reads them again.
+**Cause** internal/read/export/build.go links files from older trees, and nothing reads them again.
 
 **Fix** By a model. `--follow` scrubs at its start and weekly, and fetches damaged files again. Single runs don't.
 

@@ -33,7 +33,7 @@ It has a part of the first fix's cost: until one of its mirrors has a new versio
 While a client with no floor asks its mirrors, it asks each origin node for its head, and waits up to 1 s for a majority. A mirror with less is then treated as in the third fix.
 It needs no quorum round at the origin. If all of 80,000 clients an hour were new, each node would get 22 small requests a second.
 
-The three tests of `internal/session/newclient_test.go` were seen to fail without it. On the real programs, with the one mirror cut off from three origin nodes, a new client read version 1 before, and now reads 2.
+The three tests of `internal/read/session/newclient_test.go` were seen to fail without it. On the real programs, with the one mirror cut off from three origin nodes, a new client read version 1 before, and now reads 2.
 `TestOriginIsLeftAlone` and `TestStaleHeartbeatGoesElsewhereThenWarns` now expect exactly that one request more.
 
 It costs a new client 1 s where the origin is silent, as behind a firewall, and otherwise the wait for the second nearest of three nodes.

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** One published symlink with a target of 1,100 bytes stops an export on XFS from taking any later version.
 
-**Cause** internal/export/build.go, prepare, fails the build on any error of symlinkat. XFS takes targets of under 1,024 bytes.
+**Cause** internal/read/export/build.go, prepare, fails the build on any error of symlinkat. XFS takes targets of under 1,024 bytes.
 
 **Fix** By a model. Such a symlink is left out, with a warning.
 

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** Cat --mirror URL --timeout 60s gives up with exit 6 after about 8 s of a mirror's silence.
 
-**Cause** internal/session asks named servers for their version once, for 8 s.
+**Cause** internal/read/session asks named servers for their version once, for 8 s.
 
 **Fix** By a model. A silent named server is asked again until the timeout.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix** Both count as private.
 
-**Test** The table of scopes in `internal/wire/guard_test.go`. Seen to fail without the fix.
+**Test** The table of scopes in `internal/protocol/wire/guard_test.go`. Seen to fail without the fix.
 
 **Cost** None.

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** `setup pacman --remove` silently deletes a key that the keyring had before the setup, so a plain repository that worked before no longer installs.
 
-**Cause** internal/setup/pacman.go, trustPacmanKey spares only the keys of other Slipway sources.
+**Cause** internal/distro/setup/pacman.go, trustPacmanKey spares only the keys of other Slipway sources.
 
 **Fix** By a model. `setup` records the keys that the keyring had, and leaves those. A source from 0.6.0 has no such record.
 

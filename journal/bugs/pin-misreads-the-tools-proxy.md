@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** With proxy settings that work for plain sources (apt: a DOMAIN\user login or # in the password; dnf: NO_PROXY or a range), the pin fails: apt warns, exits 0 and never updates the source, and dnf fails.
 
-**Cause** internal/setup/pin/proxy.go, Proxy.route: url.Parse is stricter than apt, and only a lower-case no_proxy of names is read, where libcurl takes more.
+**Cause** internal/distro/setup/pin/proxy.go, Proxy.route: url.Parse is stricter than apt, and only a lower-case no_proxy of names is read, where libcurl takes more.
 
 **Fix** By a model. apt's login is escaped, and for dnf `NO_PROXY` and ranges count.
 

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** With the origin down, `curl -C -` through a second redirector exits 0 with a spliced image, though a mirror still holds the version with the old content.
 
-**Cause** internal/redirector/files.go, searchVersions, ends at History's first error, which is the first version that the mirrors skipped. checkUnchanged then allows the resume though the search was not whole.
+**Cause** internal/read/redirector/files.go, searchVersions, ends at History's first error, which is the first version that the mirrors skipped. checkUnchanged then allows the resume though the search was not whole.
 
 **Fix** By a model. A search with a gap gives 503 to a resume.
 

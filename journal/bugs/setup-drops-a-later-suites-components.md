@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** `setup apt --suite stable --suite testing` exits 0 and silently leaves out components that only the second suite has, though the default is "all".
 
-**Cause** internal/setup/apt.go, apt.inspect takes the default from the first suite's Release, and install writes one stanza for all.
+**Cause** internal/distro/setup/apt.go, apt.inspect takes the default from the first suite's Release, and install writes one stanza for all.
 
 **Fix** By a model. Each suite has its own stanza.
 

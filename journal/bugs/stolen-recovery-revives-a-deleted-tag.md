@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The report names such tags, with the command that deletes them again.
 
-**Test.** The row "a thief's" in `internal/recovery/plan/tags_test.go`.
+**Test.** The row "a thief's" in `internal/operate/recovery/plan/tags_test.go`.
 
 **Cost.** The report's JSON has a new field, `disputed_tags`.

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed** When a symlink's target passes through `current/..` and `current` changes from a symlink to a real folder (an unusual layout), the path gets other bytes under the same Last-Modified, so `wget -N` of the new version exits 0 with the old file.
 
-**Cause** Tree.ResolveAvoiding in internal/manifest/tree.go raises the stamp only by the symlinks that it follows, not by a folder that it leaves by "..".
+**Cause** Tree.ResolveAvoiding in internal/format/manifest/tree.go raises the stamp only by the symlinks that it follows, not by a folder that it leaves by "..".
 
 **Fix** By a model. A folder that a symlink enters by name and leaves by `..` raises the time.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** When the head is of a later recovery than N, the wait reads the key lists, and exits 5 if no key's range has N.
 
-**Test.** `TestAWaitFailsForAVersionThatARecoveryWentOnWithout` in `internal/admin`.
+**Test.** `TestAWaitFailsForAVersionThatARecoveryWentOnWithout` in `internal/operate/admin`.
 
 **Cost.** A request for each key list in each poll, for such waits only.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** With `origin_urls` it asks those, and takes the leader's view of the fleet from whichever node answers, since a balancer may never lead to the leader.
 
-**Test.** `TestAWatchGoesByOriginURLsThatLeadToAFollower` in `internal/admin`.
+**Test.** `TestAWatchGoesByOriginURLsThatLeadToAFollower` in `internal/operate/admin`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ State: fixed, but a sound resume of a changed path is refused too
 
 **How it showed** `wget -c --content-disposition` through the redirector exits 0 with a file that is part old image and part new.
 
-**Cause** internal/redirector/http.go, redirect. With that flag wget asks the redirector with HEAD and no Range, and sends its Range only to the mirror. The redirector adds "?no-resume" for aria2 alone, though it knows that the path has changed.
+**Cause** internal/read/redirector/http.go, redirect. With that flag wget asks the redirector with HEAD and no Range, and sends its Range only to the mirror. The redirector adds "?no-resume" for aria2 alone, though it knows that the path has changed.
 
 **Fix** By a model. Every client's redirect gets `?no-resume` unless the path is shown unchanged. At first wget then saved the query in the file's name, so the mirror now names the file.
 

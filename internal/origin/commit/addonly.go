@@ -5,9 +5,9 @@ import (
 	"path"
 	"strings"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // onlyAdds holds a key that may not change anything to paths that hold nothing. To name what a path has already is no change.

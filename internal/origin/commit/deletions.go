@@ -3,8 +3,8 @@ package commit
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // deletionsTakeEffect keeps a user who meant to withdraw a file from being told that all went well while it stays.

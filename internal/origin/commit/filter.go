@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A filter matches a publisher's patterns, within a budget, against the paths beneath a request's scope.

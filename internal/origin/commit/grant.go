@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // withinGrant refuses what lies outside the publisher's prefixes, whether or not it would also conflict.

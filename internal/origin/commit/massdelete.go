@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // noMassDelete refuses a publish that deletes over half of the entries that it

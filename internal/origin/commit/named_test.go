@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // A dice makes changes to so few paths that they often meet.

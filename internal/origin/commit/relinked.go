@@ -6,8 +6,8 @@ import (
 	"path"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // maxRelinked bounds the paths that one publish's symlinks are followed through.

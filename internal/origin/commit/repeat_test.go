@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestANameStandsForOneChange(t *testing.T) {

@@ -3,7 +3,7 @@ package commit
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // rules is all that a request must pass, besides having no conflicts. At each step

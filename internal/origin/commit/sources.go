@@ -3,9 +3,9 @@ package commit
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // copiesAsMeant judges a request's copies and moves by their sources, which their changes don't show.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // Stamps count seconds, and a second may have hundreds of versions. So a version takes its parent's

@@ -3,8 +3,8 @@ package commit
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // symlinkedFoldersStay refuses a folder in the place of a symlink to one, unless the user asked for that.

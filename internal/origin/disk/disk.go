@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/store"
 )
 

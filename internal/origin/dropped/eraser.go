@@ -12,10 +12,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/takedown"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 const (

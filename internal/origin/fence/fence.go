@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/bulletin"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // Nodes that a recovery couldn't reach may come back, elect a leader and carry

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // Each publisher has a quota of the disk, so that one that runs wild holds up only itself.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/origin/consensus"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 func TestAMemberIsAskedThoughItsAddressIsNarrowerThanTheOthers(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/origin/consensus"
 )
 
 // Log is the part of [consensus.Node] that says who the members are.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // Far is the round trip from which one is worth some work to save.

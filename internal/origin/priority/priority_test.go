@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 

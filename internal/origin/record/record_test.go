@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // maxStagedBytes bounds an act's staged paths, which go through the log and wait in the state.

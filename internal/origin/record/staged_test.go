@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestALargeAdditionIsRecordedByItsFolders(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 )
 

@@ -8,15 +8,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/consensus"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // pushWait is the longest that a request waits for what was pushed, before it fetches that.

@@ -27,8 +27,8 @@ package replication
 import (
 	"time"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // PrefetchCall has a follower fetch what the leader is about to propose. [Follower.Prefetch] answers it.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/fetch"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // oneAnswer is a source that answers every request with the same record.

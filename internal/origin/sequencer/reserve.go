@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // Reservations let a slow publish finish though others keep changing a path on which it depends. Those others

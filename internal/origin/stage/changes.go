@@ -8,10 +8,10 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/base/spill"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/spill"
 )
 
 // Changes yields what a stage's revisions come to, in tree order: for each path, what the head must hold, and what

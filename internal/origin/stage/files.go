@@ -7,10 +7,10 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/origin/commit"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // buildFile stores what write writes.

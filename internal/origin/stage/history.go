@@ -1,7 +1,7 @@
 package stage
 
 import (
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 

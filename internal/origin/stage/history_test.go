@@ -3,7 +3,7 @@ package stage
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 

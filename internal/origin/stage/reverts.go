@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A file that has been published and reverted leaves no entry, and so no stamp. Only the permanent record tells of it.

@@ -3,11 +3,11 @@ package stage
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/origin/state"
-	"github.com/harborline/slipway/internal/takedown"
 )
 
 // spreadDir is contentDir without the files that had been replaced or taken out when the stage

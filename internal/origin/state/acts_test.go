@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 func TestANodeThatWasUpgradedLaterTakesTheActsThatItMissed(t *testing.T) {

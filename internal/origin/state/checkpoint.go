@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // Checkpoint returns the state's checkpoint. There is none before [Version6].

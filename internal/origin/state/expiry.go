@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A key with a TTL expires at the first command that is dated at or after its end, or once the leaders

@@ -3,9 +3,9 @@ package state
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // inNextEpoch returns a copy of the state under the key of a recovery.

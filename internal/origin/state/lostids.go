@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // A recovery may keep versions whose ids no source gave. Nothing then tells a new job from one that

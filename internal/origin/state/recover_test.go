@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestADoubtfulIDIsNotLookedUpInTheRecordOnceItIsForgotten(t *testing.T) {

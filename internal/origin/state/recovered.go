@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // recoveredMessage is that of a recovery's first version.

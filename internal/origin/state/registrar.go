@@ -3,11 +3,11 @@ package state
 import (
 	"slices"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // checkMayManage says why a key may not grant or revoke a name. Revocations, ids and the record go by

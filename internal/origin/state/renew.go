@@ -3,7 +3,7 @@ package state
 import (
 	"maps"
 
-	"github.com/harborline/slipway/internal/credential"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 const (

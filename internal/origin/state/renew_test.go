@@ -3,7 +3,7 @@ package state
 import (
 	"testing"
 
-	"github.com/harborline/slipway/internal/control"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestARenewedRequestOutlastsAnyNumberOfOthersAndLandsOnce(t *testing.T) {

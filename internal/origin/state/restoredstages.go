@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // Hash returns what a checkpoint calls a revision, whichever stage has it. Nobody can guess it, since a request's ID is random.

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A job that has lost its state folder, and has no name, is known only by the digest of what it asks for.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 type snapshot struct {

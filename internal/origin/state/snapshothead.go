@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // SnapshotTrees returns a snapshot's newest version, or the zero root, and its stages and record. Unlike [Restore] it needs no keys.

@@ -13,9 +13,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // State is not safe for concurrent use, though any number may read it at once.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/control"
-	"github.com/harborline/slipway/internal/credential"
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // No source can show that it has seen the last revocation. So a recovery takes every

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborline/slipway/internal/retention"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/store/retention"
 )
 
 // retainedVersions are those that haven't expired. The ledger has a term for each root, and for no other.

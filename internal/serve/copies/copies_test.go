@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/testutil/testnet"

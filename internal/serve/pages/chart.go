@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
 // spreadChart lays out how recent publishes spread, a column for each. The scale

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborline/slipway/internal/fleet"
+	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
 // MirrorState sorts mirrors by how much they need an operator, most first.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harborline/slipway/internal/manifest"
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // A Link with no URL is shown as text.

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // Class says how urgent a response is.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/testutil/testnet"
-	"github.com/harborline/slipway/internal/units"
 )
 
 // limitedLink is an uplink with an upload limit, on a simulated clock.

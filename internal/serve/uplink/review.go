@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // deliveryWindow is the time over which a full link's rate is measured.

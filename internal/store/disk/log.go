@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/fail"
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // ErrInDoubt marks a failed [Log.Rewrite] whose content may yet be the log's. Any other has changed nothing.

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // A cursor stores the next item of a sequence sorted by ID, if there is more.

@@ -3,7 +3,7 @@ package index
 import (
 	"encoding/binary"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/pack"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/store/pack"
 	"github.com/harborline/slipway/internal/testutil/testfs"

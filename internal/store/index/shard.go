@@ -3,7 +3,7 @@ package index
 import (
 	"sync"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 const (

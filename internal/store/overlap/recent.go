@@ -1,6 +1,6 @@
 package overlap
 
-import "github.com/harborline/slipway/internal/object"
+import "github.com/harborline/slipway/internal/format/object"
 
 // recent is a map that keeps its last two generations of keys.
 type recent[V any] struct {

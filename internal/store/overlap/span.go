@@ -1,8 +1,8 @@
 package overlap
 
 import (
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // maxReplaced bounds the nodes that one is compared with. An edit seldom joins more than two.

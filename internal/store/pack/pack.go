@@ -15,7 +15,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/disk"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 func appendFrame(file, plain []byte) []byte {

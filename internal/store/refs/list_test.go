@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // mapCatalog is a catalog in memory, whose writes fail while err is set.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // A Kind says why a tree is kept. It is stored, and has no slash.

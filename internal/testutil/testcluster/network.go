@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/config"
+	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )

@@ -17,14 +17,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/admin"
-	"github.com/harborline/slipway/internal/consensus"
+	"github.com/harborline/slipway/internal/operate/admin"
 	"github.com/harborline/slipway/internal/origin"
+	"github.com/harborline/slipway/internal/origin/consensus"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/disk"
 	"github.com/harborline/slipway/internal/testutil/testfs"
 	"github.com/harborline/slipway/internal/testutil/testport"
-	"github.com/harborline/slipway/internal/wire"
 )
 
 // A Node is one origin node, running or not.

@@ -1,8 +1,8 @@
 package testrepo
 
 import (
-	"github.com/harborline/slipway/internal/checkpoint"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // GiveUpAfter shows at the origin the key list of a recovery that has kept no version after last.

@@ -1,8 +1,8 @@
 package testrepo
 
 import (
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // TakeDown posts one order, against a file's content, on the origin and these mirrors.

@@ -21,8 +21,8 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // EditOptions says which edits to count the bytes of. Of Options it uses Binary,

@@ -14,7 +14,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/slowdisk"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 const (

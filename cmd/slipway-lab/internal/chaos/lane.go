@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/rig"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/workload"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // A lane is a series of faults that runs beside the others.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // viewsFile has the leader's view of the mirrors, each second. It isn't judged, but may explain a stall.

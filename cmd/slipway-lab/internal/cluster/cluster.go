@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // Options describes a new repository.

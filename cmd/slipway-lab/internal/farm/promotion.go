@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // promotion times a copy of very many files at the origin: as one folder, and by a list with a line for each.

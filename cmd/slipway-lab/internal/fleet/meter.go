@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // Role is a set of processes that do one job.

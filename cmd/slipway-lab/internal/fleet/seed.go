@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 const seedTimeout = 10 * time.Minute

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 

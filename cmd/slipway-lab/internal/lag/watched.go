@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // Watched is a [System] on real machines, each of which runs a watcher.

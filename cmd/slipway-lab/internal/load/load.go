@@ -22,8 +22,8 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // StandardRate is the whole fleet's sessions an hour.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/testutil/testnet"
-	"github.com/harborline/slipway/internal/units"
 )
 
 func TestABusyHostIsSlowForATenthOfTheTime(t *testing.T) {

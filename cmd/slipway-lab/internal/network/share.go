@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // ShapeTogether limits what the host sends and receives to one rate between

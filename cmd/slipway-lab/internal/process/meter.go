@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // watchMemory samples a process until the returned function is called, which

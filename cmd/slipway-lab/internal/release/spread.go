@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // A spread is how far the stage has got, as the status command tells an operator.

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborline/slipway/internal/config"
-	"github.com/harborline/slipway/internal/trust"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // Mbit is one megabit a second.

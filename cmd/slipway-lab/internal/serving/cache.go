@@ -22,7 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // CacheOptions says what traffic to give a cache that has a tenth of the tree's size.

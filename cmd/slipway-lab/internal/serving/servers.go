@@ -19,7 +19,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/process"
-	"github.com/harborline/slipway/internal/delay"
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 

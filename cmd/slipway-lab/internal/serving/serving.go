@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // Description names the loads.

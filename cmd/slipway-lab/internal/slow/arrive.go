@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // copying is how a first copy went.

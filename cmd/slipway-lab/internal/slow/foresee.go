@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // watchReplacements follows a churn of small changes. It returns a count of the

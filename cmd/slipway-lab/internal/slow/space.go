@@ -9,8 +9,8 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
-	"github.com/harborline/slipway/internal/units"
-	"github.com/harborline/slipway/internal/wire"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // distinctBytes returns a function that adds up the different files in a run of

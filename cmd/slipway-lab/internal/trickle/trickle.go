@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/harborline/slipway/internal/units"
+	"github.com/harborline/slipway/internal/base/units"
 )
 
 // step is the most that is sent at once.

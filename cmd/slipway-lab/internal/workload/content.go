@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
-	"github.com/harborline/slipway/internal/pathlist"
+	"github.com/harborline/slipway/internal/base/pathlist"
 )
 
 // The run's folder holds an index, the packages in pool that it names, and the

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
-	"github.com/harborline/slipway/internal/delay"
-	"github.com/harborline/slipway/internal/trust"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 const (

@@ -1,0 +1,59 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/harborline/slipway/internal/format/object"
+)
+
+// MaxStages is how many stages an origin may have at once.
+const MaxStages = 256
+
+// A Stage is one that mirrors are to fetch.
+type Stage struct {
+	Name     string `json:"name"`
+	Revision uint64 `json:"revision"`
+	// Content is a tree that has the stage's files under numbers, in place of their paths.
+	Content object.ID `json:"-"`
+	Size    uint64    `json:"size"`
+}
+
+// SetStages replaces the stages that are spreading. They share one record, so one that ends leaves nothing behind.
+func (d *Draft) SetStages(spreading []Stage) {
+	var data []byte
+	for _, s := range spreading {
+		fields := binary.AppendUvarint(binary.AppendUvarint(appendBytes(nil, s.Name), s.Revision), s.Size)
+		data = appendBytes(data, append(fields, s.Content[:]...))
+	}
+	d.set(stages.key(), data)
+}
+
+// SetRevisions sets [Contents.Revisions].
+func (d *Draft) SetRevisions(count uint64) {
+	if count != asNumber(d.get(revisions.key())) {
+		d.setNumber(revisions.key(), count)
+	}
+}
+
+// NoteStaging makes this a new checkpoint, and tells no more of a stage under embargo than when one changed.
+// So a position also orders the stages of two logs or backups, and shows an origin that it has lost some.
+// The nonce sets two histories apart.
+func (d *Draft) NoteStaging(nonce string) {
+	sum := object.Sum([]byte(d.get(stagings.key()) + nonce))
+	d.set(stagings.key(), sum[:])
+}
+
+// Stages returns those that are spreading, by name. It fails only for a checkpoint that no origin would sign.
+func (c *Checkpoint) Stages() (spreading []Stage, _ error) {
+	for list := (reader{data: []byte(c.table().get(stages.key()))}); len(list.data) > 0; {
+		in := reader{data: list.bytes()}
+		s := Stage{Name: string(in.bytes()), Revision: in.number(), Size: in.number()}
+		in.fill(s.Content[:])
+		if in.err != nil || len(spreading) == MaxStages {
+			return nil, fmt.Errorf("the checkpoint's stages: %w", errMalformed)
+		}
+		spreading = append(spreading, s)
+	}
+	return spreading, nil
+}

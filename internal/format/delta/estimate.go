@@ -1,0 +1,83 @@
+package delta
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/format/delta/deflate"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+)
+
+const (
+	// sampleFrom is the size above which [Make] looks at a sample before it reads a file.
+	sampleFrom = 1 << 20
+	// sampleReach is how much of the old file a sample is looked for in.
+	sampleReach = 1 << 20
+	// gzipSample is how much of the start of each gzip file is compared.
+	gzipSample = 256 << 10
+)
+
+// Estimate returns roughly how many bytes a patch would save on a pair, or 0 if
+// under a quarter. It compares one sample, in about a millisecond for any file.
+func Estimate(ctx context.Context, objects object.Getter, p Pair) (uint64, error) {
+	dropped, added := p.changed()
+	if len(dropped) == 0 || len(added) == 0 {
+		return 0, nil
+	}
+	gzip, err := p.beginsAsGzip(ctx, objects)
+	if err != nil {
+		return 0, err
+	}
+	var share float64
+	if gzip {
+		share, err = sampleGzip(ctx, objects, p)
+	}
+	if err == nil && share == 0 {
+		var compression float64
+		share, compression, err = sampleBytes(ctx, objects, p, dropped, added)
+		share *= compression
+	}
+	return uint64(share * float64(sizeOf(added))), err
+}
+
+// sampleBytes takes one added chunk. It returns the chunk's similarity to the
+// dropped ones near it, and its stored size over its plain size.
+func sampleBytes(ctx context.Context, objects object.Getter, p Pair, dropped, added []manifest.Chunk) (alike, compression float64, _ error) {
+	sample := added[len(added)/2]
+	base, err := load(ctx, objects, p.around(dropped, sample, sampleReach))
+	if err != nil {
+		return 0, 0, err
+	}
+	o, err := objects.Get(ctx, sample.ID)
+	if err != nil {
+		return 0, 0, err
+	}
+	return similarity(base.bytes, o.Plain), float64(len(o.Data)) / float64(o.Size), nil
+}
+
+// sampleGzip compares the first tokens of two files: no others can be found without reading on.
+func sampleGzip(ctx context.Context, objects object.Getter, p Pair) (float64, error) {
+	var tokens [2][]byte
+	for i, chunks := range [][]manifest.Chunk{p.Old, p.New} {
+		count := 1
+		for count < len(chunks) && chunks[count].Offset < gzipSample {
+			count++
+		}
+		start, err := load(ctx, objects, chunks[:count])
+		if err != nil {
+			return 0, err
+		}
+		sample := start.bytes[:min(len(start.bytes), gzipSample)]
+		tokens[i] = deflate.Join(sample, deflate.ParsePiece(sample, 0, len(sample), gzipLimits(len(sample)))).Tokens
+	}
+	return similarity(tokens[0], tokens[1]), nil
+}
+
+// similarity returns the share of target that source has, or 0 if under a quarter.
+func similarity(source, target []byte) float64 {
+	matched := matchedBytes(newIndex(source).matches(target))
+	if matched <= len(target)/4 {
+		return 0
+	}
+	return float64(matched) / float64(len(target))
+}

@@ -1,0 +1,66 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/units"
+)
+
+// unmeasuredRate is the weight of a mirror that has shown no rate yet.
+const unmeasuredRate units.Rate = 10e6 / 8
+
+// member is what the register knows of one mirror.
+type member struct {
+	Report // its last, without the fields that count only once
+
+	name string
+	hash uint64 // of the name
+	told uint64 // the highest version that it has reported
+
+	// seen is when it last checked in, and silentAt when it will have missed three check-ins.
+	seen     time.Time
+	silentAt time.Time
+
+	checks      checks
+	bannedUntil time.Time
+	// barred says that a takedown is in force which it can't comply with.
+	barred bool
+	// sourceRates are how fast each relay sent to it, in its last large transfer.
+	sourceRates map[*member]units.Rate
+
+	// claimed is how fast it says that it is; zero if it has never said.
+	claimed units.Rate
+}
+
+func newMember(name string) *member {
+	return &member{name: name, hash: hashOf(name)}
+}
+
+func hashOf(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// record takes in a report.
+func (m *member) record(report Report, interval time.Duration, now time.Time) {
+	m.reviseChecks(report, now)
+	report.Earlier = nil
+	report.Received, report.Waited, report.Sending, report.PassedOver, report.Sources = nil, nil, nil, nil, nil
+	m.Report = report
+	m.seen = now
+	m.silentAt = now.Add(3 * interval)
+	m.told = max(m.told, report.Version)
+
+	m.claimed = cmp.Or(report.Link.Down, m.claimed, report.Link.Up)
+	if report.Link.Up > 0 {
+		m.claimed = min(m.claimed, report.Link.Up)
+	}
+}
+
+func (m *member) alive(now time.Time) bool { return !m.Leaving && now.Before(m.silentAt) }
+
+// relays reports whether m says that other mirrors can fetch from it.
+func (m *member) relays() bool { return m.Relay && !m.Stopped && !m.Leaving }

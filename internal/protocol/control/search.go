@@ -1,0 +1,218 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
+)
+
+// Leads succeeds only on the leader.
+const Leads Call[None, Leadership] = "/v1/leads"
+
+const (
+	// firstReplyTimeout is how long a node may say nothing before it is given up on.
+	// It grows each time, for links that are slower than that.
+	firstReplyTimeout = 2 * time.Second
+	shortestPause     = 10 * time.Millisecond
+	// searchPause is the shortest between two probes of a node. One that expects a leader holds its reply, so little time is lost.
+	searchPause  = 80 * time.Millisecond
+	longestPause = 2 * time.Second
+)
+
+var errStalled = errors.New("no progress")
+
+// A leaderSearch holds the state of one call's retries, while it looks for the leader.
+type leaderSearch struct {
+	client  *Client
+	began   time.Time
+	probe   string          // the call that finds the leader
+	fields  []byte          // its request
+	reply   json.RawMessage // the leader's reply to the probe, if that succeeded
+	replier route
+
+	mu       sync.Mutex
+	timeouts int
+	reason   error // the most informative failure so far
+	answered bool  // whether reason is a node's own reply
+}
+
+func (c *Client) newLeaderSearch(probe string) *leaderSearch {
+	return &leaderSearch{client: c, probe: probe, fields: []byte("{}"), began: time.Now(), reason: errors.New("no answer")}
+}
+
+// Stretch multiplies the timeouts of later calls. It is for a caller that saturates its own
+// link, and so delays the replies.
+func (c *Client) Stretch(factor int) { c.timeoutFactor.Store(int64(factor)) }
+
+func (c *Client) scaled(limit time.Duration) time.Duration {
+	return limit * time.Duration(max(1, c.timeoutFactor.Load()))
+}
+
+func noFields() io.Reader { return strings.NewReader("{}") }
+
+// retry runs call against the leader until it gives anything but a RetryError,
+// or nothing has advanced for the client's timeout.
+func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) error {
+	if err := s.spendFoundingToken(parent); err != nil {
+		return err
+	}
+	c := s.client
+	timeout := s.client.scaled(s.client.timeout)
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	stalled := time.AfterFunc(timeout, func() { cancel(errStalled) })
+	defer stalled.Stop()
+	refusedSince := map[string]time.Time{} // by node
+	for ctx.Err() == nil {
+		node := c.leader.Load()
+		if node == nil {
+			c.leader.CompareAndSwap(nil, s.find(ctx))
+			continue
+		}
+		try := s.attempt(ctx, *node)
+		try.advanced = func() { stalled.Reset(timeout) }
+		try.late = func() { c.news.askLate(try.node) }
+		try.quiet = func() { c.askOthers(ctx, try.node) }
+		err := call(try)
+		retry, again := errors.AsType[*RetryError](err)
+		if !again || c.peer {
+			return err
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		c.leader.CompareAndSwap(node, nil)
+		s.noteFailure(try, err)
+		// Work that a node ends again and again with a refusal, and no other node to try, is no progress.
+		if try.answered && retry.Leader == "" && !retry.Proposed {
+			refusedSince[node.node] = cmp.Or(refusedSince[node.node], time.Now())
+			if time.Since(refusedSince[node.node]) >= timeout {
+				break
+			}
+			// So the wait ends at a refusal. One that cut a try short would leave its outcome unknown.
+			stalled.Reset(timeout)
+		}
+		s.pause(ctx, shortestPause)
+	}
+	if parent.Err() != nil {
+		return parent.Err()
+	}
+	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", timeout, s.reason)
+}
+
+// find asks all the nodes at once, so that a dead one costs nothing, and any
+// other that they name. A leader that gives no answer is also tried through the
+// followers that name it. It returns the first route to work, or nil when ctx ends.
+func (s *leaderSearch) find(ctx context.Context) *route {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	var leader atomic.Pointer[route]
+	var asking sync.WaitGroup
+	var asked, unreachable sync.Map // of routes
+	var ask func(route)
+	ask = func(to route) {
+		if _, already := asked.LoadOrStore(to, true); already || to.node == "" {
+			return
+		}
+		asking.Go(func() {
+			for ; ctx.Err() == nil; s.pause(ctx, searchPause) {
+				try := s.attempt(ctx, to)
+				var reply json.RawMessage
+				err := try.post(s.probe, bytes.NewReader(s.fields), &reply)
+				retry, elsewhere := errors.AsType[*RetryError](err)
+				// Only the leader gets as far as refusing a call, and it never refuses Leads.
+				if err == nil || (!elsewhere && s.probe != string(Leads)) {
+					if leader.CompareAndSwap(nil, &to) {
+						s.reply, s.replier = reply, to
+					}
+					found()
+					return
+				}
+				if ctx.Err() != nil || to.via != "" {
+					continue
+				}
+				s.noteFailure(try, err)
+				if !try.answered {
+					unreachable.Store(to, true)
+				}
+				if elsewhere {
+					named := route{node: retry.Leader}
+					ask(named)
+					if _, cutOff := unreachable.Load(named); cutOff && named != to {
+						ask(route{node: retry.Leader, via: to.node})
+					}
+				}
+			}
+		})
+	}
+	for _, node := range *s.client.origins.Load() {
+		ask(route{node: node})
+	}
+	asking.Wait()
+	return leader.Load()
+}
+
+// askOthers asks the other nodes who leads, shortly before a quiet leader is given up on. The search
+// then starts with open connections, and with their doubt. Only publishers are in such a hurry.
+func (c *Client) askOthers(ctx context.Context, leader string) {
+	if !c.publishes.Load() || c.askingOthers.Swap(true) {
+		return
+	}
+	defer c.askingOthers.Store(false)
+	s := c.newLeaderSearch(string(Leads))
+	var asking sync.WaitGroup
+	for _, node := range *c.origins.Load() {
+		if node != leader {
+			asking.Go(func() { s.askWhoLeads(s.attempt(ctx, route{node: node})) })
+		}
+	}
+	asking.Wait()
+}
+
+func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
+	return &attempt{
+		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances,
+		route: to, replyTimeout: silence, advanced: func() {}, late: func() {}, quiet: func() {},
+	}
+}
+
+func (s *leaderSearch) noteFailure(try *attempt, err error) {
+	if retry, ok := errors.AsType[*RetryError](err); ok {
+		s.client.news.inquire(try, retry.Doubt) // so that a silent member's time passes during the election
+	}
+	if !try.answered {
+		s.client.forgetIssuer(try.node)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if try.timedOut {
+		s.timeouts++
+	}
+	// A node's reply explains more than another's refused connection.
+	if try.answered || !s.answered {
+		s.reason = fmt.Errorf("%s: %w", try.node, err)
+		s.answered = try.answered
+	}
+}
+
+// pause waits in proportion to the time spent, so that an election is noticed
+// at once and a long outage draws few calls.
+func (s *leaderSearch) pause(ctx context.Context, least time.Duration) {
+	wait := min(max(time.Since(s.began)/20, least), longestPause)
+	delay.For(ctx, wait/2+rand.N(wait))
+}

@@ -1,0 +1,226 @@
+package stripe
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+)
+
+const roundTrip = 100 * time.Millisecond
+
+// A path leads to an assembler. cross is told the lane's number, and takes the piece's time.
+type path struct {
+	Assembler
+	cross        func(ctx context.Context, lane int64, p Piece) error
+	refusal      error
+	dialed, open atomic.Int64
+	used         sync.Map // of *atomic.Int64, by content
+}
+
+type conn struct {
+	*path
+	number int64
+}
+
+func (p *path) dial(context.Context) (Conn, error) {
+	p.open.Add(1)
+	return conn{p, p.dialed.Add(1)}, nil
+}
+
+func (c conn) Close() error {
+	c.open.Add(-1)
+	return nil
+}
+
+func (c conn) Send(ctx context.Context, p Piece) (bool, error) {
+	if err := c.cross(ctx, c.number, p); err != nil {
+		return false, Break(err)
+	}
+	return c.Add(ctx, p, func(blob []byte) error {
+		uses, _ := c.used.LoadOrStore(string(blob), new(atomic.Int64))
+		uses.(*atomic.Int64).Add(1)
+		return c.refusal
+	})
+}
+
+func wait(ctx context.Context, d time.Duration) error {
+	delay.For(ctx, d)
+	return ctx.Err()
+}
+
+func noise(seed, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(data)
+	return data
+}
+
+// sendAll sends 40 blobs of about 100 kB at once, over up to 32 lanes. Each that succeeds must have been used once.
+func (p *path) sendAll(t *testing.T) (took time.Duration, _ error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	s := NewSender(ctx, 32, p.dial)
+	began := time.Now()
+	outcomes := make([]error, 40)
+	var sending sync.WaitGroup
+	for i := range outcomes {
+		sending.Go(func() {
+			data := noise(i, 8*unit+i*500)
+			outcomes[i] = s.Send(ctx, data)
+			if uses, used := p.used.Load(string(data)); outcomes[i] == nil && (!used || uses.(*atomic.Int64).Load() != 1) {
+				t.Errorf("blob %d was not used once", i)
+			}
+		})
+	}
+	sending.Wait()
+	took = time.Since(began)
+	cancel()
+	time.Sleep(2 * blobLife)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open.Load() != 0 || p.held != 0 || len(p.blobs) != 0 {
+		t.Errorf("%d lanes are left open, and %d bytes held", p.open.Load(), p.held)
+	}
+	return took, errors.Join(outcomes...)
+}
+
+func TestBadLanesDoNotSetThePace(t *testing.T) {
+	for name, bad := range map[string]func(context.Context) error{
+		"none":    func(ctx context.Context) error { return wait(ctx, roundTrip) },
+		"slow":    func(ctx context.Context) error { return wait(ctx, 15*roundTrip) },
+		"stalled": func(ctx context.Context) error { return wait(ctx, time.Hour) },
+		"broken":  func(ctx context.Context) error { return errors.Join(wait(ctx, 2*roundTrip), errors.New("reset")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			testnet.Bubble(t, func(t *testing.T) {
+				p := &path{cross: func(ctx context.Context, lane int64, _ Piece) error {
+					if lane == 9 || lane == 20 {
+						return bad(ctx)
+					}
+					return wait(ctx, roundTrip)
+				}}
+				if took, err := p.sendAll(t); err != nil || took > 10*roundTrip { // a unit at a time would take twelve
+					t.Errorf("%v after %v", err, took)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowLinkIsGivenUpSoon(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		p := &path{cross: func(ctx context.Context, _ int64, _ Piece) error { return wait(ctx, 3*time.Second) }}
+		if took, err := p.sendAll(t); !errors.Is(err, ErrGaveUp) || took > timeout {
+			t.Errorf("%v after %v", err, took)
+		}
+	})
+}
+
+func TestARefusalIsTheBlobsOutcome(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		p := &path{refusal: errors.New("no room"), cross: func(ctx context.Context, _ int64, _ Piece) error { return wait(ctx, roundTrip) }}
+		if _, err := p.sendAll(t); !errors.Is(err, p.refusal) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// A forgetful receiver takes every piece, and never has a whole blob.
+type forgetful struct{ conn }
+
+func (forgetful) Send(context.Context, Piece) (bool, error) { return false, nil }
+func (forgetful) Close() error                              { return nil }
+
+func TestABlobThatTheReceiverLosesFails(t *testing.T) {
+	s := NewSender(t.Context(), 4, func(context.Context) (Conn, error) { return forgetful{}, nil })
+	if err := s.Send(t.Context(), noise(1, 5*unit)); !errors.Is(err, errLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestLanesThatAreKeptOpenAreUsedNowAndThen(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var pieces atomic.Int64
+		p := &path{cross: func(context.Context, int64, Piece) error {
+			pieces.Add(1)
+			return nil
+		}}
+		s := NewSender(t.Context(), 8, p.dial)
+		for began := time.Now(); time.Since(began) < keepOpenEvery*3/2; time.Sleep(time.Second) {
+			s.KeepOpen()
+		}
+		if p.dialed.Load() != 8 || pieces.Load() != 16 {
+			t.Errorf("%d lanes carried %d pieces", p.dialed.Load(), pieces.Load())
+		}
+	})
+}
+
+func TestUnfinishedBlobsTakeBoundedMemory(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var a Assembler
+		add := func(name int) error {
+			_, err := a.Add(t.Context(), Piece{Blob: string(rune(name)), Size: MaxBlob, Data: make([]byte, unit)}, nil)
+			return err
+		}
+		for name := range maxHeld / MaxBlob {
+			_ = add(name)
+		}
+		if err := add(1000); !errors.Is(err, fail.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+		time.Sleep(2 * blobLife)
+		if err := add(1000); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(2 * blobLife)
+	})
+}
+
+func FuzzAnAssemblerUsesOnlyWholeBlobs(f *testing.F) {
+	f.Add(2*unit+1, 0, unit, 2*unit+1, unit, unit+1)
+	f.Add(2*unit, 0, unit, 2*unit, 0, unit)
+	f.Add(2*unit, 0, unit, unit, 0, unit)
+	f.Add(2*unit, 0, unit, 2*unit, unit, 1)
+	f.Add(-1, -unit, 0, MaxBlob+1, 1<<30, 5)
+	f.Fuzz(func(t *testing.T, size1, offset1, length1, size2, offset2, length2 int) {
+		var a Assembler
+		for _, p := range [][3]int{{size1, offset1, length1}, {size2, offset2, length2}} {
+			piece := Piece{Size: p[0], Offset: p[1], Data: bytes.Repeat([]byte{1}, min(max(p[2], 0), MaxPiece))}
+			_, _ = a.Add(t.Context(), piece, func(blob []byte) error {
+				if len(blob) != piece.Size || bytes.Contains(blob, []byte{0}) {
+					t.Errorf("a blob of %d bytes has a gap", len(blob))
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func TestSpareLanesOpenAFewAtATimeUnlessABlobNeedsThem(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		p := &path{cross: func(context.Context, int64, Piece) error { return nil }}
+		s := NewSender(t.Context(), 96, func(ctx context.Context) (Conn, error) {
+			defer delay.For(ctx, roundTrip)
+			return p.dial(ctx)
+		})
+		s.KeepOpen()
+		time.Sleep(roundTrip / 2)
+		unasked := p.dialed.Load()
+		for i := range 8 {
+			go func() { _ = s.Send(t.Context(), noise(i, 8*unit)) }()
+		}
+		time.Sleep(roundTrip / 4)
+		needed := p.dialed.Load()
+		time.Sleep(6 * roundTrip)
+		if unasked != sparesAtOnce || needed != 32 || p.dialed.Load() != 96 {
+			t.Errorf("it opened %d lanes, then %d, and in the end %d", unasked, needed, p.dialed.Load())
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package control
+
+import "github.com/harborline/slipway/internal/format/trust"
+
+// The admin's calls for takedowns.
+const (
+	TakeDown      Call[Takedown, trust.Order] = "/v1/takedowns/add"
+	LiftTakedown  Call[uint64, None]          = "/v1/takedowns/lift"
+	ReadTakedowns Call[None, Compliance]      = "/v1/takedowns"
+)
+
+// A Takedown names the file to withdraw.
+type Takedown struct {
+	Path    Path   `json:"path"`
+	Version uint64 `json:"version,omitempty"` // 0 for the newest, which makes the call unsafe to repeat
+	Reason  string `json:"reason"`
+	// Stage, if set, has the file, in place of a version.
+	Stage StageRevision `json:"stage,omitzero"`
+}
+
+// Compliance is the orders, and how far each server has got with them.
+type Compliance struct {
+	Orders  []trust.Order      `json:"orders"`
+	Servers []ServerCompliance `json:"servers"`
+	// Contained are the IDs of the orders whose whole file stays on disk, as a part of another file.
+	Contained []uint64 `json:"contained,omitempty"`
+	// Unconfirmed are those that only a key from before a recovery has signed. They erase nothing.
+	Unconfirmed []uint64 `json:"unconfirmed,omitempty"`
+	// Head is the newest version. Release 0.4.0 doesn't say.
+	Head uint64 `json:"head,omitempty"`
+}
+
+// ServerCompliance is what an origin node or a mirror claims of itself.
+type ServerCompliance struct {
+	Name  string          `json:"name"`
+	Role  string          `json:"role"` // "origin" or "mirror"
+	State ComplianceState `json:"state"`
+	// AwaitsUploads says that a pending node has erased the file, and that an upload from before the order may hold a piece.
+	AwaitsUploads bool `json:"awaits_uploads,omitempty"`
+}
+
+// ComplianceState says whether a server has erased what the orders name.
+type ComplianceState string
+
+// The states. A Silent server complies before it next takes a version.
+const (
+	Complied ComplianceState = "complied"
+	Pending  ComplianceState = "pending"
+	Silent   ComplianceState = "silent"
+	TooOld   ComplianceState = "too-old" // release 0.3.0 knows nothing of orders
+	Misled   ComplianceState = "misled"  // it holds orders that the origin never gave
+)

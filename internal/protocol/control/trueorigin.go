@@ -1,0 +1,146 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/fail"
+)
+
+// Two kinds of node can pass for the origin: one that was removed, which the other nodes give away
+// (confirm.go), and one that a recovery left behind, which its key list stops (inquiry.go).
+// Every call that changes or uploads anything rules both out first.
+
+// changingCalls change the repository, or copy it for good. Publishing, settling and tagging have methods of their own.
+var changingCalls = []string{
+	string(SpreadStage), string(DropStage), string(ResumeStage), string(ReadInventory), string(Tag), string(Settle),
+	string(AddGrant), string(AddLimitedGrant), string(Revoke), string(RevokeKey), string(Rotate),
+	string(TakeDown), string(LiftTakedown), string(AddMember), string(RemoveMember),
+}
+
+// uploadingCalls disclose content, or its hashes.
+var uploadingCalls = []string{uploadPath, missingPath, unpublishedPath, leafHintsPath, string(Rebuild)}
+
+// vettingLife is how long a node is taken for the leader before the others are asked again.
+const vettingLife = 10 * time.Second
+
+// A vetting is a confirmed leader, with what it then said of itself.
+type vetting struct {
+	node    string
+	at      time.Time
+	epoch   uint64
+	doubt   *Doubt
+	ownWord bool // see [vote]
+}
+
+// guard runs send, which makes the call at path, with the checks that such a call needs.
+func (c *Client) guard(try *attempt, path string, send func() error) error {
+	call, _, _ := strings.Cut(path, "?")
+	if call == string(Rotate) { // which hands over a secret
+		leader, err := c.vet(try)
+		if err != nil {
+			return err
+		}
+		if leader.ownWord {
+			return c.unconfirmed(errors.New("only that node says so"))
+		}
+	}
+	switch {
+	case slices.Contains(changingCalls, call):
+		return c.change(try, send)
+	case slices.Contains(uploadingCalls, call):
+		if _, err := c.vet(try); err != nil {
+			return err
+		}
+	}
+	return send()
+}
+
+// change runs send only on the true origin. If the reply shows that the node may
+// have ceased to be that, it returns a [RetryError] in its place.
+func (c *Client) change(try *attempt, send func() error) error {
+	if err := c.requireTrueOrigin(try); err != nil {
+		return err
+	}
+	before := c.news.newest()
+	err := send()
+	if _, again := errors.AsType[*RetryError](err); again {
+		return err
+	}
+	if !c.news.await(try, try.doubt, untilEnded) || c.news.newest() != before {
+		return &RetryError{Reason: "a recovery may have left this node behind", Proposed: true}
+	}
+	return err
+}
+
+// FindTrueOrigin returns once the client's calls go to the true origin. It is for reads on which a change will be based.
+func (c *Client) FindTrueOrigin(ctx context.Context) error {
+	if _, _, err := c.begin(ctx, Opening{}); errors.Is(err, fail.ErrUnavailable) { // one that has stopped publishing still takes other changes
+		return err
+	}
+	return c.newLeaderSearch(string(Leads)).retry(ctx, c.requireTrueOrigin)
+}
+
+// requireTrueOrigin is vet that also hears out the servers which the leader misses.
+func (c *Client) requireTrueOrigin(try *attempt) error {
+	leader, err := c.vet(try)
+	if err != nil {
+		return err
+	}
+	if !c.news.await(try, leader.doubt, untilOverdue) {
+		return &RetryError{Reason: "the servers that might know of a recovery have not had their time"}
+	}
+	return c.fenceIfBehind(try, leader.epoch)
+}
+
+// vet returns a [RetryError] unless the attempt's node is the leader, by all that is known without waiting for absent members.
+func (c *Client) vet(try *attempt) (*vetting, error) {
+	if err := c.vetting.Acquire(try.ctx, 1); err != nil { // one poll serves all of an upload's connections
+		return nil, &RetryError{Reason: "the other origin nodes have yet to confirm the leader"}
+	}
+	defer c.vetting.Release(1)
+	if last := c.vetted.Load(); last != nil && last.node == try.node && time.Since(last.at) < vettingLife {
+		return last, nil
+	}
+	named, err := c.confirm(try, "")
+	if err != nil {
+		return nil, err
+	}
+	var reply Leadership
+	if err := try.post(string(Leads), noFields(), &reply); err != nil {
+		return nil, err
+	}
+	return c.accept(try, named, reply.Epoch, try.doubt)
+}
+
+// accept ends the vetting of a confirmed leader, and begins to look into its doubt.
+func (c *Client) accept(try *attempt, named *vote, epoch uint64, doubt *Doubt) (*vetting, error) {
+	if err := c.fenceIfBehind(try, epoch); err != nil {
+		return nil, err
+	}
+	c.news.inquire(try, doubt)
+	leader := &vetting{node: try.node, at: time.Now(), epoch: epoch, doubt: doubt, ownWord: named.ownWord}
+	c.vetted.Store(leader)
+	return leader, nil
+}
+
+// fenceIfBehind shows a node the proof of a recovery after its epoch, if there is one, and returns a [RetryError] if that stops it.
+func (c *Client) fenceIfBehind(try *attempt, epoch uint64) error {
+	known := c.news.newest()
+	if known == nil || known.Epoch() <= epoch {
+		return nil
+	}
+	proof, err := json.Marshal(known.note)
+	if err != nil {
+		return err
+	}
+	if err := try.post(string(Fence), bytes.NewReader(proof), &None{}); err != nil {
+		return err
+	}
+	return try.post(string(Leads), noFields(), &Leadership{})
+}

@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
+)
+
+const (
+	// PathCheckpointNote gives the note of the server's checkpoint.
+	PathCheckpointNote = "/checkpoint"
+	// PathCheckpoint takes a number, and gives that note with the records changed since. With 0 it gives all.
+	PathCheckpoint = "/checkpoint/after/"
+	// PathDisplacedNote gives the note of the last checkpoint that the server gave up for one that didn't continue it.
+	PathDisplacedNote = "/checkpoint/displaced"
+	// PathDisplaced gives all of that checkpoint.
+	PathDisplaced = "/checkpoint/displaced/whole"
+)
+
+// MaxAnnouncedChanges bounds the changes to the checkpoint in an announcement: about 250 publishes.
+const MaxAnnouncedChanges = 24 << 10
+
+// CheckpointNote returns the note of the server's checkpoint. A server with none gives fail.ErrNotFound.
+func (c *Client) CheckpointNote(ctx context.Context) ([]byte, error) {
+	return c.document(ctx, PathCheckpointNote)
+}
+
+// DisplacedNote is CheckpointNote for [PathDisplacedNote].
+func (c *Client) DisplacedNote(ctx context.Context) ([]byte, error) {
+	return c.document(ctx, PathDisplacedNote)
+}
+
+// Checkpoint returns the server's checkpoint, verified as by [checkpoint.Open]. If that continues
+// held, which may be nil, only the changes are sent. A server with none gives fail.ErrNotFound.
+func (c *Client) Checkpoint(ctx context.Context, chain *trust.Chain, held *checkpoint.Checkpoint) (*checkpoint.Checkpoint, error) {
+	data, err := c.documentWithin(ctx, PathCheckpoint+strconv.FormatUint(held.Position().Seq, 10), checkpoint.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := checkpoint.Open(chain, held, data)
+	if held != nil && errors.Is(err, checkpoint.ErrMismatch) {
+		return c.Checkpoint(ctx, chain, nil)
+	}
+	return theirs, err
+}
+
+// Displaced is Checkpoint for [PathDisplaced].
+func (c *Client) Displaced(ctx context.Context, chain *trust.Chain) (*checkpoint.Checkpoint, error) {
+	data, err := c.documentWithin(ctx, PathDisplaced, checkpoint.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint.Open(chain, nil, data)
+}

@@ -1,0 +1,63 @@
+package session
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/session/download"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestAnOutageIsNotBlamedOnALiftedOrder(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := testrepo.Binary(1, 2<<20)
+		repo.Publish(files{"pkg": content})
+		repo.TakeDown(content, true)
+		repo.Publish(files{"again": content, "other": "1"})
+		s := pin(t, open(t, repo), 2)
+		wantFile(t, s, "other", "1")
+		must(s.Resolve(t.Context(), "pkg"))
+		repo.Origin.Stop()
+		if _, err := read(t, s, "pkg"); !errors.Is(err, fail.ErrUnavailable) || errors.Is(err, fail.ErrTakenDown) {
+			t.Errorf("the read: %v", err)
+		}
+	})
+}
+
+func TestOnlyAServerThatHoldsTheVersionShowsThatALiftedFileIsErased(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		content := testrepo.Binary(1, 2<<20)
+		mirror, wiped := repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"other": "1"}, mirror, wiped)
+		repo.Publish(files{"pkg": content}, mirror)
+		repo.TakeDown(content, true, mirror, wiped)
+		repo.Publish(files{"again": content}, mirror)
+		s := pin(t, open(t, repo, mirror), 3)
+		item := must(s.Resolve(t.Context(), "pkg"))
+		want := func(kind error) {
+			t.Helper()
+			_, readErr := read(t, s, "pkg")
+			one := func(yield func(manifest.Item, error) bool) { yield(item, nil) }
+			for _, err := range []error{readErr, s.Download(t.Context(), t.TempDir(), one, download.Hooks{})} {
+				if !errors.Is(err, kind) {
+					t.Errorf("got %v, want %v", err, kind)
+				}
+			}
+		}
+		mirror.Break(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { wiped.ServeHTTP(w, r) })
+		want(fail.ErrUnavailable)
+
+		mirror.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if !strings.HasPrefix(r.URL.Path, wire.PathRoot) {
+				honest = wiped
+			}
+			honest.ServeHTTP(w, r)
+		})
+		want(fail.ErrTakenDown)
+	})
+}

@@ -1,6 +1,0 @@
-package session
-
-import "github.com/harborline/slipway/internal/trust"
-
-// Chain returns the key lists that this client has seen.
-func (r *Reader) Chain() *trust.Chain { return r.state.chain() }

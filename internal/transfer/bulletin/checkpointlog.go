@@ -1,0 +1,148 @@
+package bulletin
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
+)
+
+// A checkpoint is saved in the store's metadata as numbered parts. Part 0 is a whole
+// checkpoint, and each later part has the changes since the one before.
+func checkpointKey(part int) string { return fmt.Sprintf("bulletin/checkpoint/%d", part) }
+
+const (
+	displacedKey = "bulletin/checkpoint/displaced"
+	// leastToMerge keeps a small checkpoint from being rewritten at every change.
+	leastToMerge = 16 << 10
+)
+
+// Metadata is the part of a *store.Store that [ReadCheckpoints] needs.
+type Metadata interface {
+	Meta(key string) ([]byte, error)
+}
+
+// ReadCheckpoints returns the [State.Checkpoint] and [State.Displaced] that a store has saved.
+// One that the chain can't verify is nil.
+func ReadCheckpoints(s Metadata, chain *trust.Chain) (held, displaced *checkpoint.Checkpoint, err error) {
+	var saved checkpointLog
+	err = saved.load(s, chain)
+	return saved.held, saved.displaced, err
+}
+
+// A checkpointLog knows what the store has of the Board's checkpoints.
+type checkpointLog struct {
+	mu              sync.Mutex
+	held, displaced *checkpoint.Checkpoint
+	parts           int    // that make up held
+	stored          int    // parts, those left over from before a merge included
+	changeBytes     uint64 // in all parts of held but the first
+}
+
+// load stops at a part that doesn't continue the one before, as a crash during a merge leaves.
+func (l *checkpointLog) load(s Metadata, chain *trust.Chain) error {
+	for ; ; l.stored++ {
+		data, err := s.Meta(checkpointKey(l.stored))
+		if err != nil {
+			return err
+		}
+		if data == nil {
+			break
+		}
+		if l.parts == l.stored {
+			l.loadPart(chain, data)
+		}
+	}
+	data, err := s.Meta(displacedKey)
+	l.displaced, _ = checkpoint.Open(chain, nil, data) // there is seldom one
+	return err
+}
+
+func (l *checkpointLog) loadPart(chain *trust.Chain, data []byte) {
+	next, _ := checkpoint.Open(chain, l.held, data) // or nil
+	if next.Position().After(l.held.Position()) {
+		l.count(next, data)
+	}
+}
+
+// count notes that the next part, with that data, makes c.
+func (l *checkpointLog) count(c *checkpoint.Checkpoint, data []byte) {
+	if l.parts > 0 {
+		l.changeBytes += uint64(len(data))
+	}
+	l.held = c
+	l.parts++
+}
+
+// write brings the store up to date with the Board, but doesn't sync it. With merge, parts
+// that have grown to half of the checkpoint's size are replaced by one.
+func (l *checkpointLog) write(b *Board, merge bool) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := b.State()
+	_ = b.SaveTakedowns() // the checkpoint's orders go first; Erase reports a failure
+	if s.Displaced != l.displaced {
+		if err := b.store.SetMeta(displacedKey, s.Displaced.Encode(0)); err != nil {
+			return err
+		}
+		l.displaced = s.Displaced
+	}
+	c := s.Checkpoint
+	merge = merge && l.changeBytes > max(c.Signed().Size/2, leastToMerge)
+	if c == l.held && !merge {
+		return nil
+	}
+	shared := c.Shared(l.held.Position())
+	if merge || shared == 0 {
+		return l.replace(b.store, c)
+	}
+	data := c.Encode(shared)
+	if err := b.store.SetMetaLazily(checkpointKey(l.parts), data); err != nil {
+		return err
+	}
+	l.count(c, data)
+	l.stored = max(l.stored, l.parts)
+	return nil
+}
+
+// replace makes c durable as part 0, and then deletes the other parts.
+func (l *checkpointLog) replace(s Store, c *checkpoint.Checkpoint) error {
+	if err := s.SetMeta(checkpointKey(0), c.Encode(0)); err != nil {
+		return err
+	}
+	l.held, l.parts, l.changeBytes = c, 1, 0
+	for l.stored = max(l.stored, 1); l.stored > 1; l.stored-- {
+		if err := s.SetMetaLazily(checkpointKey(l.stored-1), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PrepareCommit saves what must be on disk with a version: the key lists, which readers need to
+// verify it, and the checkpoint, which has its id. The commit's own sync makes that durable.
+func (b *Board) PrepareCommit() error {
+	if err := b.SaveKeyLists(); err != nil {
+		return err
+	}
+	if err := b.saved.write(b, false); err != nil {
+		return fmt.Errorf("save the checkpoint: %w", err)
+	}
+	return nil
+}
+
+// saveCheckpoint makes the checkpoint durable.
+func (b *Board) saveCheckpoint() error {
+	if err := b.SaveKeyLists(); err != nil {
+		return err
+	}
+	if b.State().Checkpoint == nil {
+		return nil
+	}
+	if err := errors.Join(b.saved.write(b, true), b.store.SyncMeta()); err != nil {
+		return fmt.Errorf("save the checkpoint: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package patch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/delta"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
+)
+
+const (
+	// hedgeAfter is how long a source may take over a query before another is asked too.
+	hedgeAfter = 250 * time.Millisecond
+	// maxAsked bounds the sources that one attempt asks.
+	maxAsked = 4
+	// The origin makes a patch at between these rates, in bytes replaced a millisecond.
+	fastestMaking = 500_000
+	slowestMaking = 5000
+)
+
+// patience is how long to wait for a patch's outcome. It is no longer than the
+// whole objects would take, and zero if the patch can't be made in that time.
+func patience(link delta.Receiver, p trust.Patch) time.Duration {
+	whole := link.TimeFor(p.Replaces) + delta.Slack
+	if p.Pending && time.Duration(p.Replaces/fastestMaking)*time.Millisecond > whole {
+		return 0
+	}
+	return min(whole, longestMaking(p.Replaces))
+}
+
+func longestMaking(replaces uint64) time.Duration {
+	return 3*time.Second + time.Duration(replaces/slowestMaking)*time.Millisecond
+}
+
+// askForChain returns the patches that exist for an attempt, oldest first. If the
+// last is pending it waits for it, and has the attempt give up in good time.
+func (f *Follower) askForChain(ctx context.Context, a *attempt) bulletin.PatchNotes {
+	known := func() bulletin.PatchNotes { return f.board.State().Patches.Between(a.after, a.through) }
+	last := known().Last()
+	defer time.AfterFunc(patience(a.link, last.Patch)+f.pool.RoundTrip(), a.giveUp).Stop()
+	ctx, cancel := context.WithTimeout(ctx, longestMaking(last.Replaces))
+	defer cancel()
+
+	query := wire.PatchQuery{After: a.after, Through: a.through, Objects: true, Wait: wire.MaxWait}
+	if source, withObjects := f.askInTurn(ctx, query); source != nil && !withObjects {
+		f.ask(ctx, source, query)
+	}
+	return slices.DeleteFunc(known(), func(p trust.SignedPatch) bool { return p.Tree.IsZero() })
+}
+
+// askInTurn returns the first source to answer a query, or nil. It asks another
+// whenever one fails or is slow. Only one at a time is asked for objects, so that
+// they come only once, and withObjects says whether that was the one.
+func (f *Follower) askInTurn(ctx context.Context, query wire.PatchQuery) (_ *wire.Client, withObjects bool) {
+	type answer struct {
+		source      *wire.Client
+		withObjects bool
+		ok          bool
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sources := f.sourcesToAsk()
+	answers := make(chan answer, len(sources))
+	for open := 0; open > 0 || len(sources) > 0; {
+		var hedge <-chan time.Time
+		if len(sources) > 0 {
+			source := sources[0]
+			sources = sources[1:]
+			q := query
+			asking.Go(func() { answers <- answer{source, q.Objects, f.ask(ctx, source, q)} })
+			query.Objects = false
+			open++
+			hedge = time.After(hedgeAfter + f.pool.RoundTrip())
+		}
+		select {
+		case a := <-answers:
+			if a.ok {
+				return a.source, a.withObjects
+			}
+			query.Objects = query.Objects || a.withObjects
+			open--
+		case <-hedge:
+		}
+	}
+	return nil, false
+}
+
+// sourcesToAsk begins with the source that announced the patch. It heard before
+// this mirror did, so no ring of mirrors can wait for each other.
+func (f *Follower) sourcesToAsk() []*wire.Client {
+	sources := f.sources()
+	if first := f.announcer.Load(); first != nil {
+		sources = slices.DeleteFunc(sources, func(s *wire.Client) bool { return s.String() == first.String() })
+		sources = slices.Insert(sources, 0, first)
+	}
+	return sources[:min(len(sources), maxAsked)]
+}
+
+// ask takes in one source's reply, and reports whether it settled the query.
+func (f *Follower) ask(ctx context.Context, source *wire.Client, query wire.PatchQuery) bool {
+	reply, err := source.Patches(ctx, query)
+	if err != nil || len(reply.Notes) == 0 {
+		return false
+	}
+	last, err := f.board.Chain().OpenPatch(reply.Notes[len(reply.Notes)-1])
+	if err != nil {
+		return false
+	}
+	// The objects go first, since the note wakes the mirrors that wait for them.
+	if err := f.putTree(last.Tree, reply.Objects); err != nil {
+		return false
+	}
+	for _, note := range reply.Notes {
+		if _, err := f.board.PostPatch(note); err != nil {
+			return false
+		}
+	}
+	return !f.board.State().Patches.Between(query.After, query.Through).Last().Pending
+}
+
+// putTree stores those records, given parents first, that a tree leads to.
+// It stores the root last, since that wakes the replies that wait for the patch.
+func (f *Follower) putTree(tree object.ID, records []object.Record) error {
+	wanted := map[object.ID]manifest.Ref{tree: {Node: true}}
+	var objects []object.Object
+	for _, record := range records {
+		ref, ok := wanted[record.ID]
+		if !ok {
+			continue
+		}
+		o, err := record.Verify()
+		if err != nil {
+			return err
+		}
+		objects = append(objects, o)
+		delete(wanted, record.ID)
+		if !ref.Node {
+			continue
+		}
+		node, err := manifest.Decode(o.Plain)
+		if err != nil {
+			return err
+		}
+		for child := range node.Refs() {
+			wanted[child.ID] = child
+		}
+	}
+	for _, o := range slices.Backward(objects) {
+		if err := f.store.Put(o); err != nil {
+			return err
+		}
+	}
+	return nil
+}
