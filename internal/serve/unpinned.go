@@ -156,6 +156,13 @@ func (u *unpinnedHandler) hasPath(ctx context.Context, version uint64, path stri
 	return entry.Kind != manifest.Absent && u.versions.offersFiles(version), err
 }
 
+// entryPoints are the fixed names that apt, dnf, conda and apk start from.
+var entryPoints = map[string]bool{
+	"InRelease": true, "Release": true, "repomd.xml": true,
+	"repodata.json": true, "current_repodata.json": true, "repodata.jlap": true, "repodata_shards.msgpack": true,
+	"APKINDEX.tar": true,
+}
+
 // isEntryPoint reports whether a package manager asks for a file without having read
 // its name in another. An old one would keep the tool on an old index.
 func isEntryPoint(path string) bool {
@@ -163,7 +170,12 @@ func isEntryPoint(path string) bool {
 	for _, signature := range []string{".gpg", ".asc", ".sig", ".key"} {
 		name = strings.TrimSuffix(name, signature)
 	}
-	return name == "InRelease" || name == "Release" || name == "repomd.xml" || strings.HasSuffix(name, ".db") || strings.HasSuffix(name, ".files")
+	for _, compression := range []string{".zst", ".bz2", ".gz"} {
+		if plain, ok := strings.CutSuffix(name, compression); ok && entryPoints[plain] {
+			return true
+		}
+	}
+	return entryPoints[name] || strings.HasSuffix(name, ".db") || strings.HasSuffix(name, ".files")
 }
 
 // lookBack returns the newest retained version that has a file at the path, or
