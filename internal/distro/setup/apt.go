@@ -63,9 +63,12 @@ func (apt) inspect(ctx context.Context, t tree, r *Request) error {
 	if err := checkAptWords(r); err != nil {
 		return err
 	}
-	r.offered = map[string][]string{}
+	r.offered, r.leftOut = map[string][]string{}, map[string][]string{}
 	for _, suite := range r.Suites {
 		release, err := readRelease(ctx, t, r.Path, suite)
+		if errors.Is(err, fail.ErrNotFound) && isFlat(suite) {
+			err = checkWithoutRelease(ctx, t.hasAny, r, suite, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -73,14 +76,21 @@ func (apt) inspect(ctx context.Context, t tree, r *Request) error {
 		if isFlat(suite) || len(offered) == 0 {
 			continue
 		}
+		layout := suiteLayout{t.hasAny, path.Join(r.Path, "dists", suite)}
 		for i, component := range offered {
-			offered[i] = strings.TrimPrefix(component, "updates/") // as Debian's security suites name theirs
+			if offered[i], err = layout.folderOf(ctx, component); err != nil {
+				return err
+			}
 		}
 		r.offered[suite] = offered
 		for _, component := range r.Components {
 			if !slices.Contains(offered, component) {
 				return fail.As(fail.ErrNotFound, "suite %s has no component %s: give --component with some of %q", suite, component, offered)
 			}
+		}
+		architectures := strings.Fields(ReleaseField(release, "Architectures"))
+		if r.leftOut[suite], err = layout.leftOut(ctx, r.componentsOf(suite), architectures); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -168,11 +178,21 @@ func (apt) install(p *plan, r *Request) error {
 	}
 	p.writeKey(files.key, r.key)
 	// apt has one setting for the method, and the last source's wins. So each serves them all.
-	p.writeScript(files.method, stub(`exec slipway hook apt "${0%/*/*}"`))
+	p.writeScript(files.method, stub(methodWithoutProgram, `exec slipway hook apt "${0%/*/*}"`))
 	p.write(files.conf, fmt.Sprintf("// %s\nDir::Bin::Methods::slipway %q;\n%s", notice, files.method, retryAtOnce))
 	p.write(files.sources, "# "+notice+"\n"+strings.Join(entries, "\n"))
 	return nil
 }
+
+// methodWithoutProgram makes apt treat a source as unreachable once this program has been removed.
+const methodWithoutProgram = `if ! command -v slipway >/dev/null; then
+  advice='slipway is not installed: install it, or delete /etc/apt/sources.list.d/slipway-*.sources'
+  printf '100 Capabilities\nVersion: 1.0\nSingle-Instance: true\n\n'
+  while read -r field uri; do
+    [ "$field" != URI: ] || printf '400 URI Failure\nURI: %s\nMessage: %s\nTransient-Failure: true\n\n' "$uri" "$advice"
+  done
+  exit 0
+fi`
 
 const retryAtOnce = `// apt 2.6 hangs if a request is redirected to a server whose retry it has put off.
 Acquire::Retries::Delay "false";
@@ -186,6 +206,9 @@ func aptEntry(r *Request, suite, keyFile string) string {
 	entry += fmt.Sprintf("\nURIs: slipway://%s\nSuites: %s\n", r.Name, suite)
 	if components := r.componentsOf(suite); len(components) > 0 {
 		entry += "Components: " + strings.Join(components, " ") + "\n"
+	}
+	if architectures := r.leftOut[suite]; len(architectures) > 0 {
+		entry += "Architectures-Remove: " + strings.Join(architectures, " ") + "\n"
 	}
 	if r.key.armored != "" {
 		entry += "Signed-By: " + keyFile + "\n"

@@ -117,6 +117,8 @@ func dnfSection(r *Request, files dnfFiles) string {
 	fmt.Fprintf(&text, "# %s\n[%s]\nname=%[2]s\n", notice, r.Name)
 	// Nothing can fetch this URL, so with no pin dnf fails. The hook reads the path from it, with dnf's variables filled in.
 	fmt.Fprintf(&text, "baseurl=slipway://%s/%s\nmetadata_expire=0\n", r.Name, pinlist.Dnf.Escape(r.Path))
+	// A pin lists the origin last, and sorting by distance could put it first.
+	text.WriteString("fastestmirror=0\n")
 	if r.Unsigned {
 		text.WriteString("gpgcheck=0\n")
 	} else {

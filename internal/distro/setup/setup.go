@@ -40,6 +40,8 @@ type Request struct {
 
 	key     signingKey          // read from KeyFile or KeyInTree
 	offered map[string][]string // the components of each of apt's suites
+	// leftOut has, for each suite, the architectures that its Release names and the tree lacks.
+	leftOut map[string][]string
 }
 
 // A manager is what differs between the package managers.
