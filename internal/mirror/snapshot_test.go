@@ -40,7 +40,7 @@ func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 		check(t, snapshot.Unpinned[0].UnmarshalText([]byte("/debian=/")))
 		u.refuseContent()
 		m := start(t, snapshot)
-		for _, path := range []string{"/latest", "/latest/file", "/debian/file"} {
+		for _, path := range []string{"/latest", "/latest/file", "/debian/file", "/healthz"} {
 			m.expect(path, http.StatusServiceUnavailable, nil)
 		}
 		m.expect("/v/1/file", http.StatusOK, []byte{1})
@@ -53,6 +53,7 @@ func TestAKeylessMirrorOnARestoredSnapshotOffersNoOlderVersion(t *testing.T) {
 		m.await(2)
 		m.expect("/latest", http.StatusOK, []byte("2\n"))
 		m.expect("/debian/file", http.StatusOK, nil)
+		m.expect("/healthz", http.StatusOK, nil)
 	})
 }
 

@@ -152,8 +152,9 @@ func (c *fleetCache) refresh() {
 	}
 }
 
+// healthz fails whenever /latest does, so that a load balancer uses its other servers.
 func (s *statusHandler) healthz(w *reply, r *http.Request, _ string) error {
-	_, release, err := s.versions.acquireLatest(r.Context(), false)
+	_, release, err := s.versions.acquireForStockClient(r.Context())
 	if err != nil {
 		return err
 	}
