@@ -201,6 +201,10 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 		return err
 	}
 	needed := mirror.DiskNeeded(head.Root)
+	if limit := settings.DiskLimit; limit > 0 && limit < needed {
+		return fail.As(fail.ErrUsage, "a disk limit of %v may not hold version %d, which needs up to %v, plus whatever changes in %v: raise --disk-limit, or disk_limit in the config file",
+			limit, head.Version, needed, units.Duration(head.Retention))
+	}
 	return printResult(cmd,
 		map[string]uint64{"version": head.Version, "size": head.Size, "entries": head.Count, "disk_needed": uint64(needed)},
 		fmt.Sprintf("Version %d holds %v in %d entries. A copy needs at most %v of disk, plus whatever changes in %v.",
