@@ -72,7 +72,7 @@ type site struct {
 // newShell is a site with no servers.
 func newShell(t *testing.T) *site {
 	s := &site{t: t, dir: must(filepath.EvalSymlinks(t.TempDir()))}
-	s.env = []string{"PATH=" + binDir + ":" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "W=" + s.dir}
+	s.env = []string{"PATH=" + binDir + ":" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "W=" + s.dir, "SLIPWAY_PRUNE=1"}
 	return s
 }
 

@@ -26,6 +26,7 @@ func TestScripts(t *testing.T) {
 			cluster := testcluster.Start(env.T().(testing.TB), testcluster.Options{Nodes: 1})
 			env.Setenv("SLIPWAY_REPO", cluster.RepoFile)
 			env.Setenv("SLIPWAY_KEY", cluster.AdminKey)
+			env.Setenv("SLIPWAY_PRUNE", "1") // so that the scripts reach the guards behind it; prune.txt has the default
 			env.Setenv("SLIPWAY_STATE", filepath.Join(env.WorkDir, "state"))
 			env.Setenv("ORIGIN", cluster.Repo.OriginURLs()[0])
 			env.Setenv("GORACE", promptExit)

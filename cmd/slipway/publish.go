@@ -7,7 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,7 +29,7 @@ type publishOptions struct {
 	requestOptions
 	listOptions
 	prefix, pathsFrom, tar string
-	nul                    bool
+	nul, prune             bool
 	base                   uint64
 	delete, exclude        []string
 	depends                []string
@@ -43,7 +45,8 @@ func newPublishCommand() *cobra.Command {
 		Short: "Publish changes as a new version",
 		Long: `Publish sends what changed in TREE since it was last published or checked out,
 and prints the version's number once that is saved. A path that someone else has
-changed meanwhile is a conflict, and then nothing is published.
+changed meanwhile is a conflict, and then nothing is published. So is a file that
+is missing from TREE, unless --prune or --paths-from says to delete it.
 
 With nothing to change it makes no version, and prints the head's number, which
 may be someone else's change. With --json, "made" is then false.
@@ -71,6 +74,7 @@ A file named .slipwayignore lists paths to leave out, as .gitignore does.`,
 	flags.StringVar(&o.tar, "tar", "", "publish this tar `file` (- is standard input)")
 	flags.Uint64Var(&o.base, "base", 0, "the `version` that the change was made against")
 	flags.StringArrayVar(&o.delete, "delete", nil, "delete this `path`, in a change with no working copy (repeatable)")
+	flags.BoolVar(&o.prune, "prune", false, "delete what is missing from the working copy (or $SLIPWAY_PRUNE=1)")
 	flags.StringArrayVar(&o.depends, "depends", nil, "make it a conflict if anything that --base has at or beneath this `path` has changed or gone; /PATH is from the root (repeatable)")
 	flags.BoolVar(&o.request.Sync, "sync", false, "make the prefix equal to the source, with no working copy (needs --base)")
 	flags.StringArrayVar(&o.exclude, "exclude", nil, "leave out the paths that match this gitignore `pattern` (repeatable)")
@@ -122,6 +126,9 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	if err := o.parseStages(cmd.Flags().Changed); err != nil {
+		return err
+	}
+	if err := o.readPruneVariable(cmd.Flags().Changed); err != nil {
 		return err
 	}
 	prefix, err := prefixFlag(cmd, o.prefix)
@@ -181,6 +188,7 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 	err = o.publish(cmd, o.spreadFirst(func(ctx context.Context, p *publish.Publisher) error {
 		p.Prefix = prefix
 		p.Delete = deletions
+		p.Prune = o.prune
 		p.Copies = copies
 		p.Depends = depends
 		p.Exclude = exclude
@@ -199,6 +207,17 @@ func (o *publishOptions) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("%w\n%s", err, o.conflictAdvice(len(args) == 1 && !cmd.Flags().Changed("base")))
 	}
 	return err
+}
+
+func (o *publishOptions) readPruneVariable(given func(flag string) bool) (err error) {
+	value := os.Getenv("SLIPWAY_PRUNE")
+	if value == "" || given("prune") {
+		return nil
+	}
+	if o.prune, err = strconv.ParseBool(value); err != nil {
+		return fail.As(fail.ErrUsage, "SLIPWAY_PRUNE must be 1 or 0")
+	}
+	return nil
 }
 
 func isRegularFile(r io.Reader) bool {

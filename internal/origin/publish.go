@@ -133,7 +133,10 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 	ticket.Root = current.Head().Note
 	ticket.KeySeq = current.Chain().Seq()
 	// The request is new, so only its name can have been decided.
-	_, ticket.NameUsed = current.Decision(from.Identity, ticket.ID, opening.Name)
+	earlier, used := current.Decision(from.Identity, ticket.ID, opening.Name)
+	if ticket.NameUsed = used; used && earlier.Err == nil {
+		ticket.Named = &control.Outcome{Version: earlier.Outcome.Version, Made: earlier.Outcome.Made, Staged: earlier.Outcome.Staged}
+	}
 	return ticket, current.MayPublish(from.Identity)
 }
 

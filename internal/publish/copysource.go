@@ -41,6 +41,9 @@ func (s *copySource) read(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
+	if err := s.refuseUndeclared(d.edits); err != nil {
+		return err
+	}
 	if wc.Recorded() {
 		d.exclusionsChanged, d.knowsLastExclusions = s.changedExclusions(), true
 		d.request.Intent.WholeSet = s.Request.Stage != ""

@@ -7,10 +7,18 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/publish/workcopy"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-func TestKnownARefillOfOneFolderDeletesNothing(t *testing.T) {
+func (u *user) wantRefusedWithoutPrune() {
+	u.t.Helper()
+	if _, err := u.publish(nil, func(p *Publisher) { p.Prune = false }); !errors.Is(err, workcopy.ErrRefused) {
+		u.t.Fatalf("got %v, want a refusal", err)
+	}
+}
+
+func TestARefillOfOneFolderDeletesNothing(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	for _, path := range []string{"README", "pool/old", "pool/fix"} {
@@ -20,14 +28,10 @@ func TestKnownARefillOfOneFolderDeletesNothing(t *testing.T) {
 	}
 	check(t, os.RemoveAll(filepath.Join(u.dir, "pool")))
 	u.write("pool/old", "pool/old")
-	var fault error
-	if _, err := u.publish(nil); err == nil {
-		fault = errors.New("pool/fix was deleted")
-	}
-	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+	u.wantRefusedWithoutPrune()
 }
 
-func TestKnownARefillOfAFlatTreeDeletesNothing(t *testing.T) {
+func TestARefillOfAFlatTreeDeletesNothing(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	for _, path := range []string{"old", "fix"} {
@@ -36,26 +40,18 @@ func TestKnownARefillOfAFlatTreeDeletesNothing(t *testing.T) {
 	}
 	check(t, errors.Join(os.Remove(u.at("old")), os.Remove(u.at("fix"))))
 	u.write("old", "old")
-	var fault error
-	if _, err := u.publish(nil); err == nil {
-		fault = errors.New("fix was deleted")
-	}
-	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+	u.wantRefusedWithoutPrune()
 }
 
 // The restore is as by rsync -a --delete, from a backup that is older than the tree's first publish.
-func TestKnownARestoreThatOnlyRemovesAFileDeletesNothing(t *testing.T) {
+func TestARestoreThatOnlyRemovesAFileDeletesNothing(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	u.write("old", "old")
 	u.write("fix", "fix")
 	_, err := u.publish(nil)
 	check(t, errors.Join(err, os.Remove(filepath.Join(u.dir, "fix"))))
-	var fault error
-	if _, err := u.publish(nil); err == nil {
-		fault = errors.New("fix was deleted")
-	}
-	testbug.Known(t, "new-slot-checked-out-before-flip", fault)
+	u.wantRefusedWithoutPrune()
 }
 
 func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {

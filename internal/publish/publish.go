@@ -87,6 +87,8 @@ type Publisher struct {
 	Prefix *string
 	// Delete names paths to delete, in a publish with no working copy.
 	Delete []string
+	// Prune says that a working copy is as its user means it, so that what it lacks is deleted.
+	Prune bool
 	// Copies, unless nil, are made at the origin, likewise.
 	Copies *control.Copies
 	// Depends names paths that must still have all that the request's base has.

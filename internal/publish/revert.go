@@ -38,6 +38,10 @@ func (p *Publisher) Revert(ctx context.Context, r Reversal) error {
 			return err
 		}
 	}
+	return p.revert(ctx, r)
+}
+
+func (p *Publisher) revert(ctx context.Context, r Reversal) error {
 	p.Exclude = nil // a revert undoes whatever was published
 	r.overwrite = p.Request.Overwrite
 	p.reversal = &r

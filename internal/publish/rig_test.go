@@ -71,7 +71,7 @@ type option func(*Publisher)
 
 func (u *user) run(options []option, work func(*Publisher) error) (outcome control.Outcome, _ error) {
 	p := &Publisher{
-		Origin: u.origin, Reader: u.reader, Repo: u.repo, StateDir: u.state, Prefix: u.prefix,
+		Origin: u.origin, Reader: u.reader, Repo: u.repo, StateDir: u.state, Prefix: u.prefix, Prune: true,
 		Patience: testcluster.Timeout, Logger: slog.New(slog.DiscardHandler),
 		Report: func(o control.Outcome) error { outcome = o; return nil },
 	}

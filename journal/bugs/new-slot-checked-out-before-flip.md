@@ -1,6 +1,6 @@
 # A slot that is checked out under its own name is judged by its old record
 
-State: fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder or a flat tree
+State: fixed; with `--prune`, a restore that leaves the same disk as edits do is taken for edits
 
 **Found by** a model that tested this round's fixes independently.
 

@@ -102,6 +102,9 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 			continue
 		}
 		p, err := compilePattern(dir, line)
+		if err == nil && !r.lenient {
+			err = refuseLookalike(line)
+		}
 		if err != nil && r.lenient {
 			inside.patterns = append(inside.patterns, salvagePatterns(dir, line)...)
 			continue

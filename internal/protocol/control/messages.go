@@ -72,6 +72,8 @@ type Ticket struct {
 	KeepsEmbargo bool `json:"keeps_embargo,omitempty"`
 	// NameUsed says that the opening's name has landed, so that the request will change nothing.
 	NameUsed bool `json:"name_used,omitempty"`
+	// Named then says what that request made, if the origin still knows.
+	Named *Outcome `json:"named,omitempty"`
 	// Alone says that the origin knows of no other node, present or past, and of no recovery.
 	Alone bool `json:"alone,omitempty"`
 }

@@ -40,6 +40,22 @@ func (c *cursor) departureOf(path string, e manifest.Entry) departure {
 	return departure(value)
 }
 
+// RefuseReturns refuses every edit that takes a path back to content that it has had.
+func (c *Copy) RefuseReturns(edits *Edits) error {
+	rec, err := readRecord(c.file(recordName))
+	if err != nil {
+		return err
+	}
+	defer rec.close()
+	history := rec.cursor()
+	err = Refuse(edits.Changes(""), history.goesBack,
+		"nothing was published, because these paths of %q are back to earlier content; "+
+			"if you mean it give --allow-undo, or to take the repository's run checkout with --discard PATH", c.options.Tree)
+	return cmp.Or(history.close(), err)
+}
+
+func (c *cursor) goesBack(e manifest.Change) bool { return c.departureOf(e.Path, e.New) != neverLeft }
+
 // GuardUndo refuses those of a scan's edits that would undo a publish, and may not be its user's doing.
 // ForeignTimes says that the files have another machine's times, which may go back.
 func (c *Copy) GuardUndo(edits *Edits, foreignTimes bool) (err error) {
@@ -59,10 +75,9 @@ func (c *Copy) GuardUndo(edits *Edits, foreignTimes bool) (err error) {
 		return err
 	}
 	deletes := func(e manifest.Change) bool { return e.Old.Kind != manifest.Absent && e.New.Kind == manifest.Absent }
-	goesBack := func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) != neverLeft }
 	returns := func(e manifest.Change) bool { return history.departureOf(e.Path, e.New) == byCheckout }
 	if stale == unproven || restored {
-		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return deletes(e) || goesBack(e) },
+		err = Refuse(edits.Changes(""), func(e manifest.Change) bool { return deletes(e) || history.goesBack(e) },
 			"nothing was published, because %q may be a new or restored folder (no token in %s vouches for its files), and would delete these paths or take them back to older content; "+
 				"to delete nothing give --base N, to take the repository's run checkout --discard ., or if you mean it give --allow-undo", c.options.Tree, pathlist.TokenDir)
 	} else if err = Refuse(edits.Changes(""), returns, ""); errors.Is(err, ErrRefused) {

@@ -28,7 +28,7 @@ type CLI struct {
 // Command returns the slipway command with these arguments.
 func (c CLI) Command(args ...string) process.Command {
 	return process.Command{Path: c.Binary, Args: args, Nice: c.Nice, Place: c.Place,
-		Env: []string{"SLIPWAY_REPO=" + c.Repo, "SLIPWAY_KEY=" + c.Key, "SLIPWAY_STATE=" + c.State}}
+		Env: []string{"SLIPWAY_REPO=" + c.Repo, "SLIPWAY_KEY=" + c.Key, "SLIPWAY_STATE=" + c.State, "SLIPWAY_PRUNE=1"}}
 }
 
 // Run runs a command and returns its standard output.
