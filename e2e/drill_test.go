@@ -76,7 +76,7 @@ func (d *drill) destroyOrigin() {
 // recover gives up the two other nodes, and returns what the command said.
 func (d *drill) recover(flags string) string {
 	d.t.Helper()
-	return d.sh("slipway recover --config conf/origin-0.toml --data origin-0 --without %s --without %s %s", d.origins[1], d.origins[2], flags)
+	return d.sh("slipway recover --watch 0 --config conf/origin-0.toml --data origin-0 --without %s --without %s %s", d.origins[1], d.origins[2], flags)
 }
 
 // wantAllBack starts the recovered node once, and checks all that must hold before any other command.

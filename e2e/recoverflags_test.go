@@ -35,7 +35,7 @@ func TestARecoveryReadsTheStateFolderWithoutBeingGivenRepo(t *testing.T) {
 	d.loseDisk()
 	node := d.origin.Nodes[0]
 	recoverWith := func(flags string) string {
-		return d.sh("env -u SLIPWAY_REPO slipway recover --state job --data %s --config %s %s || true", node.Dir, node.ConfigFile, flags)
+		return d.sh("env -u SLIPWAY_REPO slipway recover --watch 0 --state job --data %s --config %s %s || true", node.Dir, node.ConfigFile, flags)
 	}
 	if out := recoverWith(""); !strings.Contains(out, "has seen version 2") {
 		t.Fatalf("it said %q", out)

@@ -32,7 +32,8 @@ Start the node, and grow it with "slipway member add". Publishers wait for
 "slipway grant resume".
 
 Where the evidence leaves a choice, it changes nothing and names the flags that
-make that choice.
+make that choice. Before it gives up a majority, it watches the mirrors, and
+refuses if they still hear from one.
 
 Rehearse only with --dry-run. Without it, even a recovery on copies stops the real
 origin for good, as soon as word of it gets there.`,
@@ -71,6 +72,7 @@ origin for good, as soon as word of it gets there.`,
 	cmd.MarkFlagsMutuallyExclusive("stolen", "trust-checkpoints")
 	flags.StringArrayVar(&o.KeepOrders, "keep-takedown", nil, "keep a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
 	flags.StringArrayVar(&o.DropOrders, "drop-takedown", nil, "drop a doubtful takedown of the file with this `SHA256`, or all the \"others\" (repeatable)")
+	flags.DurationVar(&o.Watch, "watch", recovery.DefaultWatch, "how long to watch for a majority that was given up; shorten it only if those machines are gone for good")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "rehearse: fetch and check what would be kept, and sign nothing")
 	addAbandonFlag(cmd, &o.AbandonList)
 	return cmd

@@ -25,6 +25,7 @@ const lease = "recover"
 
 // execute decides on the evidence, and carries out the plan.
 func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error) {
+	surveyed := time.Now()
 	if err := r.folder.Store.Lease(lease); err != nil {
 		return Report{}, err
 	}
@@ -57,6 +58,9 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 		}
 	}
 	spellOutPaths(ctx, &p, e.Log, trees)
+	if err := r.watch(ctx, surveyed); err != nil {
+		return Report{}, err
+	}
 	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return Report{}, err
 	}

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
@@ -40,6 +41,8 @@ type Options struct {
 	Sources []Source
 	// ReadState, unless nil, returns what a publisher or client has saved of the repository.
 	ReadState func(config.Repo) (admin.Saved, error)
+	// Watch is how long to look for signs that a majority which was given up still works. See [DefaultWatch].
+	Watch time.Duration
 	plan.Choices
 	Logger *slog.Logger
 }
@@ -87,6 +90,9 @@ func (o Options) load() (r *run, err error) {
 	r.Without = nil
 	for _, name := range o.Without {
 		r.Without = append(r.Without, strings.TrimRight(name, "/"))
+	}
+	if o.Watch < 0 {
+		return nil, fail.As(fail.ErrUsage, "--watch can't be negative")
 	}
 	for _, url := range o.Mirrors {
 		if err := trust.CheckURL(url); err != nil {

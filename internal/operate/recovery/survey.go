@@ -259,12 +259,15 @@ func patientlyWithin[T any](ctx context.Context, timeout time.Duration, request 
 	}
 }
 
-// query takes a server's key lists, newest root, mirror list and takedowns.
-func (s *survey) query(ctx context.Context, server *server) (err error) {
-	server.news, err = patiently(ctx, func(ctx context.Context) (wire.Announcement, error) {
+func (server *server) announcement(ctx context.Context) (wire.Announcement, error) {
+	return patiently(ctx, func(ctx context.Context) (wire.Announcement, error) {
 		return server.Watch(ctx, wire.Watch{Wait: time.Millisecond})
 	})
-	if err != nil {
+}
+
+// query takes a server's key lists, newest root, mirror list and takedowns.
+func (s *survey) query(ctx context.Context, server *server) (err error) {
+	if server.news, err = server.announcement(ctx); err != nil {
 		return err
 	}
 	server.readClock(ctx)
