@@ -132,3 +132,24 @@ func TestAFollowerRestoresDeletedFiles(t *testing.T) {
 		s.wantTree(first, wantFirst)
 	})
 }
+
+func TestAFailedReadOfTheRecordsIsNotDamage(t *testing.T) {
+	for _, name := range []string{"state", "log/1"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, s *site) {
+				s.release(files{"index": "1"})
+				s.Publish(files{"index": "2"})
+				// A folder in a file's place opens, and then fails each read, as a bad disk does.
+				path, aside := filepath.Join(s.Dir, privateName, name), filepath.Join(t.TempDir(), "aside")
+				check(os.Rename(path, aside))
+				check(os.Mkdir(path, 0o700))
+				if _, err := s.try(); err == nil || errors.Is(err, errDamaged) {
+					t.Errorf("with %s unreadable: %v", name, err)
+				}
+				check(os.Remove(path))
+				check(os.Rename(aside, path))
+				s.wantTree(s.update(), s.published())
+			})
+		})
+	}
+}

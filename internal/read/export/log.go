@@ -111,22 +111,20 @@ func (l changeLog) scan(after, through uint64, each func(logged) error) error {
 
 func scanFile(path string, seq uint64, each func(logged) error) error {
 	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return damaged(err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return readFailure(err)
 	}
 	defer file.Close()
 	unpacked, err := gzip.NewReader(file)
 	if err != nil {
-		return damaged(fmt.Errorf("%s: %w", path, err))
+		return readFailure(fmt.Errorf("%s: %w", path, err))
 	}
 	for records := bufio.NewReader(unpacked); ; {
 		change, err := manifest.ReadChange(records)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return damaged(fmt.Errorf("%s: %w", path, err))
+			return readFailure(fmt.Errorf("%s: %w", path, err))
 		}
 		if err := each(logged{manifest.Item{Path: change.Path, Entry: change.New}, seq}); err != nil {
 			return err

@@ -82,10 +82,8 @@ func (e *Export) load() (err error) {
 	err = durable.ReadJSON(e.path(privateName, "state"), &e.state)
 	if errors.Is(err, fs.ErrNotExist) && len(e.trees) == 0 {
 		e.state.Format = stateFormat
-	} else if errors.Is(err, fs.ErrPermission) {
-		return err
 	} else if err != nil {
-		return damaged(err)
+		return readFailure(err)
 	} else if e.state.Format != 1 && e.state.Format <= stateFormat && e.state.Checksum != e.state.checksum() {
 		return damaged(errors.New("the state has the wrong checksum"))
 	}
@@ -117,6 +115,14 @@ func (e *Export) load() (err error) {
 
 func damaged(cause error) error {
 	return fmt.Errorf("%w (%w); start a new export that adopts the tree in service", errDamaged, cause)
+}
+
+// readFailure calls a record damaged if it is missing or can't be decoded. A system call that failed may work next time.
+func readFailure(err error) error {
+	if _, system := errors.AsType[*fs.PathError](err); system && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return damaged(err)
 }
 
 // change saves an edit of the state, if it makes any difference.
