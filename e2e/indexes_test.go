@@ -114,4 +114,7 @@ func TestTheRsyncPageWorksAsWritten(t *testing.T) {
 	_, mend, _ := strings.Cut(s.sh("grep -e --sync %s", must(filepath.Abs("../docs/following-rsync.md"))), "`")
 	s.want("4", strings.TrimSuffix(mend, "`."))
 	s.want("4", "sh follow")
+
+	s.wantExit(75, "image.iso", "HEARTBEAT=/lastsync PATH=$W/racing:$PATH sh follow")
+	s.want("5", "HEARTBEAT=/image.iso PATH=$W/racing:$PATH sh follow")
 }
