@@ -96,8 +96,12 @@ func TestAria2SplicesNothingAtACDN(t *testing.T) {
 	s.sh("rm daily.iso*; " + aria2 + "; cmp daily.iso tree/iso/daily.iso")
 }
 
-func TestKnownWgetSplicesNothingAtACDNThatHidesItsRange(t *testing.T) {
+func TestWgetSplicesNothingAtACDNThatHidesItsRange(t *testing.T) {
 	need(t, "curl", "nginx", "wget")
-	_, fault := changedLinkBehindCDN(t).try("cp begun daily.iso; wget -qc --content-disposition $LINK/daily.iso || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso")
-	testbug.Known(t, "resume-at-a-cdn-mixes-a-file", fault)
+	s := changedLinkBehindCDN(t)
+	for _, flags := range []string{"--content-disposition", "--content-disposition --trust-server-names", "-N --no-if-modified-since"} {
+		s.sh("cp begun daily.iso; wget -qc %s $LINK/daily.iso || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso", flags)
+		s.wantExit(8, "", "cp begun daily.iso; wget -qc "+flags+" $LINK/daily.iso")
+		s.sh("rm daily.iso; wget -qc %s $LINK/daily.iso; cmp daily.iso tree/iso/daily.iso", flags)
+	}
 }

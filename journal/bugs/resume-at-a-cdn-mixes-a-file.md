@@ -1,6 +1,6 @@
 # A download that resumes at a CDN mixes a file
 
-State: fixed for aria2; open for wget behind a CDN that drops `Range`
+State: fixed
 
 **Found by** the project's own manual, and reproduced by a model with nginx as the CDN.
 
@@ -10,8 +10,8 @@ State: fixed for aria2; open for wget behind a CDN that drops `Range`
 
 **Fix.** By a model. Its answer is `no-store`. nginx drops the `Range` of whatever it hopes to cache, so it now answers with the whole file, and aria2 adds nothing.
 
-**What is left.** wget skips the start of such an answer and appends the rest. The mirror sees the same request as for a new download, so only the CDN's settings can help. [The manual](../../docs/cdn.md#behind-a-cdn) has nginx's, with which wget was seen to leave the file alone.
+wget skips the start of such an answer and appends the rest, and the mirror sees the same request as for a new download. But wget resumes wherever its HEAD was answered. So the redirector answers that itself, and then refuses the range.
 
-**Test.** `TestAria2SplicesNothingAtACDN`, seen to fail without the fix. `TestKnownWgetSplicesNothingAtACDNThatHidesItsRange` is expected to fail.
+**Test.** `TestAria2SplicesNothingAtACDN` and `TestWgetSplicesNothingAtACDNThatHidesItsRange`, both seen to fail without the fix.
 
-**Cost.** For a path that has changed, a CDN fetches each such download from its mirror.
+**Cost.** For a path that has changed, a CDN fetches each such download from its mirror, and `wget -N --no-if-modified-since` fetches it every time.

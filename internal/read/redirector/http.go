@@ -152,15 +152,20 @@ func (r *Redirector) redirect(w http.ResponseWriter, request *http.Request, path
 	if query != "" && request.Method == http.MethodHead && isWget2(request) {
 		return errChanged
 	}
-	// wget resumes at the mirror only after a HEAD, and with --trust-server-names it would save the query in the file's name.
-	// Wget2 would ask for a refused chunk for ever.
-	if request.Method == http.MethodGet && strings.HasPrefix(request.UserAgent(), "Wget/") {
-		query = ""
-	}
 	h := w.Header()
 	h.Set(wire.HeaderVersion, strconv.FormatUint(f.version, 10))
-	h["Location"] = []string{f.urlOn(t.choose(client)) + query}
 	h["Digest"] = []string{f.digest}
+	if query != "" && strings.HasPrefix(request.UserAgent(), "Wget/") {
+		// wget resumes wherever its HEAD was answered, and a CDN may hide that range from the mirror.
+		if request.Method == http.MethodHead {
+			h.Set("Content-Length", strconv.FormatUint(f.Size, 10))
+			h.Set("Content-Type", "application/octet-stream")
+			return nil
+		}
+		// With --trust-server-names it would save the query in the file's name. Wget2 would ask for a refused chunk for ever.
+		query = ""
+	}
+	h["Location"] = []string{f.urlOn(t.choose(client)) + query}
 	w.WriteHeader(http.StatusFound)
 	return nil
 }
