@@ -23,13 +23,15 @@ func TestKnownALandingsOwnListThatCannotBeSearchedIsRefused(t *testing.T) {
 	testbug.Known(t, "landings-own-index-names-what-its-stage-deletes", unless(status, "refused"))
 }
 
-func TestKnownATakeOutThatFollowsTheLandingDeletesNothing(t *testing.T) {
+func TestATakeOutThatFollowsTheLandingDeletesNothing(t *testing.T) {
 	s := newStagingSite(t)
-	const takeOut = "slipway publish --stage s --delete conf --overwrite; slipway publish --from-stage s"
+	const takeOut = "slipway stage remove s conf; slipway publish --from-stage s"
 	s.sh("tar -cC B conf | slipway publish --tar - --stage s --overwrite; " + takeOut)
 	s.want("A", "slipway cat conf")
-	s.sh(takeOut)
-	testbug.Known(t, "take-out-run-twice-deletes-the-published-file", unless(s.sh("slipway cat conf || true"), "A"))
+	s.wantExit(4, "stage", "slipway stage remove s conf")
+	s.wantExit(2, "stage remove s", "slipway publish --stage s --delete conf --overwrite")
+	s.sh("echo x >next; tar -c next | slipway publish --tar - --stage s; " + takeOut)
+	s.want("A", "slipway cat conf")
 }
 
 func TestKnownAnIndexDoesNotLandWithoutItsPoolsLink(t *testing.T) {

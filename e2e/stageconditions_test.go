@@ -17,7 +17,7 @@ func TestAStagedPromotionDoesNotLandAWithdrawnPackage(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh("slipway publish --copy o=stable/o --copy p=stable/p --delete o --base 1 --stage s; slipway publish --delete o --base 1")
 	s.wantExit(3, `"o"`, "slipway publish --from-stage s --overwrite")
-	s.want("2\n3\np", "slipway publish --delete stable/o --stage s --overwrite; slipway publish --from-stage s; slipway ls --version 3 stable")
+	s.want("2\n3\np", "slipway stage remove s stable/o; slipway publish --from-stage s; slipway ls --version 3 stable")
 }
 
 func TestANarrowKeysStagedCopyTakesNoReplacedFile(t *testing.T) {

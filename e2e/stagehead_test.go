@@ -52,7 +52,7 @@ func TestARespinBringsNoDeletedFileBack(t *testing.T) {
 
 func TestTakingAFileOutOfAStageLeavesThePublishedOne(t *testing.T) {
 	s := newStagingSite(t)
-	s.sh("echo app >A/app; tar -cC A . | slipway publish --tar - --stage s; slipway publish --stage s --delete conf --overwrite")
+	s.sh("echo app >A/app; tar -cC A . | slipway publish --tar - --stage s; slipway stage remove s conf")
 	s.want("A app", "slipway stage show s")
 	s.wantExit(3, `"conf"`, "tar -cC B . | slipway publish --tar - --stage s")
 	s.want("2\nA", "slipway publish --from-stage s; slipway cat --version 2 conf")
@@ -71,6 +71,6 @@ func TestALandingsOverwriteReplacesNoSymlinkedFolder(t *testing.T) {
 	s.sh("mkdir link; ln -s v1 link/current; slipway publish link --copy current=v1 --base 2")
 	s.wantExit(2, "is a symlink", "slipway publish --from-stage makes --overwrite")
 	s.wantExit(3, `"current"`, "slipway publish --from-stage fills --overwrite")
-	s.sh("slipway publish --stage fills --delete current/b --overwrite; slipway publish B --base 3 --prefix v1/b --stage fills")
+	s.sh("slipway stage remove fills current/b; slipway publish B --base 3 --prefix v1/b --stage fills")
 	s.want("4\nb\nconf", "slipway publish --from-stage fills; slipway ls --version 4 v1")
 }

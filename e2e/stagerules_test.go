@@ -24,7 +24,7 @@ func TestARefusalTellsNothingOfAStageOutsideTheGrant(t *testing.T) {
 	s.sh("mkdir -p tree/pool fix/pool; echo old >tree/pool/ssl; slipway publish tree; slipway grant publisher a --prefix mine -o a.key")
 	probe := func() string {
 		return s.sh(`slipway publish --key a.key --stage s --dry-run --copy pool=mine 2>&1 || true
-			echo 'pool/new ' | slipway publish --key a.key --stage s --dry-run --overwrite --delete-from - 2>&1 || true`)
+			echo 'pool/new ' | slipway publish --key a.key --stage s --dry-run --overwrite --base 1 --delete-from - 2>&1 || true`)
 	}
 	before := probe()
 	s.sh("echo fix | tee fix/pool/ssl fix/pool/new; slipway publish fix --stage s --base 1")

@@ -28,7 +28,7 @@ func init() { register(newStageCommand) }
 
 func newStageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "stage [show|spread|drop|resume NAME]",
+		Use:   "stage [show|spread|remove|drop|resume NAME]",
 		Short: "List, show, spread, drop or resume stages",
 		Long: `A stage is a saved set of changes that is no version yet. "publish --stage NAME"
 adds to one, and "publish --from-stage NAME" lands it. With no argument, this
@@ -38,7 +38,7 @@ lists the stages.`,
 			return withStages(func(s stages) error { return s.list(cmd) })
 		},
 	}
-	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageDropCommand(), newStageResumeCommand())
+	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageRemoveCommand(), newStageDropCommand(), newStageResumeCommand())
 	return cmd
 }
 
@@ -85,6 +85,25 @@ it lands, but anyone can then fetch its files by hash: this ends an embargo.`,
 				stage.Spreading = true
 				return printResult(cmd, stage, fmt.Sprintf("%s is spreading, which ends any embargo: whoever runs a mirror can read its files", stage.Name))
 			})
+		},
+	}
+}
+
+func newStageRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME PATH...",
+		Short: "Take files or folders out of a stage, and leave the head's alone",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			paths, err := cleanArgs("PATH", args[1:])
+			if err := cmp.Or(control.CheckStageName(args[0]), err); err != nil {
+				return err
+			}
+			if slices.Contains(paths, "") {
+				return fail.As(fail.ErrUsage, `to take everything out, run "slipway stage drop %s"`, args[0])
+			}
+			o := requestOptions{request: control.Request{Stage: args[0]}}
+			return o.publish(cmd, func(ctx context.Context, p *publish.Publisher) error { return p.TakeOut(ctx, paths) })
 		},
 	}
 }

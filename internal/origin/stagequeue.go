@@ -250,6 +250,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
 	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
+	effect.TakesOut = a.Intent != nil && a.Intent.TakesOut
 	if a.Intent == nil || !a.Intent.SpreadOnly {
 		effect.Asked = a.draft.judge
 	}

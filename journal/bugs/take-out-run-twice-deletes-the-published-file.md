@@ -1,6 +1,6 @@
 # A take-out that is run twice deletes the published file
 
-State: fixed, unless the stage lands between the two runs
+State: fixed by `stage remove`
 
 **Found by** a model that tested stages and clients' histories.
 

@@ -234,7 +234,7 @@ func (t *transaction) checkStagedCopies(ctx context.Context) error {
 		}
 		if last == copied.Revision {
 			return refuse(fail.ErrConflict, "conflict: nothing was published, because a version has changed or deleted %q since revision %d copied it; "+
-				"copy it again or --delete %q, with publish --stage %s --overwrite", copied.Source.Path, last, copied.Dest, t.FromStage.Name)
+				"take %q out with stage remove, or copy it again with publish --stage %s --overwrite", copied.Source.Path, last, copied.Dest, t.FromStage.Name)
 		}
 	}
 	return nil

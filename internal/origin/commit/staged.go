@@ -78,7 +78,7 @@ func (t *transaction) refuseReverted(ctx context.Context, c manifest.Change) err
 		return err
 	}
 	return refuse(fail.ErrConflict, "conflict: nothing was published, because version %d has reverted %q since it was staged; "+
-		"stage it again or --delete it, with publish --stage %s --overwrite, or land with --overwrite", revert, c.Path, t.FromStage.Name)
+		"take it out with stage remove, or stage it again with publish --stage %s --overwrite, or land with --overwrite", revert, c.Path, t.FromStage.Name)
 }
 
 func (t *transaction) overwritesStaged() bool { return t.Overwrite || t.intent.OverwriteStaged }
@@ -139,7 +139,7 @@ func (t *transaction) checkStaged(c manifest.Change) error {
 		return nil
 	}
 	return refuse(fail.ErrTakenDown, "nothing was published: %q was taken down after it was staged; "+
-		"replace or --delete it, with publish --stage %s --overwrite", c.Path, t.FromStage.Name)
+		"take it out with stage remove, or replace it with publish --stage %s --overwrite", c.Path, t.FromStage.Name)
 }
 
 // CheckControls refuses a grant that is too narrow to spread, land or drop a stage which has a change.

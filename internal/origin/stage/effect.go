@@ -14,6 +14,8 @@ type Effect struct {
 	Before, After object.ID
 	// Asked is nil for a request that is not meant to land, and so asserts nothing.
 	Asked *commit.Commit
+	// TakesOut is as in [control.Intent].
+	TakesOut bool
 	// Base is the tree of the request's base, or nil.
 	Base *object.ID
 	// Preview is the one whose tree is Before. Writing the revision brings all but that tree up to date.

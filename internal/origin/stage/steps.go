@@ -83,7 +83,7 @@ func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step
 				leaf = c.Path
 			}
 			if c.New.Kind == manifest.Absent && (deleted == "" || !manifest.Within(c.Path, deleted)) {
-				deleted, withdrawn = c.Path, s.has(restsOnStage) && e.expectsNothing(c.Path)
+				deleted, withdrawn = c.Path, e.TakesOut || (s.has(restsOnStage) && e.expectsNothing(c.Path))
 			}
 			if withdrawn && s.mayTakeOut() {
 				s.facts |= withdraws

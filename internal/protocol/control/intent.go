@@ -38,6 +38,8 @@ type Intent struct {
 	WholeSet bool `json:"whole_set,omitempty"`
 	// OverwriteStaged is the request's Overwrite for the changes of the stage that it lands, and not for its own.
 	OverwriteStaged bool `json:"overwrite_staged,omitempty"`
+	// TakesOut says that the deletions are only for what the request's stage has, and never for the head.
+	TakesOut bool `json:"takes_out,omitempty"`
 	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
 	SpreadOnly bool `json:"spread_only,omitempty"`
 }
