@@ -164,11 +164,16 @@ func (r *recorder) addDay(day string) {
 	r.add(Command{By: admin, Revoke: limited.Name})
 	r.try(r.change(limited, ""))
 	r.add(Command{By: admin, Drop: &control.StageDrop{Name: last.Name, Through: last.Revision, OnlyRevoked: true}})
-	r.add(Command{By: admin, Drop: &control.StageDrop{Name: first.Name, Through: first.Revision}}) // which has landed
+	r.try(Command{By: admin, Drop: &control.StageDrop{Name: first.Name, Through: first.Revision}}) // which has landed
 
 	r.addTakedown(day + " malware")
 	r.addTakedown(day + " mistake")
 	r.add(Command{By: admin, Lift: uint64(len(r.takedowns.Orders))})
+	r.add(Command{Restore: &Restoration{Order: uint64(len(r.takedowns.Orders)), Version: r.Head().Version}})
+	unsure := r.change(admin, "")
+	unsure.Slack = time.Minute
+	r.add(unsure)
+	r.add(Command{Redate: []checkpoint.Date{{Version: r.Head().Version, Unix: r.now.Unix() + 1}}})
 	r.add(Command{DateList: r.now})
 	r.add(Command{Archive: &Archive{Tree: object.Sum([]byte(day)), Segment: r.Record.Segments + 1, Through: uint64(len(r.log.Entries) - 3)}})
 	r.add(r.tick(40*time.Minute, r.Head().Version-1))
