@@ -17,6 +17,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [update-reads](update-reads.md) | How do an update's reads follow only what changed? |
 | | [huge-stores](huge-stores.md) | What grows with the packs, objects and versions? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
+| | [recovery-watch](recovery-watch.md) | How does `recover` notice a majority that still works? |
+| | [declared-intent](declared-intent.md) | When does a missing file mean a deletion? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
 | | [old-evidence](old-evidence.md) | What must end a proof, why did witnesses go, and what can't be told from a restart? |
