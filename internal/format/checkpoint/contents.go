@@ -28,14 +28,17 @@ const (
 	grants      section = 'g'
 	ids         section = 'i'
 	idsFrom     section = 'f'
+	immutable   section = 'w'
 	members     section = 'm'
 	oldIDs      section = 'u'
 	recoveries  section = 'r'
 	revisions   section = 'o'
 	stages      section = 's'
 	stagings    section = 'e'
+	suiteDates  section = 'h'
 	tags        section = 'n'
 	takedowns   section = 't'
+	tombstones  section = 'z'
 	versions    section = 'v'
 )
 
@@ -65,6 +68,7 @@ type Contents struct {
 	// Endings are the latest, oldest first. None is missing from version EndingsFrom on.
 	Endings     []Ending
 	EndingsFrom uint64
+	Paths       PathRules
 }
 
 // A Version is the ID of the root that has a number.
@@ -290,6 +294,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 			all.EndingsFrom = in.number()
 		case grants:
 			all.Grants = append(all.Grants, readGrant(r.key[1:], in))
+		case immutable, tombstones, suiteDates:
+			all.Paths.read(r.key, in)
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:

@@ -69,6 +69,7 @@ func (d *Draft) Add(all Contents) {
 	for _, t := range all.Tags {
 		d.SetTag(t)
 	}
+	d.AddPathRules(all.Paths)
 	d.SetCluster(all.Cluster)
 	d.SetStages(all.Stages)
 	d.SetRevisions(all.Revisions)

@@ -42,6 +42,8 @@ type Restart struct {
 	// Endings and EndingsFrom are as in [checkpoint.Contents].
 	Endings     []checkpoint.Ending `json:"endings,omitempty"`
 	EndingsFrom uint64              `json:"endings_from,omitempty"`
+	// Paths are the rules that the witnesses knew of.
+	Paths checkpoint.PathRules `json:"paths,omitzero"`
 }
 
 // beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
@@ -109,6 +111,9 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 	if s.AtVersion7() {
 		all.OldIDs, all.IDsFrom, all.Revisions = s.Requests.Spent, r.IDsFrom, uint64(s.Staged.Revisions())
 	}
+	if s.AtVersion8() {
+		all.Paths = r.Paths
+	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
 		all.Versions = append(all.Versions, checkpoint.Version{Number: root.Version, Root: root.ID()})
@@ -141,6 +146,7 @@ type unsigned struct {
 	tag          *checkpoint.Tag
 	stages       bool
 	endings      []checkpoint.Ending
+	paths        checkpoint.PathRules
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
@@ -188,6 +194,7 @@ func (s *State) signChanges(c Command) error {
 	if s.AtVersion7() {
 		draft.SetRevisions(uint64(s.Staged.Revisions()))
 	}
+	draft.AddPathRules(changed.paths)
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)
 }

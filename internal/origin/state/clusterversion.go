@@ -1,6 +1,10 @@
 package state
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/harborline/slipway/internal/base/fail"
+)
 
 // A ClusterVersion says what the origin's nodes may use, in the log and between them. They may run
 // releases one apart, so the leader raises it only once every member has said that it can follow.
@@ -17,13 +21,26 @@ const (
 	Version6 ClusterVersion = 4
 	// Version7 is release 0.7.0's.
 	Version7 ClusterVersion = 5
+	// Version8 is release 0.8.0's.
+	Version8 ClusterVersion = 6
 	// NewestVersion is this release's.
-	NewestVersion = Version7
+	NewestVersion = Version8
 )
 
 // AtVersion7 gates all that release 0.7.0 changes in the effect of a command. Every node signs the checkpoints,
 // and signs them again at each replay, so an earlier entry must give the state that it always gave.
 func (s *State) AtVersion7() bool { return s.ClusterVersion() >= Version7 }
+
+// AtVersion8 is the same gate for release 0.8.0.
+func (s *State) AtVersion8() bool { return s.ClusterVersion() >= Version8 }
+
+// RequireVersion8 refuses what a member may not be able to follow.
+func (s *State) RequireVersion8() error {
+	if s.AtVersion8() {
+		return nil
+	}
+	return fail.As(fail.ErrUnavailable, "this needs release 0.8.0 on every origin node: start every member on it, or remove the others")
+}
 
 // ClusterVersion returns what every member can follow. It never falls.
 func (s *State) ClusterVersion() ClusterVersion { return max(s.Version, Version5) }

@@ -57,6 +57,10 @@ type Command struct {
 	// Redate corrects the dates of versions. It needs [Version7].
 	Redate []checkpoint.Date `json:"redate,omitempty"`
 
+	// These need [Version8].
+	OpenStage *OpenName     `json:"open_stage,omitempty"`
+	Immutable *AddImmutable `json:"immutable,omitempty"`
+
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`
 	Upgrade bool    `json:"upgrade,omitempty"`
@@ -123,6 +127,9 @@ type Draft struct {
 	Stamp     int64         `json:"stamp"`
 	Retention time.Duration `json:"retention"`
 	Message   string        `json:"message,omitempty"`
+	// These go into the checkpoint with the version, from [Version8] on.
+	Tombstones []checkpoint.Tombstone `json:"tombstones,omitempty"`
+	SuiteDates []checkpoint.SuiteDate `json:"suite_dates,omitempty"`
 }
 
 // Counts are the entries that a publish added, changed and deleted.

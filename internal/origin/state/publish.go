@@ -146,10 +146,14 @@ func (s *State) addVersion(publisher string, d Draft) error {
 	case root.Stamp < head.Stamp:
 		return errors.New("a version's stamp can't be earlier than its parent's")
 	}
+	if err := s.checkRoomForPaths(d); err != nil {
+		return err
+	}
 	signed, err := s.signer.SignRoot(root)
 	if err != nil {
 		return err
 	}
 	s.retain(signed)
+	s.notePaths(d)
 	return nil
 }

@@ -86,6 +86,8 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
 	case s.takedowns.Serial != orders.Serial && c.Restore == nil:
 		s.describeOrder(&entry.Act, c)
+	case c.Immutable != nil && len(s.unsigned.paths.Immutable) > 0:
+		describeImmutable(&entry.Act, s.unsigned.paths.Immutable)
 	case s.unsigned.tag != nil:
 		describeTag(&entry.Act, *s.unsigned.tag)
 	case c.LateGrant != nil && !reflect.DeepEqual(beforeLate, s.allGrants()):

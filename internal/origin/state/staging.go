@@ -23,6 +23,8 @@ type Staging struct {
 	Additions []Addition `json:"additions"`
 	// Sizes are those of earlier revisions that the leader has counted again, by number.
 	Sizes map[uint64]uint64 `json:"sizes,omitempty"`
+	// Suspend leaves the stage [Stage.Suspended], if To is set. It needs [Version8].
+	Suspend bool `json:"suspend,omitempty"`
 }
 
 // An Addition is the verdict on one of those publishes.
@@ -87,6 +89,9 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	if !g.To.Tree.IsZero() {
 		stage.Opened = cmp.Or(stage.Opened, g.Last+1)
 		stage.StageTrees = g.To
+		if g.Suspend && s.AtVersion8() {
+			stage.Suspended, stage.Spreading = true, false
+		}
 		s.setStage(stage)
 	}
 	return all
@@ -98,6 +103,9 @@ func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 	switch {
 	case c.Spread != nil && !before.Find(c.Spread.Name).Spreading:
 		act.Action, act.Subject = control.SpreadAStage, c.Spread.String()
+		acts = append(acts, act)
+	case c.OpenStage != nil && !slices.Contains(before.OpenNames, *c.OpenStage) && slices.Contains(s.Staged.OpenNames, *c.OpenStage):
+		act.Action, act.Subject = control.OpenedAStage, c.OpenStage.Name
 		acts = append(acts, act)
 	case c.ResumeStage != nil && before.Find(c.ResumeStage.Name).Suspended:
 		act.Action, act.Subject = control.ResumedAStage, c.ResumeStage.String()

@@ -115,6 +115,10 @@ func (s *State) execute(c Command) Result {
 		return s.stage(*c.Staging, c.Time)
 	case c.ResumeStage != nil:
 		err = s.resumeStage(c.By, *c.ResumeStage)
+	case c.OpenStage != nil:
+		err = s.openStage(c.By, *c.OpenStage)
+	case c.Immutable != nil:
+		err = s.addImmutable(c.By, *c.Immutable)
 	case c.Spread != nil:
 		err = s.spreadStage(c.By, *c.Spread)
 	case c.Drop != nil:

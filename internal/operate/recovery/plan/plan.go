@@ -117,5 +117,6 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 	d.mergeIDs()
 	d.chooseTime()
 	d.describeFirstCheckpoint()
+	d.mergeDeclarations()
 	return d.plan, nil
 }

@@ -1,0 +1,50 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+)
+
+// mergeDeclarations keeps the rules for paths that any believed witness has, and the stages' open names.
+// Where two differ, the later one counts, even if its versions are given up: readers may have seen them.
+func (d *decision) mergeDeclarations() {
+	believed := slices.DeleteFunc(append([]witness{{d.log.Account, true}}, d.witnesses()...), func(w witness) bool { return !w.believed })
+	slices.SortStableFunc(believed, func(a, b witness) int {
+		switch {
+		case a.After(b.Position):
+			return 1
+		case b.After(a.Position):
+			return -1
+		}
+		return 0
+	})
+	rules := &d.plan.Checkpoint.Paths
+	tombstones := map[checkpoint.PathHash]checkpoint.Tombstone{}
+	dates := map[checkpoint.PathHash]checkpoint.SuiteDate{}
+	for _, w := range believed {
+		for _, pattern := range w.Paths.Immutable {
+			if !slices.Contains(rules.Immutable, pattern) {
+				rules.Immutable = append(rules.Immutable, pattern)
+			}
+		}
+		for _, t := range w.Paths.Tombstones {
+			tombstones[t.Path] = t
+		}
+		for _, s := range w.Paths.SuiteDates {
+			dates[s.Folder] = s
+		}
+		if w.Unmirrored != nil {
+			d.plan.Unmirrored.Stages.OpenNames = w.Unmirrored.Stages.OpenNames
+		}
+	}
+	rules.Tombstones, rules.SuiteDates = byPathHash(tombstones), byPathHash(dates)
+}
+
+func byPathHash[T any](records map[checkpoint.PathHash]T) (sorted []T) {
+	for _, path := range slices.SortedFunc(maps.Keys(records), func(a, b checkpoint.PathHash) int { return slices.Compare(a[:], b[:]) }) {
+		sorted = append(sorted, records[path])
+	}
+	return sorted
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
+)
+
+const (
+	// maxImmutableBytes bounds all the write-once patterns together.
+	maxImmutableBytes = 64 << 10
+	// roomForPaths is the size up to which a checkpoint takes new paths: about 200,000. Grants have room beyond it.
+	roomForPaths = checkpoint.MaxSize * 3 / 8
+)
+
+// AddImmutable declares write-once patterns. The leader has checked them against the versions up to Head.
+type AddImmutable struct {
+	Patterns []string `json:"patterns"`
+	Head     uint64   `json:"head"`
+}
+
+func (s *State) addImmutable(by credential.Identity, a AddImmutable) error {
+	if err := s.RequireVersion8(); err != nil {
+		return err
+	}
+	if _, err := s.Authorize(by, control.MayAdminister); err != nil {
+		return err
+	}
+	if a.Head != s.Head().Version {
+		return ErrStale
+	}
+	all := s.checkpoint.Immutable()
+	known := len(all)
+	for _, pattern := range a.Patterns {
+		if !slices.ContainsFunc(all, func(i checkpoint.Immutable) bool { return i.Pattern == pattern }) {
+			all = append(all, checkpoint.Immutable{Pattern: pattern, Since: a.Head})
+		}
+	}
+	size := 0
+	for _, i := range all {
+		size += len(i.Pattern)
+	}
+	if size > maxImmutableBytes {
+		return fail.As(fail.ErrUsage, "the immutable patterns would have %d bytes; the limit is %d, so use fewer and wider ones", size, maxImmutableBytes)
+	}
+	s.unsigned.paths.Immutable = all[known:]
+	return nil
+}
+
+// checkRoomForPaths refuses a version after which no checkpoint might be signed.
+func (s *State) checkRoomForPaths(d Draft) error {
+	added := s.checkpoint.NewPaths(checkpoint.PathRules{Tombstones: d.Tombstones, SuiteDates: d.SuiteDates})
+	size := s.checkpoint.Signed().Size + uint64(added+s.checkpoint.NewPaths(s.unsigned.paths))*checkpoint.PathRecordSize
+	if s.AtVersion8() && added > 0 && size > roomForPaths {
+		return fail.As(fail.ErrUsage, "nothing was published: the origin has no room to remember %d more deleted immutable paths or apt suites", added)
+	}
+	return nil
+}
+
+func (s *State) notePaths(d Draft) {
+	if s.AtVersion8() {
+		paths := &s.unsigned.paths
+		paths.Tombstones = append(paths.Tombstones, d.Tombstones...)
+		paths.SuiteDates = append(paths.SuiteDates, d.SuiteDates...)
+	}
+}
+
+func describeImmutable(act *control.Act, added []checkpoint.Immutable) {
+	act.Action = control.MadeImmutable
+	for _, i := range added {
+		act.Paths = append(act.Paths, control.Path(i.Pattern))
+	}
+}

@@ -1,0 +1,78 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
+)
+
+func TestPathRulesOutliveExpiryAndASnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.must(f.change(admin, ""))
+	since, iso := f.Head().Version, object.Sum([]byte("iso"))
+	f.fails(Command{By: admin, Immutable: &AddImmutable{[]string{"*.img"}, since - 1}}, ErrStale)
+	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, since}})
+	c := f.change(admin, "")
+	c.Publish.Next.Tombstones = []checkpoint.Tombstone{{Path: checkpoint.HashPath("a.iso"), Sum: iso}}
+	c.Publish.Next.SuiteDates = []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("dists/a"), Unix: 7}}
+	f.must(c)
+	f.must(f.change(admin, ""))
+	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}})
+	f.must(f.tick(1000 * time.Hour))
+
+	got := f.restored().Checkpoint()
+	sum, _ := got.Tombstone("a.iso")
+	date, _ := got.SuiteDate("dists/a")
+	if sum != iso || date != 7 || !slices.Equal(got.Immutable(), []checkpoint.Immutable{{Pattern: "*.iso", Since: since}}) {
+		t.Fatalf("got %v, %v and %v", sum, date, got.Immutable())
+	}
+}
+
+func TestAVersionWithTooManyTombstonesIsRefused(t *testing.T) {
+	f := newFixture(t)
+	c := f.change(admin, "")
+	c.Publish.Next.Tombstones = make([]checkpoint.Tombstone, roomForPaths/checkpoint.PathRecordSize+1)
+	if head := f.Head().Version; f.Apply(c).Err == nil || f.Head().Version != head {
+		t.Fatal("it landed")
+	}
+	f.must(f.change(admin, ""))
+}
+
+func TestAnOpenNameOutlivesItsStageUnlessItIsForOne(t *testing.T) {
+	for _, once := range []bool{false, true} {
+		r := &recorder{fixture: newFixture(t), used: map[string]bool{}}
+		r.add(Command{By: admin, OpenStage: &OpenName{"farm", once}})
+		at := r.addRevision("farm", admin, "job")
+		if !r.restored().Staged.IsOpenName("farm") || r.Staged.IsOpenName("other") {
+			t.Fatalf("the open names are %v", r.Staged.OpenNames)
+		}
+		r.add(Command{By: admin, Drop: &control.StageDrop{Name: at.Name, Through: at.Revision}})
+		if r.Staged.IsOpenName("farm") == once {
+			t.Fatalf("with Once %v, the open names are %v", once, r.Staged.OpenNames)
+		}
+	}
+}
+
+func TestAStageCanBeMadeSuspended(t *testing.T) {
+	f := newFixture(t)
+	f.must(Command{Staging: &Staging{
+		Stage: "returned", Suspend: true, To: StageTrees{Tree: object.Sum(nil)},
+		Additions: []Addition{{By: admin, ID: f.NewRequestID(), Made: true}},
+	}})
+	at := &control.StageRevision{Name: "returned", Revision: 1}
+	f.fails(Command{By: admin, Spread: at}, control.ErrDenied)
+	f.must(Command{By: admin, ResumeStage: at})
+	f.must(Command{By: admin, Spread: at})
+}
+
+func TestDeclarationsWaitForEveryNodesUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.Version = Version7
+	f.fails(Command{By: admin, OpenStage: &OpenName{Name: "farm"}}, fail.ErrUnavailable)
+	f.fails(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}}, fail.ErrUnavailable)
+}
