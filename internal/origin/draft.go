@@ -213,6 +213,7 @@ func (d *draft) item() sequencer.Item {
 	verdict.Next = &state.Draft{
 		Tree: d.tree(), Size: d.result.Root.Size, Count: d.result.Root.Count,
 		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message,
+		Tombstones: d.result.Tombstones, SuiteDates: d.result.SuiteDates,
 	}
 	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.unsentNodes)}
 }

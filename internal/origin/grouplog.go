@@ -2,7 +2,6 @@ package origin
 
 import (
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/sequencer"
@@ -17,11 +16,14 @@ type groupLog struct {
 }
 
 func (l groupLog) Head() sequencer.Head {
-	return view(l.replica, func(s *state.State) sequencer.Head { return headAt(s.Head(), s.Takedowns()) })
+	return view(l.replica, headOf)
 }
 
-func headAt(root trust.SignedRoot, orders trust.SignedTakedowns) sequencer.Head {
-	return sequencer.Head{Version: root.Version, Head: commit.Head{Tree: root.Tree, Count: root.Count, Stamp: root.Stamp, Takedowns: orders.Takedowns}}
+func headOf(s *state.State) sequencer.Head {
+	root := s.Head()
+	return sequencer.Head{Version: root.Version, Head: commit.Head{
+		Tree: root.Tree, Count: root.Count, Stamp: root.Stamp, Takedowns: s.Takedowns().Takedowns, Paths: s.Checkpoint().Paths(),
+	}}
 }
 
 // Store first pushes the group's objects, so that they travel while this disk syncs.

@@ -238,8 +238,10 @@ func (p *publication) dryRun(ctx context.Context) state.Result {
 		return state.Result{Err: err}
 	}
 	d := p.draft
-	root := p.replica.head()
-	err := d.decide(ctx, headAt(root, p.replica.takedowns()), p.now())
+	p.replica.mu.RLock()
+	root, head := p.replica.state.Head(), headOf(p.replica.state)
+	p.replica.mu.RUnlock()
+	err := d.decide(ctx, head, p.now())
 	if err != nil {
 		return state.Result{Err: err}
 	}

@@ -172,7 +172,7 @@ func failAll(additions []*addition, err error) (none []*addition) {
 func (g *stageGroup) read() {
 	g.replica.mu.RLock()
 	g.stages = g.replica.state.Stages()
-	g.head = headAt(g.replica.state.Head(), g.replica.state.Takedowns()).Head
+	g.head = headOf(g.replica.state).Head
 	g.replica.mu.RUnlock()
 	g.head.Stamp = max(g.head.Stamp, 1)
 	for _, tree := range []object.ID{g.head.Tree, g.stages.Find(g.name).Tree} {
@@ -222,7 +222,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 		return commit.Refusal{Err: err}
 	}
 	// A preview's entries get the head's own stamp, so that the next takedown covers them.
-	on := commit.Head{Tree: g.preview.Root.Tree, Count: g.preview.Root.Count, Stamp: g.head.Stamp - 1, Takedowns: g.head.Takedowns, Published: g.head.Tree}
+	on := commit.Head{Tree: g.preview.Root.Tree, Count: g.preview.Root.Count, Stamp: g.head.Stamp - 1, Takedowns: g.head.Takedowns, Paths: g.head.Paths, Published: g.head.Tree}
 	result, err := a.draft.judge.Apply(a.ctx, on, g.head.Stamp)
 	if err != nil {
 		return err

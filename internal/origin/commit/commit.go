@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -51,13 +52,19 @@ type Head struct {
 	Stamp     int64  // no entry has a later one
 	Links     Links
 	Takedowns trust.Takedowns
+	Paths     checkpoint.PathView
 	// Published is set for a stage's preview. It is the tree that the stage's changes were laid over.
 	Published object.ID
 }
 
 // Same reports whether a result on one head holds on the other.
 func (h Head) Same(other Head) bool {
-	return h.Tree == other.Tree && h.Stamp == other.Stamp && h.Takedowns.Serial == other.Takedowns.Serial
+	return h.Tree == other.Tree && h.Stamp == other.Stamp && h.sameOrders(other)
+}
+
+// sameOrders reports whether two heads have the same takedowns and immutable patterns.
+func (h Head) sameOrders(other Head) bool {
+	return h.Takedowns.Serial == other.Takedowns.Serial && len(h.Paths.Immutable()) == len(other.Paths.Immutable())
 }
 
 // A Store holds the head, the base and the request's uploads.
@@ -97,6 +104,9 @@ type Result struct {
 	Notes    control.Notes
 	On       Head
 	Stamp    int64 // of whatever it changes
+	// These go into the checkpoint with the version.
+	Tombstones []checkpoint.Tombstone
+	SuiteDates []checkpoint.SuiteDate
 
 	links       Links
 	transaction *transaction // that passed it
@@ -110,7 +120,10 @@ func (r Result) Next() Head {
 	if r.IsNoOp() {
 		return r.On
 	}
-	return Head{Tree: r.Root.Tree, Count: r.Root.Count, Stamp: r.Stamp, Links: r.links, Takedowns: r.On.Takedowns}
+	return Head{
+		Tree: r.Root.Tree, Count: r.Root.Count, Stamp: r.Stamp, Links: r.links,
+		Takedowns: r.On.Takedowns, Paths: r.On.Paths.With(r.Tombstones, r.SuiteDates),
+	}
 }
 
 // A Refusal is a verdict on a request. Any other error says only that none was reached.

@@ -16,7 +16,7 @@ import (
 // The work follows that difference, and not the request, unless the result is [Result.Overtaken].
 // Its entries then need a new stamp, which is now or later.
 func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ Result, err error) {
-	if head.Takedowns.Serial != r.On.Takedowns.Serial {
+	if !head.sameOrders(r.On) {
 		return Result{}, &manifest.OverlapError{}
 	}
 	m := move{

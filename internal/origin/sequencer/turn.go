@@ -47,6 +47,7 @@ func (t *Turn) Submit(item Item, next commit.Head) <-chan state.Result {
 	item.Head = t.Tip.Version
 	item.Basis = &state.Basis{Tree: t.Tip.Tree, Stamp: t.Tip.Stamp}
 	item.Takedowns = t.Tip.Takedowns.Serial
+	item.Patterns = len(t.Tip.Paths.Immutable())
 	p := &pending{Item: item, after: t.Tip, outcome: make(chan state.Result, 1)}
 	if item.Next != nil {
 		p.after = Head{Head: next, Version: t.Tip.Version + 1}

@@ -104,6 +104,8 @@ type Publish struct {
 	Basis *Basis `json:"basis,omitempty"`
 	// Takedowns is the serial of the orders that it saw.
 	Takedowns uint64 `json:"takedowns,omitempty"`
+	// Patterns is how many immutable patterns it saw.
+	Patterns int `json:"patterns,omitempty"`
 	// Digest is its [RequestDigest]. It needs [Version7].
 	Digest string `json:"digest,omitempty"`
 	// Undoes is as in [control.Request].

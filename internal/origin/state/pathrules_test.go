@@ -33,6 +33,34 @@ func TestPathRulesOutliveExpiryAndASnapshot(t *testing.T) {
 	}
 }
 
+func TestAPublishThatWasJudgedBeforeAPatternIsStale(t *testing.T) {
+	f := newFixture(t)
+	judged := f.change(admin, "")
+	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}})
+	f.fails(judged, ErrStale)
+	f.must(f.change(admin, ""))
+}
+
+func TestAViewHasTheRulesOfVersionsThatHaveYetToCommit(t *testing.T) {
+	f := newFixture(t)
+	c := f.change(admin, "")
+	c.Publish.Next.SuiteDates = []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("a"), Unix: 1}, {Folder: checkpoint.HashPath("b"), Unix: 2}}
+	f.must(c)
+	first := f.Checkpoint().Paths().With(nil, []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("a"), Unix: 3}})
+	second := first.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("x.iso")}}, []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("a"), Unix: 4}})
+	date := func(v checkpoint.PathView, folder string) int64 {
+		unix, _ := v.SuiteDate(folder)
+		return unix
+	}
+	if got := []int64{date(first, "a"), date(second, "a"), date(second, "b")}; !slices.Equal(got, []int64{3, 4, 2}) {
+		t.Errorf("the dates are %v", got)
+	}
+	_, early := first.Tombstone("x.iso")
+	if _, late := second.Tombstone("x.iso"); early || !late {
+		t.Errorf("the tombstone is in the first view: %v; in the second: %v", early, late)
+	}
+}
+
 func TestAVersionWithTooManyTombstonesIsRefused(t *testing.T) {
 	f := newFixture(t)
 	c := f.change(admin, "")

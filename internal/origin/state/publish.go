@@ -62,7 +62,8 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 	}
 	head := s.Head()
 	otherBasis := p.Basis != nil && *p.Basis != Basis{head.Tree, head.Stamp}
-	if p.Head != head.Version || otherBasis || p.Takedowns != s.takedowns.Serial {
+	otherOrders := p.Takedowns != s.takedowns.Serial || p.Patterns != len(s.checkpoint.Immutable())
+	if p.Head != head.Version || otherBasis || otherOrders {
 		return Result{Err: ErrStale}
 	}
 	err := cmp.Or(s.MayPublish(by), s.CheckLanding(p.Landing))

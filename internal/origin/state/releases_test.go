@@ -166,6 +166,13 @@ func (r *recorder) addDay(day string) {
 	r.add(Command{By: admin, Drop: &control.StageDrop{Name: last.Name, Through: last.Revision, OnlyRevoked: true}})
 	r.try(Command{By: admin, Drop: &control.StageDrop{Name: first.Name, Through: first.Revision}}) // which has landed
 
+	r.add(Command{By: admin, OpenStage: &OpenName{Name: day + "-farm"}})
+	r.add(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*." + day}, Head: r.Head().Version}})
+	deletion := r.change(admin, "")
+	deletion.Publish.Next.Tombstones = []checkpoint.Tombstone{{Path: checkpoint.HashPath("a." + day), Sum: object.Sum([]byte(day))}}
+	deletion.Publish.Next.SuiteDates = []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("dists/stable"), Unix: r.now.Unix()}}
+	r.add(deletion)
+
 	r.addTakedown(day + " malware")
 	r.addTakedown(day + " mistake")
 	r.add(Command{By: admin, Lift: uint64(len(r.takedowns.Orders))})
@@ -194,7 +201,7 @@ func (r *recorder) addRecovery() {
 		Version: NewestVersion, Lists: [][]byte{list}, Secret: secret, Retention: time.Hour, Content: head, Stamp: r.now.Unix(), Certain: head.Version,
 		Descent: Descent{Through: head.Version - 2, DroppedFrom: head.Version}, IDs: contents.IDs[:2],
 		Takedowns: r.takedowns.Orders, Grants: contents.Grants, Unmirrored: r.Unmirrored(),
-		Checkpoint: Restart{Cluster: r.Cluster, Tags: contents.Tags, HeedsFrom: r.chain.Seq(), Endings: contents.Endings},
+		Checkpoint: Restart{Cluster: r.Cluster, Tags: contents.Tags, HeedsFrom: r.chain.Seq(), Endings: contents.Endings, Paths: contents.Paths},
 	}
 	for _, root := range r.roots {
 		recovery.Retained = append(recovery.Retained, root.Version)

@@ -92,7 +92,7 @@ func (f *fixture) fails(c Command, kind error) {
 // change returns a new request that makes a version on the present head.
 func (f *fixture) change(by credential.Identity, name string) Command {
 	id := f.NewRequestID()
-	return Command{By: by, Publish: &Publish{ID: id, Name: name, Head: f.Head().Version, Takedowns: f.takedowns.Serial, Counts: Counts{1, 0, 0}, Next: &Draft{
+	return Command{By: by, Publish: &Publish{ID: id, Name: name, Head: f.Head().Version, Takedowns: f.takedowns.Serial, Patterns: len(f.checkpoint.Immutable()), Counts: Counts{1, 0, 0}, Next: &Draft{
 		Tree: object.Sum([]byte(id)), Stamp: NextStamp(f.Head().Root, 1000), Retention: time.Hour,
 	}}}
 }

@@ -16,7 +16,7 @@ func TestARecoveryKeepsPathRulesAndOpenNames(t *testing.T) {
 	o.do(state.Command{By: admin, OpenStage: &state.OpenName{Name: "farm"}})
 	o.do(state.Command{By: admin, OpenStage: &state.OpenName{Name: "once", Once: true}})
 	o.do(state.Command{By: admin, Immutable: &state.AddImmutable{Patterns: []string{"*.iso"}, Head: head.Version}})
-	o.do(state.Command{By: admin, Publish: &state.Publish{ID: o.NewRequestID(), Head: head.Version, Next: &state.Draft{
+	o.do(state.Command{By: admin, Publish: &state.Publish{ID: o.NewRequestID(), Head: head.Version, Patterns: 1, Next: &state.Draft{
 		Tree: head.Tree, Size: head.Size, Count: head.Count, Stamp: head.Stamp + 1, Retention: head.Retention,
 		Tombstones: []checkpoint.Tombstone{{Path: checkpoint.HashPath("a.iso"), Sum: object.Sum(nil)}},
 		SuiteDates: []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("dists/a"), Unix: 7}},
