@@ -200,9 +200,8 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 
 			a.wantLatestWithheld("mirror", head)
 			a.wantLatestWithheld("stale", 1)
-			if filepath.Base(path) >= "0.5.0" { // these folders know that they have been unpacked
-				a.sh("rm origin/log/original") // as in an upgrade
-			}
+			// An upgrade leaves a folder where it is. One that knows of a move takes a vouch only after 75 s.
+			a.sh("rm -f origin/log/original origin/log/place")
 
 			// With no origin to mend them, the mirrors have only their own disks.
 			a.serve("slipway mirror --config mirror.toml --repo here.toml --listen %s --trust-own-disk", a.mirrorAddr)

@@ -11,16 +11,16 @@ import (
 // maxOpenNames is how many names may be marked as no embargo.
 const maxOpenNames = 10_000
 
-// An OpenName marks the stages that have a name as no embargo.
+// An OpenName marks the stages that have a name as no embargo, or with Close takes that mark off.
 type OpenName struct {
-	Name string `json:"name"`
-	// Once has the mark end when the stage of that name next does.
-	Once bool `json:"once,omitempty"`
+	Name  string `json:"name"`
+	Close bool   `json:"close,omitempty"`
 }
 
 // IsOpenName reports whether a name is marked as no embargo.
 func (all Stages) IsOpenName(name string) bool {
-	return slices.ContainsFunc(all.OpenNames, func(o OpenName) bool { return o.Name == name })
+	_, open := slices.BinarySearch(all.OpenNames, name)
+	return open
 }
 
 func (s *State) openStage(by credential.Identity, mark OpenName) error {
@@ -30,26 +30,25 @@ func (s *State) openStage(by credential.Identity, mark OpenName) error {
 	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
 		return err
 	}
-	if slices.Contains(s.Staged.OpenNames, OpenName{Name: mark.Name}) {
+	names := s.Staged.OpenNames // which copies of the stages share
+	at, open := slices.BinarySearch(names, mark.Name)
+	switch {
+	case open != mark.Close:
 		return nil
+	case mark.Close:
+		s.Staged.OpenNames = slices.Concat(names[:at], names[at+1:])
+	case len(names) >= maxOpenNames:
+		return fail.As(fail.ErrUsage, "the origin has %d open stage names, which is the limit; use one of them, or close one", len(names))
+	default:
+		s.Staged.OpenNames = slices.Concat(names[:at], []string{mark.Name}, names[at:])
 	}
-	names := s.Staged.withoutOnce(mark.Name)
-	if len(names) >= maxOpenNames {
-		unused := slices.IndexFunc(names, func(o OpenName) bool {
-			_, inUse := s.Staged.search(o.Name)
-			return o.Once && !inUse
-		})
-		if unused < 0 {
-			return fail.As(fail.ErrUsage, "the origin has %d open stage names, which is the limit; use one of them", len(names))
-		}
-		names = slices.Delete(names, unused, unused+1)
-	}
-	s.Staged.OpenNames = slices.Concat(names, []OpenName{mark})
 	s.unsigned.stages = true
 	return nil
 }
 
-// withoutOnce returns a copy of the marks, less any that is only for one stage of that name.
-func (all Stages) withoutOnce(name string) []OpenName {
-	return slices.DeleteFunc(slices.Clone(all.OpenNames), func(o OpenName) bool { return o == OpenName{name, true} })
+func (mark OpenName) action() control.Action {
+	if mark.Close {
+		return control.ClosedAStage
+	}
+	return control.OpenedAStage
 }

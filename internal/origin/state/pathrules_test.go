@@ -71,18 +71,27 @@ func TestAVersionWithTooManyTombstonesIsRefused(t *testing.T) {
 	f.must(f.change(admin, ""))
 }
 
-func TestAnOpenNameOutlivesItsStageUnlessItIsForOne(t *testing.T) {
-	for _, once := range []bool{false, true} {
-		r := &recorder{fixture: newFixture(t), used: map[string]bool{}}
-		r.add(Command{By: admin, OpenStage: &OpenName{"farm", once}})
-		at := r.addRevision("farm", admin, "job")
-		if !r.restored().Staged.IsOpenName("farm") || r.Staged.IsOpenName("other") {
-			t.Fatalf("the open names are %v", r.Staged.OpenNames)
+func TestAnOpenNameOutlivesItsStageUntilItIsClosed(t *testing.T) {
+	r := &recorder{fixture: newFixture(t), used: map[string]bool{}}
+	for _, name := range []string{"nightly", "farm", "farm"} {
+		r.add(Command{By: admin, OpenStage: &OpenName{Name: name}})
+	}
+	at := r.addRevision("farm", admin, "job")
+	r.add(Command{By: admin, Drop: &control.StageDrop{Name: at.Name, Through: at.Revision}})
+	if got := r.restored().Staged; !got.IsOpenName("farm") || got.IsOpenName("other") {
+		t.Fatalf("the open names are %v", got.OpenNames)
+	}
+	for range 2 {
+		r.add(Command{By: admin, OpenStage: &OpenName{Name: "farm", Close: true}})
+	}
+	var marks []string
+	for _, act := range r.Record.Pending {
+		if act.Action == control.OpenedAStage || act.Action == control.ClosedAStage {
+			marks = append(marks, string(act.Action)+" "+act.Subject)
 		}
-		r.add(Command{By: admin, Drop: &control.StageDrop{Name: at.Name, Through: at.Revision}})
-		if r.Staged.IsOpenName("farm") == once {
-			t.Fatalf("with Once %v, the open names are %v", once, r.Staged.OpenNames)
-		}
+	}
+	if !slices.Equal(r.Staged.OpenNames, []string{"nightly"}) || !slices.Equal(marks, []string{"open-stage nightly", "open-stage farm", "close-stage farm"}) {
+		t.Fatalf("the open names are %v, after %v", r.Staged.OpenNames, marks)
 	}
 }
 

@@ -34,12 +34,7 @@ func (all Stages) Restore(stage Stage) (_ Stages, name string, _ error) {
 func (s *State) restoreStages(kept Stages) {
 	logged := s.Staged
 	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
-	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First}
-	for _, mark := range kept.OpenNames {
-		if !mark.Once { // whose stage may have ended, and its name gone to an embargo
-			s.Staged.OpenNames = append(s.Staged.OpenNames, mark)
-		}
-	}
+	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First, OpenNames: kept.OpenNames}
 	for i := range s.Staged.Open {
 		stage := &s.Staged.Open[i]
 		stage.Last = s.Staged.Floor

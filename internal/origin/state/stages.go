@@ -31,8 +31,8 @@ type Stages struct {
 	Floor uint64                  `json:"floor,omitempty"`
 	// Landed has the latest landings, oldest first, from [Version7] on.
 	Landed []Landed `json:"landed,omitempty"`
-	// OpenNames are the names that are no embargo, oldest first, from [Version8] on.
-	OpenNames []OpenName `json:"open_names,omitempty"`
+	// OpenNames are the names that are no embargo, sorted, from [Version8] on.
+	OpenNames []string `json:"open_names,omitempty"`
 }
 
 // Landed says that a version has taken in a stage's revisions from First to Last.
@@ -119,7 +119,6 @@ func (all Stages) with(stage Stage) Stages {
 		all.Open = slices.Insert(all.Open, at, stage)
 		return all
 	}
-	all.OpenNames = all.withoutOnce(stage.Name)
 	all.Ended = append(all.Ended, control.StageRevision{Name: stage.Name, Revision: stage.Last})
 	if len(all.Ended) > maxEndedStages {
 		all.Floor = max(all.Floor, all.Ended[0].Revision)

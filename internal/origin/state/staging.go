@@ -104,8 +104,8 @@ func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 	case c.Spread != nil && !before.Find(c.Spread.Name).Spreading:
 		act.Action, act.Subject = control.SpreadAStage, c.Spread.String()
 		acts = append(acts, act)
-	case c.OpenStage != nil && !slices.Contains(before.OpenNames, *c.OpenStage) && slices.Contains(s.Staged.OpenNames, *c.OpenStage):
-		act.Action, act.Subject = control.OpenedAStage, c.OpenStage.Name
+	case c.OpenStage != nil && len(before.OpenNames) != len(s.Staged.OpenNames):
+		act.Action, act.Subject = c.OpenStage.action(), c.OpenStage.Name
 		acts = append(acts, act)
 	case c.ResumeStage != nil && before.Find(c.ResumeStage.Name).Suspended:
 		act.Action, act.Subject = control.ResumedAStage, c.ResumeStage.String()

@@ -14,7 +14,6 @@ func TestARecoveryKeepsPathRulesAndOpenNames(t *testing.T) {
 	o := old.clone()
 	head := o.Head()
 	o.do(state.Command{By: admin, OpenStage: &state.OpenName{Name: "farm"}})
-	o.do(state.Command{By: admin, OpenStage: &state.OpenName{Name: "once", Once: true}})
 	o.do(state.Command{By: admin, Immutable: &state.AddImmutable{Patterns: []string{"*.iso"}, Head: head.Version}})
 	o.do(state.Command{By: admin, Publish: &state.Publish{ID: o.NewRequestID(), Head: head.Version, Patterns: 1, Next: &state.Draft{
 		Tree: head.Tree, Size: head.Size, Count: head.Count, Stamp: head.Stamp + 1, Retention: head.Retention,
@@ -31,7 +30,7 @@ func TestARecoveryKeepsPathRulesAndOpenNames(t *testing.T) {
 		if got := must(after.Contents()).Paths; len(got.Tombstones) != 1 || !reflect.DeepEqual(got, want) {
 			t.Errorf("from a %s: got %+v, want %+v", source, got, want)
 		}
-		if stages := after.Stages(); stages.IsOpenName("farm") != (source == "backup") || stages.IsOpenName("once") {
+		if stages := after.Stages(); stages.IsOpenName("farm") != (source == "backup") {
 			t.Errorf("from a %s, the open names are %v", source, stages.OpenNames)
 		}
 	}
