@@ -71,7 +71,12 @@ func (c *Checkpoint) Immutable() []Immutable {
 
 // Tombstone returns the SHA-256 of the file that was deleted from an immutable path.
 func (c *Checkpoint) Tombstone(path string) (sum object.ID, found bool) {
-	found = copy(sum[:], c.table().get(tombstones.ofPath(HashPath(path)))) > 0
+	return c.TombstoneOf(HashPath(path))
+}
+
+// TombstoneOf is Tombstone for a path's hash.
+func (c *Checkpoint) TombstoneOf(path PathHash) (sum object.ID, found bool) {
+	found = copy(sum[:], c.table().get(tombstones.ofPath(path))) > 0
 	return sum, found
 }
 

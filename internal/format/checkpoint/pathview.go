@@ -44,10 +44,15 @@ func (v PathView) Immutable() []Immutable { return v.immutable }
 
 // Tombstone is as [Checkpoint.Tombstone].
 func (v PathView) Tombstone(path string) (sum object.ID, found bool) {
-	if sum, found = v.tombstones[HashPath(path)]; found {
+	return v.TombstoneOf(HashPath(path))
+}
+
+// TombstoneOf is as [Checkpoint.TombstoneOf].
+func (v PathView) TombstoneOf(path PathHash) (sum object.ID, found bool) {
+	if sum, found = v.tombstones[path]; found {
 		return sum, true
 	}
-	return v.committed.Tombstone(path)
+	return v.committed.TombstoneOf(path)
 }
 
 // SuiteDate is as [Checkpoint.SuiteDate].

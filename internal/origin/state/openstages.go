@@ -30,20 +30,25 @@ func (s *State) openStage(by credential.Identity, mark OpenName) error {
 	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
 		return err
 	}
-	names := s.Staged.OpenNames // which copies of the stages share
-	at, open := slices.BinarySearch(names, mark.Name)
-	switch {
-	case open != mark.Close:
+	if s.Staged.IsOpenName(mark.Name) != mark.Close {
 		return nil
-	case mark.Close:
-		s.Staged.OpenNames = slices.Concat(names[:at], names[at+1:])
-	case len(names) >= maxOpenNames:
-		return fail.As(fail.ErrUsage, "the origin has %d open stage names, which is the limit; use one of them, or close one", len(names))
-	default:
-		s.Staged.OpenNames = slices.Concat(names[:at], []string{mark.Name}, names[at:])
 	}
+	if count := len(s.Staged.OpenNames); !mark.Close && count >= maxOpenNames {
+		return fail.As(fail.ErrUsage, "the origin has %d open stage names, which is the limit; use one of them, or close one", count)
+	}
+	s.Staged.markOpen(mark.Name, !mark.Close)
 	s.unsigned.stages = true
 	return nil
+}
+
+func (all *Stages) markOpen(name string, open bool) {
+	names := slices.Clone(all.OpenNames) // which copies of the stages share
+	switch at, found := slices.BinarySearch(names, name); {
+	case open && !found:
+		all.OpenNames = slices.Insert(names, at, name)
+	case found && !open:
+		all.OpenNames = slices.Delete(names, at, at+1)
+	}
 }
 
 func (mark OpenName) action() control.Action {

@@ -20,6 +20,8 @@ const (
 type AddImmutable struct {
 	Patterns []string `json:"patterns"`
 	Head     uint64   `json:"head"`
+	// Tombstones are for the matches that those versions have deleted.
+	Tombstones []checkpoint.Tombstone `json:"tombstones,omitempty"`
 }
 
 func (s *State) addImmutable(by credential.Identity, a AddImmutable) error {
@@ -46,16 +48,19 @@ func (s *State) addImmutable(by credential.Identity, a AddImmutable) error {
 	if size > maxImmutableBytes {
 		return fail.As(fail.ErrUsage, "the immutable patterns would have %d bytes; the limit is %d, so use fewer and wider ones", size, maxImmutableBytes)
 	}
-	s.unsigned.paths.Immutable = all[known:]
+	if err := s.checkRoomForPaths(checkpoint.PathRules{Tombstones: a.Tombstones}); err != nil {
+		return err
+	}
+	s.unsigned.paths = checkpoint.PathRules{Immutable: all[known:], Tombstones: a.Tombstones}
 	return nil
 }
 
-// checkRoomForPaths refuses a version after which no checkpoint might be signed.
-func (s *State) checkRoomForPaths(d Draft) error {
-	added := s.checkpoint.NewPaths(checkpoint.PathRules{Tombstones: d.Tombstones, SuiteDates: d.SuiteDates})
+// checkRoomForPaths refuses rules after which no checkpoint might be signed.
+func (s *State) checkRoomForPaths(rules checkpoint.PathRules) error {
+	added := s.checkpoint.NewPaths(rules)
 	size := s.checkpoint.Signed().Size + uint64(added+s.checkpoint.NewPaths(s.unsigned.paths))*checkpoint.PathRecordSize
 	if s.AtVersion8() && added > 0 && size > roomForPaths {
-		return fail.As(fail.ErrUsage, "nothing was published: the origin has no room to remember %d more deleted immutable paths or apt suites", added)
+		return fail.As(fail.ErrUsage, "nothing was changed: the origin has no room to remember %d more deleted immutable paths or apt suites", added)
 	}
 	return nil
 }

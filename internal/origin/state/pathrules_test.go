@@ -15,20 +15,21 @@ func TestPathRulesOutliveExpiryAndASnapshot(t *testing.T) {
 	f := newFixture(t)
 	f.must(f.change(admin, ""))
 	since, iso := f.Head().Version, object.Sum([]byte("iso"))
-	f.fails(Command{By: admin, Immutable: &AddImmutable{[]string{"*.img"}, since - 1}}, ErrStale)
-	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, since}})
+	f.fails(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*.img"}, Head: since - 1}}, ErrStale)
+	f.must(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*.iso"}, Head: since, Tombstones: []checkpoint.Tombstone{{Path: checkpoint.HashPath("old.iso"), Sum: iso}}}})
 	c := f.change(admin, "")
 	c.Publish.Next.Tombstones = []checkpoint.Tombstone{{Path: checkpoint.HashPath("a.iso"), Sum: iso}}
 	c.Publish.Next.SuiteDates = []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("dists/a"), Unix: 7}}
 	f.must(c)
 	f.must(f.change(admin, ""))
-	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}})
+	f.must(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*.iso"}, Head: f.Head().Version}})
 	f.must(f.tick(1000 * time.Hour))
 
 	got := f.restored().Checkpoint()
 	sum, _ := got.Tombstone("a.iso")
+	old, _ := got.Tombstone("old.iso")
 	date, _ := got.SuiteDate("dists/a")
-	if sum != iso || date != 7 || !slices.Equal(got.Immutable(), []checkpoint.Immutable{{Pattern: "*.iso", Since: since}}) {
+	if sum != iso || old != iso || date != 7 || !slices.Equal(got.Immutable(), []checkpoint.Immutable{{Pattern: "*.iso", Since: since}}) {
 		t.Fatalf("got %v, %v and %v", sum, date, got.Immutable())
 	}
 }
@@ -36,7 +37,7 @@ func TestPathRulesOutliveExpiryAndASnapshot(t *testing.T) {
 func TestAPublishThatWasJudgedBeforeAPatternIsStale(t *testing.T) {
 	f := newFixture(t)
 	judged := f.change(admin, "")
-	f.must(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}})
+	f.must(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*.iso"}, Head: f.Head().Version}})
 	f.fails(judged, ErrStale)
 	f.must(f.change(admin, ""))
 }
@@ -95,12 +96,16 @@ func TestAnOpenNameOutlivesItsStageUntilItIsClosed(t *testing.T) {
 	}
 }
 
-func TestAStageCanBeMadeSuspended(t *testing.T) {
+func TestAReturningStageIsSuspendedAndOpen(t *testing.T) {
 	f := newFixture(t)
 	f.must(Command{Staging: &Staging{
-		Stage: "returned", Suspend: true, To: StageTrees{Tree: object.Sum(nil)},
+		Stage: "returned", Return: &Return{Stage: "returned", Version: 7}, To: StageTrees{Tree: object.Sum(nil)},
 		Additions: []Addition{{By: admin, ID: f.NewRequestID(), Made: true}},
 	}})
+	f.must(Command{Staging: &Staging{Stage: "empty", Return: &Return{Version: 8}}})
+	if got := f.restored(); len(got.Returns) != 2 || !slices.Equal(got.Staged.OpenNames, []string{"returned"}) {
+		t.Fatalf("the returns are %v, and the open names %v", got.Returns, got.Staged.OpenNames)
+	}
 	at := &control.StageRevision{Name: "returned", Revision: 1}
 	f.fails(Command{By: admin, Spread: at}, control.ErrDenied)
 	f.must(Command{By: admin, ResumeStage: at})
@@ -111,5 +116,5 @@ func TestDeclarationsWaitForEveryNodesUpgrade(t *testing.T) {
 	f := newFixture(t)
 	f.Version = Version7
 	f.fails(Command{By: admin, OpenStage: &OpenName{Name: "farm"}}, fail.ErrUnavailable)
-	f.fails(Command{By: admin, Immutable: &AddImmutable{[]string{"*.iso"}, f.Head().Version}}, fail.ErrUnavailable)
+	f.fails(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*.iso"}, Head: f.Head().Version}}, fail.ErrUnavailable)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -147,7 +148,7 @@ func (s *State) addVersion(publisher string, d Draft) error {
 	case root.Stamp < head.Stamp:
 		return errors.New("a version's stamp can't be earlier than its parent's")
 	}
-	if err := s.checkRoomForPaths(d); err != nil {
+	if err := s.checkRoomForPaths(checkpoint.PathRules{Tombstones: d.Tombstones, SuiteDates: d.SuiteDates}); err != nil {
 		return err
 	}
 	signed, err := s.signer.SignRoot(root)

@@ -48,6 +48,9 @@ type Recover struct {
 	IDs    []checkpoint.ID
 	OldIDs checkpoint.Filter `json:",omitempty"`
 
+	// LeftBehind are the nodes of the cluster that it replaces.
+	LeftBehind []LeftNode `json:",omitempty"`
+
 	// These replace the state's.
 	Takedowns  []trust.Order
 	Grants     []checkpoint.Grant
@@ -105,6 +108,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 	}
 	s.Version = cmp.Or(r.Version, Version6)
 	s.Halt = ""
+	s.noteLeftBehind(r.LeftBehind)
 	s.restoreUnmirrored(r.Unmirrored)
 	s.restoreVersions(r)
 	if s.AtVersion7() {

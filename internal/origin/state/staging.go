@@ -23,8 +23,8 @@ type Staging struct {
 	Additions []Addition `json:"additions"`
 	// Sizes are those of earlier revisions that the leader has counted again, by number.
 	Sizes map[uint64]uint64 `json:"sizes,omitempty"`
-	// Suspend leaves the stage [Stage.Suspended], if To is set. It needs [Version8].
-	Suspend bool `json:"suspend,omitempty"`
+	// Return says that the additions, if any, are versions that a recovery lacked. It needs [Version8].
+	Return *Return `json:"return,omitempty"`
 }
 
 // An Addition is the verdict on one of those publishes.
@@ -89,10 +89,10 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	if !g.To.Tree.IsZero() {
 		stage.Opened = cmp.Or(stage.Opened, g.Last+1)
 		stage.StageTrees = g.To
-		if g.Suspend && s.AtVersion8() {
-			stage.Suspended, stage.Spreading = true, false
-		}
 		s.setStage(stage)
+	}
+	if g.Return != nil && s.AtVersion8() {
+		s.noteReturn(g)
 	}
 	return all
 }

@@ -44,6 +44,9 @@ type stored struct {
 	Late     late               `json:"late,omitzero"`
 	Staged   Stages             `json:"stages,omitzero"`
 	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
+	// LeftBehind are the nodes that recoveries have replaced, and Returns what they and mirrors have given back, oldest first.
+	LeftBehind []LeftNode `json:"left_behind,omitempty"`
+	Returns    []Return   `json:"returns,omitempty"`
 	// HaltedAt is the checkpoint that stopped publishing, if one did.
 	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
 	// ListDate is the last that was given to a mirror list under the current key.
