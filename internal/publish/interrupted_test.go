@@ -175,6 +175,44 @@ func TestAFileThatIsDeletedAfterAPowerCutIsNotFetchedAgain(t *testing.T) {
 	check(t, idle.checkout(steady(), "added"))
 }
 
+func TestAnEmptyFolderThatIsDeletedAfterAPowerCutIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	check(t, os.Mkdir(live.at("empty"), 0o777))
+	live.write("unreached", "")
+	live.mustPublish()
+	var synced []byte
+	if err := idle.checkout(&flakyVersion{stopAfter: 1, ready: func() { synced, _ = os.ReadFile(idle.stepLog()) }}); !errors.Is(err, errInterrupted) {
+		t.Fatal(err)
+	}
+	check(t, errors.Join(os.WriteFile(idle.stepLog(), synced, 0o600), os.Remove(idle.at("empty"))))
+	idle.wantConflict(idle.checkout(steady()))
+	check(t, idle.checkout(steady(), "empty"))
+}
+
+func TestACheckoutResumesAfterAPowerCutBeforeAnEmptyFolderHadItsName(t *testing.T) {
+	t.Parallel()
+	idle, live := twoCopies(t)
+	check(t, os.Mkdir(live.at("empty"), 0o777))
+	live.write("unreached", "")
+	live.mustPublish()
+	var synced []byte
+	var temps []string
+	ready := func() {
+		synced, _ = os.ReadFile(idle.stepLog())
+		temps, _ = filepath.Glob(idle.at(".slipway-partial-*"))
+	}
+	if err := idle.checkout(&flakyVersion{stopAfter: 1, ready: ready}); !errors.Is(err, errInterrupted) || len(temps) != 1 {
+		t.Fatal(err, temps)
+	}
+	check(t, errors.Join(os.WriteFile(idle.stepLog(), synced, 0o600), os.Rename(idle.at("empty"), temps[0])))
+	check(t, idle.checkout(steady()))
+	if _, err := os.Stat(temps[0]); err == nil {
+		t.Error("the temporary folder is left")
+	}
+	check(t, os.Remove(idle.at("empty")))
+}
+
 func TestNothingIsPublishedUntilACheckoutThatLostPowerIsFinished(t *testing.T) {
 	t.Parallel()
 	u := interruptedCopy(t)

@@ -68,21 +68,3 @@ func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	}
 	testbug.Known(t, "limit-excluded-path-stays", fault)
 }
-
-func TestKnownAnEmptyFolderThatIsDeletedAfterAPowerCutIsNotMadeAgain(t *testing.T) {
-	t.Parallel()
-	idle, live := twoCopies(t)
-	check(t, os.Mkdir(live.at("empty"), 0o777))
-	live.write("unreached", "")
-	live.mustPublish()
-	if err := idle.checkout(&flakyVersion{stopAfter: 1}); !errors.Is(err, errInterrupted) {
-		t.Fatal(err)
-	}
-	idle.loseStepLog()
-	check(t, os.Remove(idle.at("empty")))
-	var fault error
-	if idle.checkout(steady()) == nil {
-		fault = errors.New("it is back")
-	}
-	testbug.Known(t, "new-undo-after-interrupted-checkout-dropped", fault)
-}

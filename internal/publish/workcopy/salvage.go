@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/read/session/download"
@@ -213,7 +211,7 @@ func removePartials(root *folder, rec record, steps *Edits) (err error) {
 	for step, err := range steps.all {
 		if err != nil {
 			return err
-		} else if !step.downloads() || !isLeaf(step.New) {
+		} else if !step.downloads() {
 			continue
 		}
 		parent, _ := path.Split(step.Path)
@@ -243,7 +241,7 @@ func removePartialsBeside(root *folder, entries *cursor, file string) error {
 		}
 		for _, name := range names {
 			if download.IsPartial(name) && entries.get(manifest.Join(dir.path, name)).Kind == manifest.Absent {
-				if err := unix.Unlinkat(dir.fd, name, 0); err != nil {
+				if err := download.RemovePartial(dir.fd, name); err != nil {
 					return dir.errorf(name, "cannot be removed: %v", err)
 				}
 			}

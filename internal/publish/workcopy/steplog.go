@@ -23,12 +23,12 @@ import (
 // A kill may come between the two, so an entry names a witness, which the step itself takes away.
 // Those entries aren't synced, and may outlive a step after a power cut: all that they can prove is a conflict.
 // A power cut may also keep a step and lose its entry. So only a log that has been sealed is known to be complete.
-// A new file that is deleted again leaves no other trace, so each batch of files is announced durably first.
+// A new file or empty folder that is deleted again leaves no other trace, so each batch of them is announced durably first.
 
 // The kinds of entry.
 const (
 	logRemoved = '-' // its witness is the [folder.identity] of what is removed
-	logPlaced  = '+' // its witness is the temporary name of what is placed; a folder has none, and is logged once it is made
+	logPlaced  = '+' // its witness is the temporary name of what is placed; a folder with content has none, and is logged once it is made
 	logReady   = '?' // as logPlaced, but from an announcement
 	logVoid    = ' ' // the step wasn't taken
 )

@@ -53,10 +53,10 @@ type Hooks struct {
 	// Resume keeps what has arrived of a large file under its [ResumableName], and goes on from that.
 	// No other download may be writing in the folder.
 	Resume bool
-	// Ready makes whole files and symlinks wait under their temporary names until their batch has ended.
+	// Ready makes whole files, symlinks and new empty directories wait under their temporary names until their batch has ended.
 	// It is then called, from any goroutine, with those names by path.
 	Ready func(temps map[string]string) error
-	// Before is called, from any goroutine, just before a file or symlink takes
+	// Before is called, from any goroutine, just before one of those takes
 	// its name in the open directory dirfd. An error ends the download.
 	Before func(item manifest.Item, dirfd int, name string) error
 	// Rename is then called from the same goroutine, and must call rename to give it that
@@ -128,11 +128,14 @@ func Write(ctx context.Context, source Source, dir string, items iter.Seq2[manif
 // cut groups items into batches.
 func cut(items iter.Seq2[manifest.Item, error], emit func(*batch) error) error {
 	b := &batch{finished: make(chan struct{})}
+	last := new(output)
 	for item, err := range items {
 		if err != nil {
 			return err
 		}
+		last.filled = manifest.Within(item.Path, last.Path)
 		out := &output{Item: item, fd: noFD}
+		last = out
 		if item.Kind == manifest.File {
 			out.length = item.Size
 		}

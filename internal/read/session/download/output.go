@@ -28,6 +28,15 @@ const (
 // file. Only a process that is killed, or [Hooks.Resume], leaves one behind.
 func IsPartial(name string) bool { return strings.HasPrefix(name, partialPrefix) }
 
+// RemovePartial removes such a file, or such an empty directory, from an open directory.
+func RemovePartial(dirfd int, name string) error {
+	err := unix.Unlinkat(dirfd, name, 0)
+	if err != nil && unix.Unlinkat(dirfd, name, unix.AT_REMOVEDIR) == nil {
+		return nil
+	}
+	return err
+}
+
 // ResumableName returns the temporary name that [Hooks.Resume] gives a file, or "" if it is too small for that.
 func ResumableName(file manifest.Item) string {
 	if file.Kind != manifest.File || file.Size < resumableSize {
@@ -42,6 +51,7 @@ type output struct {
 	manifest.Item
 	begun  sync.Once // see [Source.Begin]
 	length uint64    // of its content: 0 for all but files
+	filled bool      // the next item lies beneath it
 
 	mu      sync.Mutex
 	temp    string
@@ -129,6 +139,11 @@ func (c *cursor) beside(path string) (name string, err error) {
 	return name, c.enter(dir)
 }
 
+func (c *cursor) lacks(path string) bool {
+	name, err := c.beside(path)
+	return err == nil && errors.Is(unix.Fstatat(c.fd, name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW), unix.ENOENT)
+}
+
 func (c *cursor) failure(path string, err error) error {
 	if _, named := errors.AsType[*writeError](err); err == nil || named {
 		return err
@@ -163,7 +178,7 @@ func (c *cursor) stamp(name string, stamp int64) error {
 
 // create makes an output that has no content to fetch.
 func (d *writer) create(at *cursor, out *output) error {
-	if out.Kind != manifest.Dir {
+	if out.Kind != manifest.Dir || (d.hooks.Ready != nil && !out.filled && at.lacks(out.Path)) {
 		return d.fill(at, out, nil, 0)
 	}
 	if err := at.enter(out.Path); err != nil {
@@ -252,9 +267,12 @@ func (out *output) mode() uint32 {
 
 func (d *writer) start(at *cursor, out *output) (err error) {
 	temp := partialPrefix + strconv.FormatUint(rand.Uint64(), 36)
-	if out.Kind == manifest.Symlink {
+	switch out.Kind {
+	case manifest.Symlink:
 		err = unix.Symlinkat(out.Target, at.fd, temp)
-	} else {
+	case manifest.Dir:
+		err = unix.Mkdirat(at.fd, temp, 0o777)
+	default:
 		out.fd, err = unix.Openat(at.fd, temp, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, out.mode())
 	}
 	if err == nil {
@@ -325,7 +343,7 @@ func (d *writer) discardPartials() {
 			continue
 		}
 		if _, err := at.beside(out.Path); err == nil {
-			_ = unix.Unlinkat(at.fd, out.temp, 0)
+			_ = RemovePartial(at.fd, out.temp)
 		}
 	}
 }
