@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
-	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -111,24 +110,12 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	} else if err := p.writeAsked(ctx, hash); err != nil {
 		return err
 	}
-	digest := state.RequestDigest(p.by.Name, hash.Sum(nil))
-	if p.Name != "" && p.expansion != nil {
-		sources, err := p.newJudge(nil).SumSources(ctx, p.copiedFrom)
-		if err != nil {
-			return err
-		}
-		digest = withSources(digest, sources.Copied)
-	}
-	p.digest = digest
+	p.digest = state.RequestDigest(p.by.Name, hash.Sum(nil))
 	return nil
 }
 
-// The digest of a named request with copies has what it asked for in this many characters. The rest stand for what its sources held.
+// Release 0.7.0 kept what a request with copies asked for in this many characters of its digest, and its sources' content in the rest.
 const askedLength = 12
-
-func withSources(digest string, sources object.ID) string {
-	return digest[:askedLength] + state.RequestDigest("", sources[:])[askedLength:]
-}
 
 // asksTheSame compares the request with an earlier one's digest, whatever the sources of its copies hold.
 func (p *publication) asksTheSame(digest string) bool {
@@ -192,34 +179,12 @@ func (p *publication) checkRepeat(ctx context.Context, body io.Reader, earlier s
 			return false, err
 		}
 	}
-	return p.namesTheSame(ctx, earlier)
+	return !p.stageHasGrown(), nil
 }
 
-// namesTheSame reports whether the stage and the sources that the request only names have gained nothing since an outcome.
-func (p *publication) namesTheSame(ctx context.Context, earlier state.Result) (bool, error) {
-	if p.FromStage.Name != "" && p.FromStage.Revision == 0 {
-		if view(p.replica, func(s *state.State) bool { return len(s.Stages().Find(p.FromStage.Name).Revisions) > 0 }) {
-			return false, nil
-		}
-	}
-	source := cmp.Or(p.Base, p.replica.head().Version)
-	if !p.hasCopies() || p.Intent.Copies.Version != 0 || source <= earlier.Outcome.Version {
-		return true, nil
-	}
-	now, err := p.acquire(ctx, source)
-	if err != nil {
-		return false, err
-	}
-	then, err := p.acquire(ctx, earlier.Outcome.Version)
-	if errors.Is(err, fail.ErrExpired) {
-		sources, err := p.newJudge(nil).SumSources(ctx, now.Tree)
-		unchanged := p.digest != "" && earlier.Digest == withSources(p.digest, sources.Copied)
-		return !sources.AnyToMove && (unchanged || !sources.AnyToCopy), err
-	}
-	if err != nil {
-		return false, err
-	}
-	return p.newJudge(nil).SameSources(ctx, then.Tree, now.Tree)
+// stageHasGrown reports whether the request lands all of a stage that has revisions again.
+func (p *publication) stageHasGrown() bool {
+	return p.FromStage.Name != "" && p.FromStage.Revision == 0 && len(p.replica.stages().Find(p.FromStage.Name).Revisions) > 0
 }
 
 func (p *publication) hasCopies() bool { return p.Intent != nil && p.Intent.Copies != nil }

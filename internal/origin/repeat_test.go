@@ -71,7 +71,7 @@ func TestACopyIsKnownByItsIDOnceItsVersionExpires(t *testing.T) {
 	}
 }
 
-func TestACopysIDDoesNotStandForWhatItsSourceGainedBeforeAnyRetainedVersion(t *testing.T) {
+func TestARepeatedCopyGetsItsVersionWhateverItsSourceHasGained(t *testing.T) {
 	t.Parallel()
 	for _, move := range []bool{false, true} {
 		testcluster.Simulate(t, testcluster.Options{Retention: 2 * time.Second}, func(t *testing.T, c *cluster) {
@@ -80,9 +80,11 @@ func TestACopysIDDoesNotStandForWhatItsSourceGainedBeforeAnyRetainedVersion(t *t
 			job := change{Request: request{Name: "promote", TakesRebuilt: true, Intent: copying(0, control.Copy{Source: "testing", Dest: "stable", Move: move})}}
 			testrepo.Must(job.Send(t.Context(), client))
 			c.Publish(files{"testing/new": "2"})
-			awaitExpiryOf(t, client, 2)
-			if again, err := job.Send(t.Context(), client); err != nil || again.Version != 2 || !again.Rebuilt {
-				t.Errorf("the job got version %d, rebuilt %v, %v", again.Version, again.Rebuilt, err)
+			for range 2 {
+				if again, err := job.Send(t.Context(), client); err != nil || again.Version != 2 || !again.Repeated || again.Rebuilt {
+					t.Errorf("the job got %+v, %v", again, err)
+				}
+				awaitExpiryOf(t, client, 2)
 			}
 		})
 	}

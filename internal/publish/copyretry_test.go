@@ -32,7 +32,7 @@ func TestAnInterruptedCopyIsKnownAgain(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedMovesIDDoesNotStandForWhatItsSourceHasGained(t *testing.T) {
+func TestAnInterruptedMovesIDGetsItsVersionThoughItsSourceHasGained(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	w := control.NewCopyWriter()
@@ -44,8 +44,8 @@ func TestAnInterruptedMovesIDDoesNotStandForWhatItsSourceHasGained(t *testing.T)
 	_, err = u.tar(makeTar(t), moving, named("promote"), failing(loseReply))
 	wantUnknown(t, err)
 	u.mustTar("testing/new=2")
-	if outcome, err := u.tar(makeTar(t), moving, named("promote")); err == nil || !outcome.Rebuilt {
-		t.Errorf("got version %d and %v, though testing/new was not moved", outcome.Version, err)
+	if outcome, err := u.tar(makeTar(t), moving, named("promote")); err != nil || !outcome.Repeated || outcome.Version != 2 {
+		t.Errorf("got version %d and %v, want the first run's", outcome.Version, err)
 	}
 }
 

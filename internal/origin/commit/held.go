@@ -2,8 +2,6 @@ package commit
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -48,53 +46,4 @@ func (c *Commit) HeldBy(ctx context.Context, root object.ID) (bool, error) {
 		}
 	}
 	return MayRead(c.Grant, manifest.Change{Path: string(c.Scope)}), nil
-}
-
-// SameSources reports whether each source of the request's copies is in one tree as in an earlier one, or gone.
-func (c *Commit) SameSources(ctx context.Context, earlier, later object.ID) (bool, error) {
-	for asked, err := range c.intent.Copies.All() {
-		if err != nil {
-			return false, err
-		}
-		then, err := manifest.Tree{Nodes: c.nodes, Root: earlier}.Find(ctx, asked.Source)
-		if err != nil {
-			return false, err
-		}
-		now, err := manifest.Tree{Nodes: c.nodes, Root: later}.Find(ctx, asked.Source)
-		if err != nil {
-			return false, err
-		}
-		if now.Kind != manifest.Absent && (!now.Same(then) || now.Tree != then.Tree) {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-// Sources sum up what a tree has for a request's copies and moves.
-type Sources struct {
-	Copied               object.ID // a hash of what the copies would take
-	AnyToCopy, AnyToMove bool
-}
-
-// SumSources is for a comparison that outlives the tree.
-func (c *Commit) SumSources(ctx context.Context, root object.ID) (sum Sources, _ error) {
-	hash := sha256.New()
-	for asked, err := range c.intent.Copies.All() {
-		if err != nil {
-			return sum, err
-		}
-		e, err := manifest.Tree{Nodes: c.nodes, Root: root}.Find(ctx, asked.Source)
-		if err != nil {
-			return sum, err
-		}
-		if asked.Move {
-			sum.AnyToMove = sum.AnyToMove || e.Kind != manifest.Absent
-			continue
-		}
-		sum.AnyToCopy = sum.AnyToCopy || e.Kind != manifest.Absent
-		fmt.Fprintf(hash, "%d %s %s %q %v\n", e.Kind, e.Tree, e.Sum, e.Target, e.Exec)
-	}
-	sum.Copied = object.ID(hash.Sum(nil))
-	return sum, nil
 }
