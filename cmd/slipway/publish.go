@@ -115,7 +115,7 @@ func (o *publishOptions) check(given func(flag string) bool, hasTree bool) error
 		return fail.As(fail.ErrUsage, "--depends needs --base N, the version in which you read the path")
 	case deletes && hasTree && !given("base"):
 		return fail.As(fail.ErrUsage, "--delete is for a change with no working copy: remove the path from TREE, or leave TREE out and give --prefix and --base N")
-	case deletes && !given("base") && given("stage") && !given("tar"):
+	case deletes && !given("base") && given("stage"):
 		return fail.As(fail.ErrUsage, `--delete needs --base N to stage a deletion; to take a path out of the stage, run "slipway stage remove %s PATH"`, o.request.Stage)
 	case deletes && !given("base") && !o.request.Overwrite:
 		return fail.As(fail.ErrUsage, "--delete needs --base N, the version in which you saw the path")

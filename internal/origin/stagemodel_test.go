@@ -74,13 +74,13 @@ type edit struct {
 	published string
 	asOf      uint64
 	onStage   bool // an earlier revision had named the path
+	takesOut  bool // its request said that its deletions are only for the stage
 	isNew     bool // in a sum: nobody meant to replace the head's file
 }
 
 func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 	sum = map[string]edit{}
-	named, wasAbsent, deleted := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	overtaken := map[string]edit{} // the first edit, if it rests on one that may have landed
+	named, wasAbsent := map[string]bool{}, map[string]bool{}
 	for _, r := range s.revisions {
 		if r.number > revision {
 			break
@@ -90,9 +90,6 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			onLanded := e.onStage && r.follows > 0
 			wasAbsent[path] = wasAbsent[path] || (!named[path] && onLanded && e.published == "")
 			outdated := onLanded || (wasAbsent[path] && e.published == "")
-			if !named[path] && e.onStage && (r.follows > 0 || r.number > s.validFrom) {
-				overtaken[path] = e
-			}
 			total, held := sum[path]
 			switch {
 			case held && !outdated && (e.published == e.from || e.published == e.to || e.published == ""):
@@ -105,10 +102,7 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			default:
 				total = edit{from: e.from, asOf: math.MaxUint64, isNew: e.from == e.to}
 			}
-			first, mayHaveLanded := overtaken[path]
-			landedSince := mayHaveLanded && (onLanded || first.published == e.published) && total.from != e.published
-			takenOut := e.from != "" && e.to == "" && (total.isNew || (e.onStage && !deleted[path] && !landedSince))
-			deleted[path] = deleted[path] || (!takenOut && total.from != "" && e.to == "")
+			takenOut := e.from != "" && e.to == "" && (total.isNew || e.takesOut)
 			total.to = e.to
 			total.isNew = total.from == "" || (total.isNew && total.from == e.to)
 			sum[path], named[path] = total, true
@@ -159,7 +153,8 @@ func (m *stageModel) newBuilder() *modelBuilder {
 func (m *stageModel) send(ch change, by *control.Client) (outcome control.Outcome, err error) {
 	ch.AllowMassDelete = true
 	var sending sync.WaitGroup
-	ch.Intent = &control.Intent{AllowStaged: []control.Path{""}} // it publishes what stages have
+	ch.Intent = cmp.Or(ch.Intent, new(control.Intent))
+	ch.Intent.AllowStaged = []control.Path{""} // it publishes what stages have
 	sending.Go(func() { outcome, err = ch.Send(m.t.Context(), by) })
 	if m.random.IntN(5) == 0 {
 		leader := m.c.Leader()
@@ -193,7 +188,7 @@ func when(applies bool, kind error) error {
 func (m *stageModel) add() {
 	name, stage := m.anyStage()
 	by := pick(m, m.builders[:]...)
-	ch := change{Request: request{Stage: name, Overwrite: m.random.IntN(3) > 0}, Files: files{}}
+	ch := change{Request: request{Stage: name, Overwrite: m.random.IntN(3) > 0, Intent: &control.Intent{TakesOut: stage.last%2 == 1}}, Files: files{}}
 	asked := files{pick(m, modelPaths...): m.content(), pick(m, modelPaths...): pick(m, "", m.content())}
 	staged, _ := stage.through(stage.last)
 	edits, conflict := map[string]edit{}, false
@@ -209,7 +204,9 @@ func (m *stageModel) add() {
 		}
 		conflict = conflict || (held != content && held != "" && !ch.Overwrite)
 		onStage := slices.ContainsFunc(stage.revisions, func(r modelRevision) bool { return r.edits[path] != edit{} })
-		edits[path] = edit{from: held, to: content, published: m.head[path], asOf: m.version, onStage: onStage}
+		if !ch.Intent.TakesOut || held != "" || content != "" {
+			edits[path] = edit{from: held, to: content, published: m.head[path], asOf: m.version, onStage: onStage, takesOut: ch.Intent.TakesOut}
+		}
 	}
 
 	outcome, err := m.send(ch, by.client)
@@ -235,8 +232,11 @@ func (m *stageModel) land() {
 	var conflict, erased bool
 	for path, e := range staged {
 		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
-		takesOut := func(r modelRevision) bool { return r.edits[path].from != "" && r.edits[path].to == "" }
-		conflict = conflict || (e.to != "" && m.head[path] != "" && slices.ContainsFunc(stage.revisions[count:], takesOut))
+		takesOut := func(r modelRevision) bool {
+			later := r.edits[path]
+			return later.from != "" && later.to == "" && (later.takesOut || m.head[path] != "")
+		}
+		conflict = conflict || (e.to != "" && slices.ContainsFunc(stage.revisions[count:], takesOut))
 		knewRevert := func(r modelRevision) bool { return r.edits[path].asOf >= m.reverted[path] }
 		conflict = conflict || (!overwrite && e.to != "" && m.head[path] == "" && !slices.ContainsFunc(stage.revisions[:count], knewRevert))
 		erased = erased || m.erased[e.to]

@@ -51,6 +51,10 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 	if p.Intent != nil && len(p.Intent.Depends) > 0 {
 		return state.Result{Err: fail.As(fail.ErrUsage, "a stage keeps no dependencies: give --depends when it lands")}
 	}
+	if p.deletesUnseen() && !p.DryRun {
+		return state.Result{Err: fail.As(fail.ErrUsage, `--delete needs --base N to stage a deletion; to take a path out of the stage, `+
+			`run "slipway stage remove %s PATH", with release 0.8.0 or later`, p.Stage)}
+	}
 	if (p.Sync || p.Intact || p.Expect != nil) && !p.grantCoversScope() { // a refusal could name staged paths outside it
 		return state.Result{Err: fail.As(control.ErrDenied, "to sync or check a stage, publisher %q must give a --prefix within %q", p.grant.Name, p.grant.Prefixes)}
 	}
@@ -65,6 +69,14 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 		_ = p.leader.fruitless.of(p.by).Wait(ctx) // the outcome stands in any case
 	}
 	return result
+}
+
+// deletesUnseen reports whether the request names deletions with no base. Publishers before 0.8.0 meant take-outs by that.
+func (p *publication) deletesUnseen() bool {
+	if p.Intent == nil || p.Intent.TakesOut || p.Intent.SpreadOnly {
+		return false
+	}
+	return p.Base == 0 && len(p.Intent.Delete) > 0
 }
 
 func (p *publication) grantCoversScope() bool {

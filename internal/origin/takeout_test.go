@@ -3,6 +3,7 @@ package origin_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestAFileThatIsTakenOutDuringALandingStaysPublished(t *testing.T) {
 			_, err := client.Publish(t.Context(), request{ID: begin(t, client), FromStage: at, Intent: padding}, func(func(manifest.Change, error) bool) {
 				time.Sleep(time.Second) // of simulated time, by which the origin has read the stage
 				other := c.Client(c.AdminKey)
-				testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Delete: []string{"fix"}}.Send(t.Context(), other))
+				testrepo.Must(takeOut("s", "fix").Send(t.Context(), other))
 				testrepo.Must(change{Request: request{Intent: &control.Intent{AllowStaged: []control.Path{"fix"}}}, Files: fix}.Send(t.Context(), other))
 			})
 			version := testrepo.Must(landStage(t, client, control.StageRevision{Name: "s"})).Version
@@ -35,4 +36,58 @@ func TestAFileThatIsTakenOutDuringALandingStaysPublished(t *testing.T) {
 			wantError(t, err, fail.ErrConflict)
 		})
 	}
+}
+
+func takeOut(stage, path string) change {
+	return change{Request: request{Stage: stage, Overwrite: true, AllowMassDelete: true, Intent: &control.Intent{TakesOut: true}}, Delete: []string{path}}
+}
+
+// The take-out is saved after the landing has been judged, and before that commits.
+func TestATakeOutThatRacesALandingDeletesNothing(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *cluster) {
+		client, other := c.Client(c.AdminKey), c.Client(c.AdminKey)
+		c.Publish(files{"first": "version"})
+		for _, n := range c.Nodes {
+			n.Delay(10 * time.Millisecond)
+		}
+		for lag := range 40 {
+			name := fmt.Sprint("s", lag)
+			at := stageFiles(t, client, name, files{name: name})
+			var racing sync.WaitGroup
+			racing.Go(func() {
+				time.Sleep(time.Duration(lag) * 5 * time.Millisecond)
+				_, _ = landStage(t, client, at) // it is refused if the take-out comes first
+			})
+			time.Sleep(100 * time.Millisecond)
+			_, err := takeOut(name, name).Send(t.Context(), other)
+			racing.Wait()
+			check(t, err)
+			stageFiles(t, client, name, files{name + "-next": ""})
+			if next := testrepo.Must(landStage(t, client, control.StageRevision{Name: name})); next.Deleted != 0 {
+				t.Fatalf("with a lag of %d, the next landing deleted the file", lag)
+			}
+		}
+	})
+}
+
+func TestATakeOutThatFindsNothingDeletesNoLaterFile(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		stageFiles(t, client, "s", files{"other": "staged"})
+		testrepo.Must(takeOut("s", "pkg").Send(t.Context(), client))
+		c.Publish(files{"pkg": "published"})
+		landing := change{Request: request{FromStage: control.StageRevision{Name: "s"}, Overwrite: true}}
+		wantFiles(t, c.Nodes[0], testrepo.Must(landing.Send(t.Context(), client)).Version, files{"pkg": "published"})
+	})
+}
+
+func TestAnEarlierReleasesTakeOutIsNotTakenForADeletion(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"pkg": "published"})
+		old := takeOut("s", "pkg")
+		old.Intent = &control.Intent{Delete: []control.Path{"pkg"}}
+		_, err := old.Send(t.Context(), c.Client(c.AdminKey))
+		wantError(t, err, fail.ErrUsage)
+	})
 }

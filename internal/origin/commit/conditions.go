@@ -34,8 +34,15 @@ type Stage interface {
 	DroppedSince(revision uint64) bool
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
 	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
-	// TakenOutLater returns the last revision, of those that stay staged, that takes a file or symlink out, or 0.
-	TakenOutLater(path string) uint64
+	// TakenOutLater tells of the revisions that stay staged, and take a file or symlink out.
+	TakenOutLater(path string) TakeOut
+}
+
+// A TakeOut is the last revision that takes a path out of its stage, or 0.
+type TakeOut struct {
+	Revision uint64
+	// Declared is false if only deletions did that. Those go on to delete the file if it lands before them.
+	Declared bool
 }
 
 // A Condition is what a revision relies on in a folder, but for the paths that its stage names or its source excludes.

@@ -30,7 +30,7 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		for c, err := range t.Staged.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++
-				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseAdopting(ctx, c), t.refuseReverted(ctx, c))
+				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseTakenOut(ctx, c), t.refuseReverted(ctx, c))
 			}
 			if err == nil {
 				c.Old, err = t.expectedBy(ctx, c)
@@ -49,22 +49,26 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 	return result, err
 }
 
-// refuseAdopting refuses to land a file where the head has one already, without the revision that takes it out of the stage.
-// That revision was to leave the head's file, and would delete the path.
-func (t *transaction) refuseAdopting(ctx context.Context, c manifest.Change) error {
+// refuseTakenOut refuses to land a file without the revision that takes it out of the stage, which would then have no effect.
+// If that is a deletion it would still work, but must not cost the head a file that its publisher never saw.
+func (t *transaction) refuseTakenOut(ctx context.Context, c manifest.Change) error {
 	if !isLeaf(c.New) {
 		return nil
 	}
-	revision := t.Staged.TakenOutLater(c.Path)
-	if revision == 0 {
+	later := t.Staged.TakenOutLater(c.Path)
+	if later.Revision == 0 {
 		return nil
+	}
+	if later.Declared {
+		return refuse(fail.ErrConflict, "conflict: nothing was published, because a later revision takes %q out of the stage; "+
+			"land %s@%d or later instead", c.Path, t.FromStage.Name, later.Revision)
 	}
 	held, err := t.before.Find(ctx, c.Path)
 	if err != nil || !isLeaf(held) {
 		return err
 	}
 	return refuse(fail.ErrConflict, "conflict: %q is published already, and a later revision takes it out of the stage, which alone would delete it; "+
-		"land %s@%d or later instead", c.Path, t.FromStage.Name, revision)
+		"land %s@%d or later instead", c.Path, t.FromStage.Name, later.Revision)
 }
 
 // refuseReverted refuses to bring back a file that a revert has taken away since it was staged.

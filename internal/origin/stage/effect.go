@@ -55,6 +55,9 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 
 // assertion returns the zero change if the request needs none for the path.
 func (e Effect) assertion(ctx context.Context, nodes manifest.Loader, asked manifest.Change, withAll bool) (none manifest.Change, err error) {
+	if e.TakesOut && asked.New.Kind == manifest.Absent {
+		return none, nil
+	}
 	find := func(tree object.ID) (entry manifest.Entry) {
 		if err == nil {
 			entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, asked.Path)
@@ -63,8 +66,8 @@ func (e Effect) assertion(ctx context.Context, nodes manifest.Loader, asked mani
 	}
 	published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
 	restsOnStage := !published.Same(before) && !published.Same(after)
-	takesOut := after.Kind == manifest.Absent && before.Kind != manifest.Absent // of the stage, which then says nothing of the path
-	restsOnHead := published.Same(after) && after.Same(asked.New) && !takesOut
+	leaves := after.Kind == manifest.Absent && before.Kind != manifest.Absent // the stage, which then says nothing of the path
+	restsOnHead := published.Same(after) && after.Same(asked.New) && !leaves
 	if !restsOnStage && !restsOnHead || !withAll && !before.Same(after) {
 		return none, err
 	}

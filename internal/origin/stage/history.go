@@ -14,8 +14,6 @@ type history struct {
 	// isNew says that no publisher has meant to replace anything of the head's. A deletion then only takes the path out of the stage.
 	isNew    bool
 	takenOut bool
-	// deletes says that some revision has deleted what the head has, which no take-out undoes.
-	deletes bool
 	// overtaken, unless nil, is what the head had before earlier revisions landed. A step that saw the same
 	// may precede that landing too, though its revision was never told of it.
 	overtaken *manifest.Entry
@@ -43,11 +41,9 @@ func (h *history) add(s step, r state.Revision, stage state.Stage) {
 		h.Old = s.published
 	}
 	h.last, h.New = r.Number, s.New
-	landedSince := h.overtaken != nil && outdated && !h.Old.Same(s.published) // what a take-out was meant for
-	h.takenOut = (h.isNew && s.mayTakeOut()) || (s.has(withdraws) && !h.deletes && !landedSince)
+	h.takenOut = (h.isNew && s.mayTakeOut()) || s.has(takesOut)
 	h.isNew = h.Old.Kind == manifest.Absent || (h.isNew && h.Old.Same(h.New) && !s.knewItExists())
 	h.held = !h.takenOut && (asserts || !h.Old.Same(h.New))
-	h.deletes = h.deletes || (h.held && !h.Old.Same(h.New) && (h.New.Kind == manifest.Absent || h.Old.Kind == manifest.Dir))
 }
 
 // restsOnLanded reports whether a landing may have given the path an earlier revision's entry, since the step looked at the head.

@@ -90,7 +90,7 @@ type Landing interface {
 
 // Landing returns the one that lands a stage's revisions.
 func (o Objects) Landing(stage state.Stage) Landing {
-	return &landing{objects: o, stage: stage, takenOut: map[pathHash]uint64{}, readThrough: stage.Last, reverted: map[pathHash]uint64{}}
+	return &landing{objects: o, stage: stage, takenOut: map[pathHash]commit.TakeOut{}, readThrough: stage.Last, reverted: map[pathHash]uint64{}}
 }
 
 type landing struct {
@@ -99,7 +99,7 @@ type landing struct {
 	// named takes about 40 bytes a path, and is nil until it is first needed.
 	named map[pathHash]naming
 	// takenOut has the last revision, up to readThrough, that takes out each file that lands.
-	takenOut    map[pathHash]uint64
+	takenOut    map[pathHash]commit.TakeOut
 	readThrough uint64
 	// reverted has a revert, up to the version recordRead, for each path that lands and that one has changed since it was staged.
 	reverted   map[pathHash]uint64
@@ -206,9 +206,9 @@ func (l *landing) Naming(ctx context.Context, path string) (last uint64, held bo
 	return found.last, found.held, nil
 }
 
-func (l *landing) TakenOutLater(path string) uint64 { return l.takenOut[hashOf(path)] }
+func (l *landing) TakenOutLater(path string) commit.TakeOut { return l.takenOut[hashOf(path)] }
 
-func (l *landing) ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error) {
+func (l *landing) ReadLater(ctx context.Context, now state.Stage) (found bool, _ error) {
 	for _, r := range now.Revisions {
 		if r.Number <= l.readThrough {
 			continue
@@ -219,7 +219,8 @@ func (l *landing) ReadLater(ctx context.Context, now state.Stage) (takesOut bool
 			}
 			_, lands, err := l.Naming(ctx, s.Path)
 			if lands {
-				l.takenOut[hashOf(s.Path)], takesOut = r.Number, true
+				declared := s.has(takesOut) || l.TakenOutLater(s.Path).Declared
+				l.takenOut[hashOf(s.Path)], found = commit.TakeOut{Revision: r.Number, Declared: declared}, true
 			}
 			return err
 		})
@@ -228,5 +229,5 @@ func (l *landing) ReadLater(ctx context.Context, now state.Stage) (takesOut bool
 		}
 		l.readThrough = r.Number
 	}
-	return takesOut, nil
+	return found, nil
 }

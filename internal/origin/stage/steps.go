@@ -34,8 +34,8 @@ const (
 	beneathLeaf
 	// ownEntry is only in the encoding, where it says that published is not Old, and so follows.
 	ownEntry
-	// withdraws says that a request which expects nothing there has deleted a path that the stage names, or one beneath that.
-	withdraws
+	// takesOut says that the deletion is meant only for what the stage has.
+	takesOut
 )
 
 func (s step) has(f facts) bool { return s.facts&f != 0 }
@@ -70,8 +70,7 @@ func readFacts(in *bufio.Reader, c manifest.Change) (step, error) {
 // steps adds the facts to an effect's changes.
 func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step, error] {
 	return func(yield func(step, error) bool) {
-		leaf := ""                      // the last that the effect has put in a folder's place
-		deleted, withdrawn := "", false // the last deletion that lies beneath no other
+		leaf := "" // the last that the effect has put in a folder's place
 		for c, err := range stamped(e.changes(ctx, nodes, true), e.Head) {
 			var s step
 			if err == nil {
@@ -82,22 +81,14 @@ func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step
 			} else if c.Old.Kind == manifest.Dir && isLeaf(c.New) {
 				leaf = c.Path
 			}
-			if c.New.Kind == manifest.Absent && (deleted == "" || !manifest.Within(c.Path, deleted)) {
-				deleted, withdrawn = c.Path, e.TakesOut || (s.has(restsOnStage) && e.expectsNothing(c.Path))
-			}
-			if withdrawn && s.mayTakeOut() {
-				s.facts |= withdraws
+			if e.TakesOut && s.mayTakeOut() {
+				s.facts |= takesOut
 			}
 			if !yield(s, err) {
 				return
 			}
 		}
 	}
-}
-
-func (e Effect) expectsNothing(path string) bool {
-	_, expects := e.expected[hashOf(path)]
-	return e.Asked != nil && e.Base == nil && !expects
 }
 
 func isLeaf(e manifest.Entry) bool { return e.Kind == manifest.File || e.Kind == manifest.Symlink }

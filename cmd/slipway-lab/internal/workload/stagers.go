@@ -100,11 +100,11 @@ func (a *actor) callOff(ctx context.Context, stage string) (mayLand bool) {
 // outrun spreads a stage that the slow mirror needs seconds for, and so often lacks when it lands. Only the stage has the large file.
 func (a *actor) outrun(ctx context.Context, stage string) (mayLand bool) {
 	name := a.stagedName()
-	return a.addToStage(ctx, stage, "", tree{name: noise(a.Rand, 6<<20)}) != 0 && a.addToStage(ctx, stage, "", tree{name: nil}) != 0 &&
+	return a.addToStage(ctx, stage, "", tree{name: noise(a.Rand, 6<<20)}) != 0 && a.takeOut(ctx, stage, name) != 0 &&
 		a.addToStage(ctx, stage, "", a.newBuild(300<<10)) != 0 && a.spreadStage(ctx, stage)
 }
 
-// takeDownStaged takes down a file of a stage, perhaps lifts the order, and deletes the file from the stage.
+// takeDownStaged takes down a file of a stage, perhaps lifts the order, and takes the file out of the stage.
 func (a *actor) takeDownStaged(ctx context.Context, stage string) (mayLand bool) {
 	f := a.newStaged()
 	if a.IntN(2) == 0 {
@@ -123,7 +123,7 @@ func (a *actor) takeDownStaged(ctx context.Context, stage string) (mayLand bool)
 	}
 	a.Recorder.Takedown(order)
 	a.misland(ctx, stage, revision)
-	return a.addToStage(ctx, stage, "", tree{f.name: nil}) != 0
+	return a.takeOut(ctx, stage, f.name) != 0
 }
 
 // revokeBuilder has a new key add to a stage, revokes it, and drops its changes.

@@ -82,13 +82,37 @@ func (v verdict) of(act history.StageAct) history.StageAct {
 // addToStage returns the revision, or 0. The key is named only if it is not the admin's.
 func (a *actor) addToStage(ctx context.Context, stage, key string, change tree, flags ...string) uint64 {
 	archive, deletions := change.tar()
-	if len(deletions) > 0 {
-		deletions = append(deletions, "--overwrite")
-	}
 	if a.IntN(2) == 0 {
 		flags = append(flags, "--id", a.newChange())
 	}
-	v := a.persist(ctx, archive, slices.Concat([]string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--stage", stage}, deletions, flags)...)
+	args := slices.Concat([]string{"publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--stage", stage}, deletions, flags)
+	if len(deletions) == 0 {
+		return a.recordRevision(stage, key, change, a.persist(ctx, archive, args...))
+	}
+	return a.recordRevision(stage, key, change, a.persistOnHead(ctx, archive, append(args, "--overwrite")...))
+}
+
+// persistOnHead is persist with the head as its base, which it takes anew if that expires.
+func (a *actor) persistOnHead(ctx context.Context, stdin []byte, args ...string) verdict {
+	start := a.Recorder.Now()
+	for {
+		v := a.retry(ctx, "pin", "--origin")
+		if v.outcome == history.OK {
+			v = a.persist(ctx, stdin, slices.Concat(args, []string{"--base", fmt.Sprint(number(v.output))})...)
+		}
+		if v.outcome != history.Expired {
+			v.span.Start = start
+			return v
+		}
+	}
+}
+
+// takeOut returns the revision, or 0.
+func (a *actor) takeOut(ctx context.Context, stage, name string) uint64 {
+	return a.recordRevision(stage, "", tree{name: nil}, a.persist(ctx, nil, "stage", "remove", stage, a.inFolder(name)))
+}
+
+func (a *actor) recordRevision(stage, key string, change tree, v verdict) uint64 {
 	act := v.of(history.StageAct{Stage: stage, Verb: history.Add, Key: key, Files: change.digests(), Revision: number(v.output)})
 	a.Recorder.StageAct(act)
 	return act.Revision
