@@ -18,16 +18,41 @@ func stem(name string) string {
 // IsList reports whether a path is that of apt's, dnf's or pacman's list of packages.
 func IsList(name string) bool {
 	name = stem(path.Base(name))
-	ext := path.Ext(strings.TrimSuffix(name, ".tar"))
-	return name == "Packages" || name == "Sources" || IsPrimary(name) || ext == ".db" || ext == ".files"
+	return name == "Packages" || name == "Sources" || IsPrimary(name) || isDatabase(name)
 }
 
 // IsPrimary reports whether a path is that of dnf's list, which takes a new name each time that it is made.
 func IsPrimary(name string) bool { return strings.HasSuffix(stem(name), "primary.xml") }
 
-// IsPackage reports whether a path is of a kind that such a list names.
+// IsPackage reports whether a path is of a kind that such a list names. A source package may have upstream's signature.
 func IsPackage(name string) bool {
-	return slices.Contains([]string{".deb", ".udeb", ".ddeb", ".dsc", ".diff", ".rpm", ".tar"}, path.Ext(stem(name))) && !IsList(name)
+	name = strings.TrimSuffix(name, ".asc")
+	if ext := path.Ext(name); slices.Contains(UnreadCompressions, ext) {
+		name = strings.TrimSuffix(name, ext)
+	}
+	return slices.Contains([]string{".deb", ".udeb", ".ddeb", ".ipk", ".dsc", ".diff", ".rpm", ".tar"}, path.Ext(stem(name))) && !IsList(name)
+}
+
+// UnreadCompressions are the extensions that apt or pacman accept, and Slipway can't decompress.
+var UnreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
+
+// SignatureOf returns where clients look for an index's detached signature, or "" for any other file.
+func SignatureOf(name string) string {
+	switch base := path.Base(name); {
+	case base == "Release":
+		return name + ".gpg"
+	case base == "repomd.xml":
+		return name + ".asc"
+	case isDatabase(base):
+		return name + ".sig"
+	}
+	return ""
+}
+
+// isDatabase reports whether a path is that of pacman's list.
+func isDatabase(name string) bool {
+	ext := path.Ext(strings.TrimSuffix(stem(name), ".tar"))
+	return ext == ".db" || ext == ".files"
 }
 
 // archiveOf returns the folder beneath which a list's packages lie: the one that holds its dists or repodata, or else its own.

@@ -17,13 +17,13 @@ type Lookup struct {
 	Sum func(path string) (string, error)
 }
 
-// maxLookedUp bounds the bytes of all the lists. Each is bounded by maxSearched, since its packages are kept in memory.
-const maxLookedUp = 1 << 30
+// maxKept bounds the bytes of one list's paths and hashes, which are kept in memory. It is enough for 400,000 packages.
+const maxKept = 64 << 20
 
 // Check returns a [fail.ErrConflict] that ends with the advice, if a list names a package that is absent or has other bytes,
 // or has no form that can be read.
 func (l Lookup) Check(lists []string, advice string) error {
-	left := int64(maxLookedUp)
+	left := int64(maxSearched)
 	read := map[string]bool{} // by name without compression
 	for _, name := range lists {
 		if read[stem(name)] {
@@ -72,13 +72,19 @@ type listed struct {
 	packages []string
 	sums     map[string]bool
 	hashes   int // with repeats
+	kept     int // bytes
+}
+
+func (l *listed) addPackage(name string) {
+	l.packages = append(l.packages, name)
+	l.kept += len(name)
 }
 
 // readList takes a source package's .dsc for all its files.
 func readList(content io.Reader, left *int64) (listed, error) {
 	const sha256Digits = 64
 	found := listed{sums: map[string]bool{}}
-	budget := min(*left, maxSearched)
+	budget := *left
 	limited, err := openWithin(content, budget)
 	if err != nil {
 		return found, err
@@ -87,14 +93,14 @@ func readList(content io.Reader, left *int64) (listed, error) {
 	words := bufio.NewScanner(limited)
 	words.Split(splitWords)
 	var last, beforeLast, directory, dsc string
-	for words.Scan() {
+	for found.kept <= maxKept && words.Scan() {
 		word := words.Text()
 		switch {
 		case word == "":
 			continue
 		case last == "Filename:", last == "%FILENAME%", beforeLast == "location" && last == "href=":
 			if IsPackage(word) && !strings.Contains(word, "://") {
-				found.packages = append(found.packages, word)
+				found.addPackage(word)
 			}
 		case word == "Package:":
 			directory, dsc = "", ""
@@ -105,14 +111,15 @@ func readList(content io.Reader, left *int64) (listed, error) {
 		case len(word) == sha256Digits:
 			found.sums[strings.ToLower(word)] = true
 			found.hashes++
+			found.kept += len(word)
 		}
 		if directory != "" && dsc != "" {
-			found.packages = append(found.packages, path.Join(directory, dsc))
+			found.addPackage(path.Join(directory, dsc))
 			directory = ""
 		}
 		last, beforeLast = word, last
 	}
-	if limited.N <= 0 {
+	if limited.N <= 0 || found.kept > maxKept {
 		return found, ErrUnsearchable
 	}
 	return found, words.Err()

@@ -44,7 +44,8 @@ func TestALookupPassesOnlyAListThatItHasRead(t *testing.T) {
 		{list, "", `names "a.deb"`},
 		{list[:len(list)/2], "any", "can't be searched"},
 		{list + list, "any", "can't be searched"},
-		{strings.Repeat(strings.Repeat("x", 1023)+"\n", maxSearched/1024+1), "any", "can't be searched"},
+		{strings.Repeat(strings.Repeat("x", 1023)+"\n", maxKept/1024+1) + "Filename: a.deb", "", `names "a.deb"`},
+		{strings.Repeat("Filename: "+strings.Repeat("x", 1020)+".deb\n", maxKept/1024+1), "any", "can't be searched"},
 	} {
 		l := Lookup{
 			Open: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(c.text)), nil },

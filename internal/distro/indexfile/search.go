@@ -21,7 +21,7 @@ import (
 
 // The origin searches what any publisher sends, so one search has bounds. Past them a list counts as naming a lost package.
 const (
-	maxSearched = 64 << 20 // bytes, once decompressed
+	maxSearched = 2 << 30 // bytes, once decompressed: forty of Debian's lists
 	maxWindow   = 8 << 20
 	maxLost     = 100_000
 	maxFollowed = 1_000_000 // paths

@@ -12,7 +12,7 @@ import (
 )
 
 // An xzReader decodes a stream's blocks. The package's own reader would allocate whatever window each asks for,
-// up to 4 GiB. This one takes no more than a search can fill, and leaves checksums to those who install the packages.
+// up to 4 GiB. This one takes no more than maxDictionary, and leaves checksums to those who install the packages.
 type xzReader struct {
 	packed    countingReader
 	checkSize int
@@ -91,7 +91,7 @@ func (r *xzReader) openBlock() error {
 		return ErrUnsearchable
 	}
 	window, err := lzma.DecodeDictCap(fields[0])
-	window = min(window, maxSearched)
+	window = min(window, maxDictionary)
 	if *r.left -= window / windowDiscount; err != nil || *r.left <= 0 {
 		return ErrUnsearchable
 	}
@@ -112,3 +112,6 @@ func (r *xzReader) end() error {
 	}
 	return io.EOF
 }
+
+// maxDictionary is that of "xz -9".
+const maxDictionary = 64 << 20

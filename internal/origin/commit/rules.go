@@ -20,6 +20,7 @@ var rules = []func(*transaction) rule{
 	symlinkedFoldersStay,
 	indexDatesAdvance,
 	namedFilesStay,
+	signaturesFollow,
 	excludedPathsStay,
 	newlyExcludedPathsAreNamed,
 	noMassDelete,
