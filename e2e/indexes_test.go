@@ -81,7 +81,7 @@ dpkg-scanpackages flat | gzip > flat/Packages.gz; apt-ftparchive release flat > 
 			} {
 				s.wantExit(7, says, after(change))
 			}
-			s.wantExit(4, "has no apt, rpm or pacman index", "mkdir empty; slipway check-indexes empty")
+			s.wantExit(4, "has no apt, rpm, pacman or conda index", "mkdir empty; slipway check-indexes empty")
 		})
 	}
 }

@@ -20,8 +20,8 @@ func newCheckIndexesCommand() *cobra.Command {
 	var exclude, skip []string
 	cmd := &cobra.Command{
 		Use:   "check-indexes [TREE]",
-		Short: "Check that a tree has each package that its apt, rpm or pacman indexes name",
-		Long: `Find the apt, rpm and pacman indexes in TREE, which is the current folder by
+		Short: "Check that a tree has each package that its apt, rpm, pacman or conda indexes name",
+		Long: `Find the apt, rpm, pacman and conda indexes in TREE, the current folder by
 default, and check that each file they name is there with its size and hash.
 It exits 7 if one isn't, and 4 if there is no index. It checks no signature.
 

@@ -12,8 +12,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
-	"pault.ag/go/debian/control"
+	deb822 "pault.ag/go/debian/control"
+
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // A stanza has its fields' names in lower case, since apt ignores theirs.
@@ -57,7 +60,7 @@ func (s stanza) listed(fields []hashField, dir string) (expectations []expectati
 // readStanzas visits each stanza of a file in Debian's control format, which may be clearsigned.
 func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 	return c.read(index, func(in *stanzaLimiter) error {
-		paragraphs, err := control.NewParagraphReader(in, nil)
+		paragraphs, err := deb822.NewParagraphReader(in, nil)
 		if err != nil {
 			return err
 		}
@@ -74,7 +77,7 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 			for name, value := range p.Values {
 				fields[strings.ToLower(name)] = value
 			}
-			if len(fields) < len(p.Order) && fields["package"] != "" {
+			if len(fields) < len(p.Order) && fields["package"] != "" && joinsPackages(p.Order) {
 				return fmt.Errorf("package %.100q repeats a field, as when an empty line is missing before it", fields["package"])
 			}
 			if err := visit(fields); err != nil {
@@ -82,6 +85,46 @@ func (c *checker) readStanzas(index string, visit func(stanza) error) error {
 			}
 		}
 	})
+}
+
+// joinsPackages reports whether a stanza's field names are those of several packages. apt lets any other field repeat.
+func joinsPackages(names []string) bool {
+	counts := map[string]int{}
+	for _, name := range names {
+		counts[strings.ToLower(name)]++
+	}
+	return counts["package"] > 1 || counts["filename"] > 1
+}
+
+// maxFutureTime is the default of apt's Acquire::Max-FutureTime.
+const maxFutureTime = 10 * time.Second
+
+// checkDates reports a Release that apt would refuse now.
+func (c *checker) checkDates(index string, release stanza) {
+	now := time.Now()
+	if date := release.date("date"); date != nil && date.Unix > now.Add(maxFutureTime).Unix() {
+		c.problem("%q is dated %s, in the future, so apt refuses it; check the clock and time zone of the job that made it", index, date)
+	}
+	if until := release.date("valid-until"); until != nil && until.Unix < now.Unix() {
+		c.problem("%q expired on %s, so apt refuses it; make and sign it again", index, until)
+	}
+}
+
+// date returns nil if a field has none.
+func (s stanza) date(field string) *control.IndexDate {
+	return control.ParseIndexDate([]byte("Date: " + s[field] + "\n"))
+}
+
+// expectForApt also requires what apt does before it downloads a file.
+func (c *checker) expectForApt(index string, want expectation) {
+	c.expect(index, want)
+	switch {
+	case len(want.sums) == 0, isInside(want.path) && c.skips(want.path, false):
+	case !slices.ContainsFunc(want.sums, func(s sum) bool { return s.algorithm == "sha256" || s.algorithm == "sha512" }):
+		c.wrong(index, want.path, errors.New("has no SHA-256 or SHA-512 there, so apt refuses it"))
+	case want.size == unknownSize:
+		c.wrong(index, want.path, errors.New("has no Size there, so apt refuses it"))
+	}
 }
 
 // namesAFile matches the lines that tell an index from some other text of the same name.
@@ -135,6 +178,7 @@ func readRelease(c *checker, index string) error {
 		listed, err := s.listed(binaryHashes, path.Dir(index))
 		if first {
 			expectations, first = listed, false
+			c.checkDates(index, s)
 		} else if len(listed) > 0 {
 			return errors.New("it has hashes after an empty line, where apt stops reading")
 		}
@@ -160,7 +204,7 @@ func readRelease(c *checker, index string) error {
 		}
 		stem := withoutCompression(want.path)
 		if c.tree.has(want.path) {
-			c.expect(index, want)
+			c.expectForApt(index, want)
 			if plain, listed := byPath[stem]; listed && stem != want.path {
 				plain.path, plain.decompressed = want.path, true
 				c.expect(index, plain)
@@ -203,10 +247,8 @@ func readAptList(c *checker, index string) error {
 			if !rootKnown {
 				root, rootKnown = c.flatRoot(index, want.path), true
 			}
-			if !path.IsAbs(want.path) {
-				want.path = path.Join(root, want.path)
-			}
-			c.expect(index, want)
+			want.path = path.Join(root, want.path)
+			c.expectForApt(index, want)
 		}
 		return nil
 	})

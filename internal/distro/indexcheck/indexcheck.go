@@ -1,4 +1,4 @@
-// Package indexcheck checks that a tree on disk has every file that its apt, rpm and pacman indexes name.
+// Package indexcheck checks that a tree on disk has every file that its apt, rpm, pacman and conda indexes name.
 //
 // It sees the tree as a publish would: it follows no symlink out of it, and a file that a .slipwayignore
 // leaves out is missing. It checks no signature.
@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
@@ -59,16 +60,13 @@ const byHashFolder = "by-hash"
 
 var compressions = []string{".gz", ".bz2", ".xz", ".zst"}
 
-// unreadCompressions are the other extensions that apt or pacman accept.
-var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
-
 // formatOf goes by a file's path, and returns nil for most.
 func formatOf(name string) format {
 	base := path.Base(name)
 	switch stem := withoutCompression(base); {
 	case path.Base(path.Dir(path.Dir(name))) == byHashFolder:
 		return nil
-	case slices.Contains(unreadCompressions, path.Ext(base)) && formatOf(strings.TrimSuffix(name, path.Ext(base))) != nil:
+	case slices.Contains(indexfile.UnreadCompressions, path.Ext(base)) && formatOf(strings.TrimSuffix(name, path.Ext(base))) != nil:
 		return func(*checker, string) error {
 			return errors.New("only gzip, bzip2, xz and zstd can be; if another form of it has the same packages, --skip this one")
 		}
@@ -78,6 +76,8 @@ func formatOf(name string) format {
 		return readAptList
 	case base == "repomd.xml" && path.Base(path.Dir(name)) == "repodata":
 		return readRepomd
+	case stem == "repodata.json", stem == "current_repodata.json":
+		return readRepodata
 	case slices.Contains([]string{".db", ".files"}, path.Ext(strings.TrimSuffix(stem, ".tar"))):
 		return readPacman
 	}
@@ -133,7 +133,7 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	case c.report.ProblemCount > 0:
 		return c.report, fail.As(fail.ErrCorrupt, "the tree doesn't match its indexes; problems: %d", c.report.ProblemCount)
 	case c.report.Indexes == 0:
-		return Report{}, fail.As(fail.ErrNotFound, "%q has no apt, rpm or pacman index", dir)
+		return Report{}, fail.As(fail.ErrNotFound, "%q has no apt, rpm, pacman or conda index", dir)
 	}
 	return c.report, nil
 }
@@ -228,6 +228,14 @@ type sum struct{ algorithm, hex string }
 func (e *expectation) addSum(algorithm, hex string) {
 	if algorithms[algorithm] != nil && hex != "" {
 		e.sums = append(e.sums, sum{algorithm, hex})
+	}
+}
+
+// addStrongest is for pacman and conda, which unlike apt check only one hash.
+func (e *expectation) addStrongest(sha256, md5 string) {
+	e.addSum("sha256", sha256)
+	if sha256 == "" {
+		e.addSum("md5", md5)
 	}
 }
 

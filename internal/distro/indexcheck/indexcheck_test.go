@@ -30,6 +30,24 @@ func stanzaFor(name, content string) string {
 	return fmt.Sprintf("Package: p\nfilename: %s\nSize: %d\nSHA256: %x\n\n", name, len(content), sha256.Sum256([]byte(content)))
 }
 
+const emptyMD5 = "d41d8cd98f00b204e9800998ecf8427e"
+
+func TestWhatTheToolsReadPasses(t *testing.T) {
+	const latin1 = `<?xml version="1.0" encoding="ISO-8859-1"?>`
+	repomd := fmt.Sprintf(`<repomd><data type="primary"><checksum type="sha256">%x</checksum><location href="%s"/></data></repomd>`, sha256.Sum256([]byte("<m/>")), "caf\xe9")
+	for name, files := range map[string]map[string]string{
+		"repeated field":  {"Packages": "Section: a\nSection: a\n" + stanzaFor("a", ""), "a": ""},
+		"leading slash":   {"r/dists/s/Packages": stanzaFor("/a", ""), "r/a": ""},
+		"Latin-1":         {"repodata/repomd.xml": latin1 + repomd, "café": "<m/>"},
+		"conda":           {"n/repodata.json": `{"info": {}, "packages": {"a": {"size": 0, "md5": "` + emptyMD5 + `"}}, "removed": ["b"]}`, "n/a": ""},
+		"conda elsewhere": {"repodata.json": `{"packages": {"a": {}}, "info": {"base_url": "https://example.org/"}}`},
+	} {
+		if report, err := Check(t.Context(), write(t.TempDir(), files), Options{}); err != nil {
+			t.Errorf("%s: %v: %q", name, err, report.Problems)
+		}
+	}
+}
+
 func TestOddIndexesAreProblems(t *testing.T) {
 	const list = "dists/s/main/Packages"
 	listed := func(content string) string {
@@ -38,8 +56,16 @@ func TestOddIndexesAreProblems(t *testing.T) {
 	stale := string(testindex.Gzip([]byte(stanzaFor("a", ""))))
 	for says, files := range map[string]map[string]string{
 		"leads out of the tree":       {list: stanzaFor("../a", "")},
-		`"/etc/passwd", named by`:     {list: stanzaFor("/etc/passwd", "")},
+		`"etc/passwd", named by`:      {list: stanzaFor("/etc/passwd", "")},
 		"has no hash of a known kind": {list: "Package: p\nFilename: a\n", "a": ""},
+		"has no SHA-256":              {list: "Package: p\nFilename: a\nSize: 0\nMD5sum: " + emptyMD5 + "\n", "a": ""},
+		`Release", has no SHA-256`:    {list: "", "dists/s/Release": "MD5Sum:\n " + emptyMD5 + " 0 main/Packages\n"},
+		"has no Size":                 {list: strings.Replace(stanzaFor("a", ""), "Size: 0\n", "", 1), "a": ""},
+		"in the future":               {list: "", "dists/s/Release": "Date: " + time.Now().UTC().Add(5*time.Hour).Format(time.RFC1123) + "\n" + listed("")},
+		"expired on":                  {list: "", "dists/s/Release": "Valid-Until: Sat, 01 Jan 2000 00:00:00 UTC\n" + listed("")},
+		`"noarch/a.conda", named by`:  {"noarch/repodata.json": `{"packages.conda": {"a.conda": {"md5": "00"}}}`},
+		"has sha256":                  {"repodata.json": `{"packages": {"a": {"sha256": "00", "md5": "` + emptyMD5 + `"}}}`, "a": ""},
+		`"repodata.json" can't be`:    {"repodata.json": `{"packages": {}`},
 		"is not a size":               {list: "Package: p\nFilename: a\nSize: -1\n"},
 		"it names no file":            {list: "Package: p\n"},
 		"over 16 MiB":                 {list + ".gz": string(testindex.Gzip([]byte(strings.Repeat("x", maxStanza+1<<20))))},
@@ -140,7 +166,7 @@ func FuzzIndexes(f *testing.F) {
 	f.Add(`<repomd><data type="primary"><checksum type="sha">0</checksum><location href="repodata/repomd.xml"/><size>1</size></data></repomd>`)
 	f.Add("%FILENAME%\na\n\n%CSIZE%\n1\n\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		dir := write(t.TempDir(), map[string]string{"Packages": text, "dists/s/Release": text, "repodata/repomd.xml": text, "core.db.tar": text, "a": "x"})
+		dir := write(t.TempDir(), map[string]string{"Packages": text, "dists/s/Release": text, "repodata/repomd.xml": text, "core.db.tar": text, "repodata.json": text, "a": "x"})
 		if report, err := Check(t.Context(), dir, Options{}); (err == nil) != (report.ProblemCount == 0) {
 			t.Errorf("got %+v, %v", report, err)
 		}

@@ -82,10 +82,7 @@ func readDesc(desc io.Reader) (expectation, error) {
 		fields[name] = value
 	}
 	want := expectation{path: fields["%FILENAME%"]}
-	want.addSum("sha256", fields["%SHA256SUM%"])
-	if len(want.sums) == 0 { // unlike apt, pacman checks only the strongest
-		want.addSum("md5", fields["%MD5SUM%"])
-	}
+	want.addStrongest(fields["%SHA256SUM%"], fields["%MD5SUM%"])
 	if want.path == "" {
 		return expectation{}, errors.New("it names no file")
 	}

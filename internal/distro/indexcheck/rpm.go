@@ -7,6 +7,8 @@ import (
 	"io"
 	"path"
 	"strings"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // An rpmFile is the part that repomd.xml's entries and primary.xml's have in common.
@@ -49,10 +51,22 @@ func readRepomd(c *checker, index string) error {
 	return nil
 }
 
+// toUTF8 decodes XML that declares another encoding.
+func toUTF8(encoding string, text io.Reader) (io.Reader, error) {
+	switch strings.ToLower(encoding) {
+	case "us-ascii", "ascii", "utf8":
+		return text, nil
+	case "iso-8859-1", "latin1":
+		return charmap.ISO8859_1.NewDecoder().Reader(text), nil
+	}
+	return nil, errors.New("only UTF-8, Latin-1 and ASCII can be read")
+}
+
 // readRPMFiles checks the file of each element with a name. One with a base URL of its own is on another server.
 func (c *checker) readRPMFiles(index, root, element string, visit func(kind, name string)) error {
 	return c.read(index, func(in *stanzaLimiter) error {
 		decoder := xml.NewDecoder(in)
+		decoder.CharsetReader = toUTF8
 		for begun := false; ; {
 			in.next()
 			token, err := decoder.Token()
