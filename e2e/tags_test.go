@@ -17,9 +17,9 @@ func newTaggedSite(t *testing.T, nodes int) *site {
 	s.origin = testcluster.Start(t, testcluster.Options{Nodes: nodes, Retention: shortRetention})
 	s.env = append(s.env, "SLIPWAY_REPO="+s.origin.RepoFile, "SLIPWAY_KEY="+s.origin.AdminKey)
 	s.write("iso", payload(1))
-	s.origin.Publish(map[string]string{"iso": payload(1), "bad": "backdoor", "note": "first"})
+	s.origin.Publish(map[string]string{"iso": payload(1), "old.deb": "package", "bad": "backdoor", "note": "first"})
 	s.want("1", "slipway tag first; date +%s >then; sleep 1")
-	s.origin.Publish(nil, "iso", "bad")
+	s.origin.Publish(nil, "iso", "old.deb", "bad")
 	for i := range 78 {
 		s.origin.Publish(map[string]string{"note": fmt.Sprint(i)})
 	}
@@ -53,7 +53,7 @@ func TestATagOutlastsExpiryUntilItIsDeleted(t *testing.T) {
 	s.awaitCode("409", plain+"/v/first/iso")
 	s.awaitCode("409", keeper+"/v/other/iso")
 	s.awaitCode("404", origin+"/v/other/iso")
-	s.awaitCode("404", keeper+"/pub/iso")
+	s.awaitCode("404", keeper+"/pub/old.deb")
 	s.want("80\n1", "slipway log | cut -d' ' -f1")
 	s.want("first  1", "slipway tag | cut -c-8")
 	s.wantExit(4, "", "slipway cat --version other note")

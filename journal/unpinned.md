@@ -15,10 +15,14 @@
 A poller on one kept-alive connection would never see a new version, so asking for the first path again starts afresh. Behind nginx every request comes on a connection of its
 own, so nginx names the client's in a header.
 
-A 404 searches every retained version, and apt asks for absent files at each update. The server remembers up to which version it has searched for a path, and runs two searches at a time.
+**Which files come back.** At first all did, and a suite that dropped its `InRelease` went on giving the old one. We then listed the names that tools start from, and conda and apk were missing from the list.
+The rule is now the other way round: only packages and hash-named files come back (`format/filename`). A format that we don't know then gets a 404 for an old package, which is an error, where it got an old index with no error.
+Reading the indexes to learn what they name was not built: it would help only the formats that we parse, and a mirror would parse on a reader's request.
+
+A 404 for a package searches every retained version. The server remembers up to which version it has searched for a path, and runs two searches at a time.
 Reads here don't extend retention: nobody has a version to finish.
 
-**What it costs.** A deleted file stays reachable for the retention period, and two promises are gone. That is why it is off by default.
+**What it costs.** A deleted package stays reachable for the retention period, and two promises are gone. That is why it is off by default.
 
 ## A cache that outlasts a publish
 

@@ -52,7 +52,7 @@ func TestAMirrorServesNoRetiredKeysVersionInPlaceOfTheTrueOne(t *testing.T) {
 		m := start(t, c)
 		m.await(u.publish(files{"a": []byte("one")}))
 		for _, version := range []uint64{2, 3} {
-			must(m.board.PostRoot(u.sign(version, files{"a": []byte("thief"), "evil": {1}}).Note))
+			must(m.board.PostRoot(u.sign(version, files{"a": []byte("thief"), "evil.deb": {1}}).Note))
 			m.await(version)
 		}
 		u.rotate()
@@ -72,7 +72,7 @@ func TestAMirrorServesNoRetiredKeysVersionInPlaceOfTheTrueOne(t *testing.T) {
 		for range 2 {
 			m.expect("/v/3/a", http.StatusConflict, nil)
 			m.expect("/roots/3", http.StatusConflict, nil)
-			m.expect("/u/evil", http.StatusNotFound, nil)
+			m.expect("/u/evil.deb", http.StatusNotFound, nil)
 			m.expect("/u/a", http.StatusOK, []byte("four"))
 			m.stop()
 			m = start(t, c)

@@ -186,17 +186,17 @@ func TestOneHostsSearchesLeaveRoomForAnothers(t *testing.T) {
 		store.Store = c.Store
 		c.Store = store
 	})
-	s.publish(files{"old": "old"})
-	s.publish(files{"old": deleted})
+	s.publish(files{"old.deb": "old"})
+	s.publish(files{"old.deb": deleted})
 	defer close(store.resume)
 	const crowd = 8
 	for i := range crowd {
-		fmt.Fprintf(s.dial(), "GET /d/absent-%d HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n", i)
+		fmt.Fprintf(s.dial(), "GET /d/absent-%d.deb HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n", i)
 	}
 	for store.searches.Load() == 0 {
 		s.do("/latest")
 	}
-	s.wantBody(s.do("/d/old"), 200, "old")
+	s.wantBody(s.do("/d/old.deb"), 200, "old")
 	if n := store.searches.Load(); n != 2 {
 		t.Errorf("%d searches began while the host's first was under way", n-1)
 	}

@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -62,8 +63,7 @@ func visitKey(w *reply, r *http.Request) object.ID {
 	return object.Sum([]byte(w.client.String() + " " + connection))
 }
 
-// readUnpinned answers from the visit's version, or else from the newest
-// retained one that has a file at the path.
+// readUnpinned answers from the visit's version, or else from the one that [unpinnedHandler.lookBack] chooses.
 func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) error {
 	if err := checkPathLength(path); err != nil {
 		return err
@@ -156,32 +156,10 @@ func (u *unpinnedHandler) hasPath(ctx context.Context, version uint64, path stri
 	return entry.Kind != manifest.Absent && u.versions.offersFiles(version), err
 }
 
-// entryPoints are the fixed names that apt, dnf, conda and apk start from.
-var entryPoints = map[string]bool{
-	"InRelease": true, "Release": true, "repomd.xml": true,
-	"repodata.json": true, "current_repodata.json": true, "repodata.jlap": true, "repodata_shards.msgpack": true,
-	"APKINDEX.tar": true,
-}
-
-// isEntryPoint reports whether a package manager asks for a file without having read
-// its name in another. An old one would keep the tool on an old index.
-func isEntryPoint(path string) bool {
-	_, name := manifest.Split(path)
-	for _, signature := range []string{".gpg", ".asc", ".sig", ".key"} {
-		name = strings.TrimSuffix(name, signature)
-	}
-	for _, compression := range []string{".zst", ".bz2", ".gz"} {
-		if plain, ok := strings.CutSuffix(name, compression); ok && entryPoints[plain] {
-			return true
-		}
-	}
-	return entryPoints[name] || strings.HasSuffix(name, ".db") || strings.HasSuffix(name, ".files")
-}
-
-// lookBack returns the newest retained version that has a file at the path, or
-// else the newest of all.
+// lookBack returns the newest retained version that has a file which an old index may name, or
+// else the newest of all. Any other deleted file could be an index itself, and keep a tool on old packages.
 func (u *unpinnedHandler) lookBack(ctx context.Context, newest uint64, path string) (uint64, error) {
-	if isEntryPoint(path) {
+	if !filename.IsVersioned(path) {
 		return newest, nil
 	}
 	version, err := u.findOther(ctx, newest, path, object.ID{})

@@ -39,14 +39,14 @@ func TestNoURLIsUnpinnedByDefault(t *testing.T) {
 func TestAnAliasServesTheNewestVersionThatHasTheFile(t *testing.T) {
 	s := newSite(t, withAliases("/debian=apt", "/debian/extra/=/other/", "/=/"), func(c *Config) { c.PublicURL = "http://example.org/pub" })
 	s.want(s.do("/debian/Release"), 503)
-	s.publish(files{"apt/Release": "1", "apt/old": "first", "other/x": "x"})
-	s.want(s.fresh("/debian/later"), 404)
-	s.publish(files{"apt/Release": "2", "apt/old": "second", "apt/later": "later"})
-	s.publish(files{"apt/Release": "3", "apt/old": deleted, "apt/later": deleted})
+	s.publish(files{"apt/Release": "1", "apt/old.deb": "first", "other/x": "x"})
+	s.want(s.fresh("/debian/later.deb"), 404)
+	s.publish(files{"apt/Release": "2", "apt/old.deb": "second", "apt/later.deb": "later"})
+	s.publish(files{"apt/Release": "3", "apt/old.deb": deleted, "apt/later.deb": deleted})
 
 	s.wantBody(s.fresh("/debian/Release"), 200, "3", "Cache-Control: no-cache", "Slipway-Version: 3")
-	s.wantBody(s.fresh("/debian/old"), 200, "second", "Slipway-Version: 2")
-	s.wantBody(s.fresh("/debian/later"), 200, "later")
+	s.wantBody(s.fresh("/debian/old.deb"), 200, "second", "Slipway-Version: 2")
+	s.wantBody(s.fresh("/debian/later.deb"), 200, "later")
 	s.wantBody(s.fresh("/debian/.//Release"), 200, "3")
 	s.wantBody(s.fresh("/debian/extra/x"), 200, "x")
 	s.wantBody(s.fresh("/other/x"), 200, "x")
@@ -61,8 +61,8 @@ func TestAnAliasServesTheNewestVersionThatHasTheFile(t *testing.T) {
 		t.Error("a read that names no version extended one")
 	}
 	check(s.store.Expire(2))
-	s.wantBody(s.fresh("/debian/old"), 200, "first")
-	s.want(s.fresh("/debian/later"), 404)
+	s.wantBody(s.fresh("/debian/old.deb"), 200, "first")
+	s.want(s.fresh("/debian/later.deb"), 404)
 }
 
 func TestAConnectionReadsOneVersionUntilItStartsAgain(t *testing.T) {
@@ -133,9 +133,10 @@ func TestAResumeIsRefusedHoweverTheFileCameToDiffer(t *testing.T) {
 	s.want(s.fresh("/d/again", "Range: bytes=0-1,5-6"), 412)
 }
 
-func TestADeletedEntryPointIsGoneAtOnce(t *testing.T) {
+func TestOnlyAPackageOutlastsItsDeletion(t *testing.T) {
 	s := newSite(t, withAliases("/d=/"))
-	names := []string{"InRelease", "Release", "Release.gpg", "repomd.xml", "repomd.xml.asc", "core.db", "core.db.sig", "core.files"}
+	names := []string{"InRelease", "Release", "Release.gpg", "repomd.xml", "repomd.xml.asc", "core.db", "core.db.sig", "core.files",
+		"Packages.gz", "repodata.json.zst", "APKINDEX.tar.gz", "packagesite.pkg", "catalog"}
 	for _, content := range []string{"index", deleted} {
 		tree := files{"r/pkg.deb": content}
 		for _, name := range names {

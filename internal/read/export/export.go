@@ -83,6 +83,8 @@ type Options struct {
 
 	// uptime is the clock that Grace runs on.
 	uptime func() time.Duration
+	// freeSpace returns the bytes that a folder has room for.
+	freeSpace func(dir string) (uint64, error)
 }
 
 // An Export is a folder of trees, locked against other processes. Its methods must not overlap, apart from Progress.
@@ -122,6 +124,9 @@ func Open(o Options) (_ *Export, err error) {
 	}
 	if o.uptime == nil {
 		o.uptime = uptime
+	}
+	if o.freeSpace == nil {
+		o.freeSpace = freeSpace
 	}
 	e := &Export{opts: o, renewed: map[string]bool{}, logger: cmp.Or(o.Session.Logger, slog.New(slog.DiscardHandler))}
 	if e.rules, err = pathlist.NewRules(o.Exclude); err != nil {

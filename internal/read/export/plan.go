@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
-	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -140,7 +139,10 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	if _, err := e.applyToLinks(links, version); err != nil {
 		return err
 	}
-	redate := e.risingTimes(ctx, s)
+	redate, err := e.risingTimes(ctx, s, version)
+	if err != nil {
+		return err
+	}
 	before, err := e.log.links(last.Links)
 	if err != nil {
 		return err
@@ -172,20 +174,28 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 	})
 }
 
-// risingTimes returns a function that dates what a path has in a version, given what it has in the log.
-// Servers date no file before the last recovery. Here that goes for each that is written anyway, and for lists of
-// packages, which tools fetch by time alone. To redate the others would copy the whole tree.
-func (e *Export) risingTimes(ctx context.Context, s *session.Session) func(path string, was, now manifest.Entry) manifest.Entry {
+// A dating gives a time to what a path has in a version, given what it has in the log.
+type dating func(path string, was, now manifest.Entry) manifest.Entry
+
+// risingTimes returns a version's dating.
+// Servers date no file before the last recovery. Here that goes for each that is written anyway, and for the [redatable] ones.
+func (e *Export) risingTimes(ctx context.Context, s *session.Session, version iter.Seq2[manifest.Change, error]) (_ dating, err error) {
 	last, root := e.state.Head, s.Root()
 	if trust.Epoch(root.Version) == 0 {
-		return func(_ string, _, now manifest.Entry) manifest.Entry { return now }
+		return func(_ string, _, now manifest.Entry) manifest.Entry { return now }, nil
 	}
 	recoveredAt := cmp.Or(s.RecoveredAt(ctx), session.RecoveredBy(root))
 	justRecovered := last.Seq > 0 && trust.Epoch(root.Version) > trust.Epoch(last.Version)
+	var maxSize uint64
+	if justRecovered {
+		if maxSize, err = e.redateLimit(version); err != nil {
+			return nil, err
+		}
+	}
 	return func(path string, was, now manifest.Entry) manifest.Entry {
 		switch {
 		case now.Kind == manifest.Absent || now.Kind == manifest.Dir || e.state.Orders.withholds(now):
-		case justRecovered && (!was.Same(now) || indexfile.IsList(path)):
+		case justRecovered && (!was.Same(now) || redatable(path, now, maxSize)):
 			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp+1)
 		case !was.Same(now):
 			now.Stamp = max(now.Stamp, recoveredAt)
@@ -197,7 +207,7 @@ func (e *Export) risingTimes(ctx context.Context, s *session.Session) func(path 
 			now.Stamp = max(now.Stamp, was.Stamp)
 		}
 		return now
-	}
+	}, nil
 }
 
 // appendToLog makes the entry that leads to a new head. A change's Old is as it was logged if the

@@ -1,8 +1,11 @@
 package export
 
 import (
+	"fmt"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -46,21 +49,28 @@ func TestANewExportOfARecoverysOwnVersionIsLaterThanTheLostOne(t *testing.T) {
 	})
 }
 
-// A client may have had the lost list from another server.
-func TestARecoveryRedatesTheListsOfAnExportThatMissedTheLostVersion(t *testing.T) {
-	simulate(t, func(t *testing.T, s *site) {
-		kept := s.Publish(files{"core.db": "1", "a.pkg.tar.zst": "a"})
-		before := must(os.Stat(s.update() + "/a.pkg.tar.zst"))
-		lost := s.Publish(files{"core.db": "2"})
-		s.Recover(kept)
-		tree := s.update()
-		if got := must(os.Stat(tree + "/core.db")).ModTime().Unix(); got <= lost.Stamp {
-			t.Errorf("the list is of %d, and the lost one was of %d", got, lost.Stamp)
-		}
-		if !os.SameFile(before, must(os.Stat(tree+"/a.pkg.tar.zst"))) {
-			t.Error("the package was copied")
-		}
-	})
+// A client may have had the lost file from another server.
+func TestARecoveryRedatesAnExportThatMissedTheLostVersion(t *testing.T) {
+	const pkg = "a-1-1-any.pkg.tar.zst"
+	for free, redated := range map[uint64][]string{1 << 30: {"core.db", "catalog", "latest.iso"}, 100_000: {"core.db", "catalog"}} {
+		t.Run(fmt.Sprint(free, " bytes free"), func(t *testing.T) {
+			simulate(t, func(t *testing.T, s *site) {
+				s.freeSpace = func(string) (uint64, error) { return free, nil }
+				tree := files{"core.db": "1", "catalog": "1", "latest.iso": strings.Repeat("1", 60_000), pkg: "a"}
+				kept := s.Publish(tree)
+				before := s.update()
+				lost := s.Publish(files{"core.db": "2", "catalog": "2", "latest.iso": "2"})
+				s.Recover(kept)
+				after := s.update()
+				for name := range tree {
+					was, now := must(os.Stat(before+"/"+name)), must(os.Stat(after+"/"+name))
+					if want := slices.Contains(redated, name); want != (now.ModTime().Unix() > lost.Stamp) || want == os.SameFile(was, now) {
+						t.Errorf("%s is of %d, and the lost version was of %d", name, now.ModTime().Unix(), lost.Stamp)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestAVersionThatARecoveryGaveUpIsNoLongerOffered(t *testing.T) {
