@@ -33,7 +33,7 @@ var probes = map[string]string{
 // unprobed are the routes that read no file, and two that have tests of their own below: a push, and /slipway-files/.
 var unprobed = []string{
 	wire.PathOffers, wire.PathPush, wire.PathHead, wire.PathRoot, wire.PathKeyList, wire.PathHeartbeat, wire.PathMirrors, wire.PathTakedowns,
-	wire.PathCheckpointNote, wire.PathCheckpoint, wire.PathTag, wire.PathGaps, wire.PathDisplacedNote, wire.PathDisplaced,
+	wire.PathCheckpointNote, wire.PathCheckpoint, wire.PathTag, wire.PathGaps, wire.PathDisplacedNote, wire.PathDisplaced, wire.PathWatermark,
 	wire.PathStatus, wire.PathFleet, "/latest", "/robots.txt", "/healthz", "/metrics", "/", "/versions", "/slipway-files/",
 }
 

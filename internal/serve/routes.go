@@ -30,6 +30,8 @@ type handlers struct {
 	notes   *noteHandler
 	status  *statusHandler
 	metrics *metrics
+
+	watermarks *watermarkHandler
 }
 
 func (h handlers) routes() []route {
@@ -56,6 +58,7 @@ func (h handlers) routes() []route {
 		{wire.PathGaps, "gaps", http.MethodGet, uplink.Reading, h.notes.gaps},
 		{wire.PathDisplacedNote, "checkpoint", http.MethodGet, uplink.Announcing, h.notes.displacedNote},
 		{wire.PathDisplaced, "checkpoint", http.MethodGet, uplink.Reading, h.notes.displaced},
+		{wire.PathWatermark, "watermark", http.MethodPost, uplink.Announcing, h.watermarks.report},
 		{"/latest", "latest", http.MethodGet, uplink.Reading, h.notes.latest},
 		{"/latest/", "latest", http.MethodGet, uplink.Reading, h.files.latestPath},
 		{"/robots.txt", "robots", http.MethodGet, uplink.Reading, robots},

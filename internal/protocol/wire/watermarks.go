@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+)
+
+// PathWatermark takes a mirror's [Watermark], and gives the highest that the server has heard from it, in JSON.
+const PathWatermark = "/watermark"
+
+// A mirror reports under one or two names, which others can't guess.
+const (
+	maxWatermarkIDs    = 2
+	maxWatermarkIDSize = 64
+)
+
+// A Watermark is the highest version that a mirror has offered, or is about to.
+// Other servers remember it, so that the mirror can tell a reboot from a restored disk.
+type Watermark struct {
+	Version uint64 `json:"version"`
+	// Rising says that the mirror may offer later versions before it reports again.
+	Rising bool `json:"rising,omitempty"`
+}
+
+// Later returns whichever of two reports a mirror sends last. They may arrive in any order.
+func (w Watermark) Later(other Watermark) Watermark {
+	if other.Version > w.Version || (other.Version == w.Version && !other.Rising) {
+		return other
+	}
+	return w
+}
+
+// IsFinal reports whether w says that the mirror has offered nothing higher.
+func (w Watermark) IsFinal() bool { return w.Version > 0 && !w.Rising }
+
+// ParseWatermark reads the query of a request for [PathWatermark].
+func ParseWatermark(query url.Values) (ids []string, w Watermark, err error) {
+	ids = query["id"]
+	invalid := func(id string) bool { return id == "" || len(id) > maxWatermarkIDSize }
+	if len(ids) == 0 || len(ids) > maxWatermarkIDs || slices.ContainsFunc(ids, invalid) {
+		return nil, w, fmt.Errorf("give 1 to %d ids, each of 1 to %d bytes", maxWatermarkIDs, maxWatermarkIDSize)
+	}
+	if w.Version, err = strconv.ParseUint(query.Get("version"), 10, 64); err != nil {
+		return nil, w, fmt.Errorf("version: %w", err)
+	}
+	w.Rising = query.Has("rising")
+	return ids, w, nil
+}
+
+// ReportWatermark tells the server a mirror's watermark, and returns the highest that it has heard under any of those names.
+// The zero Watermark only asks, and is the answer of a server that has heard none.
+func (c *Client) ReportWatermark(ctx context.Context, ids []string, w Watermark) (highest Watermark, err error) {
+	query := url.Values{"id": ids, "version": {strconv.FormatUint(w.Version, 10)}}
+	if w.Rising {
+		query.Set("rising", "")
+	}
+	err = c.do(ctx, request{path: PathWatermark, query: query, body: []byte{}, versioned: true}, decodeJSON(&highest, MaxDocument))
+	return highest, err
+}
