@@ -19,7 +19,8 @@ type noteHandler struct {
 	versions *versionGate
 	gate     *objectGate
 	limits   *limits
-	fence    func() []byte // [Config.Fence]
+	fence    func() []byte      // [Config.Fence]
+	onFence  func([]byte) error // [Config.OnFence]
 	stopping context.Context
 }
 

@@ -100,8 +100,10 @@ type Config struct {
 	HasExpired func(version uint64) bool
 	// IsNewIn, if set, says whether a blob became public with one of some trees. No others are pushed.
 	IsNewIn func(trees []object.ID, blob object.ID) bool
-	// Fence, if set, returns the key list of a recovery that has left the node behind, or nil.
+	// Fence, if set, returns the key list of a recovery that the server has heard of and is no part of, or nil.
 	Fence func() []byte
+	// OnFence, if set, takes such a list from whoever brings it.
+	OnFence func(keyList []byte) error
 	// Fleet is set on an origin node. It returns the leader's view of the
 	// mirrors, or says why it can't, and is called at most once a second.
 	Fleet  func(context.Context) (fleet.View, error)
@@ -188,7 +190,7 @@ func (s *Server) newHandlers() (h handlers) {
 	}
 	h.notes = &noteHandler{
 		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,
-		fence: s.Fence, stopping: s.stopping,
+		fence: s.Fence, onFence: s.OnFence, stopping: s.stopping,
 	}
 	h.status = &statusHandler{
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,

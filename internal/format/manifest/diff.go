@@ -2,11 +2,15 @@ package manifest
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/object"
 )
+
+// ErrSkipNode, from a [Loader], has [Diff] go on as if that part of a directory were empty.
+var ErrSkipNode = errors.New("the listing is skipped")
 
 // Diff yields, in tree order, the changes that turn one tree into another,
 // with everything beneath an added or removed directory. It loads only the
@@ -95,6 +99,9 @@ func (c *cursor) advance(ctx context.Context, nodes Loader) (Entry, error) {
 		return *p.entry, nil
 	}
 	n, err := load(ctx, nodes, p.node, false, p.height)
+	if errors.Is(err, ErrSkipNode) {
+		return Entry{}, nil
+	}
 	if err != nil {
 		return Entry{}, err
 	}

@@ -85,9 +85,23 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 	changes := func(withAll bool) commit.Changes {
 		return stamped(effect.changes(ctx, o.nodes(), withAll), effect.Head)
 	}
+	if r, err = o.writeChanges(ctx, changes(true), changes(false), put); err != nil {
+		return r, err
+	}
+	if effect.Asked != nil {
+		if err := r.writeReliance(ctx, o.nodes(), effect, put); err != nil {
+			return r, err
+		}
+	}
+	r.facts, err = buildFile(func(w io.Writer) error { return effect.writeFacts(ctx, o.nodes(), w) }, put)
+	return r, err
+}
+
+// writeChanges makes a revision's list of all its changes, and its content from those that bring a file.
+func (o Objects) writeChanges(ctx context.Context, all, bringing commit.Changes, put func(object.Object) error) (r Revision, err error) {
 	files := func(yield func(manifest.Change, error) bool) {
 		var count uint64
-		for c, err := range changes(false) {
+		for c, err := range bringing {
 			if err == nil && c.New.Size == 0 {
 				continue
 			}
@@ -106,16 +120,7 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 	}
 	r.content = content
 
-	r.changes, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, changes(true)) }, put)
-	if err != nil {
-		return r, err
-	}
-	if effect.Asked != nil {
-		if err := r.writeReliance(ctx, o.nodes(), effect, put); err != nil {
-			return r, err
-		}
-	}
-	r.facts, err = buildFile(func(w io.Writer) error { return effect.writeFacts(ctx, o.nodes(), w) }, put)
+	r.changes, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, all) }, put)
 	return r, err
 }
 

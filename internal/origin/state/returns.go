@@ -20,10 +20,11 @@ type LeftNode struct {
 type Return struct {
 	Stage string `json:"stage"`
 	// Version and Tree are those of the last.
-	Version   uint64    `json:"version"`
-	Tree      object.ID `json:"tree,omitzero"`
-	Committed bool      `json:"committed,omitempty"`
-	LeftOut   int       `json:"left_out,omitempty"`
+	Version uint64    `json:"version"`
+	Tree    object.ID `json:"tree,omitzero"`
+	// Committed is the last of them that is known to have been committed, and LeftOut counts the files and folders that were damaged.
+	Committed uint64 `json:"committed,omitempty"`
+	LeftOut   int    `json:"left_out,omitempty"`
 }
 
 // noteLeftBehind adds nodes, each in place of any at its address.

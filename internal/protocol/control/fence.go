@@ -18,4 +18,7 @@ type Doubt struct {
 	Members []string `json:"members,omitempty"`
 	// Recent says that every member was in touch seconds ago.
 	Recent bool `json:"recent,omitempty"`
+	// Excused says that a recovery is unlikely: the absence is shorter than its watch, or mirrors
+	// know of none. A change that it could bring back as a stage then waits for no answer.
+	Excused bool `json:"excused,omitempty"`
 }

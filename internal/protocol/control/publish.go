@@ -131,6 +131,10 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 	if request.ListEffects {
 		reply = receiveChanges(&outcome, request.Effects)
 	}
+	heeded := heedUnexcused
+	if request.Stage != "" && !request.DryRun {
+		heeded = heedAll
+	}
 	var last *attempt
 	defer c.issuers.Delete(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
@@ -150,12 +154,12 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			return err
 		}
 		if request.DryRun { // whose reply is shown as it comes
-			if err := c.requireTrueOrigin(try); err != nil {
+			if err := c.requireTrueOrigin(try, heeded); err != nil {
 				return err
 			}
 			return send()
 		}
-		err := c.change(try, send)
+		err := c.change(try, heeded, send)
 		if retry, again := errors.AsType[*RetryError](err); again && whole && retry.Proposed {
 			c.inDoubt.Store(request.ID, true)
 		}

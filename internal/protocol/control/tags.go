@@ -33,7 +33,7 @@ func (c *Client) Tag(ctx context.Context, t Tagging) (version uint64, _ error) {
 	}
 	sent := false
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
-		return c.change(try, func() error {
+		return c.change(try, heedAll, func() error {
 			sent = true
 			return try.post(string(Tag), bytes.NewReader(body), &version)
 		})

@@ -52,7 +52,7 @@ func (c *Client) guard(try *attempt, path string, send func() error) error {
 	}
 	switch {
 	case slices.Contains(changingCalls, call):
-		return c.change(try, send)
+		return c.change(try, heedAll, send)
 	case slices.Contains(uploadingCalls, call):
 		if _, err := c.vet(try); err != nil {
 			return err
@@ -61,10 +61,23 @@ func (c *Client) guard(try *attempt, path string, send func() error) error {
 	return send()
 }
 
+// A heed returns the doubt that a call must look into before it goes on, or nil.
+type heed func(*Doubt) *Doubt
+
+func heedAll(doubt *Doubt) *Doubt { return doubt }
+
+// heedUnexcused is for a call that makes a version, since a recovered origin gets that back from the nodes that it left behind.
+func heedUnexcused(doubt *Doubt) *Doubt {
+	if doubt != nil && doubt.Excused {
+		return nil
+	}
+	return doubt
+}
+
 // change runs send only on the true origin. If the reply shows that the node may
 // have ceased to be that, it returns a [RetryError] in its place.
-func (c *Client) change(try *attempt, send func() error) error {
-	if err := c.requireTrueOrigin(try); err != nil {
+func (c *Client) change(try *attempt, heeded heed, send func() error) error {
+	if err := c.requireTrueOrigin(try, heeded); err != nil {
 		return err
 	}
 	before := c.news.newest()
@@ -72,7 +85,7 @@ func (c *Client) change(try *attempt, send func() error) error {
 	if _, again := errors.AsType[*RetryError](err); again {
 		return err
 	}
-	if !c.news.await(try, try.doubt, untilEnded) || c.news.newest() != before {
+	if !c.news.await(try, heeded(try.doubt), untilEnded) || c.news.newest() != before {
 		return &RetryError{Reason: "a recovery may have left this node behind", Proposed: true}
 	}
 	return err
@@ -83,16 +96,16 @@ func (c *Client) FindTrueOrigin(ctx context.Context) error {
 	if _, _, err := c.begin(ctx, Opening{}); errors.Is(err, fail.ErrUnavailable) { // one that has stopped publishing still takes other changes
 		return err
 	}
-	return c.newLeaderSearch(string(Leads)).retry(ctx, c.requireTrueOrigin)
+	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return c.requireTrueOrigin(try, heedAll) })
 }
 
 // requireTrueOrigin is vet that also hears out the servers which the leader misses.
-func (c *Client) requireTrueOrigin(try *attempt) error {
+func (c *Client) requireTrueOrigin(try *attempt, heeded heed) error {
 	leader, err := c.vet(try)
 	if err != nil {
 		return err
 	}
-	if !c.news.await(try, leader.doubt, untilOverdue) {
+	if !c.news.await(try, heeded(leader.doubt), untilOverdue) {
 		return &RetryError{Reason: "the servers that might know of a recovery have not had their time"}
 	}
 	return c.fenceIfBehind(try, leader.epoch)

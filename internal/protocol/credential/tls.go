@@ -29,6 +29,15 @@ const removedNode = "SLIPWAY REMOVED NODE V1"
 // WithoutNode returns an authority under which the named origin node is a stranger.
 func WithoutNode(authority, name string) string { return withBlock(authority, removedNode, name) }
 
+// WithRemovedNodes returns an authority's certificate alone, under which no node is a stranger.
+func WithRemovedNodes(authority string) string {
+	block, _ := pem.Decode([]byte(authority))
+	if block == nil {
+		return authority
+	}
+	return encodePEM(block.Type, block.Bytes)
+}
+
 // IsRemoved reports whether an authority names an origin node's credential as void.
 func IsRemoved(authority, name string) bool {
 	return slices.Contains(blocks(authority, removedNode), name)

@@ -222,7 +222,11 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 		f.Logged = d.backedUp
 	}
 	command := n.Command
-	command.Args = slices.Concat([]string{"recover", "--json", "--watch=0"}, n.Args[1:], flags)
+	command.Args = []string{"recover", "--help"}
+	if help, _ := command.Output(d.ctx); strings.Contains(help, "--watch") { // release 0.7.0 doesn't watch
+		flags = append(slices.Clip(flags), "--watch=0")
+	}
+	command.Args = slices.Concat([]string{"recover", "--json"}, n.Args[1:], flags)
 	output, err := command.Output(d.ctx)
 	// A version that was on its way to the mirrors has to be given up by name. That excuses
 	// nothing: the judge still asks for all up to kept.
