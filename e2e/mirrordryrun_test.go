@@ -12,3 +12,11 @@ func TestAMirrorsDryRunChecksTheDiskLimit(t *testing.T) {
 	s.wantExit(2, "raise --disk-limit", "slipway mirror --dry-run --disk-limit 2MB")
 	s.want("Version 1", "slipway mirror --dry-run --disk-limit 10GB | cut -c-9")
 }
+
+func TestAMirrorsDryRunPassesALimitThatHoldsTheTreeAsStored(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.sh("head -c 2000000 /dev/urandom >tree/f; for i in 1 2 3 4 5 6 7 8 9; do cp tree/f tree/$i; done; seq -f %%01000g 20000 >tree/text; slipway publish tree")
+	s.want("Version 1", "slipway mirror --dry-run --disk-limit 15MB 2>said | cut -c-9; grep -q 'may do' said")
+	s.want("1", "slipway mirror --once --data copy --disk-limit 15MB")
+}

@@ -202,8 +202,12 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 	}
 	needed := mirror.DiskNeeded(head.Root)
 	if limit := settings.DiskLimit; limit > 0 && limit < needed {
-		return fail.As(fail.ErrUsage, "a disk limit of %v may not hold version %d, which needs up to %v, plus whatever changes in %v: raise --disk-limit, or disk_limit in the config file",
-			limit, head.Version, needed, units.Duration(head.Retention))
+		least := m.LeastDiskNeeded(cmd.Context(), head.Root)
+		if limit < least {
+			return fail.As(fail.ErrUsage, "a disk limit of %v is too small, since a mirror of version %d needs at least %v: raise --disk-limit, or disk_limit in the config file",
+				limit, head.Version, least)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "slipway: a disk limit of %v may do, but is below the most that a copy can take. It needs at least %v.\n", limit, least)
 	}
 	return printResult(cmd,
 		map[string]uint64{"version": head.Version, "size": head.Size, "entries": head.Count, "disk_needed": uint64(needed)},

@@ -10,17 +10,8 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
-	"github.com/harborline/slipway/internal/format/trust"
-	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 )
-
-// DiskNeeded is the most that a first copy of a version takes: its files, and
-// their manifests and index, and the reserve. Text takes less, since it is stored compressed.
-func DiskNeeded(root trust.Root) units.Bytes {
-	const perEntry, workingSpace = 250, 64 << 20
-	return units.Bytes(root.Size + root.Size/100 + perEntry*root.Count + store.ReserveFor(root.Size) + workingSpace)
-}
 
 // seeding reports whether the seed is still of use. After the first version it
 // is ignored, so the operator may delete it and leave the setting.
