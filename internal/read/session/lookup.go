@@ -140,6 +140,7 @@ func (s *Session) locate(ctx context.Context, paths []string, depth wire.Depth) 
 		}
 	}
 	if s.staged == nil {
+		s.lookupBehind(ctx, paths, depth)
 		paths = s.lookup(ctx, paths, depth)
 	}
 	// Not fetching a node twice ends the loop even if memory can't hold them all.
@@ -194,6 +195,20 @@ func (s *Session) loadNodes(ctx context.Context, ids []object.ID) error {
 		}
 	}
 	return s.keep(ctx, remote)
+}
+
+// lookupBehind takes what it can from a mirror that lacks the version, which spares the origin's link.
+func (s *Session) lookupBehind(ctx context.Context, paths []string, depth wire.Depth) {
+	mirror := s.behind.Load()
+	if mirror == nil {
+		return
+	}
+	paths = s.trace(ctx, s.root.Tree, paths).stuck
+	l := wire.Lookup{Version: s.root.Version, Tree: s.root.Tree, Depth: depth, Paths: paths}
+	call := s.reader.startLookup(ctx, mirror, s.memory, l, connsFor(len(paths)*pathBytes, maxConns))
+	if err := s.await(ctx, call); err != nil && ctx.Err() == nil {
+		s.behind.Store(nil)
+	}
 }
 
 // lookup asks the holder for the paths that need it, and failing that one more

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session/hedge"
 	"github.com/harborline/slipway/internal/read/session/serverset"
@@ -36,6 +37,34 @@ func (r *Reader) askOriginsVersion(ctx context.Context, origins []*wire.Client) 
 		<-done
 		return best.root.Version
 	}
+}
+
+// mirrorsOffer returns the best offer of the listed mirrors, and those that made it, if it may stand in for the newest.
+// That is so if only origin nodes hold the newest, and the mirrors' version was superseded within [staleAfter].
+func (r *Reader) mirrorsOffer(ctx context.Context, set serverset.Set, replies []hedge.Reply[offer], newest offer, holders []*wire.Client) (offer, []*wire.Client) {
+	unlisted := func(reply hedge.Reply[offer]) bool { return !slices.Contains(set.Mirrors, reply.From) }
+	best, mirrors := r.bestOffer(slices.DeleteFunc(slices.Clone(replies), unlisted))
+	if len(mirrors) == 0 || best.root.Version == newest.root.Version {
+		return offer{}, nil
+	}
+	// A recovery may have given up a version from before it.
+	if trust.Epoch(best.root.Version) != trust.Epoch(newest.root.Version) {
+		return offer{}, nil
+	}
+	if best.fresh() {
+		return best, mirrors
+	}
+	// A mirror that knows of a later version has no heartbeat for its own. The next version's stamp tells instead.
+	next := newest.root
+	if next.Version > best.root.Version+1 {
+		ctx, cancel := context.WithTimeout(ctx, 2*originWait)
+		defer cancel()
+		next, _, _ = hedge.First(ctx, hedge.Waves(holders, 1), r.askRoot(best.root.Version+1)) // the zero root is not fresh
+	}
+	if !(offer{root: next}).fresh() {
+		return offer{}, nil
+	}
+	return best, mirrors
 }
 
 // shunsOrigin reports whether the client may ask the origin but can name none of its nodes to a stock tool.

@@ -1,11 +1,13 @@
 package session
 
 import (
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -74,6 +76,124 @@ func TestANewClientKeepsToItsMirrorsIfItMayNotUseTheOrigin(t *testing.T) {
 		o.HTTPSOnly = true
 		o.HTTPClient = &http.Client{Transport: withoutTLS{repo.HTTPClient.Transport}}
 		pin(t, openWith(t, o), 1)
+	})
+}
+
+// behindMirror lists a mirror that has version 1, from an hour before version 2, and knows of every later one.
+func behindMirror(repo *testrepo.Repo, later ...files) *testrepo.Server {
+	mirror := repo.NewMirror()
+	repo.Publish(files{"dir/f": "1", "same/f": "same"}, mirror)
+	time.Sleep(time.Hour)
+	repo.List(mirror)
+	for _, changes := range later {
+		mirror.HearOf(repo.Publish(changes))
+	}
+	mirror.Beat()
+	return mirror
+}
+
+func TestAStockToolIsGivenTheMirrorsVersionForTenMinutes(t *testing.T) {
+	two, three := files{"dir/f": "2"}, files{"new/f": "3"}
+	for name, c := range map[string]struct {
+		later  []files
+		wait   time.Duration
+		folder string
+		floor  uint64
+		want   uint64
+	}{
+		"one behind":                {[]files{two}, 9 * time.Minute, "dir", 0, 1},
+		"two behind":                {[]files{two, three}, 9 * time.Minute, "dir", 0, 1},
+		"at the floor":              {[]files{two}, 9 * time.Minute, "dir", 1, 1},
+		"below the floor":           {[]files{two, three}, 0, "dir", 2, 3},
+		"too long ago":              {[]files{two}, 11 * time.Minute, "dir", 0, 2},
+		"too long ago, two behind":  {[]files{two, three}, 11 * time.Minute, "dir", 0, 3},
+		"the folder is only in new": {[]files{two, three}, 0, "new", 0, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+				mirror := behindMirror(repo, c.later...)
+				time.Sleep(c.wait)
+				repo.Origin.Beat()
+				var log strings.Builder
+				o := options(t, repo)
+				o.Logger = slog.New(slog.NewTextHandler(&log, nil))
+				r := openWith(t, o)
+				if c.floor > 0 {
+					_ = must(r.At(t.Context(), c.floor)).Close()
+				}
+				s := must(r.PinOnMirrors(t.Context(), c.folder))
+				defer s.Close()
+				if got, floor := s.Root().Version, must(r.Floor()).Version; got != c.want || floor != c.want {
+					t.Fatalf("pinned version %d with the floor at %d, want %d", got, floor, c.want)
+				}
+				onMirror, said := s.Holders(t.Context())[0] == mirror.URL, strings.Contains(log.String(), "version=1 newest=")
+				if onMirror != (c.want == 1) || said != (c.want == 1) {
+					t.Errorf("the mirror comes first: %v; the log has %q", onMirror, &log)
+				}
+			})
+		})
+	}
+}
+
+func TestAStockToolIsGivenTheNewestVersionOnceAMirrorHasIt(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		behind, current := behindMirror(repo, files{"dir/f": "2"}), repo.NewMirror()
+		current.Take(repo.Head)
+		current.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(300 * time.Millisecond)
+			honest.ServeHTTP(w, r)
+		})
+		repo.List(behind, current)
+		s := must(open(t, repo).PinOnMirrors(t.Context(), "dir"))
+		defer s.Close()
+		if s.Root().Version != 2 {
+			t.Errorf("pinned version %d", s.Root().Version)
+		}
+	})
+}
+
+func TestASilentOriginCostsAStockToolOneSecondWhileMirrorsAreBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		repo.Publish(files{"dir/f": "1"}, mirror)
+		repo.List(mirror)
+		mirror.HearOf(repo.Publish(files{"dir/f": "2"}))
+		repo.Config.Mirrors = []string{mirror.URL}
+		repo.Origin.Break(hang)
+		began := time.Now()
+		s := must(open(t, repo).PinOnMirrors(t.Context(), "dir"))
+		defer s.Close()
+		if took := time.Since(began); s.Root().Version != 1 || took != time.Second {
+			t.Errorf("pinned version %d in %v", s.Root().Version, took)
+		}
+	})
+}
+
+func TestANewClientReadsWhatItCanFromAMirrorThatIsBehind(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := behindMirror(repo, files{"dir/f": "2"})
+		// It answers as one that has fetched all of version 2, and has yet to commit it.
+		fetched := repo.NewMirror()
+		fetched.Take(repo.Head)
+		mirror.Break(on(wire.PathLookup, func(w http.ResponseWriter, r *http.Request, _ http.Handler) { fetched.ServeHTTP(w, r) }))
+		s := pin(t, open(t, repo), 2, "same/f")
+		wantFile(t, s, "same/f", "same")
+		if asked := repo.Origin.Requests(wire.PathLookup) + repo.Origin.Requests(wire.PathObjects); asked > 0 {
+			t.Errorf("the origin had %d requests for objects", asked)
+		}
+		wantFile(t, s, "dir/f", "2")
+	})
+}
+
+func TestAMirrorThatIsBehindAndSilentHoldsUpOnlyOneLookup(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		behindMirror(repo, files{"dir/f": "2", "same/g": "2"}).Break(on(wire.PathLookup, hang))
+		s := pin(t, open(t, repo), 2)
+		wantFile(t, s, "dir/f", "2")
+		began := time.Now()
+		if must(s.Resolve(t.Context(), "same/g")); time.Since(began) > 0 {
+			t.Errorf("the second lookup took %v", time.Since(began))
+		}
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session/hedge"
@@ -59,12 +60,42 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 // Paths that the caller expects to read are asked for meanwhile, which saves a
 // round trip or more and has no bearing on the version chosen.
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
+	return r.pinOffered(ctx, newestOffered, expected)
+}
+
+// PinOnMirrors is Pin for a stock tool, which can read a folder only from servers that hold all of its version. While only the
+// origin has the newest, it takes the mirrors' version and logs that, if that has the folder and was superseded within ten minutes.
+func (r *Reader) PinOnMirrors(ctx context.Context, folder string) (*Session, error) {
+	s, err := r.pinOffered(ctx, newestOnMirrors, []string{folder})
+	if err != nil || s.passedOver == 0 {
+		return s, err
+	}
+	if item, err := s.Resolve(ctx, folder); err != nil || item.Kind != manifest.Dir {
+		_ = s.Close() // never fails
+		return r.At(ctx, s.passedOver, folder)
+	}
+	r.opts.Logger.Warn("the mirrors don't have the newest version yet, so this uses theirs; slipway pin --origin takes the newest",
+		"version", s.root.Version, "newest", s.passedOver)
+	return s, nil
+}
+
+// A goal is the version that a pin seeks.
+type goal int
+
+const (
+	newestOffered goal = iota
+	newestOnMirrors
+	// originsHead asks only origin nodes, each of which must confirm its head with a quorum.
+	originsHead
+)
+
+func (r *Reader) pinOffered(ctx context.Context, want goal, expected []string) (*Session, error) {
 	return retry(ctx, r, len(r.opts.Mirrors) == 0, func(ctx context.Context) (*Session, error) {
 		set := r.chooseServers(ctx)
 		if set.Named() {
-			return r.pin(ctx, set, [][]*wire.Client{set.Mirrors}, false, lingerNamed, expected)
+			return r.pin(ctx, set, [][]*wire.Client{set.Mirrors}, newestOffered, lingerNamed, expected)
 		}
-		return r.pin(ctx, set, set.ExploringWaves(), false, serverset.Linger, expected)
+		return r.pin(ctx, set, set.ExploringWaves(), want, serverset.Linger, expected)
 	})
 }
 
@@ -105,7 +136,7 @@ func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 			origins = r.servers(set.OriginURLs)
 		}
 		learnt := slices.DeleteFunc(slices.Clone(origins), r.inRepoFile)
-		s, err := r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), true, 0, nil)
+		s, err := r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), originsHead, 0, nil)
 		if r.originIsEmpty(err) {
 			return nil, ErrNothingPublished
 		}
@@ -173,10 +204,10 @@ func mayPass(err error) bool {
 	return errors.Is(err, fail.ErrUnavailable) || slices.ContainsFunc(said, down)
 }
 
-// pin asks servers for their heads, raises the floor to the highest, and opens a session
-// on it. See [hedge.Ask] for waves and linger. If linearizable is set the servers are origin
-// nodes, and each must confirm its head with a quorum.
-func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Client, linearizable bool, linger time.Duration, expected []string) (_ *Session, err error) {
+// pin asks servers for their heads, raises the floor to the one that it takes, and opens a session
+// on that. See [hedge.Ask] for waves and linger.
+func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Client, want goal, linger time.Duration, expected []string) (_ *Session, err error) {
+	linearizable := want == originsHead
 	floor, err := r.floor.highest()
 	if err != nil {
 		return nil, err
@@ -211,7 +242,7 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	// A stale offer is kept, but further servers are asked in the hope of a better one.
 	hoping, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	hopeEnds := time.Now().Add(staleOfferWait)
+	began := time.Now()
 	superseded := func(offer) bool { return false }
 	// With no floor, the client may follow a job on another machine that has read a newer version.
 	if floor.Version == 0 && !linearizable && !r.shunsOrigin(set) {
@@ -222,7 +253,11 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 		if linearizable || (o.fresh() && !superseded(o)) {
 			return true
 		}
-		time.AfterFunc(time.Until(hopeEnds), giveUp)
+		hope := staleOfferWait
+		if want == newestOnMirrors && o.fresh() { // it will do
+			hope = originWait
+		}
+		time.AfterFunc(hope-time.Since(began), giveUp)
 		return false
 	}
 	replies := hedge.Ask(hoping, waves, ask, enough, linger)
@@ -239,6 +274,13 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 		r.opts.Logger.Warn("no server could show that this version is still the newest; the servers or this machine's clock may be off",
 			"version", best.root.Version, "last_known_newest", best.newestAt().UTC().Format(time.RFC3339))
 	}
+	var passedOver uint64
+	if want == newestOnMirrors {
+		if older, mirrors := r.mirrorsOffer(ctx, set, replies, best, holders); len(mirrors) > 0 {
+			passedOver = best.root.Version
+			best, holders = older, mirrors
+		}
+	}
 	best.lists = listOffers(replies)
 	if sources := r.listSources(best.lists, set); !set.Named() && sources != nil && r.listAged() {
 		r.inBackground(func(ctx context.Context) { _ = r.refreshList(ctx, sources, best.lists...) })
@@ -251,7 +293,9 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	if floor.Version > best.root.Version { // another process got further meanwhile
 		return r.newSession(offer{root: floor}, set, holders, false, early), nil
 	}
-	return r.newSession(best, set, holders, true, early), nil
+	s := r.newSession(best, set, holders, true, early)
+	s.passedOver = passedOver
+	return s, nil
 }
 
 // bestOffer returns the highest version among the replies, and the servers that

@@ -26,10 +26,14 @@ type Session struct {
 	servers serverset.Set  // those known to hold the version come first
 	holders []*wire.Client // those that said so when it was opened, best first
 	holder  *wire.Client   // the one to ask for lookups, perhaps an origin node
+	// behind is a mirror that lacks the version, if only origin nodes hold it. It is asked for lookups
+	// before them, until it fails, since a mirror fetches a version's nodes first.
+	behind atomic.Pointer[wire.Client]
 	// holderFailed stops lookups from waiting for the holder again.
 	holderFailed atomic.Bool
 	hold         hold
 	lists        []listOffer // as offered when it was opened, latest first
+	passedOver   uint64      // a newer version, which only the origin holds; or 0
 
 	early      atomic.Pointer[lookupCall] // begun before the session, until it is awaited
 	patience   time.Duration              // with a lookup that isn't moving
@@ -48,6 +52,9 @@ func (r *Reader) newSession(o offer, set serverset.Set, answered []*wire.Client,
 	s := &Session{reader: r, root: o.root, servers: set.Preferring(answered...), holder: answered[0], lists: o.lists, memory: early.into}
 	if confirmed {
 		s.holders = answered
+	}
+	if set.IsOrigin(s.holder) && !set.Named() {
+		s.behind.Store(s.servers.FirstAnswering())
 	}
 	// The root took a connection and an exchange, as a lookup may.
 	s.patience = hedge.Delay + min(time.Since(early.started), 2*hedge.Delay)

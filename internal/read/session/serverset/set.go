@@ -116,6 +116,16 @@ func (set Set) Preferring(best ...*wire.Client) Set {
 	return set
 }
 
+// FirstAnswering returns the first mirror that has answered, with whatever version, or nil.
+func (set Set) FirstAnswering() *wire.Client {
+	for _, c := range set.Mirrors {
+		if _, answered := set.roundTrips[c]; answered {
+			return c
+		}
+	}
+	return nil
+}
+
 // Without returns the servers that aren't among the others.
 func Without(servers, others []*wire.Client) []*wire.Client {
 	return slices.DeleteFunc(slices.Clone(servers), func(c *wire.Client) bool {
