@@ -69,3 +69,49 @@ func TestAnInstallUsesNoServerThatSetupNoLongerAllows(t *testing.T) {
 		})
 	}
 }
+
+func TestAptGetsAnArchitectureThatTheTreeGains(t *testing.T) {
+	m := managers["apt"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	const suite = "cd tree/repo/dists/stable; "
+	s.sh(suite + `sed -i 's/^Architectures: .*/& i386 arm64/; /binary-amd64/{p;s/amd64/i386/p;s/i386/arm64/}' Release`)
+	s.publish()
+	s.sh(`echo 'APT::Architectures { "amd64"; "i386"; "arm64"; };' >>apt.conf`)
+	s.setup("apt harborline --path repo --unsigned")
+	s.sh("%s", m.update)
+
+	s.sh(suite + "cp -r main/binary-amd64 main/binary-i386")
+	s.publish()
+	if out := s.sh("%s", m.update); !strings.Contains(out, "now has i386; to get those packages, run again") {
+		t.Errorf("the update said:\n%s", out)
+	}
+	s.sh("%s; ls root/var/lib/apt/lists/*binary-i386*", m.update)
+}
+
+func TestAptsUpdateGoesOnOnceSlipwayIsRemoved(t *testing.T) {
+	_, s := updatedAptSite(t)
+	// The script looks in the machine's folders too.
+	s.sh(`sed -i 's#^PATH=.*#PATH=$W/nowhere#' root/etc/slipway/apt/harborline/method`)
+	if out := s.sh("apt-get update"); !strings.Contains(out, "sources.list.d/slipway-*.sources") {
+		t.Errorf("the update said:\n%s", out)
+	}
+}
+
+func TestAptFetchesAnUnchangedReleaseOnce(t *testing.T) {
+	m, s := updatedAptSite(t)
+	if out := s.sh("%s", m.update); strings.Contains(out, "Get:") {
+		t.Errorf("the second update said:\n%s", out)
+	}
+}
+
+func TestAptInstallsAPackageThatHasOnlyASHA512(t *testing.T) {
+	m := managers["apt"]
+	s := m.site(t, time.Hour)
+	m.publish(s, 1)
+	s.sh(`cd tree/repo; sed "s/^SHA256:.*/SHA512: $(sha512sum pool/* | cut -d' ' -f1)/" dists/*/*/*/Packages >Packages; rm -r dists`)
+	s.publish()
+	s.setup("apt harborline --path repo --unsigned")
+	s.sh("%s", m.update)
+	m.wantInstall(s, 1)
+}

@@ -20,24 +20,6 @@ func TestDnfKeepsASourcesCacheWhenAnotherComesAndGoes(t *testing.T) {
 	}
 }
 
-func TestDnfTakesEveryPackageFromTheFirstNamedServer(t *testing.T) {
-	m := managers["dnf"]
-	s := m.site(t, time.Hour)
-	spec := "Name: demo\nVersion: 1\nRelease: 1\nSummary: demo\nLicense: none\nBuildArch: noarch\n%description\n"
-	for _, name := range strings.Split("abcdefgh", "") {
-		spec += strings.ReplaceAll("%package NAME\nSummary: demo\n%description NAME\n%files NAME\n", "NAME", name)
-	}
-	s.write("demo.spec", spec)
-	s.sh(`rpmbuild -bb -D "_rpmdir $W/tree/repo" -D "_tmppath $W" demo.spec; createrepo_c tree/repo`)
-	s.publish()
-	first, asked := s.countRequests(s.mirrors[0], m.extension)
-	s.setup("dnf harborline --path repo --unsigned --mirror %s --mirror %s", first, s.mirrors[1])
-	s.sh("%s", dnf+"--setopt max_parallel_downloads=10 -y install --downloadonly 'demo-*'")
-	if asked.Load() != 8 {
-		t.Errorf("the first server was asked for %d of 8 packages", asked.Load())
-	}
-}
-
 // The test's name is short because gpg's sockets are in its folder.
 func TestNewestPlugin(t *testing.T) {
 	m := managers["dnf"]

@@ -34,10 +34,13 @@ func (s *site) runDnf5Action(changed dnfOptions) dnfOptions {
 	for requests.More() {
 		var request struct {
 			Op, Domain string
-			Args       struct{ Key, Value string }
+			Args       struct{ Key, Name, Value string }
 		}
 		must(0, requests.Decode(&request))
 		result := map[string]any{}
+		if request.Domain == "vars" && !strings.HasSuffix(request.Args.Name, "_scheme") {
+			options["metalink's file"] = request.Args.Value
+		}
 		if request.Domain == "conf" {
 			if request.Op == "set" {
 				options[request.Args.Key] = request.Args.Value
@@ -51,8 +54,13 @@ func (s *site) runDnf5Action(changed dnfOptions) dnfOptions {
 
 // cacheFolder is where dnf keeps the source's index.
 func (o dnfOptions) cacheFolder() string {
-	sum := sha256.Sum256([]byte(strings.Fields(o["harborline.baseurl"])[0]))
+	sum := sha256.Sum256([]byte(o["harborline.metalink"]))
 	return fmt.Sprintf("%s/harborline-%x", o["cachedir"], sum[:8])
+}
+
+// cacheIndex does as a command that loads the repository.
+func (s *site) cacheIndex(o dnfOptions) {
+	s.sh("install -Dt %s/repodata tree/repo/repodata/*; cp %s %[1]s/metalink.xml", o.cacheFolder(), o["metalink's file"])
 }
 
 func (s *site) publishRepomd(text string) {
@@ -65,7 +73,7 @@ func TestDnf5GetsTheVersionOfItsCachedIndex(t *testing.T) {
 	s := newLoneSite(t, time.Hour)
 	s.publishRepomd("1")
 	s.setup("dnf harborline --path repo --unsigned")
-	s.sh("install -Dt %s/repodata tree/repo/repodata/*", s.runDnf5Action(nil).cacheFolder())
+	s.cacheIndex(s.runDnf5Action(nil))
 	s.publishRepomd("2")
 	for _, c := range []struct {
 		options dnfOptions
@@ -73,13 +81,13 @@ func TestDnf5GetsTheVersionOfItsCachedIndex(t *testing.T) {
 	}{
 		{nil, "/v/2/repo/"}, // as for a command that then fetches no index
 		{dnfOptions{"cacheonly": "metadata"}, "/v/1/repo/"},
-		{dnfOptions{"cacheonly": "all"}, "/v/1/repo/"},
-		{dnfOptions{"cacheonly": "all", "cachedir": s.dir + "/users-cache"}, "/v/1/repo/"},
+		{dnfOptions{"cacheonly": "metadata", "cachedir": s.dir + "/users-cache"}, "/v/1/repo/"},
 	} {
-		if got := s.runDnf5Action(c.options)["harborline.baseurl"]; !strings.HasSuffix(got, c.want) {
-			t.Errorf("with %v the URLs are %s", c.options, got)
+		if got := s.sh("cat %s", s.runDnf5Action(c.options)["metalink's file"]); !strings.Contains(got, c.want) {
+			t.Errorf("with %v the Metalink is %s", c.options, got)
 		}
 	}
+	s.sh("grep /v/1/repo/ %s/metalink.xml", s.runDnf5Action(dnfOptions{"cacheonly": "all"}).cacheFolder())
 }
 
 func TestDnf5ChecksItsIndexWhateverTheMachinesExpiry(t *testing.T) {
@@ -119,7 +127,7 @@ func TestDnf5IsToldItsOwnCommandForAnExpiredIndex(t *testing.T) {
 	s := newLoneSite(t, shortRetention)
 	s.publishRepomd("1")
 	s.setup("dnf harborline --path repo --unsigned")
-	s.sh("install -Dt %s/repodata tree/repo/repodata/*", s.runDnf5Action(nil).cacheFolder())
+	s.cacheIndex(s.runDnf5Action(nil))
 	s.publishRepomd("2")
 	s.awaitExpiry("1")
 	s.runDnf5Action(dnfOptions{"cacheonly": "metadata"})

@@ -86,7 +86,7 @@ var managers = map[string]manager{
 			if os.Geteuid() != 0 {
 				testhost.Lacks(s.t, "pacman installs only as root")
 			}
-			s.sh("mkdir root/cache; ln -s root/usr/local/bin/pacman .")
+			s.sh("mkdir -p root/cache root/var/lib/pacman; ln -s root/usr/local/bin/pacman .")
 			s.setup("pacman harborline --path repo --unsigned --offline")
 			s.write("pacman.conf", pacmanOptions+"Include = $W/root/etc/slipway/pacman/*/section.conf\n")
 		},

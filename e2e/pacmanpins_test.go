@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testhost"
 )
 
@@ -112,13 +111,6 @@ func TestPriorKeyStays(t *testing.T) {
 		s.setup("pacman harborline --path repo --offline --signing-key ours.gpg")
 	}
 	s.sh("slipway setup pacman harborline --remove --root root; %s --list-keys ours@", keyring)
-}
-
-func TestKnownPacmanWithoutItsWrapperSeesANewVersion(t *testing.T) {
-	_, s := outdatedPacmanSite(t)
-	s.sh("/usr/bin/pacman --config pacman.conf -Sy")
-	_, fault := s.try("/usr/bin/pacman --config pacman.conf -Sl | grep 'demo 2-1'")
-	testbug.Known(t, "pacman-sysroot-sees-no-new-version", fault)
 }
 
 func TestPacmanPrintsAnyUserTheURLsOfItsDatabase(t *testing.T) {

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"fmt"
+	"net"
+	"os"
+
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/hook"
 )
 
@@ -34,6 +39,17 @@ func newHookCommand() *cobra.Command {
 		Short:              "Pin, and then run pacman",
 		DisableFlagParsing: true,
 		RunE:               func(cmd *cobra.Command, args []string) error { return newRun(cmd).Pacman(cmd.Context(), args) },
-	})
+	}, newDnf4HookCommand())
+	libalpm := &cobra.Command{Use: "libalpm SOURCES", Short: "Serve pacman's sources on the socket that systemd passes", Args: cobra.ExactArgs(1)}
+	config := libalpm.Flags().String("config", setup.PacmanConfigFile, "pacman's config `file`")
+	libalpm.RunE = func(cmd *cobra.Command, args []string) error {
+		const firstSocket = 3
+		listener, err := net.FileListener(os.NewFile(firstSocket, "systemd's socket"))
+		if err != nil {
+			return fmt.Errorf("only slipway-pacman.socket starts this command: %w", err)
+		}
+		return newRun(cmd).Libalpm(cmd.Context(), args[0], *config, listener)
+	}
+	cmd.AddCommand(libalpm)
 	return cmd
 }

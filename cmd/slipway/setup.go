@@ -15,8 +15,8 @@ func init() { register(newSetupCommand) }
 
 type setupOptions struct {
 	setup.Request
-	root   string
-	remove bool
+	root            string
+	remove, service bool
 }
 
 func newSetupCommand() *cobra.Command {
@@ -37,11 +37,12 @@ progress, or after --timeout if that is given.`,
 	flags.StringVar(&o.Path, "path", "", "the `folder` in the tree that the tool reads; it may hold dnf's or pacman's variables")
 	flags.StringVar(&o.KeyFile, "signing-key", "", "a `file` with the OpenPGP public keys of the collection (default: the keys that the tool has)")
 	flags.StringVar(&o.KeyInTree, "signing-key-in-tree", "", "take those keys from this `path` in the repository")
-	flags.BoolVar(&o.Unsigned, "unsigned", false, "have the tool check no signature, and so trust every mirror")
+	flags.BoolVar(&o.Unsigned, "unsigned", false, "have the tool check no OpenPGP signature; Slipway's own still covers the index")
 	flags.BoolVar(&o.UnsignedIndex, "unsigned-index", false, "have dnf or pacman need signatures only on packages (default: if the index has none)")
 	flags.StringArrayVar(&o.Suites, "suite", nil, "apt's `suite`; repeatable (default: the only one)")
 	flags.StringArrayVar(&o.Components, "component", nil, "apt's `component`; repeatable (default: all)")
 	flags.BoolVar(&o.SourcePackages, "deb-src", false, "give apt the source packages too")
+	flags.BoolVar(&o.service, "service", false, "serve programs that use libalpm from a socket on loopback (default: where systemd runs)")
 	flags.StringArrayVar(&o.Mirrors, "mirror", nil, "use only the server at this `URL`; repeat it for more, in order")
 	flags.BoolVar(&o.HTTPSOnly, "https-only", false, "use only HTTPS servers")
 	flags.BoolVar(&o.Offline, "offline", false, "ask no server now, and so check nothing against the repository")
@@ -96,6 +97,9 @@ func (o *setupOptions) run(cmd *cobra.Command, tool string) (setup.Result, error
 	o.Timeout, o.DnfPlugin = timeout(), dnf.Plugin
 	if cmd.Flags().Changed("timeout") {
 		o.PinTimeout = shared.timeout
+	}
+	if cmd.Flags().Changed("service") {
+		o.Service = &o.service
 	}
 	return system.Install(cmd.Context(), o.Request)
 }

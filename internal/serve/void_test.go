@@ -14,7 +14,7 @@ import (
 func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 	s := newSite(t, withAliases("/debian=/"))
 	good := s.publish(files{"a": "good"})
-	s.publish(files{"a": "evil", "bad": "backdoor"})
+	s.publish(files{"a": "evil", "bad.deb": "backdoor"})
 	s.wantBody(s.do("/debian/a"), 200, "evil") // which begins a visit
 
 	s.signer = newSigner()
@@ -23,9 +23,9 @@ func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 	s.head.Version = trust.EpochSize
 	s.publish(files{"b": "new"})
 
-	s.want(s.do("/debian/bad"), 404)
-	s.want(s.fresh("/debian/bad"), 404)
-	s.want(s.do("/v/2/bad"), 410)
+	s.want(s.do("/debian/bad.deb"), 404)
+	s.want(s.fresh("/debian/bad.deb"), 404)
+	s.want(s.do("/v/2/bad.deb"), 410)
 	s.want(s.do("/roots/2"), 410)
 	s.wantBody(s.do("/v/1/a"), 200, "good")
 	s.want(s.fresh("/debian/a", "Range: bytes=2-"), 412)

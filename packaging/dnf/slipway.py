@@ -12,7 +12,6 @@ reports an error instead of reading an old version.
 "slipway setup dnf" installs a copy for each repository. The newest serves them all.
 """
 
-import contextlib
 import fcntl
 import hashlib
 import json
@@ -30,18 +29,15 @@ import dnf.exceptions
 import dnf.repo
 import libdnf.conf
 
-# dnf reads its mirror list again when it downloads packages, so no other dnf may
-# rewrite that list meanwhile. It also names its cache after the list's URL, so
+# dnf reads its Metalink again when it downloads packages, so no other dnf may
+# rewrite that meanwhile. It also names its cache after the Metalink's URL, so
 # that should stay the same from run to run. An unnamed file, open under a fixed
 # descriptor, is both private and constant. Its number comes from the repository's
 # name, so that adding or removing another doesn't change it.
 DESCRIPTORS = range(200, 1000)
 
-# dnf turns to the next server once it has this many connections to one.
-CONNECTIONS_PER_SERVER = 3
-
 # Copies may come from several releases. Raise this with each release that changes the plugin.
-REVISION = 2
+REVISION = 3
 dnf.repo.Repo.slipway_revision = max(REVISION, getattr(dnf.repo.Repo, "slipway_revision", 0))
 # The copy of 0.6.0 has no revision, and passes over a repository that has this attribute.
 dnf.repo.Repo.slipway_pins = True
@@ -52,30 +48,6 @@ class LocalKeyImport(dnf.callback.KeyImport):
 
     def _confirm(self, *_):
         return True
-
-
-def write_list(path, urls):
-    with open(path, "w") as out:
-        out.writelines(url + "\n" for url in urls)
-
-
-def contents(path):
-    return path.read_bytes() if path.exists() else None
-
-
-@contextlib.contextmanager
-def cached_list(cache, urls):
-    """Replaces the mirrors that dnf uses with its cached index, and undoes that if a load fails and leaves the index."""
-    mirrors, index = cache / "mirrorlist", cache / "repodata" / "repomd.xml"
-    old_mirrors, old_index = contents(mirrors), contents(index)
-    if old_mirrors is not None:
-        write_list(mirrors, urls)
-    try:
-        yield
-    except BaseException:
-        if old_mirrors is not None and contents(index) == old_index:
-            mirrors.write_bytes(old_mirrors)
-        raise
 
 
 def root_key(repo_file):
@@ -90,13 +62,17 @@ def key_sums(repo):
     return [hashlib.sha256(path.read_bytes()).hexdigest() for path in paths if os.access(path, os.R_OK)]
 
 
+def downloads_per_mirror(repo):
+    return getattr(repo, "max_downloads_per_mirror", 3)  # older releases have no such setting
+
+
 def has_state_folder():
-    """Reports whether "slipway pin" has a place for this user's state. A service's user may have no home."""
+    """Reports whether slipway has a place for this user's state. A service's user may have no home."""
     return os.environ.get("SLIPWAY_STATE") or os.environ.get("XDG_STATE_HOME") or os.access(os.environ.get("HOME", ""), os.W_OK)
 
 
 def environment(repo):
-    """Returns the environment for "slipway pin", with a repository's proxy."""
+    """Returns the environment for slipway, with a repository's proxy."""
     path = os.environ.get("PATH", os.defpath) + ":/usr/local/bin:/usr/bin"  # cron cuts it short
     if not repo.proxy or repo.proxy == "_none_":
         return dict(os.environ, PATH=path)
@@ -136,14 +112,13 @@ class Slipway(dnf.Plugin):
         number = DESCRIPTORS[zlib.crc32(repo.id.encode()) % len(DESCRIPTORS)]
         with tempfile.TemporaryFile() as unnamed:
             descriptor = fcntl.fcntl(unnamed, fcntl.F_DUPFD_CLOEXEC, number)
-        mirrorlist = "/proc/self/fd/%d" % descriptor
+        metalink = "/proc/self/fd/%d" % descriptor
         # The fragment gives each folder a cache of its own, as for another $releasever.
         # New keys get one too, since a cache trusts for good those that it has imported.
         source = json.dumps([self.setting(repo, "slipway_repo"), self.setting(repo, "slipway_path"), key_sums(repo)])
-        repo.mirrorlist = "file://%s#%s" % (mirrorlist, hashlib.sha256(source.encode()).hexdigest()[:16])
+        repo.metalink = "file://%s#%s" % (metalink, hashlib.sha256(source.encode()).hexdigest()[:16])
         repo.baseurl = []  # "slipway setup" gives it one, for dnf 5
-        if "--mirror" in self.setting(repo, "slipway_flags"):  # the later ones are only fallbacks
-            repo.max_parallel_downloads = min(repo.max_parallel_downloads, CONNECTIONS_PER_SERVER)
+        repo.fastestmirror = False  # which could put the origin first
         load = repo.load
 
         def pin_and_load():
@@ -151,21 +126,22 @@ class Slipway(dnf.Plugin):
                 repo._set_key_import(LocalKeyImport())
             if self.base.conf.cacheonly:
                 return load()
-            urls = self.pin(repo)
-            write_list(mirrorlist, urls)
+            pathlib.Path(metalink).write_text(self.pin(repo), encoding="utf-8")
             # The cached index is kept only if this version has the same one, also
             # by commands such as "dnf search", which would take an expired one.
             repo._repo.setSyncStrategy(dnf.repo.SYNC_TRY_CACHE)
             repo._repo.expire()
-            with cached_list(pathlib.Path(repo._repo.getCachedir()), urls):
-                return load()
+            return load()
 
         repo.load = pin_and_load
 
     def pin(self, repo):
-        """Returns the URLs of a repository's folder in the pinned version."""
+        """Returns a Metalink with the URLs of a repository in the pinned version, and the hash of its index."""
         repo_file = self.setting(repo, "slipway_repo")
-        command = ["slipway", "pin", "--json", "--for", "urls", "--repo", repo_file]
+        command = ["slipway", "hook", "dnf4", repo._repo.getCachedir(), "--repo", repo_file]
+        # dnf takes its limits from whichever repository has the first package.
+        command += ["--downloads", str(max(other.max_parallel_downloads for other in self.base.repos.values()))]
+        command += ["--downloads-per-mirror", str(min(downloads_per_mirror(other) for other in self.base.repos.values()))]
         command += ["--path", self.setting(repo, "slipway_path") or "."]
         if os.geteuid() == 0:
             command += ["--state", os.path.join(self.base.conf.persistdir, "slipway")]
@@ -180,4 +156,4 @@ class Slipway(dnf.Plugin):
         except (OSError, subprocess.CalledProcessError) as error:
             raise dnf.exceptions.RepoError("Failed to pin a version for repo '%s': %s" % (repo.id, error))
         self.versions[key] = pinned["version"]
-        return pinned["urls"]
+        return pinned["metalink"]

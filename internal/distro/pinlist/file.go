@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -37,15 +38,23 @@ func Read(path string) (version uint64, servers []string, err error) {
 	for _, version := range versionsIn(urls[len(urls)-1]) {
 		servers = nil
 		for _, url := range urls {
-			if server, _, ok := strings.Cut(url+"/", fmt.Sprintf("/v/%d/", version)); ok {
+			if server := ServerOf(url, version); !slices.Contains(servers, server) { // a Metalink repeats some
 				servers = append(servers, server)
 			}
 		}
-		if len(servers) == len(urls) {
+		if !slices.Contains(servers, "") {
 			return version, servers, nil
 		}
 	}
 	return 0, nil, nil
+}
+
+// ServerOf returns the server of a URL in a version, or "" if it names no such version.
+func ServerOf(url string, version uint64) string {
+	if server, _, ok := strings.Cut(url+"/", fmt.Sprintf("/v/%d/", version)); ok {
+		return server
+	}
+	return ""
 }
 
 // NamesVersion reports whether a server's address could pass for a version's.

@@ -38,7 +38,7 @@ func aptFilesOf(name string) aptFiles {
 		method:  sourceDir(pinlist.Apt, name) + "/method",
 		key:     "/etc/apt/keyrings/slipway-" + name + ".asc",
 		conf:    "/etc/apt/apt.conf.d/50slipway-" + name,
-		sources: "/etc/apt/sources.list.d/slipway-" + name + ".sources",
+		sources: "/etc/apt/sources.list.d/" + AptSourcesName(name),
 	}
 }
 
@@ -207,9 +207,7 @@ func aptEntry(r *Request, suite, keyFile string) string {
 	if components := r.componentsOf(suite); len(components) > 0 {
 		entry += "Components: " + strings.Join(components, " ") + "\n"
 	}
-	if architectures := r.leftOut[suite]; len(architectures) > 0 {
-		entry += "Architectures-Remove: " + strings.Join(architectures, " ") + "\n"
-	}
+	entry += leftOutLine(r.leftOut[suite])
 	if r.key.armored != "" {
 		entry += "Signed-By: " + keyFile + "\n"
 	}

@@ -36,9 +36,17 @@ func (s suiteLayout) folderOf(ctx context.Context, component string) (string, er
 	return strings.TrimPrefix(component, "updates/"), nil
 }
 
-// leftOut returns the architectures that none of the components has. A suite that
-// lacks them all is broken, and apt is left to say so.
-func (s suiteLayout) leftOut(ctx context.Context, components, architectures []string) (missing []string, err error) {
+// leftOut returns the architectures that apt is to pass over. A suite that lacks them all is broken, and apt is left to say so.
+func (s suiteLayout) leftOut(ctx context.Context, components, architectures []string) ([]string, error) {
+	missing, err := s.missing(ctx, components, architectures)
+	if len(missing) == len(architectures) {
+		return nil, err
+	}
+	return missing, err
+}
+
+// missing returns the architectures that none of the components has.
+func (s suiteLayout) missing(ctx context.Context, components, architectures []string) (missing []string, err error) {
 	for _, architecture := range architectures {
 		found := false
 		for i := 0; i < len(components) && !found; i++ {
@@ -49,9 +57,6 @@ func (s suiteLayout) leftOut(ctx context.Context, components, architectures []st
 		if !found {
 			missing = append(missing, architecture)
 		}
-	}
-	if len(missing) == len(architectures) {
-		return nil, nil
 	}
 	return missing, nil
 }

@@ -74,9 +74,6 @@ func (dnf) install(p *plan, r *Request) error {
 	for _, dir := range installed {
 		p.write(dir+"-plugins/slipway_"+r.Name+".py", "# "+notice+"\n"+r.DnfPlugin)
 	}
-	if !r.Unsigned && !r.UnsignedIndex && r.key.armored == "" {
-		p.notes = append(p.notes, "dnf can't check an index with rpm's keys. Give --signing-key, or any mirror could alter the index.")
-	}
 	p.writeKey(files.key, r.key)
 	p.writeScript(files.action, stub(`exec slipway hook dnf "${0%/*/*}"`))
 	p.write(files.actions, fmt.Sprintf("# %s\nrepos_configured:::mode=json:%s\n", notice, files.action))

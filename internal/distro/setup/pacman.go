@@ -58,12 +58,11 @@ func (pacman) install(p *plan, r *Request) error {
 	}
 
 	dir := sourceDir(pinlist.Pacman, r.Name)
-	pin := path.Join(conf.PinDir("", ""), r.PinName())
-	// pacman refuses to start without the pin. A package had better not own it, or each upgrade would empty it.
-	if r.Offline && !p.exists(PacmanConfigFile) {
-		p.steps = append(p.steps, "touch "+pin)
-	} else if !p.exists(pin) {
-		p.changes = append(p.changes, change{path: pin, mode: 0o644, unmarked: true})
+	servers := "Server = " + serviceURL(r.Source)
+	if wantsService(p, r) {
+		installPacmanService(p)
+	} else {
+		servers = includePin(p, r, path.Join(conf.PinDir("", ""), r.PinName()))
 	}
 	if len(p.steps) > 0 {
 		p.notes = append(p.notes, "Once this is installed, run: "+strings.Join(p.steps, " && "))
@@ -80,7 +79,7 @@ func (pacman) install(p *plan, r *Request) error {
 		`echo "$0: slipway is missing, so its repositories get no updates" >&2`,
 		`exec `+RealPacman+` "$@"`))
 	section := path.Join(dir, sectionFile)
-	p.write(section, fmt.Sprintf("# %s\n[%s]\nSigLevel = %s\nInclude = %s\n", notice, r.Name, level, pin))
+	p.write(section, fmt.Sprintf("# %s\n[%s]\nSigLevel = %s\n%s\n", notice, r.Name, level, servers))
 	if included {
 		return nil
 	}
@@ -89,6 +88,20 @@ func (pacman) install(p *plan, r *Request) error {
 		return nil
 	}
 	return editPacmanConfig(p, func(lines []string) []string { return append(lines, "Include = "+section) })
+}
+
+// includePin returns the lines for a machine with no service, where only the wrapper can refresh the database.
+func includePin(p *plan, r *Request, pin string) string {
+	// pacman refuses to start without the pin. A package had better not own it, or each upgrade would empty it.
+	if r.Offline && !p.exists(PacmanConfigFile) {
+		p.steps = append(p.steps, "touch "+pin)
+	} else if !p.exists(pin) {
+		p.changes = append(p.changes, change{path: pin, mode: 0o644, unmarked: true})
+	}
+	if r.Service == nil {
+		p.notes = append(p.notes, "With no systemd, programs that use libalpm see a new version only after pacman -Sy. If this machine will run it, give --service.")
+	}
+	return usageLine(nil) + "Include = " + pin
 }
 
 func (pacman) remove(p *plan, name string) error {
@@ -122,6 +135,7 @@ func (pacman) remove(p *plan, name string) error {
 	sections := p.glob(path.Join(sourceDir(pinlist.Pacman, "*"), sectionFile))
 	if !slices.ContainsFunc(sections, func(other string) bool { return other != section }) {
 		p.remove(pacmanWrapper)
+		removePacmanService(p)
 	}
 	return nil
 }
@@ -136,7 +150,7 @@ func systemPacmanConfig(p *plan) (*PacmanConfig, error) {
 
 func includeCount(conf *PacmanConfig, name string) (count int) {
 	for _, pin := range conf.Pins {
-		if pin.File != "" && filepath.Base(pin.SourceDir) == name {
+		if pin.included && filepath.Base(pin.SourceDir) == name {
 			count++
 		}
 	}

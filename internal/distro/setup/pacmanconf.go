@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/harborline/slipway/internal/base/config"
@@ -37,11 +38,11 @@ type PacmanConfig struct {
 	dbPath, rootDir string
 }
 
-// A PacmanPin is a line of a config that includes a source's pin. If pacman-conf has
-// flattened the config, it is the first of the pin's own lines, and has no File.
+// A PacmanPin is the line of a config that gives a source its servers: the service, or its pin.
+// If pacman-conf has flattened the config, it is the first of the pin's own lines.
 type PacmanPin struct {
 	SourceDir string // for Load
-	File      string
+	included  bool   // from the source's own section
 	line      int
 }
 
@@ -66,13 +67,15 @@ func (c *PacmanConfig) read(file string, depth int) error {
 		switch {
 		case depth == 0 && strings.HasPrefix(key, "["):
 			flattened = c.sourceNamed(strings.Trim(key, "[]"))
-		case key == "Server" && flattened != "" && pinlist.NamesVersion(value) && strings.HasSuffix(value, pinlist.WrapperSuffix):
+		case key == "Server" && flattened != "" && isOurServer(value):
 			if len(c.Pins) > 0 && c.Pins[len(c.Pins)-1].SourceDir == flattened {
 				continue
 			}
 			c.Pins = append(c.Pins, PacmanPin{SourceDir: flattened, line: len(c.lines)})
-		case key == "Include" && isSection:
-			c.Pins = append(c.Pins, PacmanPin{SourceDir: dir, File: value, line: len(c.lines)})
+		case (key == "Include" || key == "Server") && isSection:
+			c.Pins = append(c.Pins, PacmanPin{SourceDir: dir, included: true, line: len(c.lines)})
+		case key == "Usage" && isSection: // it would add to the user's own
+			continue
 		case key == "Include":
 			if err := c.include(value, depth); err != nil {
 				return err
@@ -88,6 +91,12 @@ func (c *PacmanConfig) read(file string, depth int) error {
 		c.lines = append(c.lines, strings.TrimSuffix(line, "\n"))
 	}
 	return nil
+}
+
+// isOurServer tells the service and the wrapper's pins from a server that the user has chosen.
+func isOurServer(url string) bool {
+	isPin := pinlist.NamesVersion(url) && strings.HasSuffix(url, pinlist.WrapperSuffix)
+	return isPin || strings.HasPrefix(url, "http://"+pacmanServiceAddr+"/")
 }
 
 func (c *PacmanConfig) readText(file string) (string, error) {
@@ -158,8 +167,30 @@ func (c *PacmanConfig) PinDir(dbPath, rootDir string) string {
 	return path.Clean(cmp.Or(dbPath, c.dbPath, fallback))
 }
 
-// Replace puts some lines in a pin's place.
-func (c *PacmanConfig) Replace(pin PacmanPin, lines string) { c.lines[pin.line] = lines }
+// Replace puts some servers in a pin's place, and keeps pacman from fetching that database itself.
+func (c *PacmanConfig) Replace(pin PacmanPin, servers string) {
+	isHeading := func(i int) bool { return strings.HasPrefix(strings.TrimSpace(c.lines[i]), "[") }
+	first := pin.line
+	for first > 0 && !isHeading(first-1) {
+		first--
+	}
+	var usage []string
+	for i := first; i < len(c.lines) && !isHeading(i); i++ {
+		if key, value := iniSetting(c.lines[i]); key == "Usage" {
+			usage, c.lines[i] = append(usage, strings.Fields(value)...), ""
+		}
+	}
+	c.lines[pin.line] = usageLine(usage) + servers
+}
+
+// usageLine returns the line that allows some uses of a repository, less Sync. To pacman, none means all.
+func usageLine(uses []string) string {
+	if len(uses) == 0 || slices.Contains(uses, "All") {
+		uses = []string{"Search", "Install", "Upgrade"}
+	}
+	uses = slices.DeleteFunc(uses, func(use string) bool { return use == "Sync" })
+	return "Usage = " + cmp.Or(strings.Join(uses, " "), "Search") + "\n"
+}
 
 // String returns the config as one file, which includes only the pins.
 func (c *PacmanConfig) String() string { return strings.Join(c.lines, "\n") + "\n" }

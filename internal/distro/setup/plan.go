@@ -33,9 +33,9 @@ type Result struct {
 type plan struct {
 	root    string
 	changes []change
-	// commands run when every file is ready, and before any is in place.
-	commands []command
-	notes    []string
+	// commands run when every file is ready, and before any is in place. The others run afterwards.
+	commands, afterwards []command
+	notes                []string
 	// steps are commands for the install script of a package that is made of the root.
 	steps []string
 }
@@ -129,12 +129,23 @@ func (p *plan) apply(ctx context.Context) (Result, error) {
 		defer os.Remove(draft)
 		drafts[c.path] = draft
 	}
-	for _, command := range p.commands {
+	if err := runAll(ctx, p.commands); err != nil {
+		return Result{}, err
+	}
+	result, err := p.commit(drafts)
+	if err != nil {
+		return Result{}, err
+	}
+	return result, runAll(ctx, p.afterwards)
+}
+
+func runAll(ctx context.Context, commands []command) error {
+	for _, command := range commands {
 		if err := command.run(ctx); err != nil {
-			return Result{}, err
+			return err
 		}
 	}
-	return p.commit(drafts)
+	return nil
 }
 
 // checkInside keeps a symlink under another root from leading to this machine's own files.
@@ -142,7 +153,11 @@ func (p *plan) checkInside(c change) error {
 	if p.root == "/" {
 		return nil
 	}
-	file, err := os.OpenInRoot(p.root, strings.TrimPrefix(c.path, "/"))
+	name := strings.TrimPrefix(c.path, "/")
+	if c.mode == 0 && c.unmarked { // which isn't read, and may be systemd's symlink to a unit
+		name = filepath.Dir(name)
+	}
+	file, err := os.OpenInRoot(p.root, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -24,14 +24,14 @@ type Request struct {
 	// KeyFile is a local file with the OpenPGP keys that sign the packages or their index, and
 	// KeyInTree is such a file in the repository. With neither, the tool uses the keys that it has.
 	KeyFile, KeyInTree string
-	// Unsigned turns the tool's check of signatures off.
-	Unsigned bool
 	// UnsignedIndex lets dnf or pacman take an index with no signature. Unless Offline, it is set if the version has none.
 	UnsignedIndex bool
 	// Suites and Components are apt's. Those left empty are looked up in the repository.
 	Suites, Components []string
 	// SourcePackages adds apt's deb-src.
 	SourcePackages bool
+	// Service says whether programs that use libalpm get a server on loopback. Nil means wherever systemd runs.
+	Service *bool
 	// DnfPlugin is the text of the plugin for dnf 4.
 	DnfPlugin string
 	// Offline asks no server, and so can neither check the path nor look anything up.
@@ -127,6 +127,9 @@ func (s System) check(r Request) error {
 	}
 	if s.tool != pinlist.Apt && (len(r.Suites)+len(r.Components) > 0 || r.SourcePackages) {
 		return fail.As(fail.ErrUsage, "--suite, --component and --deb-src are for apt")
+	}
+	if s.tool != pinlist.Pacman && r.Service != nil {
+		return fail.As(fail.ErrUsage, "--service is for pacman")
 	}
 	if s.tool == pinlist.Apt && r.UnsignedIndex {
 		return fail.As(fail.ErrUsage, "--unsigned-index is for dnf and pacman")

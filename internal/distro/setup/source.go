@@ -51,6 +51,8 @@ type Source struct {
 	Path      string   `toml:"path"`
 	Mirrors   []string `toml:"mirrors,omitempty"`
 	HTTPSOnly bool     `toml:"https_only,omitempty"`
+	// Unsigned turns the tool's check of signatures off.
+	Unsigned bool `toml:"unsigned,omitempty"`
 	// PinTimeout is how long the tool's hook keeps trying with no progress. Zero means defaultPinTimeout.
 	PinTimeout units.Duration `toml:"timeout,omitempty"`
 }

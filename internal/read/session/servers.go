@@ -28,6 +28,9 @@ func (r *Reader) known() serverset.Set {
 	return r.chooser.Draw(list.MirrorList)
 }
 
+// IsOrigin reports whether a server is an origin node.
+func (r *Reader) IsOrigin(url string) bool { return slices.Contains(r.known().OriginURLs, url) }
+
 // servers returns a client for each distinct URL.
 func (r *Reader) servers(urls []string) (servers []*wire.Client) {
 	list, _ := r.mirrorList()

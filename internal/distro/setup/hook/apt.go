@@ -3,6 +3,7 @@ package hook
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -26,16 +27,16 @@ type aptMethod struct {
 }
 
 type aptPin struct {
-	pin.List
 	err error
-	// folder is open until apt hangs up.
-	folder *pin.Folder
-	// install is nil while apt is fetching indexes.
-	install *pinSearch
+	// folder and search are open until apt hangs up.
+	folder   *pin.Folder
+	search   *pinSearch
+	updating bool
+	unsigned bool
 }
 
-// Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request to
-// the pinned URLs of its source, whose settings are in a folder in sourcesDir.
+// Apt speaks the protocol of apt's methods until apt hangs up. It redirects each request that has a
+// hash to the pinned URLs of its source, whose settings are in a folder in sourcesDir.
 func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
 	m := &aptMethod{Run: r, sourcesDir: sourcesDir, out: out, pins: map[string]aptPin{}}
 	defer m.close()
@@ -64,8 +65,8 @@ func (r *Run) Apt(ctx context.Context, sourcesDir string, in io.Reader, out io.W
 
 func (m *aptMethod) close() {
 	for _, pinned := range m.pins {
-		if pinned.install != nil {
-			pinned.install.close()
+		if pinned.search != nil {
+			pinned.search.close()
 		}
 		if pinned.folder != nil {
 			pinned.folder.Close()
@@ -88,69 +89,122 @@ func filesOf(source string, requests []aptMessage) (files []string) {
 	return files
 }
 
-// answer replies to one of the waiting requests. It looks all their packages up together, to save round trips.
+// answer replies to one of the waiting requests. It looks all their files up together, to save round trips.
 func (m *aptMethod) answer(ctx context.Context, request aptMessage, waiting []aptMessage) error {
-	uri := request.field("URI")
-	name, file := request.target()
+	name, _ := request.target()
 	pinned, known := m.pins[name]
 	if !known {
-		// Only an update asks for an index.
-		pinned = m.pin(ctx, name, request.field("Index-File") == "true")
+		pinned.updating = request.field("Index-File") == "true" // only an update asks for an index
+		pinned.err = m.pin(ctx, name, &pinned)
 		m.pins[name] = pinned
 	}
-	if pinned.install != nil {
-		pinned.install.expect(ctx, filesOf(name, waiting))
-		pinned.List, pinned.err = pinned.install.listFor(ctx, unescape(file), request.field("Expected-SHA256"))
+	err := pinned.err
+	if err == nil {
+		pinned.search.expect(ctx, filesOf(name, waiting))
+		err = m.serve(ctx, request, pinned)
 	}
-	if errors.Is(pinned.err, errInNoPin) {
-		pinned.err = fail.As(fail.ErrExpired, "version %d lacks this file as the package index has it, so the index has expired or is wrong; run: %s",
-			pinned.Version, pinlist.Apt.UpdateCommand())
+	if err == nil {
+		return nil
 	}
-	if pinned.err != nil {
-		fields := []aptField{{"URI", uri}, {"Message", strings.ReplaceAll(pinned.err.Error(), "\n", "; ")}}
-		if errors.Is(pinned.err, fail.ErrUnavailable) { // apt warns and keeps its old index, as for any dead source
-			fields = append(fields, aptField{"Transient-Failure", "true"})
-		}
-		return writeAptMessage(m.out, "400 URI Failure", fields...)
+	fields := []aptField{{"URI", request.field("URI")}, {"Message", strings.ReplaceAll(err.Error(), "\n", "; ")}}
+	switch {
+	case errors.Is(err, errNoSuchIndex):
+		fields = append(fields, aptField{"FailReason", "HttpError404"})
+	case errors.Is(err, fail.ErrUnavailable): // apt warns and keeps its old index, as for any dead source
+		fields = append(fields, aptField{"Transient-Failure", "true"})
 	}
-	// An update tries for files that may be absent, such as InRelease. apt would ask every
-	// server for one, and go by the last answer alone, so it would fail if that server is down.
-	if pinned.install == nil && pinned.folder.Lacks(ctx, pinned.Version, unescape(file)) {
-		return writeAptMessage(m.out, "400 URI Failure",
-			aptField{"URI", uri}, aptField{"Message", "404  Not Found"}, aptField{"FailReason", "HttpError404"})
-	}
-	var urls []string
-	for _, folder := range pinned.URLs {
-		urls = append(urls, folder+file)
-	}
-	return writeAptMessage(m.out, "103 Redirect",
-		aptField{"URI", uri}, aptField{"New-URI", urls[0]}, aptField{"Alternate-URIs", strings.Join(urls[1:], "\n")})
+	return writeAptMessage(m.out, "400 URI Failure", fields...)
 }
 
-// pin returns an error, or a list with at least one URL.
-func (m *aptMethod) pin(ctx context.Context, name string, updating bool) aptPin {
+// errNoSuchIndex is for the files that an update only tries for, such as InRelease. apt would ask
+// every server for one, and go by the last answer alone, so it would fail if that server is down.
+var errNoSuchIndex = errors.New("404  Not Found")
+
+// serve redirects a request or fetches its file, or else returns why it can't.
+func (m *aptMethod) serve(ctx context.Context, request aptMessage, pinned aptPin) error {
+	_, escaped := request.target()
+	name, sha256 := unescape(escaped), request.field("Expected-SHA256")
+	list, err := pinned.listFor(ctx, name, sha256)
+	if err != nil {
+		return err
+	}
+	if sha256 == "" {
+		file, err := pinned.search.open(ctx, name)
+		if err != nil {
+			return err
+		}
+		return m.fetch(request, file)
+	}
+	var urls []string
+	for _, folder := range list.URLs {
+		urls = append(urls, folder+escaped)
+	}
+	return writeAptMessage(m.out, "103 Redirect",
+		aptField{"URI", request.field("URI")}, aptField{"New-URI", urls[0]}, aptField{"Alternate-URIs", strings.Join(urls[1:], "\n")})
+}
+
+// listFor returns the list to fetch a file from. If the lookup fails, apt is left to try, since it is
+// more patient, provided that the hash is vouched for: by this update's Release, or by a signature.
+func (p aptPin) listFor(ctx context.Context, name, sha256 string) (pin.List, error) {
+	if p.updating {
+		if found, err := p.search.has(ctx, p.search.list.Version, name, ""); err == nil && !found {
+			return pin.List{}, errNoSuchIndex
+		}
+		return p.search.list, nil
+	}
+	list, err := p.search.listFor(ctx, name, sha256)
+	switch {
+	case errors.Is(err, errInNoPin):
+		return list, fail.As(fail.ErrExpired, "version %d lacks this file as the package index has it, so the index has expired or is wrong; run: %s",
+			list.Version, pinlist.Apt.UpdateCommand())
+	case errors.Is(err, errNotLookedUp) && !p.unsigned:
+		return list, nil
+	}
+	return list, err
+}
+
+// pin returns an error, or gives a source a search whose list has at least one URL.
+func (m *aptMethod) pin(ctx context.Context, name string, pinned *aptPin) error {
 	if err := setup.CheckName(name); err != nil {
-		return aptPin{err: err}
+		return err
 	}
 	source, err := setup.Load(filepath.Join(m.sourcesDir, name))
 	if err != nil {
-		return aptPin{err: err}
+		return err
 	}
-	folder, err := m.open(source, pinlist.Apt, pin.AptProxy(m.config))
-	if err != nil {
-		return aptPin{err: err}
+	pinned.unsigned = source.Unsigned
+	if pinned.folder, err = m.open(source, pinlist.Apt, pin.AptProxy(m.config)); err != nil {
+		return err
 	}
 	file := filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
-	if updating {
-		list, err := m.update(ctx, source, folder, file)
-		return aptPin{List: list, err: err, folder: folder}
+	choose := m.renew
+	if pinned.updating {
+		choose = m.update
 	}
-	list, err := m.renew(ctx, source, folder, file)
+	list, err := choose(ctx, source, pinned.folder, file)
 	if err != nil {
-		return aptPin{err: err, folder: folder}
+		return err
 	}
-	install, err := newPinSearch(folder, source.Path, file, list)
-	return aptPin{err: err, folder: folder, install: install}
+	if pinned.search, err = newPinSearch(pinned.folder, source.Path, file, list); err != nil || !pinned.updating {
+		return err
+	}
+	return m.admitArchitectures(ctx, source, pinned.search)
+}
+
+// admitArchitectures lets apt have those that setup left out, once the tree has them. apt has read its sources already.
+func (m *aptMethod) admitArchitectures(ctx context.Context, source setup.Source, search *pinSearch) error {
+	s, err := search.session(ctx, search.list.Version)
+	if err != nil {
+		return err
+	}
+	admitted, err := setup.AdmitArchitectures(ctx, s, source, filepath.Join(m.config.sourcesDir(), setup.AptSourcesName(source.Name)))
+	if len(admitted) > 0 {
+		err = fmt.Errorf("the repository now has %s; to get those packages, run again: %s", strings.Join(admitted, ", "), pinlist.Apt.UpdateCommand())
+	}
+	if err != nil {
+		m.warn(source.Name, err)
+	}
+	return nil
 }
 
 func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin.Folder, file string) (pin.List, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -18,12 +19,12 @@ func TestAptsWaitingPackagesAreLookedUpTogether(t *testing.T) {
 		for i := range 10 {
 			name := fmt.Sprintf("pool/%d/p.deb", i)
 			files[name] = name
-			requests = append(requests, aptMessage{"600", map[string][]string{"URI": {"slipway://h/" + name}}})
+			requests = append(requests, aptMessage{"600", map[string][]string{"URI": {"slipway://h/" + name}, "Expected-SHA256": {object.Sum([]byte(name)).String()}}})
 		}
 		repo.Publish(files)
 		folder := testrepo.Must(pin.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient}, pinlist.Apt, ""))
 		install := testrepo.Must(newPinSearch(folder, "", t.TempDir()+"/pin", testrepo.Must(folder.List(t.Context(), pin.Newest))))
-		m := &aptMethod{out: io.Discard, pins: map[string]aptPin{"h": {folder: folder, install: install}}}
+		m := &aptMethod{out: io.Discard, pins: map[string]aptPin{"h": {folder: folder, search: install}}}
 		defer m.close()
 
 		testrepo.Must(0, m.answer(t.Context(), requests[0], requests))

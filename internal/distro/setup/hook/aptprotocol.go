@@ -117,10 +117,16 @@ func unescape(text string) string {
 	return text
 }
 
-// listsDir returns the folder of apt's indexes. A relative path is beneath its parent setting's.
-func (c aptConfig) listsDir() string {
-	dir := c["dir::state::lists"]
-	for _, parent := range []string{c["dir::state"], c["dir"]} {
+// listsDir returns the folder of apt's indexes.
+func (c aptConfig) listsDir() string { return c.path("state", "lists") }
+
+// sourcesDir returns sources.list.d.
+func (c aptConfig) sourcesDir() string { return c.path("etc", "sourceparts") }
+
+// path returns the setting Dir::GROUP::NAME. A relative path is beneath its parent setting's.
+func (c aptConfig) path(group, name string) string {
+	dir := c["dir::"+group+"::"+name]
+	for _, parent := range []string{c["dir::"+group], c["dir"]} {
 		if filepath.IsAbs(dir) || strings.HasPrefix(dir, "./") || strings.HasPrefix(dir, "../") {
 			break
 		}

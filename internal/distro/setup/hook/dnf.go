@@ -3,8 +3,10 @@ package hook
 import (
 	"context"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/harborline/slipway/internal/distro/pinlist"
@@ -13,7 +15,7 @@ import (
 )
 
 // Dnf is run by dnf 5's actions plugin once the repositories are configured. It gives each source
-// in sourcesDir its pinned URLs as baseurl, in that process alone. It runs for commands that load
+// in sourcesDir a Metalink of one version, in that process alone. It runs for commands that load
 // no repository too, so a source that can't be pinned only gets a warning here, and fails if it is loaded.
 func (r *Run) Dnf(ctx context.Context, sourcesDir string, in io.Reader, out io.Writer) error {
 	dnf := newDnfProcess(in, out)
@@ -44,60 +46,62 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	}
 	source.Path = strings.TrimSuffix(unescape(path), "/")
 
-	// dnf names its cache after the first URL as it is written, and a pinned one changes with each
-	// version. So the first is made of variables, which are the same for as long as the folder is.
+	// dnf names its cache after the Metalink's URL as it is written, and each pin has a file of its own.
+	// So the URL is made of variables, which are the same for as long as the folder is.
 	variable := "slipway_" + shortSum([]byte(name+"\n"+source.RepoID()+"\n"+source.Path))
-	steadyURL := "${" + variable + "_scheme}://${" + variable + "}"
+	cache := dnfCache{dir: dnf.option("cachedir"), repo: name, url: "${" + variable + "_scheme}://${" + variable + "}"}
 	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
 	folder, err := r.open(source, pinlist.DnfAction, proxy)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	cache := dnfCache{dir: dnf.option("cachedir"), repo: name, source: variable}
 	if dnf.option(name+".repo_gpgcheck") == "1" {
-		if err := cache.trustKeys(steadyURL, dnf.option(name+".gpgkey")); err != nil {
+		if err := cache.trustKeys(dnf.option(name + ".gpgkey")); err != nil {
 			r.warn(name, err) // dnf then asks
 		}
 	}
-	list, err := r.listForDnf(ctx, dnf, source, folder, cache)
-	if err != nil {
-		return err
+	if dnf.option("cacheonly") != "all" { // which needs only the Metalink in the cache
+		metalink, err := r.metalinkForDnf(ctx, dnf, source, folder, cache)
+		if err != nil {
+			return err
+		}
+		file, err := cache.saveMetalink(metalink)
+		if err != nil {
+			return err
+		}
+		dnf.setVariable(variable+"_scheme", "file")
+		dnf.setVariable(variable, (&url.URL{Path: file}).EscapedPath())
 	}
-	if list.Version == 0 {
-		dnf.setOption(name+".baseurl", steadyURL)
-		return nil
-	}
-	scheme, rest, _ := strings.Cut(list.URLs[0], "://")
-	dnf.setVariable(variable+"_scheme", scheme)
-	dnf.setVariable(variable, rest)
-	dnf.setOption(name+".baseurl", steadyURL+" "+strings.ReplaceAll(strings.Join(list.URLs, " "), ",", "%2C")) // a comma would end a URL
+	dnf.setOption(name+".metalink", cache.url)
+	dnf.setOption(name+".baseurl", "")
+	dnf.setOption(name+".fastestmirror", "0") // an override for all repositories beats the source's own settings
 	return nil
 }
 
-// listForDnf returns the list of the index that dnf will use. With -C there may be none.
-func (r *Run) listForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, folder *pin.Folder, cache dnfCache) (pin.List, error) {
-	if only := dnf.option("cacheonly"); only == "all" || only == "metadata" {
+// metalinkForDnf returns the Metalink of the index that dnf will use.
+func (r *Run) metalinkForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, folder *pin.Folder, cache dnfCache) (string, error) {
+	downloads := pin.DnfDownloads{
+		Parallel: slices.Max(dnf.numbers("max_parallel_downloads")),
+		PerEntry: slices.Min(dnf.numbers("max_downloads_per_mirror")),
+	}
+	if dnf.option("cacheonly") == "metadata" {
 		roots := cache // dnf copies root's index for a user who has none
 		roots.dir = dnf.option("system_cachedir")
-		files := append(cache.pins(), roots.pins()...)
-		switch {
-		case len(files) > 0 && only == "all":
-			return folder.Read(files[0])
-		case len(files) > 0:
-			list, _, err := folder.Renewal(ctx, files[0], pin.Newest, r.notices)
-			return list, err
-		case only == "all":
-			return pin.List{}, nil
+		for _, cached := range []pin.DnfCache{cache.folder(), roots.folder()} {
+			if index, err := cached.Index(); err == nil && !index.IsZero() {
+				list, _, err := folder.Renewal(ctx, cached.Pin(), pin.Newest, r.notices)
+				return folder.Metalink(list, index, downloads), err
+			}
 		}
 	}
-	dnf.setOption(source.Name+".metadata_expire", "0") // an override for all repositories beats the source's own setting
+	dnf.setOption(source.Name+".metadata_expire", "0")
 	if err := cache.expire(); err != nil {
-		return pin.List{}, err
+		return "", err
 	}
 	list, err := r.newest(ctx, source, folder)
 	if err != nil {
-		return pin.List{}, err
+		return "", err
 	}
-	return list, cache.savePin(ctx, folder, source.Path, list)
+	return folder.PinDnf(ctx, list, cache.folder(), downloads)
 }

@@ -1,26 +1,24 @@
 package hook
 
 import (
-	"context"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
-	"slices"
-	"strings"
+	"time"
 
+	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
-	"github.com/harborline/slipway/internal/format/object"
 )
 
-const dnfIndex = "repodata/repomd.xml"
+// metalinkLife is the longest that a command may wait at its prompt.
+const metalinkLife = 7 * 24 * time.Hour
 
-// A dnfCache is what one of dnf 5's cache folders has for a source. Pins are kept there under the
-// hash of their version's index, since a command may pin and then fail to fetch the index, or not need it.
+// A dnfCache is what one of dnf 5's cache folders has for a source.
 type dnfCache struct {
 	dir, repo string
-	source    string // differs between the repository's folders
+	// url is the source's Metalink URL before its variables are filled in.
+	url string
 }
 
 func (c dnfCache) glob(pattern string) []string {
@@ -31,58 +29,31 @@ func (c dnfCache) glob(pattern string) []string {
 	return paths
 }
 
-func (c dnfCache) folders() []string { return c.glob(c.repo + "-" + strings.Repeat("[0-9a-f]", 16)) }
+// name is that of the source's own folder.
+func (c dnfCache) name() string { return c.repo + "-" + shortSum([]byte(c.url)) }
 
-func (c dnfCache) pinName(indexSum string) string {
-	return "slipway/" + c.repo + "." + c.source + "." + indexSum + ".list"
-}
+func (c dnfCache) folder() pin.DnfCache { return pin.DnfCache(filepath.Join(c.dir, c.name())) }
 
-// pins returns the files with the pins of the cached indexes.
-func (c dnfCache) pins() (files []string) {
-	for _, folder := range c.folders() {
-		if index, err := os.ReadFile(filepath.Join(folder, dnfIndex)); err == nil {
-			files = append(files, c.glob(c.pinName(object.Sum(index).String()))...)
-		}
-	}
-	return files
-}
-
-// savePin keeps a list for its version's index, and deletes those of the indexes that aren't cached.
-func (c dnfCache) savePin(ctx context.Context, folder *pin.Folder, dir string, list pin.List) error {
-	name := path.Join(dir, dnfIndex)
-	s, err := folder.Reader.At(ctx, list.Version, name)
+// saveMetalink returns a file with that text, and deletes those that have long been unused. dnf reads
+// it again to download packages, so it is named for its text, and no other command can change it.
+func (c dnfCache) saveMetalink(text string) (file string, _ error) {
+	removeOlder(filepath.Join(c.dir, "slipway"), c.repo+".*", metalinkLife)
+	file, err := filepath.Abs(filepath.Join(c.dir, "slipway", c.repo+"."+shortSum([]byte(text))+".xml"))
 	if err != nil {
-		return err
-	}
-	defer s.Close()
-	index, err := s.Resolve(ctx, name)
-	if err != nil {
-		return err
-	}
-	file := filepath.Join(c.dir, c.pinName(index.Sum.String()))
-	needed := append(c.pins(), file)
-	for _, old := range c.glob(c.pinName("*")) {
-		if !slices.Contains(needed, old) {
-			_ = os.Remove(old) // another dnf may have done so
-		}
+		return "", err
 	}
 	if err := pinlist.MakeFolder(file); err != nil {
-		return err
+		return "", err
 	}
-	return folder.Save(file, list)
+	return file, durable.WriteFile(file, []byte(text), 0o644)
 }
 
-// expire makes dnf compare the cached index with the server's, as "dnf clean expire-cache"
+// expire makes dnf compare the cached index with the Metalink, as "dnf clean expire-cache"
 // does for all. metadata_expire=0 alone would let it use one that it fetched in this same second.
 func (c dnfCache) expire() error {
-	for _, folder := range c.folders() {
-		mark := filepath.Join(folder, "attrs", "expired")
-		if err := pinlist.MakeFolder(mark); err != nil {
-			return err
-		}
-		if err := os.WriteFile(mark, nil, 0o644); err != nil {
-			return err
-		}
+	mark := filepath.Join(c.dir, c.name(), "attrs", "expired")
+	if err := pinlist.MakeFolder(mark); err != nil {
+		return err
 	}
-	return nil
+	return os.WriteFile(mark, nil, 0o644)
 }

@@ -15,7 +15,7 @@ import (
 // trustKeys gives dnf 5 a source's local keys for checking its index. dnf would ask each user about them
 // for each cache, and fail with no terminal. librepo reads either GnuPG's keyring or, if built with rpm's
 // checker, a file for each key.
-func (c dnfCache) trustKeys(firstURL, gpgkey string) error {
+func (c dnfCache) trustKeys(gpgkey string) error {
 	var keys [][]byte
 	for _, url := range strings.Fields(strings.ReplaceAll(gpgkey, ",", " ")) {
 		file, isLocal := strings.CutPrefix(url, "file://")
@@ -28,7 +28,7 @@ func (c dnfCache) trustKeys(firstURL, gpgkey string) error {
 		}
 		keys = append(keys, more...)
 	}
-	dir := c.repo + "-" + shortSum([]byte(firstURL)) + "/pubring/"
+	dir := c.name() + "/pubring/"
 	ring, all := filepath.Join(c.dir, dir, "pubring.gpg"), bytes.Join(keys, nil)
 	if held, _ := os.ReadFile(ring); len(keys) == 0 || bytes.Equal(held, all) { // one that can't be read is written again
 		return nil

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 )
+
+const dnfDefaultDownloads = 3
 
 var errDnfRefused = errors.New("dnf refused a request")
 
@@ -56,15 +59,31 @@ func (d *dnfProcess) takeFirst() bool {
 }
 
 // option returns the value of OPTION or REPOSITORY.OPTION, or "" if it has none.
-func (d *dnfProcess) option(key string) string {
+func (d *dnfProcess) option(key string) string { return cmp.Or(d.options(key)...) }
+
+// options returns the values of a key that may have a wildcard for the repository.
+func (d *dnfProcess) options(key string) (texts []string) {
 	values, err := d.call("get", "conf", map[string]string{"key": key})
 	if !errors.Is(err, errDnfRefused) { // which is how dnf says that an option isn't set
 		d.err = cmp.Or(d.err, err)
 	}
-	if len(values.Options) == 0 {
-		return ""
+	for _, option := range values.Options {
+		texts = append(texts, option.Value)
 	}
-	return values.Options[0].Value
+	return texts
+}
+
+// numbers returns the values that the repositories have for a limit on downloads. There is at least one.
+func (d *dnfProcess) numbers(option string) (numbers []int) {
+	for _, text := range d.options("*." + option) {
+		if number, err := strconv.Atoi(text); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	if len(numbers) == 0 {
+		return []int{dnfDefaultDownloads}
+	}
+	return numbers
 }
 
 func (d *dnfProcess) setOption(key, value string) {

@@ -17,7 +17,6 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/session"
 )
@@ -25,7 +24,11 @@ import (
 // maxEarlierPins covers 48 hours of an update every three minutes.
 const maxEarlierPins = 1000
 
-var errInNoPin = errors.New("no pinned version has the file")
+var (
+	errInNoPin = errors.New("no pinned version has the file")
+	// errNotLookedUp comes with the pin's list, which is likely to be right.
+	errNotLookedUp = errors.New("the file can't be looked up in the signed version")
+)
 
 // earlierPins returns the versions that a pin's file has named, newest first.
 func earlierPins(file string) (versions []uint64, _ error) {
@@ -88,8 +91,8 @@ type pinSearch struct {
 	earlier []uint64
 	// sessions are by version.
 	sessions map[uint64]*session.Session
-	// unanswered means that a lookup has failed. The tool is then left to try, since it is more patient.
-	unanswered bool
+	// unanswered is why no server answered a lookup. No more are made, or each would wait in turn.
+	unanswered error
 }
 
 func newPinSearch(folder *pin.Folder, path, file string, list pin.List) (*pinSearch, error) {
@@ -98,7 +101,11 @@ func newPinSearch(folder *pin.Folder, path, file string, list pin.List) (*pinSea
 		return nil, err
 	}
 	earlier = slices.DeleteFunc(earlier, func(version uint64) bool { return trust.Epoch(version) != trust.Epoch(list.Version) })
-	return &pinSearch{folder: folder, path: path, list: list, earlier: earlier, sessions: map[uint64]*session.Session{}, unanswered: list.Unanswered}, nil
+	search := &pinSearch{folder: folder, path: path, list: list, earlier: earlier, sessions: map[uint64]*session.Session{}}
+	if list.Unanswered {
+		search.unanswered = fail.As(fail.ErrUnavailable, "no server answers")
+	}
+	return search, nil
 }
 
 func (p *pinSearch) close() {
@@ -109,12 +116,11 @@ func (p *pinSearch) close() {
 
 // listFor returns the list to fetch a file from. The hash is empty if the index has no SHA-256.
 func (p *pinSearch) listFor(ctx context.Context, name, sha256 string) (pin.List, error) {
-	if p.unanswered {
-		return p.list, nil
-	}
 	found, err := p.has(ctx, p.list.Version, name, sha256)
-	p.unanswered = errors.Is(err, fail.ErrUnavailable)
-	if lacks := err == nil && !found; !lacks {
+	if err != nil {
+		return p.list, fmt.Errorf("%w: %w", errNotLookedUp, err)
+	}
+	if found {
 		return p.list, nil
 	}
 	for i, version := range p.earlier {
@@ -138,9 +144,6 @@ func (p *pinSearch) listFor(ctx context.Context, name, sha256 string) (pin.List,
 
 // expect looks up, in one exchange, files that listFor is about to be asked for.
 func (p *pinSearch) expect(ctx context.Context, names []string) {
-	if p.unanswered {
-		return
-	}
 	var paths []string
 	for _, name := range names {
 		paths = append(paths, path.Join(p.path, name))
@@ -149,10 +152,19 @@ func (p *pinSearch) expect(ctx context.Context, names []string) {
 	if err == nil {
 		err = s.Locate(ctx, paths)
 	}
-	p.unanswered = errors.Is(err, fail.ErrUnavailable)
+	p.note(err)
+}
+
+func (p *pinSearch) note(err error) {
+	if errors.Is(err, fail.ErrUnavailable) {
+		p.unanswered = err
+	}
 }
 
 func (p *pinSearch) session(ctx context.Context, version uint64, expected ...string) (*session.Session, error) {
+	if p.unanswered != nil {
+		return nil, p.unanswered
+	}
 	if p.sessions[version] == nil {
 		s, err := p.folder.Reader.At(ctx, version, expected...)
 		if err != nil {
@@ -163,15 +175,25 @@ func (p *pinSearch) session(ctx context.Context, version uint64, expected ...str
 	return p.sessions[version], nil
 }
 
-func (p *pinSearch) has(ctx context.Context, version uint64, name, sha256 string) (bool, error) {
+func (p *pinSearch) has(ctx context.Context, version uint64, name, sha256 string) (_ bool, err error) {
+	defer func() { p.note(err) }()
 	name = path.Join(p.path, name)
 	s, err := p.session(ctx, version, name)
 	if err != nil {
 		return false, err
 	}
 	item, err := s.Resolve(ctx, name)
-	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+	if isAbsent(err) {
 		return false, nil
 	}
 	return sha256 == "" || item.Sum.String() == sha256, err
+}
+
+// open returns a file of the version that had the last one.
+func (p *pinSearch) open(ctx context.Context, name string) (treeFile, error) {
+	s, err := p.session(ctx, p.list.Version)
+	if err != nil {
+		return treeFile{}, err
+	}
+	return openFile(ctx, s, path.Join(p.path, name))
 }

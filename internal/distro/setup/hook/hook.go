@@ -1,5 +1,6 @@
 // Package hook is what apt, dnf 5 and pacman call once package setup has set them up.
-// It gives the tool the URLs of one version, and the tool does its own downloading and checking.
+// It gives the tool one version's index, verified, and that version's URLs. The tool downloads
+// the packages, and checks them against the index.
 //
 // A pin belongs to the indexes that were fetched under it. So apt and pacman have one for each source
 // beside each set of indexes, and dnf has one for each index in its cache.
@@ -9,7 +10,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
@@ -55,4 +60,14 @@ func (r *Run) newest(ctx context.Context, source setup.Source, folder *pin.Folde
 
 func (r *Run) warn(source string, err error) {
 	fmt.Fprintf(r.notices, "slipway: %s: %v\n", source, err)
+}
+
+// removeOlder deletes what it can of the files in a folder that match a pattern and are past some age.
+func removeOlder(dir, pattern string, age time.Duration) {
+	names, _ := fs.Glob(os.DirFS(dir), pattern) // fails only for a bad pattern
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && time.Since(info.ModTime()) > age {
+			_ = os.Remove(filepath.Join(dir, name))
+		}
+	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/setup/pin"
 )
 
-// Pacman moves or renews the pins for a pacman command, and then becomes that command.
+// Pacman moves or renews the pins for a pacman command, and refreshes their databases if that would. It then becomes the command.
 func (r *Run) Pacman(ctx context.Context, args []string) error {
 	if parsed := parsePacmanArgs(args); parsed.downloads() {
 		config, err := r.pinForPacman(ctx, parsed)
@@ -33,8 +33,8 @@ func (r *Run) Pacman(ctx context.Context, args []string) error {
 	return fmt.Errorf("run %s: %w", setup.RealPacman, unix.Exec(setup.RealPacman, append([]string{"pacman"}, args...), os.Environ()))
 }
 
-// pinForPacman returns the config to run pacman with. Other databases than the system's, such
-// as those of checkupdates and pacstrap, need one that includes their own pins.
+// pinForPacman returns the config to run pacman with, which has the pins of the databases that it will use.
+// Those of checkupdates and pacstrap are not the system's.
 func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile string, err error) {
 	info, err := os.Stat(args.local(args.config))
 	if err != nil {
@@ -44,7 +44,6 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 	if err != nil {
 		return "", err
 	}
-	usable := info.Mode().IsRegular() // a pipe is empty by now
 	dir := config.PinDir(args.dbPath, args.root)
 	pins := config.Pins
 	if unix.Access(args.local(dir), unix.W_OK) != nil && !args.onlyPrints() { // then pacman can neither refresh nor install
@@ -56,9 +55,9 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 			return "", err
 		}
 		db := pacmanDB{source: source, dir: args.local(dir), architecture: cmp.Or(args.arch, config.Architecture)}
-		list, err := r.listForPacman(ctx, db, args.refreshes())
+		list, err := r.listForPacman(ctx, db, args.refreshed())
 		if err != nil {
-			if args.refreshes() {
+			if args.refreshed() != "" {
 				return "", fmt.Errorf("%s: %w", source.Name, err)
 			}
 			r.warn(source.Name, err) // a search, or a local package, needs no server
@@ -66,12 +65,10 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 		if list.Version != 0 && len(list.URLs) == 0 { // pacman wants a server even for a package in its cache
 			list.URLs = []string{"file:///dev/null/no-allowed-server/"}
 		}
-		servers := pinlist.PacmanWrapper.Format(list.URLs)
-		config.Replace(included, servers)
-		usable = usable && args.local(included.File) == db.pinFile() && holds(db.pinFile(), servers)
+		config.Replace(included, pinlist.PacmanWrapper.Format(list.URLs))
 	}
 	switch {
-	case usable:
+	case len(pins) == 0 && info.Mode().IsRegular(): // a pipe is empty by now
 		return args.config, nil
 	case args.sysroot == "":
 		return inheritedFile(config.String())
@@ -80,27 +77,34 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 	return configFile, durable.WriteFile(args.local(configFile), []byte(config.String()), 0o600)
 }
 
-func holds(file, text string) bool {
-	content, err := os.ReadFile(file)
-	return err == nil && string(content) == text
-}
-
-// listForPacman returns the best list that it has, even with an error.
-func (r *Run) listForPacman(ctx context.Context, db pacmanDB, refreshing bool) (pin.List, error) {
+// listForPacman refreshes the database with an extension, unless that is "". It returns the best list that it has, even with an error.
+func (r *Run) listForPacman(ctx context.Context, db pacmanDB, extension string) (pin.List, error) {
 	folder, err := r.open(db.source, pinlist.PacmanWrapper, pin.EnvironmentProxy)
 	if err != nil {
 		version, servers, _ := pinlist.Read(db.pinFile()) // none, if it can't be read
 		return pin.List{Version: version, URLs: pinlist.PacmanWrapper.URLs(servers, version, db.source.Path)}, err
 	}
 	defer folder.Close()
-	if !refreshing {
-		return db.renew(ctx, folder, r.notices)
+	var list pin.List
+	if extension == packagesDB {
+		if list, err = r.newest(ctx, db.source, folder); err == nil {
+			err = movePin(db.source, folder, db.pinFile(), list)
+		}
+	} else {
+		list, err = db.renew(ctx, folder, r.notices)
 	}
-	list, err := r.newest(ctx, db.source, folder)
-	if err != nil {
-		return pin.List{}, err
+	if extension == filesDB && list.Version != 0 && err != nil { // the files can be of the pin's version instead
+		r.warn(db.source.Name, err)
+		err = nil
 	}
-	return list, db.moveTo(folder, list)
+	if err != nil || extension == "" {
+		return list, err
+	}
+	changed, err := db.fetch(ctx, folder.Reader, list.Version, extension)
+	if changed {
+		fmt.Fprintf(r.notices, "slipway: fetched %s%s of version %d\n", db.source.Name, extension, list.Version)
+	}
+	return list, err
 }
 
 // inheritedFile returns a path at which the program that this one becomes can read some text.

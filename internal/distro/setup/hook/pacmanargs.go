@@ -96,13 +96,21 @@ func (a pacmanArgs) local(path string) string {
 
 func (a pacmanArgs) has(letter string) bool { return strings.Contains(a.letters, letter) }
 
-// refreshes reports whether pacman will fetch the databases that it installs from.
-func (a pacmanArgs) refreshes() bool { return a.has("S") && a.has("y") }
+// refreshed returns the extension of the databases that pacman will fetch, or "".
+func (a pacmanArgs) refreshed() string {
+	switch {
+	case a.has("y") && a.has("S"):
+		return packagesDB
+	case a.has("y") && a.has("F"):
+		return filesDB
+	}
+	return ""
+}
 
 // onlyPrints reports whether pacman will print URLs, and write nothing.
-func (a pacmanArgs) onlyPrints() bool { return a.has("p") && !a.refreshes() }
+func (a pacmanArgs) onlyPrints() bool { return a.has("p") && a.refreshed() == "" }
 
 // downloads reports whether pacman may fetch anything.
 func (a pacmanArgs) downloads() bool {
-	return !a.has("h") && (a.has("S") || a.has("U") || (a.has("F") && a.has("y")))
+	return !a.has("h") && (a.has("S") || a.has("U") || a.refreshed() != "")
 }

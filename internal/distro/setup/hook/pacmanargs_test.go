@@ -14,7 +14,7 @@ func TestWhatAPacmanCommandDoesToThePin(t *testing.T) {
 		for _, command := range commands {
 			args, got := parsePacmanArgs(strings.Fields(command)), "leaves"
 			if args.downloads() {
-				got = map[bool]string{true: "moves", false: "renews"}[args.refreshes()]
+				got = map[bool]string{true: "moves", false: "renews"}[args.refreshed() == packagesDB]
 			}
 			if got != want {
 				t.Errorf("pacman %s %s the pin", command, got)

@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
-	"github.com/harborline/slipway/internal/format/object"
 )
 
 // A pacmanDB is a source's database under one DBPath, with its pin.
@@ -30,8 +27,10 @@ type pacmanDB struct {
 
 func (db pacmanDB) pinFile() string { return filepath.Join(db.dir, db.source.PinName()) }
 
+func (db pacmanDB) syncDir() string { return filepath.Join(db.dir, "sync") }
+
 func (db pacmanDB) file(extension string) string {
-	return filepath.Join(db.dir, "sync", db.source.Name+extension)
+	return filepath.Join(db.syncDir(), db.source.Name+extension)
 }
 
 // treePath returns the source's folder, with pacman's variables filled in.
@@ -42,18 +41,6 @@ func (db pacmanDB) treePath() string {
 		arch = unix.ByteSliceToString(system.Machine[:])
 	}
 	return strings.NewReplacer("$repo", db.source.Name, "$arch", arch).Replace(db.source.Path)
-}
-
-// moveTo moves the pin for a refresh, which may yet fail.
-func (db pacmanDB) moveTo(folder *pin.Folder, list pin.List) error {
-	if !folder.IsListedIn(db.pinFile()) { // pacman would keep another folder's databases if they are dated later
-		for _, extension := range []string{".db", ".files"} {
-			if err := os.Chtimes(db.file(extension), time.Time{}, time.Unix(1, 0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-	}
-	return movePin(db.source, folder, db.pinFile(), list)
 }
 
 // renew returns the list of the version that the database came from. With an error it returns the pin's.
@@ -73,7 +60,7 @@ func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Wri
 	}
 	found, err := db.find(ctx, folder, list)
 	switch {
-	case err == nil:
+	case err == nil || errors.Is(err, errNotLookedUp): // pacman is more patient
 		return found, nil
 	case !errors.Is(err, errInNoPin):
 		return list, err
@@ -86,7 +73,7 @@ func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Wri
 
 // find returns the list, of a renewed pin or of an earlier one, that has the database.
 func (db pacmanDB) find(ctx context.Context, folder *pin.Folder, renewed pin.List) (pin.List, error) {
-	held, err := os.ReadFile(db.file(".db"))
+	held, err := sumOf(db.file(packagesDB))
 	if errors.Is(err, fs.ErrNotExist) {
 		return renewed, nil
 	}
@@ -98,5 +85,5 @@ func (db pacmanDB) find(ctx context.Context, folder *pin.Folder, renewed pin.Lis
 		return pin.List{}, err
 	}
 	defer search.close()
-	return search.listFor(ctx, db.source.Name+".db", object.Sum(held).String())
+	return search.listFor(ctx, db.source.Name+packagesDB, held.String())
 }

@@ -20,7 +20,7 @@ func TestPacmanWaitsOnceWhenOffline(t *testing.T) {
 		options.StateDir, options.HTTPClient = t.TempDir(), repo.HTTPClient
 		folder := testrepo.Must(pin.Open(options, pinlist.PacmanWrapper, ""))
 		defer folder.Close()
-		testrepo.Must(0, db.moveTo(folder, testrepo.Must(folder.List(t.Context(), pin.Newest))))
+		testrepo.Must(0, movePin(db.source, folder, db.pinFile(), testrepo.Must(folder.List(t.Context(), pin.Newest))))
 		testrepo.Must(0, pinlist.MakeFolder(db.file(".db")))
 		testrepo.Must(0, os.WriteFile(db.file(".db"), []byte("1"), 0o644))
 

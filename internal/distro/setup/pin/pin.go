@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -103,19 +102,6 @@ func (f *Folder) List(ctx context.Context, choose Choice) (List, error) {
 		}
 	}
 	return List{Version: version, URLs: f.tool.URLs(servers, version, f.path), checkHighest: s.CheckHighest}, nil
-}
-
-// Lacks reports whether a version is proven to have nothing at a path in the folder.
-func (f *Folder) Lacks(ctx context.Context, version uint64, name string) bool {
-	name = path.Join(f.path, name)
-	s, err := f.Reader.At(ctx, version, name)
-	if err != nil {
-		return false
-	}
-	defer s.Close()
-	_, err = s.Resolve(ctx, name)
-	_, absent := errors.AsType[*manifest.NoPathError](err)
-	return absent
 }
 
 // Raise writes a list to a file, but never one below the file's or below what this client

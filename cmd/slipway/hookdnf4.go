@@ -1,0 +1,54 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/slipway/internal/distro/pinlist"
+	"github.com/harborline/slipway/internal/distro/setup/pin"
+)
+
+// newDnf4HookCommand takes the flags of "slipway pin" that a repository's slipway_flags may have.
+func newDnf4HookCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "dnf4 CACHE", Short: "Print a version and its Metalink, for dnf 4's plugin", Args: cobra.ExactArgs(1)}
+	o := pinOptions{readFlags: addReadFlags(cmd)}
+	cmd.Flags().StringVar(&o.dir, "path", ".", "the `folder` that holds repodata")
+	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
+	cmd.Flags().BoolVar(&o.origin, "origin", false, "ask the origin for its head")
+	cmd.Flags().StringVar(&o.at, "at", "", "pin the version that was the head at this `time`")
+	var downloads pin.DnfDownloads
+	cmd.Flags().IntVar(&downloads.Parallel, "downloads", 0, "dnf's max_parallel_downloads")
+	cmd.Flags().IntVar(&downloads.PerEntry, "downloads-per-mirror", 0, "dnf's max_downloads_per_mirror")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dirs, err := cleanArgs("--path", []string{o.dir})
+		if err != nil {
+			return err
+		}
+		choice, err := o.choice(cmd)
+		if err != nil {
+			return err
+		}
+		options, err := o.options()
+		if err != nil {
+			return err
+		}
+		options.HTTPClient = pin.ConfiguredProxy(os.Getenv("SLIPWAY_TOOL_PROXY")).Client()
+		folder, err := pin.Open(options, pinlist.Plain, dirs[0])
+		if err != nil {
+			return err
+		}
+		defer folder.Close()
+		list, err := folder.List(cmd.Context(), choice)
+		if err != nil {
+			return err
+		}
+		metalink, err := folder.PinDnf(cmd.Context(), list, pin.DnfCache(args[0]), downloads)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"version": list.Version, "metalink": metalink})
+	}
+	return cmd
+}
