@@ -1,0 +1,6 @@
+package main
+
+func init() {
+	commandsWithNoFiles = append(commandsWithNoFiles, "hook dnf4")
+	commandsThatServe = append(commandsThatServe, "hook libalpm") // as tested in package hook
+}
