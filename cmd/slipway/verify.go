@@ -23,6 +23,7 @@ func init() { register(newVerifyCommand) }
 
 func newVerifyCommand() *cobra.Command {
 	var data string
+	var giveUp bool
 	cmd := &cobra.Command{
 		Use:   "verify --data DIR",
 		Short: "Check a stopped node's data folder, or a backup",
@@ -37,12 +38,16 @@ It checks a folder that "slipway backup" wrote in the same way, and leaves it as
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if backup.Exists(data) {
+				if giveUp {
+					return fail.As(fail.ErrUsage, "--give-up-unreadable is for a node's folder; for a backup, run `slipway backup --repair`")
+				}
 				return verifyBackup(cmd, data)
 			}
-			return verifyNode(cmd, data)
+			return verifyNode(cmd, data, giveUp)
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "", "the node's data `folder`")
+	cmd.Flags().BoolVar(&giveUp, "give-up-unreadable", false, "delete a node's unreadable objects that hold up a takedown, even if they are the only copy")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	return cmd
 }
@@ -56,7 +61,7 @@ func verifyBackup(cmd *cobra.Command, dir string) (err error) {
 	return printVerdict(cmd, b.Stats, func(report func(store.Problem)) error { return b.Verify(cmd.Context(), report) })
 }
 
-func verifyNode(cmd *cobra.Command, data string) (err error) {
+func verifyNode(cmd *cobra.Command, data string, giveUp bool) (err error) {
 	dir := filepath.Join(data, store.DirName)
 	if !store.Exists(dir) {
 		return fail.As(fail.ErrUsage, "%q is not a node's data folder: it has no store. Nor is it a finished backup", data)
@@ -78,6 +83,11 @@ func verifyNode(cmd *cobra.Command, data string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if giveUp {
+		if err := s.GiveUpUnreadable(cmd.Context()); err != nil {
+			return err
+		}
+	}
 	return printVerdict(cmd, s.Stats, func(report func(store.Problem)) error {
 		err := s.Verify(cmd.Context(), report)
 		if err != nil && !errors.Is(err, fail.ErrCorrupt) {

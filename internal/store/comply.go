@@ -70,8 +70,9 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 		return false
 	}
 	suspect := wh.options.TakesUploads || wh.awaitsSuspects() || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
-	// While the counts can't tell, a known piece is given only if a tree is seen to need it.
-	return suspect && (wh.entries.isUnneeded(found.Item) || (wh.isPiece(id) && !wh.entries.spares.ids[id]))
+	// While the counts can't tell, a known piece or former garbage is given only if a tree is seen to need it.
+	doubtful := wh.isPiece(id) || wh.entries.wasGarbage(found.Item)
+	return suspect && (wh.entries.isUnneeded(found.Item) || (doubtful && !wh.entries.spares.ids[id]))
 }
 
 // awaitsSuspects reports whether a chunk list is missed, and the erasure has yet to say which packs are suspect. It needs mu.

@@ -37,6 +37,9 @@ func (rc *refCounter) count(ctx context.Context, tree object.ID) error {
 	}
 	rc.entries.mu.Lock()
 	defer rc.entries.mu.Unlock()
+	if rc.entries.refetch != nil {
+		return errRefetching
+	}
 	if !rc.entries.counted.has(tree) {
 		found, err := rc.index.Get(tree)
 		if err != nil {

@@ -25,7 +25,7 @@ import (
 //
 // An object is lost if its pack is missing or cut short. A recount then deletes its entry, as a
 // rebuild of the index would. It finds the held trees that refer to it, which are no longer
-// offered, and lists it as "wanted".
+// offered, and lists it as "wanted". A mirror first tries to do without the recount: see refetch.go.
 
 // maxListed bounds the damaged IDs kept in memory. The index flags them all.
 const maxListed = 16384

@@ -51,6 +51,8 @@ type entryTable struct {
 	recovering  bool
 	damage      damage
 	spares      spares
+	wasUnneeded formerGarbage
+	refetch     *refetch // nil unless one is under way
 	arrivals    map[object.ID]*arrival
 	withdrawn   atomic.Pointer[takedown.Set] // may be read without mu
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/delta"
@@ -91,7 +92,7 @@ func (er *eraser) Erase(ctx context.Context) error {
 			return err
 		}
 		er.markGivenUpWrites()
-		if err := errors.Join(er.purgeRevived(ctx), er.rewriteMarked(ctx)); err != nil {
+		if err := errors.Join(er.purgeRevived(ctx), er.rewriteMarked(ctx, er.isRotten)); err != nil {
 			return err
 		}
 		er.noteErased(withdrawn)
@@ -100,19 +101,31 @@ func (er *eraser) Erase(ctx context.Context) error {
 	})
 }
 
+// GiveUpUnreadable retires the packs that [Store.Erase] has kept for objects which the disk won't read.
+// Those stay listed as damaged, and are lost unless someone has a copy.
+func (er *eraser) GiveUpUnreadable(ctx context.Context) error {
+	return er.compactor.asCollector(func() error {
+		return er.rewriteMarked(ctx, func(item index.Item) bool {
+			_, err := er.reader.readFrame(item, nil)
+			return errors.Is(err, syscall.EIO) || er.isRotten(item)
+		})
+	})
+}
+
 // rewriteMarked retires the packs that may hold withdrawn bytes. The collector must be kept out.
-func (er *eraser) rewriteMarked(ctx context.Context) error {
+func (er *eraser) rewriteMarked(ctx context.Context, hopeless func(index.Item) bool) error {
 	if len(er.packsToErase()) == 0 {
 		return nil
 	}
 	if err := er.compactor.compact(ctx); err != nil {
 		return err
 	}
-	if err := er.abandonRotten(er.packsToErase()); err != nil {
+	if err := er.abandon(er.packsToErase(), hopeless); err != nil {
 		return err
 	}
 	if len(er.packsToErase()) > 0 {
-		return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced")
+		return errors.New("a pack can't be rewritten until the unreadable objects in it are replaced; " +
+			"if no server has them, stop this one and run `slipway verify --data DIR --give-up-unreadable`")
 	}
 	return nil
 }
@@ -137,16 +150,16 @@ func (er *eraser) packsToErase() []*packFile {
 	return slices.DeleteFunc(slices.Clone(er.entries.packs.all()), func(p *packFile) bool { return !p.Withdrawn })
 }
 
-// abandonRotten lets packs go that compaction has left only damaged objects in, which nobody may
-// have a copy of. Their entries stay flagged, and point to an empty pack. An object that can't be
-// read at all may yet be sound, and keeps its place.
-func (er *eraser) abandonRotten(packs []*packFile) error {
+// abandon lets packs go that compaction has left only damaged objects in, which nobody may
+// have a copy of. Their entries stay flagged, and point to an empty pack. One that isn't
+// hopeless keeps its place.
+func (er *eraser) abandon(packs []*packFile, hopeless func(index.Item) bool) error {
 	if len(packs) == 0 {
 		return nil
 	}
 	var rotten []index.Item
 	err := er.index.Each(func(item index.Item) error {
-		if item.Damaged && slices.Contains(packs, er.entries.packs.get(item.Pack)) && er.isRotten(item) {
+		if item.Damaged && slices.Contains(packs, er.entries.packs.get(item.Pack)) && hopeless(item) {
 			rotten = append(rotten, item)
 		}
 		return nil
@@ -172,7 +185,7 @@ func (er *eraser) abandonRotten(packs []*packFile) error {
 	return er.checkpoints.removeDead()
 }
 
-// isRotten reports whether a frame can be read, and is wrong.
+// isRotten reports whether a frame can be read, and is wrong. One that can't be read may yet be sound.
 func (er *eraser) isRotten(item index.Item) bool {
 	frame := make([]byte, item.Length)
 	if _, err := er.entries.packs.get(item.Pack).file.ReadAt(frame, int64(item.Offset)); err != nil {

@@ -106,5 +106,5 @@ func (gc *collector) syncOrCheckpoint() error {
 // repairing reports whether there may be more damage to list once the listed objects have been
 // repaired.
 func (gc *collector) repairing() bool {
-	return len(gc.entries.uncounted()) > 0 || gc.entries.Unlisted()
+	return len(gc.entries.uncounted()) > 0 || gc.entries.Unlisted() || gc.entries.reviewRefetch(time.Now())
 }

@@ -184,7 +184,7 @@ func (pw *packWriter) inspect(ctx context.Context, packs ...*packFile) (sound in
 		if err == nil {
 			sound++
 		} else if lost(item.Entry) {
-			pw.entries.distrustSeals()
+			pw.entries.noteLostFrames()
 		}
 		return ctx.Err()
 	})

@@ -39,8 +39,13 @@ type discloser struct {
 	listing  sync.Mutex
 	unmarked map[object.ID]bool // the trees
 	marking  map[object.ID]bool // those that a walk has taken
-	walks    []*walk            // that are under way
-	ended    chan struct{}      // closed when the next of them ends
+	walks    []*walk            // that are under way or queued
+	queued   *walk              // the one that waits for its turn, and takes the trees that come meanwhile
+
+	// folders has the IDs of the private nodes of those trees' folders.
+	// They are marked last, and asked for first.
+	folders sync.Map
+	ended   chan struct{} // closed when the next of them ends
 }
 
 // newBroughtBy has room for many versions' pushes, in 3 MB.
@@ -49,12 +54,16 @@ func newBroughtBy() *lru.Cache[object.ID, object.ID] {
 	return cache
 }
 
-// A walk marks the trees that were waiting when it began. Walks run side by side, so a fix doesn't wait for a large stage's.
+// maxWalks run side by side, so a fix doesn't wait for a large stage's. In a new store each covers the
+// whole tree, so more would only slow the first.
+const maxWalks = 3
+
+// A walk marks the trees that were waiting when it began.
 type walk struct {
-	// folders has the IDs of their folders' private nodes. Those are marked last, and asked for first.
-	folders sync.Map
-	done    chan struct{}
-	err     error
+	trees  []object.ID
+	listed []object.ID // its share of [discloser.folders]
+	done   chan struct{}
+	err    error
 }
 
 // Disclose makes a whole tree public. It doesn't block. A ref of a public kind does the same by itself;
@@ -108,10 +117,8 @@ func (d *discloser) awaitDisclosure(id object.ID) (index.Item, error) {
 		awaited = slices.DeleteFunc(awaited, func(w *walk) bool { return !slices.Contains(d.walks, w) })
 		d.listing.Unlock()
 		found, err := d.index.Locate(id)
-		for _, w := range awaited {
-			if _, listed := w.folders.Load(id); listed {
-				found.Private = false
-			}
+		if _, listed := d.folders.Load(id); listed {
+			found.Private = false
 		}
 		if !found.Private || len(awaited) == 0 {
 			return found, err
@@ -132,7 +139,7 @@ func (d *discloser) MarkDisclosed() (err error) {
 	return err
 }
 
-// startWalk starts one if any tree is waiting, and returns all that are under way.
+// startWalk gives the waiting trees to a walk, and returns all that have yet to end.
 func (d *discloser) startWalk() []*walk {
 	d.listing.Lock()
 	defer d.listing.Unlock()
@@ -142,17 +149,28 @@ func (d *discloser) startWalk() []*walk {
 		d.marking[tree] = true
 	}
 	if len(trees) > 0 {
-		w := &walk{done: make(chan struct{})}
-		d.walks = append(d.walks, w)
-		go d.markTrees(w, trees)
+		if d.queued == nil {
+			d.queued = &walk{done: make(chan struct{})}
+			d.walks = append(d.walks, d.queued)
+		}
+		d.queued.trees = append(d.queued.trees, trees...)
+		d.runQueued()
 	}
 	return slices.Clone(d.walks)
 }
 
+// runQueued starts the queued walk if it is its turn. The caller holds listing.
+func (d *discloser) runQueued() {
+	if d.queued != nil && len(d.walks) <= maxWalks {
+		go d.markTrees(d.queued)
+		d.queued = nil
+	}
+}
+
 // markTrees leaves those that it can't finish for the next walk.
-func (d *discloser) markTrees(w *walk, trees []object.ID) {
+func (d *discloser) markTrees(w *walk) {
 	helpers := semaphore.NewWeighted(int64(parallelism() - 1))
-	for _, tree := range trees {
+	for _, tree := range w.trees {
 		err := d.gate.change(func() error {
 			var listing sync.WaitGroup
 			defer listing.Wait()
@@ -164,13 +182,17 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 			w.err = err
 		}
 	}
+	for _, id := range w.listed {
+		d.folders.Delete(id)
+	}
 
 	d.listing.Lock()
 	defer d.listing.Unlock()
-	for _, tree := range trees {
+	for _, tree := range w.trees {
 		delete(d.marking, tree)
 	}
 	d.walks = slices.DeleteFunc(d.walks, func(other *walk) bool { return other == w })
+	d.runQueued()
 	close(w.done)
 	close(d.ended)
 	d.ended = make(chan struct{})
@@ -181,9 +203,10 @@ func (d *discloser) listFolders(w *walk, id object.ID) {
 	if found, _ := d.index.Locate(id); !found.Private {
 		return
 	}
-	if _, listed := w.folders.LoadOrStore(id, nil); listed {
+	if _, listed := d.folders.LoadOrStore(id, nil); listed {
 		return
 	}
+	w.listed = append(w.listed, id)
 	node, err := d.reader.storedNode(context.Background(), id)
 	if err != nil {
 		return

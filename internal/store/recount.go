@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
@@ -22,6 +23,9 @@ const leastWanted = 64
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, in the refs' order of priority.
 func (rc *refCounter) countHeld(ctx context.Context) error {
+	if rc.entries.reviewRefetch(time.Now()) {
+		return nil // the seals prove nothing yet
+	}
 	wanted := map[object.ID]int{}
 	uncounted := rc.entries.uncounted()
 	if len(uncounted) > 0 {
@@ -45,6 +49,10 @@ func (rc *refCounter) countHeld(ctx context.Context) error {
 	}
 	rc.entries.mu.Lock()
 	defer rc.entries.mu.Unlock()
+	rc.entries.wasUnneeded.overflowed = false // or a damaged version could not be read by hash
+	if rc.entries.isFullyCounted() {
+		rc.entries.wasUnneeded = formerGarbage{}
+	}
 	first := len(rc.entries.damage.wanted) == 0
 	if rc.entries.damage.want(wanted) && first {
 		rc.log.Warn("retained trees lack objects", "objects", len(wanted))
@@ -161,6 +169,9 @@ func (rc *refCounter) recountIfNeeded(ctx context.Context) error {
 // checkpoints record that the store is miscounted, and a restart does it again.
 func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.log.Info("counting the store's references again; writes wait for that")
+	if err := rc.entries.rememberGarbage(); err != nil {
+		return err
+	}
 	rc.entries.mu.Lock()
 	exact := !rc.entries.undercounted && len(rc.entries.overcounted) == 0 && len(rc.entries.unrecounted) == 0
 	damaged := rc.entries.damage.flagged > 0
@@ -172,6 +183,7 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	lost := rc.entries.lostFrames(rc.entries.packs.all())
 	rc.entries.mu.Lock()
 	rc.entries.counted.clear()
+	rc.entries.refetch = nil
 	rc.entries.aboveWithheld = map[object.ID]bool{}
 	rc.entries.unrecounted = map[object.ID]bool{}
 	rc.entries.unreadableNode = nil

@@ -98,6 +98,9 @@ func (rv *recoverer) recover(saved []byte) error {
 	}
 	rv.gate.rebuilding.Store(false)
 	if len(cut) > 0 {
+		if rv.eraser.withholder.options.Refetches {
+			rv.entries.beginRefetch()
+		}
 		if _, err := rv.writer.inspect(context.Background(), cut...); err != nil {
 			return err
 		}
@@ -144,6 +147,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) erro
 		}
 	}
 	rv.entries.garbage = nil
+	rv.entries.refetch = nil
 	rv.entries.defragmented.Store(state.Defragmented)
 	rv.entries.miscounted = state.Miscounted
 	rv.entries.undercounted = state.Miscounted

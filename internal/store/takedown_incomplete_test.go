@@ -7,7 +7,6 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/pack"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestNothingIsWithheldWhileAVersionLacksANode(t *testing.T) {
@@ -58,7 +57,7 @@ func TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount(t *testing.T) {
 	}
 }
 
-func TestKnownAnUnknownPieceThatWasPublicIsWithheldDuringARecount(t *testing.T) {
+func TestAnUnknownPieceThatWasPublicIsWithheldDuringARecount(t *testing.T) {
 	t.Parallel()
 	options, file := onePack(), noise(7, 300_000)
 	options.TakesUploads = true
@@ -70,18 +69,27 @@ func TestKnownAnUnknownPieceThatWasPublicIsWithheldDuringARecount(t *testing.T) 
 	check(t, errors.Join(s.MarkDisclosed(), s.Withdraw([]trust.Order{orderAgainst(t, file)})))
 	wantWithheld(t, s, piece.ID, true)
 	s.distrustCounts()
-	var fault error
-	if isGivenByHash(s, piece.ID) {
-		fault = errors.New("the piece would be given by hash")
-	}
-	testbug.Known(t, "pieces-given-during-a-recount", fault)
+	wantWithheld(t, s, piece.ID, true)
+	check(t, s.clearCounts(ctx))
+	wantWithheld(t, s, piece.ID, true)
 }
 
-func TestKnownABadSectorThatNobodyCanMendHoldsUpNoTakedown(t *testing.T) {
+func TestABadSectorThatNobodyCanMendHoldsUpNoTakedown(t *testing.T) {
 	t.Parallel()
 	options, _, _ := scratched(t, false)
 	s := open(t, options)
-	defer kill(s)
 	check(t, errors.Join(s.scrub(ctx, unthrottled), s.Withdraw([]trust.Order{orderAgainst(t, noise(2, 3000))})))
-	testbug.Known(t, "unreadable-object-keeps-withdrawn-bytes", s.Erase(ctx))
+	if s.Erase(ctx) == nil {
+		t.Fatal("the only copy was given up unasked")
+	}
+	check(t, s.Close())
+	s = open(t, options)
+	defer kill(s)
+	check(t, errors.Join(s.GiveUpUnreadable(ctx), s.Erase(ctx)))
+	if packsHold(t, s, noise(2, 3000)) || !s.Complied() {
+		t.Error("the withdrawn bytes are still there")
+	}
+	if damaged, _ := s.Damaged(); len(damaged) != 1 || !s.Holds(object.Sum(noise(3, 3000))) {
+		t.Errorf("%d objects are damaged, want only the unreadable one", len(damaged))
+	}
 }

@@ -85,7 +85,8 @@ func (x *Index) removeStrays() error {
 	return err
 }
 
-// Reset empties the index, in memory and on disk.
+// Reset empties the index, in memory and on disk. A read-only disk keeps the old checkpoint,
+// which stays as true as it was: no pack is deleted until a Save or Forget has succeeded.
 func (x *Index) Reset() error {
 	x.merging.Lock()
 	defer x.merging.Unlock()
@@ -102,7 +103,7 @@ func (x *Index) clear() error {
 	if err := x.dir.Make(); err != nil {
 		return err
 	}
-	if err := x.forget(); err != nil {
+	if err := disk.UnlessReadOnly(x.forget()); err != nil {
 		return err
 	}
 	var err error
@@ -115,7 +116,7 @@ func (x *Index) clear() error {
 	})
 	x.pending.Store(0)
 	x.superseded.Store(false)
-	return errors.Join(err, x.removeStrays())
+	return errors.Join(err, disk.UnlessReadOnly(x.removeStrays()))
 }
 
 // Forget deletes the checkpoint, which takes no room. Until the next Save, a
