@@ -34,12 +34,16 @@ the log. It prints a line for each problem and then exits with 7. The node
 fetches what is wrong from others when it next runs. A damaged index is rebuilt
 on the spot.
 
+A takedown can't be erased from a pack while that has an object which the disk
+won't read and no other server has. --give-up-unreadable deletes such packs,
+after copying out all that can be read. The objects are then listed as problems.
+
 It checks a folder that "slipway backup" wrote in the same way, and leaves it as it is.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if backup.Exists(data) {
 				if giveUp {
-					return fail.As(fail.ErrUsage, "--give-up-unreadable is for a node's folder; for a backup, run `slipway backup --repair`")
+					return fail.As(fail.ErrUsage, "--give-up-unreadable is for a node's folder, and %q is a backup", data)
 				}
 				return verifyBackup(cmd, data)
 			}
@@ -68,6 +72,9 @@ func verifyNode(cmd *cobra.Command, data string, giveUp bool) (err error) {
 	}
 	options := store.Options{Logger: newLogger(), MemoryBudget: 128 << 20}
 	if errors.Is(unix.Access(dir, unix.W_OK), unix.EROFS) { // as a snapshot is
+		if giveUp {
+			return fail.As(fail.ErrUsage, "--give-up-unreadable can't delete anything from %q, which is on a read-only file system", data)
+		}
 		shadow, err := os.MkdirTemp("", "slipway-verify-")
 		if err != nil {
 			return err

@@ -105,7 +105,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		}
 		m.fleet = newMembership(origin)
 	}
-	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit, MemoryBudget: c.storeMemory(), OpenPacks: serve.OpenPacks(), Refetches: true})
+	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit, MemoryBudget: c.storeMemory(), OpenPacks: serve.OpenPacks(), Refetches: !c.Once})
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ type damage struct {
 	listed   map[object.ID]struct{} // some of those
 	wanted   map[object.ID]int      // needed by a held tree, with no entry at all; their sizes, or 0
 	changed  chan struct{}          // closed when either set gains an ID
-	supplied chan<- struct{}        // gets a value when the last wanted object is put
+	supplied chan<- struct{}        // gets a value when either set has been emptied
 	scrubbed uint32                 // the last pack of the scrub's current pass
 }
 
@@ -56,6 +56,9 @@ func (d *damage) account(old index.Item, e index.Entry) {
 	case old.Damaged && !e.Damaged:
 		d.flagged--
 		delete(d.listed, old.ID)
+		if len(d.listed) == 0 {
+			signal(d.supplied) // the next collection lists more, or ends a refetch
+		}
 	}
 	if _, wanted := d.wanted[old.ID]; wanted && readable(e) {
 		delete(d.wanted, old.ID)

@@ -20,6 +20,7 @@ type entryTable struct {
 	refs  *refs.List
 	// keepsPrivate says that the owner discloses trees, and so heeds the entries' marks: see private.go.
 	keepsPrivate bool
+	refetches    bool // see [Options.Refetches]
 
 	// mu orders changes to index entries and guards what is derived from them.
 	mu             sync.Mutex

@@ -102,9 +102,18 @@ func (er *eraser) Erase(ctx context.Context) error {
 }
 
 // GiveUpUnreadable retires the packs that [Store.Erase] has kept for objects which the disk won't read.
-// Those stay listed as damaged, and are lost unless someone has a copy.
+// Those stay listed as damaged, and are lost unless someone has a copy. It is for a store that has just been opened.
 func (er *eraser) GiveUpUnreadable(ctx context.Context) error {
 	return er.compactor.asCollector(func() error {
+		marked := er.packsToErase()
+		if _, err := er.writer.inspect(ctx, marked...); err != nil { // the disk may have recovered
+			return err
+		}
+		er.entries.mu.Lock()
+		for _, p := range marked {
+			p.Unread = false // Open has just tried its bad sectors again
+		}
+		er.entries.mu.Unlock()
 		return er.rewriteMarked(ctx, func(item index.Item) bool {
 			_, err := er.reader.readFrame(item, nil)
 			return errors.Is(err, syscall.EIO) || er.isRotten(item)

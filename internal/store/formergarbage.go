@@ -11,6 +11,8 @@ type formerGarbage struct {
 	ids map[object.ID]bool
 	// overflowed says that there were over maxSpared, so any uncounted object may be one.
 	overflowed bool
+	// clearing says that the counts are being taken away, though the trees are still listed as counted.
+	clearing bool
 }
 
 // wasGarbage reports whether an unreferenced object was unneeded when the counts were last trusted. The caller holds mu.
@@ -18,7 +20,7 @@ func (t *entryTable) wasGarbage(item index.Item) bool {
 	switch {
 	case t.wasUnneeded.overflowed || t.wasUnneeded.ids[item.ID]:
 		return true
-	case !t.miscounted || t.gate.rebuilding.Load() || len(t.unrecounted) > 0:
+	case !t.miscounted || t.wasUnneeded.clearing || t.gate.rebuilding.Load() || len(t.unrecounted) > 0:
 		return false
 	}
 	// A recount is due, and the old counts stand until it begins.
@@ -30,7 +32,7 @@ func (t *entryTable) rememberGarbage() error {
 	if !t.withdrawals().InForce() {
 		return nil
 	}
-	garbage := formerGarbage{ids: map[object.ID]bool{}}
+	garbage := formerGarbage{ids: map[object.ID]bool{}, clearing: true}
 	err := t.index.Each(func(item index.Item) error {
 		hidden := t.keepsPrivate && item.Private
 		if item.Refs > 0 || hidden || garbage.overflowed {

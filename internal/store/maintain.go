@@ -56,6 +56,7 @@ func (gc *collector) collectLoop(ctx context.Context) error {
 		if err := gc.checkFolder(); err != nil {
 			return err
 		}
+		gc.entries.limitRefetch(time.Now())
 		err := gc.collect(ctx, quietSince)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
@@ -69,7 +70,7 @@ func (gc *collector) collectLoop(ctx context.Context) error {
 		case <-time.After(collectGap):
 		case <-gc.gate.urgent:
 		}
-		if err == nil && gc.repairing() {
+		if gc.entries.awaitsRefetch() || (err == nil && gc.repairing()) {
 			gc.gate.wakeMaintenance()
 		}
 		select {
@@ -106,5 +107,5 @@ func (gc *collector) syncOrCheckpoint() error {
 // repairing reports whether there may be more damage to list once the listed objects have been
 // repaired.
 func (gc *collector) repairing() bool {
-	return len(gc.entries.uncounted()) > 0 || gc.entries.Unlisted() || gc.entries.reviewRefetch(time.Now())
+	return len(gc.entries.uncounted()) > 0 || gc.entries.Unlisted()
 }

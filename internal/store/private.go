@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -39,13 +40,12 @@ type discloser struct {
 	listing  sync.Mutex
 	unmarked map[object.ID]bool // the trees
 	marking  map[object.ID]bool // those that a walk has taken
-	walks    []*walk            // that are under way or queued
-	queued   *walk              // the one that waits for its turn, and takes the trees that come meanwhile
+	walks    []*walk            // that are under way, oldest first
+	ended    chan struct{}      // closed when the next of them ends
 
-	// folders has the IDs of the private nodes of those trees' folders.
+	// folders maps the IDs of the private nodes of those trees' folders to the *walk that came to each first.
 	// They are marked last, and asked for first.
 	folders sync.Map
-	ended   chan struct{} // closed when the next of them ends
 }
 
 // newBroughtBy has room for many versions' pushes, in 3 MB.
@@ -54,17 +54,25 @@ func newBroughtBy() *lru.Cache[object.ID, object.ID] {
 	return cache
 }
 
-// maxWalks run side by side, so a fix doesn't wait for a large stage's. In a new store each covers the
-// whole tree, so more would only slow the first.
-const maxWalks = 3
-
-// A walk marks the trees that were waiting when it began.
+// A walk marks the trees that were waiting when it began. Walks run side by side, so a fix doesn't wait for a large
+// stage's. Each leaves the others' folders to them, since in a new store every version has the whole tree to mark.
 type walk struct {
-	trees  []object.ID
-	listed []object.ID // its share of [discloser.folders]
+	listed []object.ID   // its keys in [discloser.folders]
+	oldest chan struct{} // closed when all earlier walks have ended
 	done   chan struct{}
 	err    error
 }
+
+func (w *walk) hasEnded() bool {
+	select {
+	case <-w.done:
+		return true
+	default:
+		return false
+	}
+}
+
+var errTaken = errors.New("another walk has the folder")
 
 // Disclose makes a whole tree public. It doesn't block. A ref of a public kind does the same by itself;
 // for any other tree the caller must repeat it after a restart or a repair.
@@ -114,8 +122,8 @@ func (d *discloser) awaitDisclosure(id object.ID) (index.Item, error) {
 	for awaited := d.startWalk(); ; {
 		d.listing.Lock()
 		ended := d.ended
-		awaited = slices.DeleteFunc(awaited, func(w *walk) bool { return !slices.Contains(d.walks, w) })
 		d.listing.Unlock()
+		awaited = slices.DeleteFunc(awaited, (*walk).hasEnded)
 		found, err := d.index.Locate(id)
 		if _, listed := d.folders.Load(id); listed {
 			found.Private = false
@@ -139,7 +147,7 @@ func (d *discloser) MarkDisclosed() (err error) {
 	return err
 }
 
-// startWalk gives the waiting trees to a walk, and returns all that have yet to end.
+// startWalk starts one if any tree is waiting, and returns all that are under way.
 func (d *discloser) startWalk() []*walk {
 	d.listing.Lock()
 	defer d.listing.Unlock()
@@ -149,35 +157,25 @@ func (d *discloser) startWalk() []*walk {
 		d.marking[tree] = true
 	}
 	if len(trees) > 0 {
-		if d.queued == nil {
-			d.queued = &walk{done: make(chan struct{})}
-			d.walks = append(d.walks, d.queued)
+		w := &walk{oldest: make(chan struct{}), done: make(chan struct{})}
+		if len(d.walks) == 0 {
+			close(w.oldest)
 		}
-		d.queued.trees = append(d.queued.trees, trees...)
-		d.runQueued()
+		d.walks = append(d.walks, w)
+		go d.markTrees(w, trees)
 	}
 	return slices.Clone(d.walks)
 }
 
-// runQueued starts the queued walk if it is its turn. The caller holds listing.
-func (d *discloser) runQueued() {
-	if d.queued != nil && len(d.walks) <= maxWalks {
-		go d.markTrees(d.queued)
-		d.queued = nil
-	}
-}
-
-// markTrees leaves those that it can't finish for the next walk.
-func (d *discloser) markTrees(w *walk) {
-	helpers := semaphore.NewWeighted(int64(parallelism() - 1))
-	for _, tree := range w.trees {
-		err := d.gate.change(func() error {
-			var listing sync.WaitGroup
-			defer listing.Wait()
-			listing.Go(func() { d.listFolders(w, tree) })
-			return d.markSubtree(tree, manifest.Ref{ID: tree, Node: true}, helpers)
-		})
-		if err != nil {
+// markTrees first marks what no other walk has taken. It sees to the rest once it is the oldest walk, by when
+// little is left, unless another's tree has expired. It leaves the trees that it can't finish for the next walk.
+func (d *discloser) markTrees(w *walk, trees []object.ID) {
+	unfinished := slices.DeleteFunc(slices.Clone(trees), func(tree object.ID) bool {
+		return d.markTree(pass{walk: w, tree: tree, sharing: true}) == nil
+	})
+	for _, tree := range unfinished {
+		<-w.oldest
+		if err := d.markTree(pass{walk: w, tree: tree}); err != nil {
 			d.Disclose(tree)
 			w.err = err
 		}
@@ -188,14 +186,34 @@ func (d *discloser) markTrees(w *walk) {
 
 	d.listing.Lock()
 	defer d.listing.Unlock()
-	for _, tree := range w.trees {
+	for _, tree := range trees {
 		delete(d.marking, tree)
 	}
+	if d.walks[0] == w && len(d.walks) > 1 {
+		close(d.walks[1].oldest)
+	}
 	d.walks = slices.DeleteFunc(d.walks, func(other *walk) bool { return other == w })
-	d.runQueued()
 	close(w.done)
 	close(d.ended)
 	d.ended = make(chan struct{})
+}
+
+// A pass is a walk's visit to one tree.
+type pass struct {
+	walk    *walk
+	tree    object.ID
+	sharing bool // it passes over the other walks' folders, and then fails with errTaken
+	helpers *semaphore.Weighted
+}
+
+func (d *discloser) markTree(p pass) error {
+	p.helpers = semaphore.NewWeighted(int64(parallelism() - 1))
+	return d.gate.change(func() error {
+		var listing sync.WaitGroup
+		defer listing.Wait()
+		listing.Go(func() { d.listFolders(p.walk, p.tree) })
+		return d.markSubtree(p, manifest.Ref{ID: p.tree, Node: true})
+	})
 }
 
 // listFolders passes over what it can't read, which the marking reports.
@@ -203,7 +221,7 @@ func (d *discloser) listFolders(w *walk, id object.ID) {
 	if found, _ := d.index.Locate(id); !found.Private {
 		return
 	}
-	if _, listed := d.folders.LoadOrStore(id, nil); listed {
+	if _, listed := d.folders.LoadOrStore(id, w); listed {
 		return
 	}
 	w.listed = append(w.listed, id)
@@ -224,12 +242,11 @@ func (d *discloser) listFolders(w *walk, id object.ID) {
 // markGroup is how many objects are marked under the lock at once.
 const markGroup = 128
 
-// A marker is one goroutine's part of a walk.
+// A marker is one goroutine's part of a pass.
 type marker struct {
 	*discloser
-	tree    object.ID
-	helpers *semaphore.Weighted
-	due     []dueMark // children first
+	pass
+	due []dueMark // children first
 }
 
 type dueMark struct {
@@ -237,8 +254,8 @@ type dueMark struct {
 	asNode      bool // they were
 }
 
-func (d *discloser) markSubtree(tree object.ID, top manifest.Ref, helpers *semaphore.Weighted) error {
-	m := marker{discloser: d, tree: tree, helpers: helpers}
+func (d *discloser) markSubtree(p pass, top manifest.Ref) error {
+	m := marker{discloser: d, pass: p}
 	return cmp.Or(m.visit(top), m.markDue())
 }
 
@@ -253,6 +270,9 @@ func (m *marker) visit(ref manifest.Ref) error {
 		return nil
 	}
 	if ref.Node {
+		if owner, listed := m.folders.Load(ref.ID); m.sharing && listed && owner != m.walk {
+			return errTaken
+		}
 		if err := m.visitChildren(ref.ID); err != nil {
 			return err
 		}
@@ -276,7 +296,7 @@ func (m *marker) visitChildren(id object.ID) error {
 		case large[ref.ID] && m.helpers.TryAcquire(1):
 			beside.Go(func() error {
 				defer m.helpers.Release(1)
-				return m.markSubtree(m.tree, ref, m.helpers)
+				return m.markSubtree(m.pass, ref)
 			})
 		default:
 			err = cmp.Or(m.visit(ref), err)

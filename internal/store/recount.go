@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
@@ -23,7 +22,7 @@ const leastWanted = 64
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, in the refs' order of priority.
 func (rc *refCounter) countHeld(ctx context.Context) error {
-	if rc.entries.reviewRefetch(time.Now()) {
+	if rc.entries.awaitsRefetch() {
 		return nil // the seals prove nothing yet
 	}
 	wanted := map[object.ID]int{}
@@ -184,6 +183,7 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.entries.mu.Lock()
 	rc.entries.counted.clear()
 	rc.entries.refetch = nil
+	rc.entries.wasUnneeded.clearing = false
 	rc.entries.aboveWithheld = map[object.ID]bool{}
 	rc.entries.unrecounted = map[object.ID]bool{}
 	rc.entries.unreadableNode = nil

@@ -98,9 +98,6 @@ func (rv *recoverer) recover(saved []byte) error {
 	}
 	rv.gate.rebuilding.Store(false)
 	if len(cut) > 0 {
-		if rv.eraser.withholder.options.Refetches {
-			rv.entries.beginRefetch()
-		}
 		if _, err := rv.writer.inspect(context.Background(), cut...); err != nil {
 			return err
 		}

@@ -83,8 +83,8 @@ type Options struct {
 	// TakesUploads says that objects are put which no version may come to list. Nothing tells whose
 	// bytes those hold, so while an order is in force they are erased as soon as they are freed.
 	TakesUploads bool
-	// Refetches says that the owner repairs what [Store.Damaged] lists as soon as the store is open.
-	// Open then leaves a lost pack to that repair, and doesn't recount the store: see refetch.go.
+	// Refetches says that the owner repairs what [Store.Damaged] lists at once, beside [Store.Maintain].
+	// A lost pack is then left to that repair for a while, which spares a recount: see refetch.go.
 	Refetches bool
 	// NoReserve holds no disk space back for clean-up. It is for a store that is open only briefly, and may fail when full.
 	NoReserve bool

@@ -33,11 +33,7 @@ func Open(dir disk.Dir) (x *Index, state []byte, err error) {
 	x.runs.Store(new([]*run))
 	if err := x.load(); err != nil {
 		x.damaged.Store(!errors.Is(err, fs.ErrNotExist))
-		err := x.clear()
-		if len(*x.runs.Load()) == 0 { // it is empty, whatever is left on the disk
-			err = disk.UnlessReadOnly(err)
-		}
-		return x, nil, err
+		return x, nil, x.clear()
 	}
 	// The checkpoint may be newer than what a power cut would leave.
 	err = dir.Sync()
