@@ -54,6 +54,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 		pieces: pieces, expired: &expiredObjects{entries: s.entryTable, reader: s.objectReader, pieces: pieces, index: s.index, refs: s.refs},
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, options: s.options, index: s.index, refs: s.refs,
 	}
+	s.refCounter.withholder = s.withholder
 	s.eraser = &eraser{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,
 		checkpoints: s.checkpointer, counter: s.refCounter, compactor: s.compactor, withholder: s.withholder, index: s.index,

@@ -57,22 +57,26 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 	if wh.currentRemnants()[id] || wh.isExpiredPiece(id) {
 		return true
 	}
-	if !wh.entries.withdrawals().InForce() || wh.entries.Needed(id) {
+	if !wh.entries.withdrawals().InForce() {
 		return false
+	}
+	if !wh.entries.recounting.Load() && wh.entries.Needed(id) {
+		return false // without the lock
 	}
 	wh.entries.mu.Lock()
 	defer wh.entries.mu.Unlock()
 	found, err := wh.index.Get(id)
-	if err != nil {
+	if err != nil || !found.Exists() {
 		return false // it can't be read either
 	}
-	if !found.Exists() || found.Refs > 0 {
-		return false
-	}
-	suspect := wh.options.TakesUploads || wh.awaitsSuspects() || (wh.entries.erasure.listMissed && wh.entries.packs.get(found.Pack).Suspect)
-	// While the counts can't tell, a known piece or former garbage is given only if a tree is seen to need it.
-	doubtful := wh.isPiece(id) || wh.entries.wasGarbage(found.Item)
-	return suspect && (wh.entries.isUnneeded(found.Item) || (doubtful && !wh.entries.spares.ids[id]))
+	return wh.entries.isKeptBack(found.Item) || (found.Refs == 0 && wh.isLoosePiece(found.Item))
+}
+
+// isLoosePiece is [withholder.MayBeWithdrawn] for a stored object that nothing counts. It needs mu.
+func (wh *withholder) isLoosePiece(item index.Item) bool {
+	suspect := wh.options.TakesUploads || wh.awaitsSuspects() || (wh.entries.erasure.listMissed && wh.entries.packs.get(item.Pack).Suspect)
+	// While the counts can't tell, a known piece is given only if a tree is seen to need it.
+	return suspect && (wh.entries.isUnneeded(item) || (wh.isPiece(item.ID) && !wh.entries.spares.ids[item.ID]))
 }
 
 // awaitsSuspects reports whether a chunk list is missed, and the erasure has yet to say which packs are suspect. It needs mu.

@@ -18,6 +18,7 @@ type refCounter struct {
 	space       *diskSpace
 	checkpoints *checkpointer
 	discloser   *discloser
+	withholder  *withholder
 	log         *slog.Logger
 	index       *index.Index
 	refs        *refs.List

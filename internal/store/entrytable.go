@@ -52,8 +52,9 @@ type entryTable struct {
 	recovering  bool
 	damage      damage
 	spares      spares
-	wasUnneeded formerGarbage
-	refetch     *refetch // nil unless one is under way
+	keptBack    keptBack
+	recounting  atomic.Bool // the counts prove nothing, and no tree can be added; may be read without mu
+	refetch     *refetch    // nil unless one is under way
 	arrivals    map[object.ID]*arrival
 	withdrawn   atomic.Pointer[takedown.Set] // may be read without mu
 

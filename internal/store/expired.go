@@ -41,6 +41,19 @@ type expiryCounters struct{ endedRefs, collections, remnantChanges int }
 func (e *expiredObjects) contains(piece object.ID, remnants func() map[object.ID]bool) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.refresh(remnants)
+	return e.isExpired(piece)
+}
+
+// reached returns the objects that [expiredObjects.contains] may be true of.
+func (e *expiredObjects) reached(remnants func() map[object.ID]bool) []object.ID {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.refresh(remnants)
+	return slices.Collect(maps.Keys(e.parents))
+}
+
+func (e *expiredObjects) refresh(remnants func() map[object.ID]bool) {
 	e.entries.mu.Lock()
 	now := expiryCounters{e.refs.Endings(), e.entries.collections, e.entries.remnants.changes}
 	e.entries.mu.Unlock()
@@ -49,7 +62,6 @@ func (e *expiredObjects) contains(piece object.ID, remnants func() map[object.ID
 		e.search()
 		e.asOf = now
 	}
-	return e.isExpired(piece)
 }
 
 func (e *expiredObjects) search() {

@@ -77,12 +77,13 @@ func (t *entryTable) isSpared(item index.Item) bool {
 	return t.spares.ids[item.ID] || p == nil || p.Quarantined
 }
 
-// isUnneeded reports whether it is sure that no held tree needs an unreferenced object. The caller holds mu.
+// isUnneeded reports whether the counts show that no held tree needs an unreferenced object. They stand until
+// a recount begins, even if one is due, so this only tells what to withhold. The caller holds mu.
 func (t *entryTable) isUnneeded(item index.Item) bool {
-	if t.isFullyCounted() {
-		return true
+	if t.gate.rebuilding.Load() || t.recounting.Load() || len(t.unrecounted) > 0 {
+		return false
 	}
-	return t.spares.current && !t.miscounted && len(t.unrecounted) == 0 && !t.isSpared(item)
+	return len(t.uncountedLocked()) == 0 || (t.spares.current && !t.isSpared(item))
 }
 
 var errTooDamaged = errors.New("too many objects are lost to tell what is still needed")

@@ -22,6 +22,7 @@ const leastWanted = 64
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, in the refs' order of priority.
 func (rc *refCounter) countHeld(ctx context.Context) error {
+	defer rc.entries.reviewKeptBack()
 	if rc.entries.awaitsRefetch() {
 		return nil // the seals prove nothing yet
 	}
@@ -48,10 +49,6 @@ func (rc *refCounter) countHeld(ctx context.Context) error {
 	}
 	rc.entries.mu.Lock()
 	defer rc.entries.mu.Unlock()
-	rc.entries.wasUnneeded.overflowed = false // or a damaged version could not be read by hash
-	if rc.entries.isFullyCounted() {
-		rc.entries.wasUnneeded = formerGarbage{}
-	}
 	first := len(rc.entries.damage.wanted) == 0
 	if rc.entries.damage.want(wanted) && first {
 		rc.log.Warn("retained trees lack objects", "objects", len(wanted))
@@ -168,7 +165,7 @@ func (rc *refCounter) recountIfNeeded(ctx context.Context) error {
 // checkpoints record that the store is miscounted, and a restart does it again.
 func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.log.Info("counting the store's references again; writes wait for that")
-	if err := rc.entries.rememberGarbage(); err != nil {
+	if err := rc.withholder.keepBack(); err != nil {
 		return err
 	}
 	rc.entries.mu.Lock()
@@ -183,7 +180,6 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.entries.mu.Lock()
 	rc.entries.counted.clear()
 	rc.entries.refetch = nil
-	rc.entries.wasUnneeded.clearing = false
 	rc.entries.aboveWithheld = map[object.ID]bool{}
 	rc.entries.unrecounted = map[object.ID]bool{}
 	rc.entries.unreadableNode = nil

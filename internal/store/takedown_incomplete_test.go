@@ -60,33 +60,57 @@ func TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount(t *testing.T) {
 
 func TestAnUnknownPieceThatWasPublicIsWithheldDuringARecount(t *testing.T) {
 	t.Parallel()
-	options, file := onePack(), noise(7, 300_000)
-	options.TakesUploads = true
-	s, piece := open(t, options), piecesOf(t, file)[0]
-	defer kill(s)
-	edition, kept := build(t, files{"edition": file[:len(file)-1]}), noise(8, 3000)
-	publish(t, s, 1, build(t, files{"kept": kept}))
-	check(t, putAll(s, edition))
-	s.Disclose(edition.id)
-	check(t, errors.Join(s.MarkDisclosed(), s.Withdraw([]trust.Order{orderAgainst(t, file)})))
-	steps := []func() error{
-		func() error { s.distrustCounts(); return nil },
-		func() error { // as far as a recount gets before it has found a lost node's children
-			err := s.rememberGarbage()
-			_, uncounted := s.uncountReadable(ctx)
-			return errors.Join(err, uncounted)
+	file, kept := noise(7, 300_000), noise(8, 3000)
+	piece, edition := piecesOf(t, file)[0].ID, build(t, files{"edition": file[:len(file)-1]})
+	keepers := map[string]func(*testing.T, *Store){
+		"nothing counts it": func(t *testing.T, s *Store) {
+			check(t, putAll(s, edition))
+			s.Disclose(edition.id)
 		},
-		func() error { return s.clearCounts(ctx) },
-		func() error { return s.countHeld(ctx) },
+		"an expired version counts it": func(t *testing.T, s *Store) {
+			check(t, s.Lease("upload"))
+			publish(t, s, 1, edition)
+			check(t, s.Expire(1))
+		},
+		"a reader holds that version": func(t *testing.T, s *Store) {
+			publish(t, s, 1, edition)
+			_, _, err := s.Acquire(1)
+			check(t, errors.Join(err, s.Expire(1)))
+		},
 	}
-	for i, step := range steps {
-		check(t, step())
-		if isGivenByHash(s, piece.ID) {
-			t.Errorf("after step %d the piece would be given by hash", i)
-		}
-		if !isGivenByHash(s, object.Sum(kept)) {
-			t.Errorf("after step %d a version's file is withheld", i)
-		}
+	for name, keep := range keepers {
+		t.Run(name, func(t *testing.T) {
+			options := onePack()
+			options.TakesUploads = true
+			s := open(t, options)
+			defer kill(s)
+			publish(t, s, 2, build(t, files{"kept": kept}))
+			keep(t, s)
+			check(t, errors.Join(s.MarkDisclosed(), s.Withdraw([]trust.Order{orderAgainst(t, file)})))
+			if s.Needed(piece) {
+				check(t, s.Erase(ctx)) // which finds that the chunk list is missing
+			}
+			after := func(step string, err error) {
+				t.Helper()
+				check(t, err)
+				if !s.Holds(piece) || isGivenByHash(s, piece) {
+					t.Errorf("after %s the piece is gone, or would be given by hash", step)
+				}
+				if !isGivenByHash(s, object.Sum(kept)) {
+					t.Errorf("after %s a version's file is withheld", step)
+				}
+			}
+			after("the order", nil)
+			s.distrustCounts()
+			after("a miscount", nil)
+			after("the counts are cleared", s.clearCounts(ctx))
+			after("the recount", s.countHeld(ctx))
+
+			publish(t, s, 3, edition)
+			if !isGivenByHash(s, piece) {
+				t.Error("a new version's piece is withheld")
+			}
+		})
 	}
 }
 
