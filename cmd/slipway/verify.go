@@ -43,7 +43,7 @@ It checks a folder that "slipway backup" wrote in the same way, and leaves it as
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if backup.Exists(data) {
 				if giveUp {
-					return fail.As(fail.ErrUsage, "--give-up-unreadable is for a node's folder, and %q is a backup", data)
+					return fail.As(fail.ErrUsage, "--give-up-unreadable is for a node's folder, and %q is a backup: run `slipway backup --repair`, or start a new one", data)
 				}
 				return verifyBackup(cmd, data)
 			}

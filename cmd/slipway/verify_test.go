@@ -58,7 +58,7 @@ func TestVerifyRefusesASpoiltBackupOfAnOriginNode(t *testing.T) {
 		cmd := newVerifyCommand()
 		cmd.SetOut(&out)
 		cmd.SetContext(t.Context())
-		err := verifyNode(cmd, backup)
+		err := verifyNode(cmd, backup, false)
 		if !strings.HasPrefix(out.String(), want) || errors.Is(err, fail.ErrCorrupt) == (want == "all whole") {
 			t.Errorf("want %q; it printed %q and gave %v", want, out.String(), err)
 		}

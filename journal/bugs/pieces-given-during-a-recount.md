@@ -12,8 +12,11 @@ State: partly fixed
 
 A node that never had the chunk list can't tell the pieces. This page once said that it gives those that are uploaded again. It doesn't: each new object is private until a public tree has it, and the test had asked only one of the server's two questions.
 
-What remains is a piece that was public there as part of an expired file, and is not yet freed. It is withheld before and after a recount, but not during one. To withhold every uncounted object there would stop all reads by hash during a recount, and a damaged version's repair, so that was not done.
+0.7.0 still gave a piece that was public there as part of an expired file, and was not yet freed. It was withheld before and after a recount, but not during one. To withhold every uncounted object would stop all reads by hash during a recount, and a damaged version's repair.
+So the old counts now stand until the recount begins, and it first lists what they withhold (`store/keptback.go`). That stays withheld until every tree has been counted. A first draft listed only objects with no count, and so missed the usual case, in which the expired version still counts the piece.
 
-**Test.** `TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt`, seen to fail without the fix. `TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount` passes with no new fix. `TestKnownAnUnknownPieceThatWasPublicIsWithheldDuringARecount` shows what remains.
+The list is in memory. What remains needs a second fault: a server that has also lost a manifest node with its counts, and so quarantined its packs, gives such a piece if it restarts before that node is repaired. It also gives one that a reader's expired version holds meanwhile.
 
-**Cost.** During a recount, a node gives no chunk that a mended file shares with the withdrawn one, until it has counted that file.
+**Test.** `TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt` and `TestAnUnknownPieceThatWasPublicIsWithheldDuringARecount`, each seen to fail without its fix. `TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount` needed no new fix.
+
+**Cost.** During a recount, a node gives no chunk that a mended file shares with the withdrawn one, until it has counted that file. While an order is in force, a recount reads the index once more. If over 262,144 objects are withheld, it gives nothing by hash that it has yet to count.

@@ -1,6 +1,6 @@
 # An index that can't be rebuilt withholds sound objects
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0, and wrote this one.
 
@@ -10,6 +10,9 @@ State: partly fixed
 
 **Fix.** The batch leaves that object out, and goes on. In two runs `recover` then kept 752 and 795 files. We don't know why that is fewer than before. The first fix stays, since its loss took only one fault.
 
-**Test.** `TestAServerWithADamagedIndexDeniesNoObject`. What remains has only the tester's script.
+The rest was lost because a rebuild began by deleting the old index, and gave up when the disk refused. It now leaves those files, and keeps the new index in memory until the disk takes writes. The old checkpoint stays true, since no pack is deleted before another is saved.
+With two bad bytes in the index on a real read-only mount, a mirror gave 865 of 900 files on 0.7.0, and now gives all.
 
-**Cost.** None.
+**Test.** `TestAServerWithADamagedIndexDeniesNoObject`, and `TestADamagedIndexOnAReadOnlyDiskIsRebuiltInMemory`, seen to fail without the fix.
+
+**Cost.** About 130 bytes of memory an object, while the disk is read-only.

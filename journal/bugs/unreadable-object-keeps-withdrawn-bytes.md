@@ -1,6 +1,6 @@
 # An unreadable object keeps withdrawn bytes in its pack
 
-State: open
+State: fixed
 
 **Found by** the project's own journal.
 
@@ -8,8 +8,10 @@ State: open
 
 **Cause.** Erasure deletes the whole pack, and the disk may yet give that only copy back.
 
-**Fix.** None was built. Zeroing the withdrawn frames in place was weighed: packs are never overwritten now, and a download that has checked a frame relies on that while it sends it. It could also lose data: after a bad sector the index may lack frames that a version needs, so they look like dead space, and a copy of the store by hard links would be zeroed too. It ends when that object's versions expire, or its file is taken down too.
+**Fix.** Only the operator can weigh the last copy of an object against a takedown. The server's report now names `slipway verify --data DIR --give-up-unreadable`. That reads each damaged object of those packs once more, copies out all that is sound, deletes the packs and lists what is lost.
 
-**Test.** `TestKnownABadSectorThatNobodyCanMendHoldsUpNoTakedown`, expected to fail.
+Zeroing the withdrawn frames in place was weighed: packs are never overwritten now, and a download that has checked a frame relies on that while it sends it. It could also lose data: after a bad sector the index may lack frames that a version needs, so they look like dead space, and a copy of the store by hard links would be zeroed too.
 
-**Cost.** None.
+**Test.** `TestABadSectorThatNobodyCanMendHoldsUpNoTakedown`, seen to fail without the fix, and `TestAnObjectThatCanBeReadAgainIsNotGivenUp`.
+
+**Cost.** The server must be stopped, and the object is lost unless a copy turns up.
