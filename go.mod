@@ -34,7 +34,6 @@ require (
 	github.com/maxmind/mmdbwriter v1.2.0
 	github.com/oschwald/maxminddb-golang/v2 v2.9.1
 	github.com/ulikunitz/xz v0.5.17
-	pault.ag/go/debian v0.21.4
 )
 
 require (
@@ -67,5 +66,4 @@ require (
 	golang.org/x/crypto v0.58.0 // indirect
 	golang.org/x/exp v0.0.0-20230626212559-97b1e661b5df // indirect
 	golang.org/x/tools v0.52.0 // indirect
-	pault.ag/go/topsort v0.1.1 // indirect
 )

@@ -1,5 +1,7 @@
 # Keeping an index and its packages together
 
+Release 0.8.0 replaced this with the second option below: see [judging the resulting tree](resulting-tree.md). The search remains for reverts of unknown formats.
+
 An index could land, or be restored, after another job had deleted a package that it names. Both exited 0. Only `--depends` guarded that, and a revert had no such flag.
 
 | Option | Verdict |

@@ -54,6 +54,7 @@ func checkIndexes(cmd *cobra.Command, tree string, exclude, skip []string) error
 	if report.Indexes == 0 {
 		return err
 	}
-	lines := append(report.Problems, fmt.Sprintf("indexes: %d; files named: %d; read now: %d", report.Indexes, report.Files, report.Hashed))
+	lines := append(report.Problems, fmt.Sprintf("indexes: %d; files named: %d; read now: %d; formats: %s",
+		report.Indexes, report.Files, report.Hashed, strings.Join(report.Formats, ", ")))
 	return errors.Join(err, printResult(cmd, report, strings.Join(lines, "\n")))
 }

@@ -58,13 +58,6 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if p.Restores != 0 {
 		p.draft.judge.RestoredTree = &restored.Tree
 	}
-	if p.Indexed != 0 {
-		indexed, err := p.acquire(ctx, p.Indexed)
-		if err != nil {
-			return fmt.Errorf("the version that the indexes were compared with: %w", err)
-		}
-		p.draft.judge.IndexedTree = &indexed.Tree
-	}
 	return p.checkEmbargo(ctx)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -22,6 +23,8 @@ func (p *publication) newJudge(base *object.ID) *commit.Commit {
 type commitStore struct{ *publication }
 
 func (s commitStore) Nodes() manifest.Loader { return s.replica.store.Nodes() }
+
+func (s commitStore) Indexes() *indexguard.Guard { return s.replica.indexes }
 
 func (s commitStore) Files() commit.Files {
 	return filesWithout{filecheck.Uploaded{Store: s.replica.store}, s.unproven}

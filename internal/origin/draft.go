@@ -34,7 +34,8 @@ type draft struct {
 	// refusalStands says that its head had committed, so that it was right at a moment during the call. It
 	// must not be decided again, as the changes may be unchecked or still arriving.
 	refusalStands bool
-	// outdated says that a file which it lands has been reverted, or taken out of the stage, since it was judged.
+	// outdated says that a file which it lands has been reverted, or taken out of the stage, since it was judged,
+	// or that judging it was given up.
 	outdated bool
 
 	slow      bool // judging it takes too long for a turn
@@ -142,7 +143,7 @@ func (d *draft) keep(head sequencer.Head) commit.Head {
 // seal proves that every object beneath the new tree is in the store.
 func (d *draft) seal(ctx context.Context) error {
 	d.bulky = d.bulky || d.tooManyUnsent()
-	d.slow = d.slow || d.bulky || d.result.Asked > maxTurnChanges
+	d.slow = d.slow || d.bulky || d.result.Asked > maxTurnChanges || d.judge.HasSlowIndexes()
 	if !d.makesVersion() || d.DryRun {
 		return nil
 	}

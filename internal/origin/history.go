@@ -15,14 +15,11 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// Roots returns the retained versions, oldest first.
-func (s commitStore) Roots() []trust.SignedRoot { return view(s.replica, (*state.State).Roots) }
-
 // NeverFilled reports whether no version has had anything in a folder. Only
 // then can its files keep their source's times, which may be older than those of
 // whatever a client last fetched from the same paths.
 func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err error) {
-	roots := s.Roots()
+	roots := view(s.replica, (*state.State).Roots)
 	seen := sort.Search(len(roots), func(i int) bool { return roots[i].Version > s.unfilled[dir] })
 	for _, root := range roots[seen:] {
 		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost

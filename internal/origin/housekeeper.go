@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
@@ -22,6 +23,9 @@ type housekeeper struct {
 // run lets go of what no upload, log entry or version needs any more, and
 // catches up a store that has fallen behind the state, until ctx ends.
 func (h *housekeeper) run(ctx context.Context) {
+	var warming sync.WaitGroup
+	defer warming.Wait()
+	warming.Go(func() { h.replica.keepIndexesWarm(ctx) })
 	interval := min(max(h.retention/16, 250*time.Millisecond), 5*time.Second)
 	warn := warnOnce(h.replica.log, "housekeeping failed")
 	for ctx.Err() == nil {

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"errors"
 	"fmt"
 	"path"
 	"testing"
@@ -9,14 +8,13 @@ import (
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 const (
 	datedMonday  = "Date: Mon, 01 Jan 2024 10:00:00 UTC\n"
 	datedTuesday = "Date: Tue, 02 Jan 2024 10:00:00 UTC\n"
-	indexSums    = "SHA256:\n e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855 0 Packages\n"
+	indexSums    = "Suite: stable\nSHA256:\n"
 )
 
 func publishSymlink(t *testing.T, c *cluster, path, target string) error {
@@ -55,8 +53,8 @@ func TestAFileThatReadsAsAnIndexKeepsItsDate(t *testing.T) {
 
 		edit := change{Request: control.Request{Overwrite: true}, Files: files{"signed/new": datedMonday + indexSums}}
 		_, err := edit.Send(t.Context(), client)
-		wantRefusal(t, err, `"signed/new" would go back`)
-		wantRefusal(t, publishSymlink(t, c, "current", "signed/old"), `"current" would go back`)
+		wantRefusal(t, err, `"dists/stable/InRelease" would go back`)
+		wantRefusal(t, publishSymlink(t, c, "current", "signed/old"), `"dists/stable/InRelease" would go back`)
 
 		c.Publish(files{"letter": datedMonday, "a.changes": datedMonday + changesFile}) // which are no indexes
 		edit.AllowOlderIndex = true
@@ -127,42 +125,30 @@ func TestAnIndexThatWasPulledKeepsItsDate(t *testing.T) {
 	}
 }
 
-func TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate(t *testing.T) {
-	var fault error
+func TestAnIndexThatComesBackBehindANewSymlinkKeepsItsDate(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"old/Release": datedMonday, "new/Release": datedTuesday})
 		check(t, publishSymlink(t, c, "stable", "new"))
 		deletePath(t, c, "stable")
-		if publishSymlink(t, c, "stable", "old") == nil {
-			fault = errors.New("the older index was published")
-		}
+		wantRefusal(t, publishSymlink(t, c, "stable", "old"), `"stable/Release" would go back`)
 	})
-	testbug.Known(t, "apt-keeps-a-pulled-release", fault)
 }
 
-func TestKnownAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate(t *testing.T) {
+func TestAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"current": datedTuesday + indexSums})
 		check(t, publishSymlink(t, c, "Release", "current"))
 		deletePath(t, c, "current")
-		var fault error
 		older := change{Request: control.Request{Overwrite: true}, Files: files{"current": datedMonday + indexSums}}
-		if _, err := older.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
-			fault = errors.New("the older index was published")
-		}
-		testbug.Known(t, "apt-keeps-a-pulled-release-behind-an-old-symlink", fault)
+		wantRefusal(t, errorOf(older.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
 	})
 }
 
-func TestKnownAnOlderInReleaseReplacesNoRelease(t *testing.T) {
+func TestAnOlderInReleaseReplacesNoRelease(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"Release": datedTuesday})
-		var fault error
 		older := change{Request: control.Request{Overwrite: true}, Files: files{"InRelease": datedMonday}}
-		if _, err := older.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
-			fault = errors.New("the older index was published")
-		}
-		testbug.Known(t, "older-inrelease-replaces-a-release", fault)
+		wantRefusal(t, errorOf(older.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
 	})
 }
 
@@ -193,12 +179,12 @@ func TestAFreshIndexReplacesAnErasedOneWhoseStampIsAhead(t *testing.T) {
 		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
 		time.Sleep(time.Second)
 		_, err := change{Request: control.Request{Overwrite: true}, Files: files{"Release": "Date: Fri, 01 Jan 1999 10:00:00 UTC\n"}}.Send(t.Context(), c.Client(c.AdminKey))
-		wantRefusal(t, err, "taken down")
+		wantRefusal(t, err, "would go back")
 		c.Publish(signedNow())
 	})
 }
 
-func TestKnownARecentIndexReplacesNoErasedOneWhoseStampIsAhead(t *testing.T) {
+func TestARecentIndexReplacesNoErasedOneWhoseStampIsAhead(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		snapshot := change{Request: control.Request{Overwrite: true}, Files: signedNow()}
 		time.Sleep(time.Second)
@@ -207,11 +193,7 @@ func TestKnownARecentIndexReplacesNoErasedOneWhoseStampIsAhead(t *testing.T) {
 		}
 		c.Publish(signedNow())
 		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
-		var fault error
-		if outcome, err := snapshot.Send(t.Context(), c.Client(c.AdminKey)); err == nil {
-			fault = fmt.Errorf("version %d has an older index, which apt would ignore", outcome.Version)
-		}
-		testbug.Known(t, "apt-keeps-a-taken-down-head-release", fault)
+		wantRefusal(t, errorOf(snapshot.Send(t.Context(), c.Client(c.AdminKey))), "would go back")
 	})
 }
 
@@ -219,8 +201,7 @@ func signedNow() files {
 	return files{"Release": "Date: " + time.Now().UTC().Format(time.RFC1123) + "\n"}
 }
 
-func TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne(t *testing.T) {
-	var fault error
+func TestANewerIndexThatWasSignedEarlyReplacesAnErasedOne(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		bad := signedNow()
 		time.Sleep(time.Second)
@@ -229,7 +210,30 @@ func TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne(t *testing.T) {
 		c.Publish(bad)
 		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
 		time.Sleep(time.Second)
-		_, fault = newer.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, errorOf(newer.Send(t.Context(), c.Client(c.AdminKey))))
 	})
-	testbug.Known(t, "newer-release-refused-after-a-takedown", fault)
+}
+
+func TestAnIndexThatWasPulledKeepsItsDateOnceItHasExpired(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		c.Publish(files{"Release": datedTuesday, "other": "1"})
+		deletePath(t, c, "Release")
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"Release": datedMonday}), "would go back")
+		time.Sleep(time.Minute)
+		wantRefusal(t, overwrite(t, c.Client(c.AdminKey), files{"Release": datedMonday}), "would go back")
+	})
+}
+
+func TestAnIndexThatWasSignedWhileTheStampWasAheadReplacesAnErasedOne(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		for i := range byte(10) {
+			c.Publish(files{"hot": noise(i, 10)})
+		}
+		c.Publish(signedNow())
+		check(t, errorOf(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "Release", Reason: "bad"})))
+		time.Sleep(time.Second)
+		fresh := signedNow()
+		time.Sleep(time.Minute)
+		check(t, overwrite(t, c.Client(c.AdminKey), fresh))
+	})
 }

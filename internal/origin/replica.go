@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/dropped"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/origin/keylock"
 	"github.com/harborline/slipway/internal/origin/lease"
 	"github.com/harborline/slipway/internal/origin/peer"
@@ -47,6 +48,7 @@ type replica struct {
 	inbox   *replication.Inbox
 	leases  *lease.Table
 	patches *patch.Maker
+	indexes *indexguard.Guard
 	disk    *disk.Health
 	log     *slog.Logger
 	repo    config.Repo
@@ -104,7 +106,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		inbox:   &replication.Inbox{Store: objects, Leases: leases, Priority: priority.NewGate()},
 		leases:  leases, entryRefs: refkeeper.New(objects, refs.Entry), recordRefs: refkeeper.New(objects, refs.Record), patches: patches,
-		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{},
+		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(),
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.loadLostKeys()

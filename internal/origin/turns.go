@@ -131,16 +131,23 @@ func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 // refresh brings the draft to the tip, or fails with [sequencer.ErrTooSlow] if it knows that to take long.
 func (c *contender) refresh(ctx context.Context, tip sequencer.Head) error {
 	d := c.draft
+	d.judge.InTurn = true
+	defer func() { d.judge.InTurn = false }()
 	switch {
 	case d.holdsOn(tip):
 		return ctx.Err() // a node that has lost the lead may have judged by an old head
 	case !d.slow:
-		return d.decide(ctx, tip, c.now())
+		err := d.decide(ctx, tip, c.now())
+		if errors.Is(err, commit.ErrSlow) {
+			d.outdated = true
+			return sequencer.ErrTooSlow
+		}
+		return err
 	case d.refusal != nil, d.outdated, d.bulky && d.result.Stale(tip.Head):
 		return sequencer.ErrTooSlow
 	}
 	err := d.rebase(ctx, tip, c.now())
-	if _, overlaps := errors.AsType[*manifest.OverlapError](err); overlaps {
+	if _, overlaps := errors.AsType[*manifest.OverlapError](err); overlaps || errors.Is(err, commit.ErrSlow) {
 		return sequencer.ErrTooSlow
 	}
 	return err

@@ -85,7 +85,7 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 		}
 	}
 	if s.Check == nil || !d.edits.Changed() {
-		return s.refuseMissing(ctx, d, ticket)
+		return nil
 	}
 	return s.expectChecked(ctx, d)
 }

@@ -4,8 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestAWorkingCopysListKeepsAPackageBehindASymlink(t *testing.T) {
@@ -22,7 +20,7 @@ func TestAWorkingCopysListKeepsAPackageBehindASymlink(t *testing.T) {
 	indexer.wantRefusedPublish()
 }
 
-func TestKnownAWorkingCopysListFollowsAMovedPool(t *testing.T) {
+func TestAWorkingCopysListFollowsAMovedPool(t *testing.T) {
 	t.Parallel()
 	indexer, mover := twoCopies(t)
 	indexer.write("old/a.deb", "a")
@@ -35,6 +33,5 @@ func TestKnownAWorkingCopysListFollowsAMovedPool(t *testing.T) {
 	mover.mustPublish()
 
 	indexer.write("Packages", "Filename: linked/a.deb\n")
-	_, fault := indexer.publish(nil)
-	testbug.Known(t, "copy-refused-after-a-pool-moves", fault)
+	indexer.mustPublish()
 }

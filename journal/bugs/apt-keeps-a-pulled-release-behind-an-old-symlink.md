@@ -1,6 +1,6 @@
 # apt keeps a pulled Release behind an old symlink
 
-State: open
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0.
 
@@ -10,6 +10,8 @@ State: open
 
 **Fix.** None, as it was found too late. Knowing one by its content would read every new file of an import. To try: resolve the head's symlinks of that name, as the guard on changed files does.
 
-**Test.** `TestKnownAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate`, expected to fail.
-
 **Cost.** None.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestAnIndexThatComesBackBehindAnOldSymlinkKeepsItsDate`.

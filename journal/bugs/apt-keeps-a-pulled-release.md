@@ -1,6 +1,6 @@
 # apt keeps a Release that was pulled before its revert
 
-State: fixed while the pulled file's version is retained, unless a new symlink leads to its successor
+State: fixed
 
 **Found by** a model that tested the clients and connectors.
 
@@ -12,6 +12,8 @@ State: fixed while the pulled file's version is retained, unless a new symlink l
 
 That misses a `Release` whose versions have all expired, and one that comes back through a new symlink.
 
-**Test.** `TestAnIndexThatWasPulledKeepsItsDate`, seen to fail without the fix. The tester's script passes. `TestKnownAnIndexThatComesBackBehindANewSymlinkKeepsItsDate` is expected to fail.
-
 **Cost.** Up to 1,000 lookups for each new suite's dated `Release`. In a tester's run, 3,000 new ones over 1,000 versions took 6 s, where they took 0.35.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestAnIndexThatWasPulledKeepsItsDateOnceItHasExpired` and `TestAnIndexThatComesBackBehindANewSymlinkKeepsItsDate`.

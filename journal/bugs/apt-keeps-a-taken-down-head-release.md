@@ -1,6 +1,6 @@
 # apt keeps a taken-down Release whose predecessor has expired
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0.
 
@@ -10,8 +10,10 @@ State: partly fixed
 
 **Fix.** By a model. A `Date` from before the erased file was published is refused too.
 
-**Test.** `TestNoIndexFromBeforeAnErasedOneReplacesIt`, seen to fail without the fix. The tester's script passes.
-
 **Cost.** After such a takedown, a repository with fixed dates needs `--allow-older-index` once.
 
 **What remains.** While the erased file's stamp is ahead of the clock, it says nothing of its date. Any older index passed then, as `TestScripts/takedown` showed. Now only one from the last hour does: `TestKnownARecentIndexReplacesNoErasedOneWhoseStampIsAhead`.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestARecentIndexReplacesNoErasedOneWhoseStampIsAhead`.

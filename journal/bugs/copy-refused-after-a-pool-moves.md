@@ -1,6 +1,6 @@
 # A working copy's index is refused after its pool moves
 
-State: open
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0.
 
@@ -10,6 +10,8 @@ State: open
 
 **Fix.** None yet. The checkout that the error advises cures it, and the broken index that the guard stops was worse. To try: follow the head's links, with the copy's edits laid over them.
 
-**Test.** `TestKnownAWorkingCopysListFollowsAMovedPool`, expected to fail.
-
 **Cost.** None.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestAWorkingCopysListFollowsAMovedPool`.

@@ -1,6 +1,6 @@
 # The guard on indexes misses a changed link to a folder
 
-State: partly fixed (a link that is deleted or repointed is missed)
+State: fixed
 
 **Found by** a model that tested the latest fixes.
 
@@ -10,6 +10,8 @@ State: partly fixed (a link that is deleted or repointed is missed)
 
 **Fix.** A word that ends at a missing folder is compared with the packages lost beneath it. For a changed link nothing was built: each flip of a link would have to list both of its targets, in every publish of an index. `--depends` sees it.
 
-**Test.** `named_linked_folder.txt`, seen to fail without the fix. `TestKnownAnIndexDoesNotLandWithoutItsPoolsLink` shows the rest.
-
 **Cost.** None.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestAnIndexDoesNotLandWithoutItsPoolsLink`.

@@ -1,6 +1,6 @@
 # A landing's own index names what its stage deletes
 
-State: fixed, but for a list that can't be searched
+State: fixed
 
 **Found by** a model that tested stages and clients' histories.
 
@@ -10,6 +10,8 @@ State: fixed, but for a list that can't be searched
 
 **Fix.** A landing's own lists are searched for what the stage deletes, and those of a copy for what has gone since its version. `--depends` still doesn't see the stage, since the farm's indexer depends on the pool that its stage changes.
 
-**Test.** `named_own_index.txt`, seen to fail without the fix.
-
 **Cost.** A landing with deletions reads its lists once. One that can't be searched passes here, or every removal from a large archive, and every dry run of one, would be refused. `TestKnownALandingsOwnListThatCannotBeSearchedIsRefused` shows that.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestALandingsOwnListThatCannotBeReadIsRefused` and `TestACopiedListThatCannotBeReadIsRefused`.

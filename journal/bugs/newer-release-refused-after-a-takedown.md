@@ -1,6 +1,6 @@
 # A newer Release is refused after a takedown
 
-State: open
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0.
 
@@ -10,8 +10,10 @@ State: open
 
 **Fix.** None. The origin can't tell it from an older one, which apt would ignore in silence. That was worse, so the guard stays. An order could keep the date, which would change the replicated state.
 
-**Test.** `TestKnownANewerIndexThatWasSignedEarlyReplacesAnErasedOne`, expected to fail.
-
 **Cost.** Sign it again, or give `--allow-older-index`. `TestScripts/takedown` replaced such an index with one of a fixed date, and so failed. It now wants an older one refused, and a fresh one taken.
 
 **While stamps are ahead,** one that is signed after the takedown is refused too, if the clock passes the stamp before it arrives. A model found that, as the script `takedown` failed in 2 runs of 24. `TestKnownAnIndexThatWasSignedWhileTheStampWasAheadReplacesAnErasedOne` shows it.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestANewerIndexThatWasSignedEarlyReplacesAnErasedOne`.

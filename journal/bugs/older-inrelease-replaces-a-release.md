@@ -1,6 +1,6 @@
 # An older InRelease replaces a Release
 
-State: open
+State: fixed
 
 **Found by** a model that tested the fixes of 0.7.0.
 
@@ -10,6 +10,8 @@ State: open
 
 **Fix.** None, as it was found too late. To try: compare a new one with its sibling.
 
-**Test.** `TestKnownAnOlderInReleaseReplacesNoRelease`, expected to fail.
-
 **Cost.** None.
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestAnOlderInReleaseReplacesNoRelease`.

@@ -1,6 +1,6 @@
 # A respin and then any revision is refused
 
-State: fixed, but a retained list that is current again goes unchecked
+State: fixed
 
 **Found by** a model that tested the latest fixes.
 
@@ -10,6 +10,8 @@ State: fixed, but a retained list that is current again goes unchecked
 
 **Fix.** Of those, the last to have changed counts.
 
-**Test.** `named_superseded_primary.txt`, seen to fail without the fix.
-
 **Cost.** None. The origin doesn't read `repomd.xml`, so one that goes back to a retained list isn't noticed (`TestKnownARetainedListThatIsCurrentAgainIsChecked`).
+
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestARetainedListCountsOnlyWhileItIsCurrent`.

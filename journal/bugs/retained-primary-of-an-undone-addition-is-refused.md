@@ -1,6 +1,6 @@
 # The retained list of an undone addition stops a landing
 
-State: open
+State: fixed
 
 **Found by** a model that tested the latest fixes, one of which (cb55876d) caused it.
 
@@ -10,4 +10,6 @@ State: open
 
 **Fix.** None was tried. `--allow-missing` lands the stage whole.
 
-**Test.** `TestKnownARetainedListOfAnUndoneAdditionStopsNoLanding`.
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
+
+**Test.** `TestARetainedListCountsOnlyWhileItIsCurrent`.

@@ -1,6 +1,6 @@
 # A retained list that is current again goes unchecked
 
-State: open
+State: fixed
 
 **Found by** a model that tested [a fix](respin-then-any-revision-is-refused.md).
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Since 29f2e9f4 only one `primary.xml` counts. That is the last to have changed, not the one that `repomd.xml` names.
 
-**Fix.** None.
+**Fixed in 0.8.0,** where the origin [judges the resulting tree](../resulting-tree.md). That replaces any partial fix above.
 
-**Test.** `TestKnownARetainedListThatIsCurrentAgainIsChecked`.
+**Test.** `TestARetainedListCountsOnlyWhileItIsCurrent`.

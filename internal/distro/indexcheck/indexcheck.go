@@ -41,55 +41,14 @@ type Options struct {
 
 // A Report is what a check found.
 type Report struct {
-	Indexes int `json:"indexes"`
-	Files   int `json:"files"` // that they name, each counted once
-	Hashed  int `json:"hashed"`
+	// Formats are the kinds of index that it found: apt, conda, pacman or rpm.
+	Formats []string `json:"formats"`
+	Indexes int      `json:"indexes"`
+	Files   int      `json:"files"` // that they name, each counted once
+	Hashed  int      `json:"hashed"`
 	// Problems are the first of ProblemCount, in order of their paths.
 	Problems     []string `json:"problems,omitempty"`
 	ProblemCount int      `json:"problem_count"`
-}
-
-// A format reads one kind of index, and passes each file that it names to [checker.expect].
-type format func(c *checker, index string) error
-
-// errNoIndex is a file that only has the name of one.
-var errNoIndex = errors.New("not an index")
-
-// byHashFolder has copies of indexes, which clients ask for only by hash. aptly keeps symlinks of its own there.
-const byHashFolder = "by-hash"
-
-var compressions = []string{".gz", ".bz2", ".xz", ".zst"}
-
-// formatOf goes by a file's path, and returns nil for most.
-func formatOf(name string) format {
-	base := path.Base(name)
-	switch stem := withoutCompression(base); {
-	case path.Base(path.Dir(path.Dir(name))) == byHashFolder:
-		return nil
-	case slices.Contains(indexfile.UnreadCompressions, path.Ext(base)) && formatOf(strings.TrimSuffix(name, path.Ext(base))) != nil:
-		return func(*checker, string) error {
-			return errors.New("only gzip, bzip2, xz and zstd can be; if another form of it has the same packages, --skip this one")
-		}
-	case isRelease(name):
-		return readRelease
-	case stem == "Packages", stem == "Sources":
-		return readAptList
-	case base == "repomd.xml" && path.Base(path.Dir(name)) == "repodata":
-		return readRepomd
-	case stem == "repodata.json", stem == "current_repodata.json":
-		return readRepodata
-	case slices.Contains([]string{".db", ".files"}, path.Ext(strings.TrimSuffix(stem, ".tar"))):
-		return readPacman
-	}
-	return nil
-}
-
-// withoutCompression takes off the extension of a format that the check can read.
-func withoutCompression(name string) string {
-	if ext := path.Ext(name); slices.Contains(compressions, ext) {
-		return strings.TrimSuffix(name, ext)
-	}
-	return name
 }
 
 // A checker reads the indexes on one goroutine, and hashes on several.
@@ -103,6 +62,7 @@ type checker struct {
 
 	outerReleases  []string        // outside dists, and not yet read
 	linkedReleases map[string]bool // the real paths of those in dists
+	badPartial     bool            // a malformed [indexfile.PartialFile] has been reported
 
 	mu     sync.Mutex
 	report Report
@@ -120,7 +80,7 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	err = c.walk(".", false)
 	for _, name := range c.outerReleases {
 		if !c.linkedReleases[name] {
-			c.readIndex(name, readRelease)
+			c.readIndex(name, indexfile.Release)
 		}
 	}
 	_ = c.hashers.Wait() // they report problems, and return no error
@@ -146,9 +106,9 @@ func (c *checker) walk(dir string, linked bool) error {
 	}
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name())
-		read := formatOf(name)
+		format := indexfile.FormatOf(name)
 		follow := !linked && entry.Type() == fs.ModeSymlink && c.movesIndexes(name)
-		if read == nil && !entry.IsDir() && !follow {
+		if format == indexfile.None && !entry.IsDir() && !follow {
 			continue
 		}
 		excluded, err := c.tree.excluded.Excludes(name, entry.IsDir())
@@ -160,10 +120,10 @@ func (c *checker) walk(dir string, linked bool) error {
 			if err := c.walk(name, linked || follow); err != nil {
 				return err
 			}
-		case isRelease(name):
+		case format == indexfile.Release:
 			c.meetRelease(name)
 		default:
-			c.readIndex(name, read)
+			c.readIndex(name, format)
 		}
 	}
 	return c.ctx.Err()
@@ -171,20 +131,20 @@ func (c *checker) walk(dir string, linked bool) error {
 
 // meetRelease puts off one outside dists. Debian keeps those in zzz-dists, and clients read them only through symlinks in dists.
 func (c *checker) meetRelease(name string) {
-	if _, inDists := archiveRoot(name); !inDists {
+	if _, inDists := indexfile.ArchiveRoot(name); !inDists {
 		c.outerReleases = append(c.outerReleases, name)
 		return
 	}
 	if target, err := c.tree.resolve(name); err == nil {
 		c.linkedReleases[target] = true
 	}
-	c.readIndex(name, readRelease)
+	c.readIndex(name, indexfile.Release)
 }
 
 // movesIndexes reports whether a symlink leads to a folder of indexes, and has clients look for their packages elsewhere than its real path does.
 func (c *checker) movesIndexes(link string) bool {
 	const index = "/index"
-	root, inDists := archiveRoot(link + index)
+	root, inDists := indexfile.ArchiveRoot(link + index)
 	if !inDists && path.Base(link) != "repodata" {
 		return false
 	}
@@ -192,17 +152,20 @@ func (c *checker) movesIndexes(link string) bool {
 	if err != nil || !mode.IsDir() || target == "." || strings.HasPrefix(link, target+"/") {
 		return false
 	}
-	realRoot, reallyInDists := archiveRoot(target + index)
+	realRoot, reallyInDists := indexfile.ArchiveRoot(target + index)
 	return !inDists || !reallyInDists || realRoot != root
 }
 
-func (c *checker) readIndex(name string, read format) {
-	err := read(c, name)
+func (c *checker) readIndex(name string, format indexfile.Format) {
+	err := c.readAs(format, name)
 	if errors.Is(err, errNoIndex) {
 		return
 	}
 	c.mu.Lock()
 	c.report.Indexes++
+	if at, found := slices.BinarySearch(c.report.Formats, format.Tool()); !found {
+		c.report.Formats = slices.Insert(c.report.Formats, at, format.Tool())
+	}
 	c.mu.Unlock()
 	if err != nil {
 		c.problem("%q can't be read as an index: %.300v", name, err)
@@ -214,32 +177,45 @@ func (c *checker) skips(name string, isDir bool) bool {
 	return skipped
 }
 
+// needsNo reports whether a file is skipped, or is one that the archive lacks on purpose.
+func (c *checker) needsNo(name string) bool {
+	if !isInside(name) {
+		return false
+	}
+	if c.skips(name, false) {
+		return true
+	}
+	partial, err := c.tree.partial.Excludes(name, false)
+	if err != nil && !c.badPartial {
+		c.badPartial = true
+		c.problem("%v", err)
+	}
+	return partial && !c.tree.has(name)
+}
+
 // An expectation is what an index says of a file.
 type expectation struct {
 	path string
-	size int64 // or unknownSize
+	size int64 // or indexfile.UnknownSize
 	sums []sum
 	// decompressed is set if the size and sums are of what the file decompresses to.
 	decompressed bool
 }
 
-type sum struct{ algorithm, hex string }
-
-func (e *expectation) addSum(algorithm, hex string) {
-	if algorithms[algorithm] != nil && hex != "" {
-		e.sums = append(e.sums, sum{algorithm, hex})
-	}
+type sum struct {
+	algorithm indexfile.Algorithm
+	hex       string
 }
 
-// addStrongest is for pacman and conda, which unlike apt check only one hash.
-func (e *expectation) addStrongest(sha256, md5 string) {
-	e.addSum("sha256", sha256)
-	if sha256 == "" {
-		e.addSum("md5", md5)
+func expectationOf(base string, file *indexfile.File) expectation {
+	want := expectation{path: path.Join(base, string(file.Name)), size: file.Size}
+	for algorithm, hex := range file.Sums {
+		if len(hex) > 0 {
+			want.sums = append(want.sums, sum{indexfile.Algorithm(algorithm), string(hex)})
+		}
 	}
+	return want
 }
-
-const unknownSize = -1
 
 // expect checks an expectation of an index, unless another has the same.
 func (c *checker) expect(index string, want expectation) {
@@ -248,7 +224,7 @@ func (c *checker) expect(index string, want expectation) {
 		return
 	}
 	c.seen[id] = true
-	if isInside(want.path) && c.skips(want.path, false) {
+	if c.needsNo(want.path) {
 		return
 	}
 	c.count(&c.report.Files, want)
@@ -283,7 +259,7 @@ func (c *checker) compare(file *os.File, want expectation) error {
 	if err != nil {
 		return err
 	}
-	if !want.decompressed && want.size != unknownSize && state.size != want.size {
+	if !want.decompressed && want.size != indexfile.UnknownSize && state.size != want.size {
 		return fmt.Errorf("has %d bytes, not %d", state.size, want.size)
 	}
 	if c.cache.has(state, want) {
@@ -307,7 +283,7 @@ func matchDecompressed(content io.Reader, want expectation) error {
 		err = matchSums(io.LimitReader(plain, want.size+1), want)
 	}
 	if err != nil {
-		return fmt.Errorf("isn't %q once decompressed: %w", withoutCompression(want.path), err)
+		return fmt.Errorf("isn't %q once decompressed: %w", indexfile.Stem(want.path), err)
 	}
 	return nil
 }

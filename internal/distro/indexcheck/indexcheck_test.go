@@ -68,7 +68,7 @@ func TestOddIndexesAreProblems(t *testing.T) {
 		`"repodata.json" can't be`:    {"repodata.json": `{"packages": {}`},
 		"is not a size":               {list: "Package: p\nFilename: a\nSize: -1\n"},
 		"it names no file":            {list: "Package: p\n"},
-		"over 16 MiB":                 {list + ".gz": string(testindex.Gzip([]byte(strings.Repeat("x", maxStanza+1<<20))))},
+		"over 16 MiB":                 {list + ".gz": string(testindex.Gzip([]byte(strings.Repeat("x", 17<<20))))},
 		"it lists no files":           {"dists/s/Release": ""},
 		`named by "dists/s/Release"`:  {list: "", "dists/s/InRelease": listed(""), "dists/s/Release": listed("earlier")},
 		"by-hash":                     {list: "", "dists/s/Release": listed(""), fmt.Sprintf("dists/s/main/by-hash/SHA256/%x", sha256.Sum256(nil)): "x"},
@@ -169,9 +169,6 @@ func FuzzIndexes(f *testing.F) {
 		dir := write(t.TempDir(), map[string]string{"Packages": text, "dists/s/Release": text, "repodata/repomd.xml": text, "core.db.tar": text, "repodata.json": text, "a": "x"})
 		if report, err := Check(t.Context(), dir, Options{}); (err == nil) != (report.ProblemCount == 0) {
 			t.Errorf("got %+v, %v", report, err)
-		}
-		if want, err := readDesc(strings.NewReader(text)); err == nil && (want.path == "" || want.size < unknownSize) {
-			t.Errorf("got %+v", want)
 		}
 	})
 }

@@ -20,32 +20,28 @@ import (
 	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
-// algorithms has the names that the formats use, in lower case.
-var algorithms = map[string]func() hash.Hash{
-	"md5": md5.New, "sha": sha1.New, "sha1": sha1.New, "sha224": sha256.New224,
-	"sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New,
+var algorithms = map[indexfile.Algorithm]func() hash.Hash{
+	indexfile.MD5: md5.New, indexfile.SHA1: sha1.New, indexfile.SHA224: sha256.New224,
+	indexfile.SHA256: sha256.New, indexfile.SHA384: sha512.New384, indexfile.SHA512: sha512.New,
 }
 
-const (
-	// maxStanza bounds one package's stanza, or a whole Release or repomd.xml.
-	maxStanza = 16 << 20
-	// maxLinks is as many symlinks as Linux follows in one path.
-	maxLinks = 40
-)
+// maxLinks is as many symlinks as Linux follows in one path.
+const maxLinks = 40
 
 var (
 	errOutside  = errors.New("leads out of the tree")
 	errNotAFile = errors.New("is not a file")
-	errTooLong  = errors.New("it has a record of over 16 MiB")
 )
 
 // A tree is a folder as it would be published.
 type tree struct {
 	dir      string
 	excluded *pathlist.Filter
+	partial  pathlist.Filter // see [indexfile.PartialFile]
 	folders  map[string]bool // that are known to be published, and no symlinks
 }
 
@@ -57,7 +53,24 @@ func openTree(dir string, exclude *pathlist.Rules) (*tree, error) {
 	if _, err := os.Stat(dir + "/."); err != nil {
 		return nil, fail.As(fail.ErrUsage, "%q is not a folder: %w", dir, errors.Unwrap(err))
 	}
-	return &tree{dir: dir, excluded: workcopy.Filter(dir, exclude), folders: map[string]bool{".": true}}, nil
+	t := &tree{dir: dir, excluded: workcopy.Filter(dir, exclude), folders: map[string]bool{".": true}}
+	t.partial.Enter = t.addPartial
+	return t, nil
+}
+
+// addPartial adds a folder's patterns for what the archive lacks on purpose, if it has any.
+func (t *tree) addPartial(dir string, above *pathlist.Rules) (*pathlist.Rules, error) {
+	name := path.Join(dir, indexfile.PartialFile)
+	file, err := t.open(name)
+	if err != nil {
+		return above, nil //nolint:nilerr // then what is missing is reported
+	}
+	defer file.Close()
+	rules, err := above.With(dir, file)
+	if err != nil {
+		return nil, fmt.Errorf("%q can't be read: %w", name, err)
+	}
+	return rules, nil
 }
 
 func isInside(name string) bool {
@@ -160,7 +173,7 @@ func (t *tree) has(name string) bool {
 }
 
 // read calls parse with the content of an index, which may be compressed.
-func (c *checker) read(index string, parse func(*stanzaLimiter) error) error {
+func (c *checker) read(index string, parse func(plain io.Reader) error) error {
 	file, err := c.tree.open(index)
 	if errors.Is(err, errNotAFile) { // such as a symlink to an rpm repository's folder "Packages"
 		return errNoIndex
@@ -173,22 +186,5 @@ func (c *checker) read(index string, parse func(*stanzaLimiter) error) error {
 	if err != nil {
 		return err
 	}
-	return parse(&stanzaLimiter{Reader: plain})
-}
-
-// stanzaLimiter bounds the memory of a parser that keeps one stanza at a time.
-type stanzaLimiter struct {
-	io.Reader
-	read int // since the last call of next
-}
-
-func (r *stanzaLimiter) next() { r.read = 0 }
-
-func (r *stanzaLimiter) Read(p []byte) (int, error) {
-	if r.read > maxStanza {
-		return 0, errTooLong
-	}
-	n, err := r.Reader.Read(p)
-	r.read += n
-	return n, err
+	return parse(plain)
 }

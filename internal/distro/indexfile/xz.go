@@ -9,6 +9,8 @@ import (
 
 	"github.com/ulikunitz/xz"
 	"github.com/ulikunitz/xz/lzma"
+
+	"github.com/harborline/slipway/internal/base/decompress"
 )
 
 // An xzReader decodes a stream's blocks. The package's own reader would allocate whatever window each asks for,
@@ -17,10 +19,10 @@ type xzReader struct {
 	packed    countingReader
 	checkSize int
 	block     io.Reader // nil between blocks
-	left      *int64    // the search's budget, which also pays for windows
+	left      *int64    // the budget of plain bytes, which also pays for windows
 }
 
-// windowDiscount is how many bytes of a window cost as much as one that is searched.
+// windowDiscount is how many bytes of a window cost as much as one that is parsed.
 const windowDiscount = 64
 
 type countingReader struct {
@@ -37,7 +39,7 @@ func (r *countingReader) Read(p []byte) (int, error) {
 func (r *countingReader) take(n int) ([]byte, error) {
 	taken := make([]byte, n)
 	if _, err := io.ReadFull(r, taken); err != nil {
-		return nil, ErrUnsearchable
+		return nil, errCutOff
 	}
 	return taken, nil
 }
@@ -47,7 +49,7 @@ func openXZ(packed *bufio.Reader, left *int64) (io.Reader, error) {
 	r := &xzReader{packed: countingReader{from: packed}, left: left}
 	header, err := r.packed.take(xz.HeaderLen)
 	if err != nil || !xz.ValidHeader(header) {
-		return nil, ErrUnsearchable
+		return nil, ErrCompression
 	}
 	r.checkSize = map[byte]int{xz.CRC32: 4, xz.CRC64: 8, xz.SHA256: 32}[header[checkAt]]
 	return r, nil
@@ -88,16 +90,16 @@ func (r *xzReader) openBlock() error {
 	}
 	fields, isPlain := bytes.CutPrefix(fields, []byte(lzma2))
 	if flags&filterCount != 0 || !isPlain || len(fields) == 0 {
-		return ErrUnsearchable
+		return ErrCompression
 	}
 	window, err := lzma.DecodeDictCap(fields[0])
 	window = min(window, maxDictionary)
 	if *r.left -= window / windowDiscount; err != nil || *r.left <= 0 {
-		return ErrUnsearchable
+		return ErrCompression
 	}
 	block, err := lzma.Reader2Config{DictCap: int(window)}.NewReader2(&r.packed)
 	if err != nil {
-		return ErrUnsearchable
+		return ErrCompression
 	}
 	r.block = block
 	return nil
@@ -107,8 +109,11 @@ func (r *xzReader) openBlock() error {
 func (r *xzReader) end() error {
 	const maxIndex = 1 << 20
 	rest, err := io.ReadAll(io.LimitReader(&r.packed, maxIndex))
-	if err != nil || len(rest) == maxIndex || bytes.Contains(rest, []byte(xzMagic)) {
-		return ErrUnsearchable
+	if err != nil || len(rest) == maxIndex || bytes.Contains(rest, []byte(decompress.XzMagic)) {
+		return ErrCompression
+	}
+	if !bytes.HasSuffix(bytes.TrimRight(rest, "\x00"), []byte("YZ")) {
+		return errCutOff
 	}
 	return io.EOF
 }

@@ -6,7 +6,7 @@
 // or has the result carried over ([Commit.Rebase]).
 //
 // The work follows the change. No rule reads what the request leaves alone, but for the folder
-// of a changed ignore file, and a folder that a symlink is repointed to.
+// of a changed ignore file, and the indexes that name a changed file.
 package commit
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -35,8 +36,8 @@ type Request struct {
 	Unguarded control.Deletion
 	// BaseTree is the tree of version Base, or nil if there is none.
 	BaseTree *object.ID
-	// IndexedTree is that of version Indexed, and RestoredTree the one whose content a revert brings back. Either may be nil.
-	IndexedTree, RestoredTree *object.ID
+	// RestoredTree is the one whose content a revert brings back, or nil.
+	RestoredTree *object.ID
 	// Changes starts from the first change at each call.
 	Changes func(context.Context) Changes
 	// Expansion, unless nil, has supplied some of them.
@@ -80,8 +81,8 @@ type Store interface {
 	Withdrawn(file manifest.Entry) bool
 	// NeverFilled reports whether no version has had anything in a folder.
 	NeverFilled(ctx context.Context, dir string) (bool, error)
-	// Roots returns the retained versions, oldest first.
-	Roots() []trust.SignedRoot
+	// Indexes returns what the node remembers of package indexes.
+	Indexes() *indexguard.Guard
 }
 
 // Files loads the content of files.
@@ -109,7 +110,8 @@ type Result struct {
 	SuiteDates []checkpoint.SuiteDate
 
 	links       Links
-	transaction *transaction // that passed it
+	indexes     *indexguard.Step // nil for a stage
+	transaction *transaction     // that passed it
 }
 
 // IsNoOp reports whether there was nothing to change.
@@ -147,21 +149,21 @@ func Damaged(cause error) error {
 // A Commit is one request, which may be applied to one head after another. It is not safe for concurrent use.
 type Commit struct {
 	Request
+	// InTurn says that other publishes wait meanwhile. Slow work on indexes then fails with [ErrSlow].
+	InTurn bool
+
 	store  Store
 	nodes  manifest.Loader
 	intent control.Intent // zero if the request has none
 	// deletes are the paths that the user named for deletion.
 	deletes pathSet
-	// These are what earlier transactions found, which holds on any head.
-	lists    []control.Path // of packages, which the last one changed
-	unnamed  map[unnamed]bool
-	lookedUp map[lookup]object.ID // the head on which each found all its packages
-	linkless map[object.ID]bool   // the folders with no symlink beneath them that has a Release's name
+	// slowIndexes says that judging its indexes has once taken longer than a turn allows.
+	slowIndexes bool
 }
 
 // New prepares a request.
 func New(store Store, request Request) *Commit {
-	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes()), unnamed: map[unnamed]bool{}, lookedUp: map[lookup]object.ID{}, linkless: map[object.ID]bool{}}
+	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes())}
 	if request.Intent != nil {
 		c.intent = *request.Intent
 	}
@@ -200,8 +202,6 @@ type transaction struct {
 
 	reads     readSet
 	keptTimes []string // the folders whose entries have their source's times
-	// otherDateFell says that a changed file's Date goes back, though neither its name nor its content is an index's.
-	otherDateFell bool
 }
 
 func (c *Commit) try(ctx context.Context, head Head, now, stamp int64, rules []func(*transaction) rule) (*transaction, error) {

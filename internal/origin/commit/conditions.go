@@ -22,16 +22,8 @@ type Stage interface {
 	Conditions(context.Context) iter.Seq2[Condition, error]
 	// Copies yields the files and symlinks that revisions have copied from the head.
 	Copies(context.Context) iter.Seq2[Copied, error]
-	// Packages yields, as Old, those that earlier revisions had staged when one changed a list.
-	Packages(ctx context.Context, revision uint64) Changes
-	// ReplacedPackages yields, as Old, those that a revision has replaced, deleted or taken out.
-	ReplacedPackages(ctx context.Context, revision uint64) Changes
-	// Revisions returns their numbers, oldest first.
-	Revisions() []uint64
 	// RevertedSince returns a revert that has changed a path since the stage last named it, or 0. An overwrite is told of none.
 	RevertedSince(path string) (version uint64)
-	// DroppedSince reports whether any revision has been dropped since one was made.
-	DroppedSince(revision uint64) bool
 	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
 	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
 	// TakenOutLater tells of the revisions that stay staged, and take a file or symlink out.
@@ -54,9 +46,6 @@ type Condition struct {
 	// Seen is the node that the head had at Folder, which is at or beneath Scope. Nothing keeps it from expiring.
 	Folder control.Path `json:"folder,omitempty"`
 	Seen   object.ID    `json:"seen,omitzero"`
-	// Lists are the lists of packages that the revision changed, whatever its kind, and Head is the tree that it was staged on, which may expire too.
-	Lists []control.Path `json:"lists,omitempty"`
-	Head  object.ID      `json:"head,omitzero"`
 	// EarlierEnded says that a revision which it was judged on may since have landed or been dropped.
 	EarlierEnded bool `json:"-"`
 }
@@ -69,15 +58,12 @@ const (
 	checked  ConditionKind = "checked" // any change
 	listed   ConditionKind = "listed"  // any name that comes or goes
 	wholeSet ConditionKind = "set"     // anything that is taken away, if the landing overwrites in the folder
-	indexed  ConditionKind = "indexed" // only what [namedFilesStay] finds
+	indexed  ConditionKind = "indexed" // none; release 0.7.0 stored these
 )
 
 // ConditionOn returns the request's condition on the head's tree, or nil.
 func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition, err error) {
 	condition := &Condition{Scope: c.Scope, Folder: c.Scope, Exclusions: c.intent.Exclusions}
-	if len(c.lists) > 0 {
-		condition.Lists, condition.Head = c.lists, head
-	}
 	switch {
 	case c.Sync:
 		condition.Kind = synced
@@ -87,8 +73,6 @@ func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition,
 		condition.Kind = checked
 	case c.intent.WholeSet:
 		condition.Kind = wholeSet
-	case len(c.lists) > 0:
-		condition.Kind = indexed
 	default:
 		return nil, nil
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
@@ -24,10 +24,12 @@ type memory struct {
 	decoded map[object.ID]*manifest.Node
 	stamp   int64
 	loads   int
+	indexes *indexguard.Guard
+	mu      sync.Mutex // for loads and decoded, since indexes are checked in parallel
 }
 
 func newMemory(t testing.TB) *memory {
-	return &memory{t: t, objects: map[object.ID]object.Object{}, decoded: map[object.ID]*manifest.Node{}}
+	return &memory{t: t, indexes: indexguard.New(), objects: map[object.ID]object.Object{}, decoded: map[object.ID]*manifest.Node{}}
 }
 
 func (m *memory) Nodes() manifest.Loader                            { return m }
@@ -37,7 +39,7 @@ func (m *memory) Close() error                                      { return nil
 func (m *memory) Withdrawn(manifest.Entry) bool                     { return false }
 func (m *memory) NeverFilled(context.Context, string) (bool, error) { return true, nil }
 
-func (m *memory) Roots() []trust.SignedRoot { return nil }
+func (m *memory) Indexes() *indexguard.Guard { return m.indexes }
 
 func (m *memory) Holds(file manifest.Entry) (bool, error) {
 	_, held := m.objects[file.Sum]
@@ -58,6 +60,8 @@ func (m *memory) Get(_ context.Context, id object.ID) (object.Object, error) {
 }
 
 func (m *memory) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.loads++
 	o, err := m.Get(ctx, id)
 	if err != nil {
@@ -77,7 +81,7 @@ func (m *memory) check(err error) {
 }
 
 // parse reads changes such as "file=content dir/ link>target -deleted", and stores their content.
-// There "," is a line's end, and OLD and NEW are a Release file's fields.
+// There "," is a line's end, "_" a space, and OLD and NEW are a Release file's fields.
 func (m *memory) parse(text string) (changes []manifest.Change) {
 	for word := range strings.FieldsSeq(text) {
 		c := manifest.Change{Path: strings.TrimPrefix(word, "-")}
@@ -94,7 +98,7 @@ func (m *memory) parse(text string) (changes []manifest.Change) {
 	return changes
 }
 
-var expand = strings.NewReplacer(",", "\n",
+var expand = strings.NewReplacer(",", "\n", "_", " ",
 	"OLD", "Suite: s\nDate: Mon, 04 Jan 2027 10:00:00 UTC\n", "NEW", "Suite: s\nDate: Tue, 05 Jan 2027 10:00:00 UTC\n")
 
 type builtFile struct {
@@ -136,6 +140,7 @@ func (m *memory) force(head Head, text string) Head {
 	ctx := m.t.Context()
 	result, err := manifest.Tree{Nodes: m, Root: head.Tree}.Apply(ctx, sequence(m.parse(text))(ctx), manifest.ApplyOptions{Stamp: m.stamp, Overwrite: true, Put: m.Put})
 	m.check(err)
+	m.check(m.indexes.Warm(ctx, indexguard.Source{Nodes: m, Files: m, Withdrawn: m.Withdrawn}, result.Root.Tree)) // as each node does
 	return Head{Tree: result.Root.Tree, Count: result.Root.Count, Stamp: m.stamp}
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -21,7 +22,7 @@ func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ 
 	}
 	m := move{
 		from: manifest.Tree{Nodes: c.nodes, Root: r.On.Tree}, to: manifest.Tree{Nodes: c.nodes, Root: head.Tree},
-		after: manifest.Tree{Nodes: c.nodes, Root: r.Root.Tree}, count: head.Count,
+		after: manifest.Tree{Nodes: c.nodes, Root: r.Root.Tree}, count: head.Count, paths: head.Paths, result: &r,
 	}
 	var madeByBoth uint64
 	err = c.write(ctx, func(w Writer) (err error) {
@@ -59,6 +60,9 @@ func (c *Commit) restamp(ctx context.Context, r Result, now int64) (Result, erro
 	r.Root = t.result.Root
 	r.Stamp = t.result.Stamp
 	r.links = t.result.links
+	if r.indexes != nil {
+		r.indexes = r.indexes.Restamped(r.Root.Tree)
+	}
 	return r, nil
 }
 
@@ -67,6 +71,9 @@ type move struct {
 	from, to manifest.Tree
 	count    uint64        // of to's entries
 	after    manifest.Tree // to, with the request's changes
+
+	paths  checkpoint.PathView // of to
+	result *Result             // which a rule may bring up to date
 }
 
 func (m move) changes(ctx context.Context) Changes {

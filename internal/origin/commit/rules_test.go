@@ -178,7 +178,11 @@ func TestIndexDatesAdvance(t *testing.T) {
 	run(t, []row{
 		{name: "later", base: "Release=OLD", send: "Release=NEW", flags: "base", want: "~Release"},
 		{name: "earlier by now", meanwhile: "Release=NEW", send: "Release=OLD", flags: "overwrite", refused: errOlderIndex, want: `"Release" would go back from 2027-01-05T10:00:00Z`},
-		{name: "under another name", base: "r=", meanwhile: "r=NEW", send: "r=OLD", flags: "overwrite", refused: errOlderIndex, want: `"r"`},
+		{name: "behind a symlink", base: "r= Release>r", meanwhile: "r=NEW", send: "r=OLD", flags: "overwrite", refused: errOlderIndex, want: `"Release"`},
+		{name: "where apt won't look", base: "r=NEW", send: "r=OLD", flags: "base", want: "~r"},
+		{name: "uncovered", base: "InRelease=NEW Release=OLD", send: "-InRelease", flags: "base", refused: errOlderIndex, want: `"Release"`},
+		{name: "hidden", base: "InRelease=NEW Release=NEW", send: "Release=OLD", flags: "base", refused: errOlderIndex, want: `"Release"`},
+		{name: "the other name by now", meanwhile: "Release=NEW", send: "InRelease=OLD", flags: "base", refused: errOlderIndex, want: `"InRelease"`},
 		{name: "allowed", base: "Release=NEW", send: "Release=OLD", flags: "base older", want: "~Release"},
 		{name: "repointed forward", base: suites + "stable>v1", send: "stable>v2", flags: "base", want: "~stable"},
 		{name: "repointed back", base: suites + "stable>v2", send: "stable>v1", flags: "base", refused: errOlderIndex, want: `"stable/Release"`},

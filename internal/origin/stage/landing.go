@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -17,7 +16,7 @@ import (
 )
 
 // writeReliance stores what a request relies on beyond its own paths. Each file may be absent.
-func (r *Revision) writeReliance(ctx context.Context, nodes manifest.Loader, effect Effect, put func(object.Object) error) error {
+func (r *Revision) writeReliance(ctx context.Context, _ manifest.Loader, effect Effect, put func(object.Object) error) error {
 	request := effect.Asked
 	condition, err := request.ConditionOn(ctx, effect.Head.Tree)
 	if err != nil {
@@ -25,12 +24,6 @@ func (r *Revision) writeReliance(ctx context.Context, nodes manifest.Loader, eff
 	}
 	if condition != nil {
 		r.condition, err = buildFile(func(w io.Writer) error { return json.NewEncoder(w).Encode(condition) }, put)
-		if err != nil {
-			return err
-		}
-	}
-	if condition != nil && len(condition.Lists) > 0 {
-		r.packages, err = buildFile(func(w io.Writer) error { return control.WriteChanges(w, effect.earlierPackages(ctx, nodes)) }, put)
 		if err != nil {
 			return err
 		}
@@ -50,19 +43,6 @@ func (r *Revision) writeReliance(ctx context.Context, nodes manifest.Loader, eff
 		return out.Flush()
 	}, put)
 	return err
-}
-
-// earlierPackages yields, as Old, the packages that only the stage had, and that the request has left alone.
-func (e Effect) earlierPackages(ctx context.Context, nodes manifest.Loader) commit.Changes {
-	return func(yield func(manifest.Change, error) bool) {
-		staged, own := manifest.Diff(ctx, nodes, e.Head.Tree, e.Before), manifest.Diff(ctx, nodes, e.Before, e.After)
-		for c, err := range manifest.ChangesWithout(staged, own) {
-			isPackage := (c.New.Kind == manifest.File || c.New.Kind == manifest.Symlink) && indexfile.IsPackage(c.Path)
-			if (isPackage || err != nil) && !yield(manifest.Change{Path: c.Path, Old: c.New}, err) {
-				return
-			}
-		}
-	}
 }
 
 func appendCopied(dst []byte, c commit.Copied) []byte {
@@ -116,7 +96,7 @@ func (l *landing) Changes(ctx context.Context) commit.Changes { return l.objects
 func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, error] {
 	return readEach(ctx, l, conditionsDir, func(in *bufio.Reader, revision uint64) (commit.Condition, error) {
 		c := commit.Condition{Revision: revision}
-		c.EarlierEnded = l.stage.Revisions[0].Number != l.stage.Opened || l.DroppedSince(revision)
+		c.EarlierEnded = l.stage.Revisions[0].Number != l.stage.Opened || revision < l.stage.ValidFrom
 		line, err := in.ReadBytes('\n')
 		if err != nil {
 			return c, err
@@ -126,41 +106,12 @@ func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, er
 	})
 }
 
-func (l *landing) DroppedSince(revision uint64) bool { return revision < l.stage.ValidFrom }
-
 func (l *landing) Copies(ctx context.Context) iter.Seq2[commit.Copied, error] {
 	return readEach(ctx, l, copiesDir, func(in *bufio.Reader, revision uint64) (commit.Copied, error) {
 		c, err := readCopied(in)
 		c.Revision = revision
 		return c, err
 	})
-}
-
-func (l *landing) Packages(ctx context.Context, revision uint64) commit.Changes {
-	alone := &landing{objects: l.objects, stage: state.Stage{StageTrees: l.stage.StageTrees, Revisions: []state.Revision{{Number: revision}}}}
-	return readEach(ctx, alone, packagesDir, func(in *bufio.Reader, _ uint64) (manifest.Change, error) { return manifest.ReadChange(in) })
-}
-
-func (l *landing) Revisions() (numbers []uint64) {
-	for _, r := range l.stage.Revisions {
-		numbers = append(numbers, r.Number)
-	}
-	return numbers
-}
-
-func (l *landing) ReplacedPackages(ctx context.Context, revision uint64) commit.Changes {
-	return func(yield func(manifest.Change, error) bool) {
-		more := true
-		err := l.objects.steps(ctx, l.stage.Tree, revision, func(s step) error {
-			if more && isLeaf(s.Old) && !s.Old.Same(s.New) && indexfile.IsPackage(s.Path) {
-				more = yield(s.Change, nil)
-			}
-			return nil
-		})
-		if more && err != nil {
-			yield(manifest.Change{}, err)
-		}
-	}
 }
 
 // readEach yields the records of the revisions' files in one folder, from the newest revision back.

@@ -112,9 +112,9 @@ type Request struct {
 	Folding *Folding `json:"folding,omitempty"`
 	// AllowOlderIndex lets an apt Release file's date go back.
 	AllowOlderIndex bool `json:"allow_older_index,omitempty"`
-	// AllowMissing lets an index name a file that has been deleted or replaced since it was made.
+	// AllowMissing lets an index name missing or other files, be unreadable, or keep its old signature.
 	AllowMissing bool `json:"allow_missing,omitempty"`
-	// Indexed, unless 0, is a version that had what the request's indexes name. Base says that too.
+	// Indexed is ignored. Release 0.7.0 sends it.
 	Indexed uint64 `json:"indexed,omitempty"`
 	// AllowUndo says that the user means to undo other publishes, where that may be a mistake.
 	AllowUndo bool `json:"allow_undo,omitempty"`

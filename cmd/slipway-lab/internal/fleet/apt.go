@@ -209,7 +209,7 @@ func timeInstall(ctx context.Context, site *Site, region roster.Region, setUp ap
 // They are noise, since apt only downloads them.
 func writeAptRepository(dir string, seed uint64) error {
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))
-	files := map[string][]byte{}
+	files := map[string][]byte{".slipwaypartial": []byte("other-*\n")}
 	var index, packed bytes.Buffer
 	for i := range aptIndexed {
 		name := fmt.Sprint("other-", i)

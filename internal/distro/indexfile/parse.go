@@ -1,0 +1,127 @@
+package indexfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+)
+
+// An Algorithm is a hash function. Later ones are stronger.
+type Algorithm uint8
+
+// The algorithms that indexes use.
+const (
+	MD5 Algorithm = iota
+	SHA1
+	SHA224
+	SHA256
+	SHA384
+	SHA512
+	algorithms
+)
+
+func (a Algorithm) String() string {
+	return [...]string{"md5", "sha1", "sha224", "sha256", "sha384", "sha512"}[a]
+}
+
+// UnknownSize is that of a file whose index gives none.
+const UnknownSize = -1
+
+// A File is what an index says of one file. A parser only lends it, and uses its memory again.
+type File struct {
+	Name []byte // relative to the index's [Base]
+	Size int64
+	// Sums has, in hex, each hash that the package manager would check.
+	Sums [algorithms][]byte
+	// Primary marks a Repomd's list of packages.
+	Primary bool
+	// Signed says that pacman will ask for the package's detached signature.
+	Signed bool
+}
+
+func (f *File) reset() {
+	f.Name, f.Size, f.Primary, f.Signed = f.Name[:0], UnknownSize, false, false
+	for i := range f.Sums {
+		f.Sums[i] = f.Sums[i][:0]
+	}
+}
+
+func (f *File) setSum(a Algorithm, hex []byte) { f.Sums[a] = append(f.Sums[a][:0], hex...) }
+
+// keepStrongest is for pacman and conda, which unlike apt check only one hash.
+func (f *File) keepStrongest() {
+	if len(f.Sums[SHA256]) > 0 {
+		f.setSum(MD5, nil)
+	}
+}
+
+// Info is what an index says of itself.
+type Info struct {
+	// Recognized is false for a file that only has an index's name, and for an apt index that names nothing.
+	Recognized bool
+	// Blank says that an apt index has no text at all.
+	Blank bool
+	// Elsewhere says that its files are on another server.
+	Elsewhere bool
+	// Date and ValidUntil are a Release's fields.
+	Date, ValidUntil string
+	// Flaw is the first mistake for which its package manager would refuse it, but that the parser could read past.
+	Flaw error
+}
+
+func (i *Info) flaw(format string, args ...any) {
+	if i.Flaw == nil {
+		i.Flaw = fmt.Errorf(format, args...)
+	}
+}
+
+// size parses a field, which may be empty.
+func (i *Info) size(text []byte) int64 {
+	if len(text) == 0 {
+		return UnknownSize
+	}
+	size, err := strconv.ParseUint(string(text), 10, 63)
+	if err != nil {
+		i.flaw("%.40q is not a size", string(text))
+		return UnknownSize
+	}
+	return int64(size)
+}
+
+const (
+	// maxRecord bounds one package's fields, or a whole Release.
+	maxRecord = 16 << 20
+	// bufferSize is far more than any name, tag or hash takes.
+	bufferSize = 64 << 10
+)
+
+var (
+	errTooLong = errors.New("it has a record of over 16 MiB")
+	errCutOff  = errors.New("it is cut off")
+)
+
+// Parse visits each file that an index's plain bytes name. Its memory doesn't grow with the index.
+// The Info holds even after an error, for what was read until then.
+func Parse(format Format, plain io.Reader, visit func(*File)) (Info, error) {
+	switch format {
+	case Release, AptList:
+		return parseControl(format, plain, visit)
+	case Repomd, Primary:
+		return parseRPM(format, plain, visit)
+	case Pacman:
+		return parsePacman(plain, visit)
+	case Conda:
+		return parseConda(plain, visit)
+	default:
+		return Info{}, nil
+	}
+}
+
+// cutOff names an end that comes too soon.
+func cutOff(err error) error {
+	if err == io.EOF { //nolint:errorlint // a reader's own end is never wrapped
+		return errCutOff
+	}
+	return err
+}

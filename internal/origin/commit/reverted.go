@@ -1,0 +1,69 @@
+package commit
+
+import (
+	"context"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/manifest"
+)
+
+// One revert's search takes so many texts, and so many deleted paths.
+const (
+	maxSearchedTexts = 10_000
+	maxSearchedPaths = 100_000
+)
+
+// revertedTextsHold is for indexes of unknown formats, which a publisher guards with --depends, and a revert can't.
+// It refuses to restore a text that names a file which has been deleted since. No text is read unless one has.
+func revertedTextsHold(t *transaction) rule {
+	if t.AllowMissing || t.RestoredTree == nil {
+		return rule{}
+	}
+	var texts []manifest.Item
+	return rule{
+		changed: func(_ context.Context, c manifest.Change) error {
+			replacesFile := c.Old.Kind == manifest.File && c.New.Kind == manifest.File
+			if replacesFile && len(texts) < maxSearchedTexts && !indexfile.IsPackage(c.Path) {
+				texts = append(texts, manifest.Item{Path: c.Path, Entry: c.New})
+			}
+			return nil
+		},
+		last: func(ctx context.Context) error {
+			return t.searchTexts(ctx, texts, manifest.Diff(ctx, t.nodes, *t.RestoredTree, t.after.Root), t.after)
+		},
+		moved: func(ctx context.Context, m move) error { return t.searchTexts(ctx, texts, m.changes(ctx), m.after) },
+	}
+}
+
+func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, changes Changes, after manifest.Tree) error {
+	if len(texts) == 0 {
+		return nil
+	}
+	deleted := map[string]bool{}
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		if !isLeaf(c.Old) || len(deleted) == maxSearchedPaths || t.isEmbargoed(c.Path) {
+			continue
+		}
+		if now, _, err := t.resolveVisible(ctx, after, c.Path); err != nil {
+			return err
+		} else if now.Kind == manifest.Absent {
+			deleted[c.Path] = true
+		}
+	}
+	if len(deleted) == 0 {
+		return nil
+	}
+	for _, text := range texts {
+		content, stop := t.indexSource().Open(ctx, text.Entry)
+		found := indexfile.Search(text.Path, indexfile.Open(content), deleted)
+		stop()
+		if found != "" {
+			return refuse(fail.ErrConflict, "nothing was published: %q names %q, which has since been deleted; %s, or add --allow-missing", text.Path, found, revertAdvice)
+		}
+	}
+	return ctx.Err()
+}

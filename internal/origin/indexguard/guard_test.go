@@ -1,0 +1,194 @@
+package indexguard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testindex"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+// A memory is a store that counts what is read from it.
+type memory struct {
+	mu          sync.Mutex
+	objects     map[object.ID]object.Object
+	built       map[string]manifest.Entry
+	gets, loads int
+}
+
+func newMemory() *memory {
+	return &memory{objects: map[object.ID]object.Object{}, built: map[string]manifest.Entry{}}
+}
+
+func (m *memory) source() Source {
+	return Source{Nodes: m, Files: m, Withdrawn: func(manifest.Entry) bool { return false }}
+}
+
+func (m *memory) put(o object.Object) error {
+	m.objects[o.ID] = o
+	return nil
+}
+
+func (m *memory) find(id object.ID, count *int) (object.Object, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	*count++
+	if o, held := m.objects[id]; held {
+		return o, nil
+	}
+	return object.Object{}, fail.ErrNotFound
+}
+
+func (m *memory) Get(_ context.Context, id object.ID) (object.Object, error) {
+	return m.find(id, &m.gets)
+}
+
+func (m *memory) Load(_ context.Context, id object.ID) (*manifest.Node, error) {
+	o, err := m.find(id, &m.loads)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Decode(o.Plain)
+}
+
+func (m *memory) file(content string) manifest.Entry {
+	if _, known := m.built[content]; !known {
+		m.built[content] = testrepo.Must(manifest.BuildFile(strings.NewReader(content), m.put))
+	}
+	return m.built[content]
+}
+
+// set overwrites one path.
+func (m *memory) set(t *testing.T, root object.ID, name string, entry manifest.Entry) object.ID {
+	change := func(yield func(manifest.Change, error) bool) { yield(manifest.Change{Path: name, New: entry}, nil) }
+	return testrepo.Must(manifest.Tree{Nodes: m, Root: root}.Apply(t.Context(), change, manifest.ApplyOptions{Stamp: 1, Overwrite: true, Put: m.put})).Root.Tree
+}
+
+func (m *memory) check(t *testing.T, g *Guard, before, after object.ID) error {
+	return testrepo.Must(g.Compare(t.Context(), m.source(), before, after)).CheckNames(t.Context())
+}
+
+var listPaths = []string{"dists/s/Packages", "dists/t/Packages"}
+
+// brokenIn looks every name of every list up.
+func brokenIn(t *testing.T, m *memory, root object.ID) map[string]bool {
+	tree, broken := manifest.Tree{Nodes: m, Root: root}, map[string]bool{}
+	for _, name := range listPaths {
+		content, stop := m.source().Open(t.Context(), testrepo.Must(resolve(t.Context(), tree, name)).Entry)
+		testrepo.Must(indexfile.Parse(indexfile.AptList, content, func(f *indexfile.File) {
+			if file := testrepo.Must(resolve(t.Context(), tree, string(f.Name))); file.Kind != manifest.File || int64(file.Size) != f.Size {
+				broken[string(f.Name)] = true
+			}
+		}))
+		stop()
+	}
+	return broken
+}
+
+func TestTheGuardAgreesWithLookingEverythingUp(t *testing.T) {
+	t.Parallel()
+	m, verdicts := newMemory(), map[bool]int{}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pick := func(from ...string) string { return from[random.IntN(len(from))] }
+		inPool := func() string { return path.Join(pick("", "a", "b", "a/b"), pick("a", "b", "x", "y")) }
+		list := func() manifest.Entry {
+			return m.file(fmt.Sprintf("Filename: pool/%s\nSize: 1\n\nFilename: pool/%s\nSize: 1\n", inPool(), inPool()))
+		}
+		guard, root := New(), m.set(t, object.ID{}, "pool/keep", m.file(""))
+		for range 40 {
+			next := root
+			for range 1 + random.IntN(2) {
+				link := manifest.Entry{Kind: manifest.Symlink, Target: pick("", "", "../") + pick(inPool(), "a", "b", "x", ".")}
+				switch random.IntN(8) {
+				case 0:
+					next = m.set(t, next, pick(listPaths...), list())
+				case 1:
+					next = m.set(t, next, "pool/"+inPool(), manifest.Entry{})
+				case 2, 3:
+					next = m.set(t, next, "pool/"+inPool(), link)
+				default:
+					next = m.set(t, next, "pool/"+inPool(), m.file(pick("1", "1", "2", "33")))
+				}
+			}
+			gained, old := brokenIn(t, m, next), brokenIn(t, m, root)
+			maps.DeleteFunc(gained, func(name string, _ bool) bool { return old[name] })
+			err := m.check(t, guard, root, next)
+			if _, isFault := errors.AsType[Fault](err); isFault != (len(gained) > 0) || isFault != (err != nil) {
+				t.Fatalf("seed %d: got %v; the tree has gained %v", seed, err, gained)
+			}
+			verdicts[err == nil]++
+			root = next
+		}
+	}
+	if verdicts[false] < 100 {
+		t.Errorf("too few were refused: %v", verdicts)
+	}
+}
+
+func TestWorkFollowsTheChange(t *testing.T) {
+	m, guard := newMemory(), New()
+	root := m.set(t, object.ID{}, "pool/main/other.deb", m.file(""))
+	root = m.set(t, root, ".slipwaypartial", m.file("lib*"))
+	root = m.set(t, root, "dists/s/Packages", m.file(string(testindex.Text(1, 20_000))))
+	if err := guard.Warm(t.Context(), m.source(), root); err != nil {
+		t.Fatal(err)
+	}
+	whole := m.gets
+	for name, next := range map[string]object.ID{
+		"an edit":    m.set(t, root, "dists/s/Packages", m.file(string(testindex.Text(1, 20_000, 7, 15_000)))),
+		"a deletion": m.set(t, root, "pool/main/other.deb", manifest.Entry{}),
+	} {
+		m.gets, m.loads = 0, 0
+		if err := m.check(t, guard, root, next); err != nil || m.gets > 10 || m.loads > 100 || whole < 100 {
+			t.Errorf("%s gave %v, and read %d of %d chunks and %d nodes", name, err, m.gets, whole, m.loads)
+		}
+	}
+}
+
+func TestAListInMemoryIsNotShownToARequestThatCannotReadIt(t *testing.T) {
+	m, guard := newMemory(), New()
+	before := m.set(t, object.ID{}, "pool/a", m.file(""))
+	after := m.set(t, before, "Packages", m.file("Filename: pool/secret"))
+	if err := m.check(t, guard, before, after); !strings.Contains(fmt.Sprint(err), "secret") {
+		t.Fatal(err)
+	}
+	stranger := m.source()
+	stranger.Files, stranger.Unsent = newMemory(), true
+	if err := testrepo.Must(guard.Compare(t.Context(), stranger, before, after)).CheckNames(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADamagedFolderHoldsUpOnlyTheDeletionOfPackages(t *testing.T) {
+	m, guard := newMemory(), New()
+	root := m.set(t, object.ID{}, "pool/a.deb", m.file(""))
+	root = m.set(t, root, "dists/Packages", m.file("Filename: pool/a.deb"))
+	added, deleted := m.set(t, root, "pool/b.deb", m.file("")), m.set(t, root, "pool/a.deb", manifest.Entry{})
+	lost := m.objects[testrepo.Must(manifest.Tree{Nodes: m, Root: root}.Folder(t.Context(), "dists"))]
+	delete(m.objects, lost.ID)
+	if err := m.check(t, guard, root, added); err != nil {
+		t.Errorf("an addition gave %v", err)
+	}
+	if err := m.check(t, guard, root, deleted); !errors.Is(err, fail.ErrNotFound) {
+		t.Errorf("a deletion gave %v", err)
+	}
+	m.objects[lost.ID] = lost
+	if err := guard.Warm(t.Context(), m.source(), root); err != nil {
+		t.Fatal(err)
+	}
+	if _, isFault := errors.AsType[Fault](m.check(t, guard, root, deleted)); !isFault {
+		t.Error("the repaired index was passed over")
+	}
+}
