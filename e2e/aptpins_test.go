@@ -20,7 +20,7 @@ func TestAptInstallsFromItsIndexsVersionAfterAFailedUpdate(t *testing.T) {
 	m, s := updatedAptSite(t)
 	m.publish(s, 2)
 	s.write("tree/repo/dists/stable/main/binary-amd64/Packages", "spoilt")
-	s.publish()
+	s.awaitFullList(s.sh("slipway publish tree --state publisher --allow-missing"), "slipway pin --for urls --state publisher")
 	if out, err := s.try("%s", m.update); err == nil {
 		t.Fatalf("the update succeeded:\n%s", out)
 	}

@@ -67,11 +67,11 @@ func TestTheIndexerFollowsWhatHappensBetweenRuns(t *testing.T) {
 
 	s.sh("%s; sh indexer", remove("pb/pb_1_all.deb"))
 	s.wantIndexed("pa_1 pc_1 pe_1")
-	s.sh("slipway publish --delete debian/pool/main/p/pc --base $(slipway pin --origin); sh build pf 1; sh indexer")
+	s.sh("slipway publish --delete debian/pool/main/p/pc --allow-missing --base $(slipway pin --origin); sh build pf 1; sh indexer")
 	s.wantIndexed("pa_1 pe_1 pf_1")
 
 	s.sh("sh build pg 1")
-	s.wantExit(3, "pf_1_all.deb", s.intercept("reprepro", "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --base $(slipway pin --origin) >&2")+"sh indexer")
+	s.wantExit(3, "pf_1_all.deb", s.intercept("reprepro", "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --allow-missing --base $(slipway pin --origin) >&2")+"sh indexer")
 	s.sh("sh indexer")
 	s.wantIndexed("pa_1 pe_1 pg_1")
 }

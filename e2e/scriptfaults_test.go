@@ -54,7 +54,7 @@ func (s *site) runPastFailure(script, with string, failed func() bool) {
 func TestThePromotionScriptStopsAtEachFailure(t *testing.T) {
 	need(t, "apt-ftparchive")
 	s := newLoneSite(t, time.Hour)
-	s.write("add", `mkdir -p tree/$1/pool; cd tree/$1; echo $2 >pool/$2.deb
+	s.write("add", `mkdir -p tree/$1/pool; cd tree/$1; rm -f Release; echo $2 >pool/$2.deb
 printf 'Package: p%s\nFilename: pool/%s.deb\nSize: %s\nSHA256: %.64s\n\n' $2 $2 $(wc -c <pool/$2.deb) "$(sha256sum <pool/$2.deb)" >>Packages`)
 	s.sh("sh add stable 0; slipway publish tree")
 	count := 0

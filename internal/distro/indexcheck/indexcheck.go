@@ -297,7 +297,7 @@ func matchSums(content io.Reader, want expectation) error {
 	if _, err := io.Copy(io.MultiWriter(writers...), content); err != nil {
 		return err
 	}
-	for i, sum := range want.sums {
+	for i, sum := range slices.Backward(want.sums) { // so that the strongest is named
 		if found := fmt.Sprintf("%x", hashes[i].Sum(nil)); !strings.EqualFold(found, sum.hex) {
 			return fmt.Errorf("has %s %s, not %.128q", sum.algorithm, found, sum.hex)
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // writeReliance stores what a request relies on beyond its own paths. Each file may be absent.
-func (r *Revision) writeReliance(ctx context.Context, _ manifest.Loader, effect Effect, put func(object.Object) error) error {
+func (r *Revision) writeReliance(ctx context.Context, effect Effect, put func(object.Object) error) error {
 	request := effect.Asked
 	condition, err := request.ConditionOn(ctx, effect.Head.Tree)
 	if err != nil {

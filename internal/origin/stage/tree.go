@@ -6,7 +6,6 @@
 //	facts/REVISION       a file: how each of those changes stood to the head; release 0.6.0 wrote none
 //	conditions/REVISION  a file, if it has one: its [commit.Condition], in JSON
 //	copies/REVISION      likewise: each [commit.Copied]
-//	packages/REVISION    likewise, if it changes a list of packages: those that earlier revisions had staged
 //
 // Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
 // of them count is up to the state. So landing or dropping some needs no new tree, and no room.
@@ -36,7 +35,6 @@ const (
 	factsDir      = "facts"
 	conditionsDir = "conditions"
 	copiesDir     = "copies"
-	packagesDir   = "packages"
 )
 
 // nameOf returns a name that sorts by its number.
@@ -53,9 +51,9 @@ func (o Objects) nodes() manifest.Loader { return commit.Retained(o.Store.Nodes(
 
 // A Revision is stored, and not yet part of a stage.
 type Revision struct {
-	changes, content, facts     manifest.Entry
-	condition, copies, packages manifest.Entry
-	size                        uint64
+	changes, content, facts manifest.Entry
+	condition, copies       manifest.Entry
+	size                    uint64
 }
 
 // parts are a revision's entries, in the order of their folders.
@@ -68,7 +66,6 @@ var parts = []struct {
 	{contentDir, func(r Revision) manifest.Entry { return r.content }},
 	{copiesDir, func(r Revision) manifest.Entry { return r.copies }},
 	{factsDir, func(r Revision) manifest.Entry { return r.facts }},
-	{packagesDir, func(r Revision) manifest.Entry { return r.packages }},
 }
 
 // IsEmpty reports whether it has no changes.
@@ -89,7 +86,7 @@ func (o Objects) Write(ctx context.Context, effect Effect, put func(object.Objec
 		return r, err
 	}
 	if effect.Asked != nil {
-		if err := r.writeReliance(ctx, o.nodes(), effect, put); err != nil {
+		if err := r.writeReliance(ctx, effect, put); err != nil {
 			return r, err
 		}
 	}
