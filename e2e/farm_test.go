@@ -71,7 +71,7 @@ func TestTheIndexerFollowsWhatHappensBetweenRuns(t *testing.T) {
 	s.wantIndexed("pa_1 pe_1 pf_1")
 
 	s.sh("sh build pg 1")
-	s.wantExit(3, "pf_1_all.deb", s.intercept("reprepro", "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --allow-missing --base $(slipway pin --origin) >&2")+"sh indexer")
-	s.sh("sh indexer")
-	s.wantIndexed("pa_1 pe_1 pg_1")
+	const midRun = "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --base $(slipway pin --origin) 2>$W/said || true"
+	s.sh("%ssh indexer; grep 'names .*pf_1_all.deb' said", s.intercept("reprepro", midRun))
+	s.wantIndexed("pa_1 pe_1 pf_1 pg_1")
 }

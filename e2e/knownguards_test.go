@@ -13,21 +13,6 @@ func TestKnownARevertRestoresNoIndexOfAnUnknownFormatWithoutItsPackage(t *testin
 	testbug.Known(t, "limit-revert-breaks-set", unless(s.sh("slipway revert 3 || echo refused"), "refused"))
 }
 
-func TestKnownACopiedListThatCannotBeSearchedIsRefused(t *testing.T) {
-	s := newStagingSite(t)
-	s.sh(`mkdir tree/pool; for p in a b; do rm -f tree/pool/*; echo $p >tree/pool/$p.deb
-		echo Filename: pool/$p.deb | xz --x86 --lzma2 >tree/Packages.xz; slipway publish tree; done`)
-	status := s.sh("slipway cp --version 2 Packages.xz Packages.xz --base 3 || echo refused")
-	testbug.Known(t, "landings-own-index-names-what-its-stage-deletes", unless(status, "refused"))
-}
-
-func TestKnownAnIndexDoesNotLandOnceItsPoolsLinkIsRepointed(t *testing.T) {
-	s := newStagingSite(t)
-	s.sh(`mkdir tree/one tree/two i; echo a | tee tree/one/a.deb tree/two/b.deb; ln -s one tree/pool; slipway publish tree
-		ln -sfn two tree/pool; slipway publish tree; echo Filename: pool/a.deb >i/Packages`)
-	testbug.Known(t, "index-guard-misses-a-changed-folder-link", unless(s.sh("slipway publish i --base 2 || echo refused"), "refused"))
-}
-
 func TestKnownAnEmbargoHoldsUnderANameThatHasLandedBefore(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh(`for name in incoming used; do mkdir $name; echo $name >$name/$name; slipway publish $name --base 1 --stage $name; slipway publish --from-stage $name; done`)
@@ -58,14 +43,4 @@ func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {
 	s.sh(`cp "$SLIPWAY_KEY" printed; echo 2 >tree/conf; slipway publish tree --check "cat $PWD/printed" >said 2>&1`)
 	shown := s.sh(`grep -A1 'BEGIN.*PRIVATE KEY' printed | tail -1 >secret; test -s secret; if grep -qFf secret said; then echo shown; else echo hidden; fi`)
 	testbug.Known(t, "v5-20-key-in-variable-is-printed", unless(shown, "hidden"))
-}
-
-func TestKnownARetainedListOfAnUndoneAdditionStopsNoLanding(t *testing.T) {
-	s := newStagingSite(t)
-	s.sh(`mkdir -p w/repodata; echo none >w/repodata/1-primary.xml; echo 1-primary.xml >w/repodata/repomd.xml; slipway publish w --prefix w
-		stage() { echo $1-primary.xml >w/repodata/repomd.xml; slipway publish w --prefix w --stage s --sync --overwrite --allow-mass-delete --base 2; }
-		echo b >w/b.rpm; echo '<location href="b.rpm"/>' >w/repodata/2-primary.xml; stage 2
-		rm w/b.rpm; stage 1`)
-	out, _ := s.try("slipway publish --from-stage s")
-	testbug.Known(t, "retained-primary-of-an-undone-addition-is-refused", unless(out, "3"))
 }

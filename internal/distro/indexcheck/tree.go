@@ -63,7 +63,7 @@ func (t *tree) addPartial(dir string, above *pathlist.Rules) (*pathlist.Rules, e
 	name := path.Join(dir, indexfile.PartialFile)
 	file, err := t.open(name)
 	if err != nil {
-		return above, nil //nolint:nilerr // then what is missing is reported
+		return above, nil // then what is missing is reported
 	}
 	defer file.Close()
 	rules, err := above.With(dir, file)

@@ -66,7 +66,7 @@ func (p *Plain) Read(buffer []byte) (int, error) {
 	if p.left -= int64(n); p.left < 0 {
 		err = errTooLarge
 	}
-	if p.ended = err == io.EOF; !p.ended { //nolint:errorlint // a reader's own end is never wrapped
+	if p.ended = err == io.EOF; !p.ended {
 		p.Err = err
 	}
 	return n, err
