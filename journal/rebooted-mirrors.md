@@ -54,3 +54,47 @@ Four things make it an upper bound. The leader draws the ID, so a late request c
 The ID is on the mirror's disk, so an older snapshot, or another mirror with the same key, has nothing to show. And `/latest` is held before the ID is saved.
 
 It would take two restores to fool it: one to before the pledge, a run in which `/head` is answered and no pledge is asked for, and one to during it, all under one leader.
+
+## Witnesses
+
+Pledges made the rare case safe by failing in common ones. A model's recorded fault runs of 0.7.0 found three:
+
+| | 0.7.0 | Now |
+|---|---|---|
+| A mirror is current when it stops, and behind when it boots | 503 until it has caught up | Its version |
+| It reboots while the origin is down | 503 until the origin is back | Its version, if a peer or a node has stayed up |
+| The control port is blocked during a long transfer | `/latest` freezes, and gives 503 once that version has expired | `/latest` follows |
+
+So we gave up the strict upper bound. Other servers remember the last version that the mirror told them of, and the work went into making that record hard to outrun.
+
+| Option | Outcome |
+|---|---|
+| Serve whatever is on the disk | A restored snapshot takes `/latest` back. |
+| Pledges with a time limit, kept in the log, and one at each clean stop | Three repairs, and still nothing for a power cut or an outage. |
+| Trust the leader's record of check-ins | It trails a switch by up to 5 s, and another 5 s across a failover. A mirror whose control port is blocked leaves it stale for good, and then a backup passes. It needs a key. |
+| Offer a version only once a witness has it | A strict bound, but a round trip before each switch, and it freezes `/latest` again whenever the witnesses are away. |
+| **Tell several servers, on their public ports, as the commit begins** | Chosen. The reports travel while the disk syncs. Every origin node hears for itself, so a change of leader loses nothing, and the log has no part in it. |
+
+Only the chosen one was built. The others were rejected by reasoning. What it took to make it sound:
+
+- **A mirror in doubt reports nothing.** A restored one would otherwise give a fresh witness its old version, and be believed after the next reboot.
+- **Witnesses keep nothing on disk.** One that was down may have missed a switch, and must not answer.
+- **It waits for every witness, up to 3 s,** since the quickest may be the one that was cut off. If the origin's head is no newer than the disk, that ends the wait at once.
+- **Peers stay witnesses when the plan changes.** Our first thought was to use the peers of the moment. But a backup names the peers of its day, and those would remember exactly the backup's version.
+- **Two names.** A random one on the disk misses a backup that is restored after an empty disk has served in between. One derived from the key misses a whole machine restored with its old key. It reports under both.
+- **A witness's number only lowers the wait.** The bound is the lesser of that and the origin's head, so a liar can do no worse than 0.7.0 did to a sound mirror.
+- **Bursts.** 600 mirrors at ten versions a second would send each origin node 6,000 requests a second. After eight in a row, a node is told that the watermark is rising, which vouches for nothing, and gets the number once it has rested for 5 s. Peers hear of every switch.
+
+**Measured.** [A script](experiments/witnesses/reboots) cuts a mirror's power every few seconds, under three publishes a second and a reader that polls `/latest`. Half of the boots are on an old copy of the disk, and the leader, a peer or the whole origin is often down.
+
+| | Plain reboots that gave `/latest` | Restores | `/latest` fell |
+|---|---|---|---|
+| 0.7.0, with two peers | 0 of 5 | 10 | Never |
+| Witnesses, with two peers | 6 of 6 | 10 | Never |
+| Witnesses, with only the origin | 9 of 9 | 6 | Never |
+
+`slipway-lab fleet --seed 7 --seed-unshaped --mirrors 40 --sessions 2000 --change small --interval 6s --count 8` ran twice each way, alternately, on four cores of a busy machine.
+The median lag was 0.238 and 0.226 s without witnesses, and 0.249 and 0.224 s with them. The origin sent 4.5 copies of a 250 kB change without, and 4.6 to 4.7 with. It wasn't measured with 600 mirrors.
+
+**What remains.** `/latest` can go back on a restored disk if every witness that answers missed all switches since the backup, and the leader's record did too.
+The origin still answers `/v1/pledge`, with none, or a mirror on 0.7.0 that held a pledge at the upgrade would never be rid of it.

@@ -18,13 +18,13 @@ import (
 // the floor is kept elsewhere: in a mark, which lasts until the host reboots,
 // and by the origin.
 //
-// A mirror that starts with no mark is in doubt: it may have offered any version that
-// exists. It writes a mark only once it has learnt which is the newest, and the doubt lasts until it holds that.
+// A mirror that starts with no mark is in doubt: it may have offered any version that exists. It writes a mark only
+// once it has learnt a bound on that, from its [witnesses] or the origin's head, and the doubt lasts until it holds that.
 type floor struct {
 	version atomic.Uint64
-	// unknown says that the mirror is in doubt, and has yet to learn the newest version.
+	// unknown says that the mirror is in doubt, and has yet to learn a bound.
 	unknown atomic.Bool
-	// possible is that version. Nothing says that it was offered, so the mark has it apart, until the floor is as high.
+	// possible is that bound. Nothing says that it was offered, so the mark has it apart, until the floor is as high.
 	possible atomic.Uint64
 	// asked is closed after the first attempt to learn it.
 	asked chan struct{}
@@ -32,8 +32,6 @@ type floor struct {
 	log  *slog.Logger
 	mu   sync.Mutex // held while the floor rises
 	mark string     // the file's path; empty if there can be none
-	// pledged is the version on which a [pledge] holds /latest, or 0.
-	pledged uint64
 }
 
 // openFloor reads the mark of the copy of that repository in that folder.
@@ -52,7 +50,7 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
 	var version, possible uint64
-	if read, _ := fmt.Sscan(string(text), &version, &possible, &f.pledged); read == 0 {
+	if read, _ := fmt.Sscan(string(text), &version, &possible); read == 0 {
 		return f
 	}
 	f.version.Store(version)
@@ -80,18 +78,11 @@ func (f *floor) noteHeld(version uint64) {
 	f.save(version)
 }
 
-func (f *floor) notePledge(version uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.pledged = version
-	f.save(version)
-}
-
 // save raises the floor and writes the mark. The caller holds mu.
 func (f *floor) save(version uint64) {
 	version = max(version, f.version.Load())
 	if !f.unknown.Load() && f.mark != "" {
-		text := fmt.Append(nil, version, f.possible.Load(), f.pledged)
+		text := fmt.Append(nil, version, f.possible.Load())
 		if err := durable.WriteFile(f.mark, text, 0o600); err != nil {
 			f.warn(err)
 			_ = os.Remove(f.mark) // an old one would vouch for an old disk
@@ -119,7 +110,7 @@ func (f *floor) admit(newest func() uint64) (uint64, error) {
 func (f *floor) whyInDoubt(version uint64) error {
 	const withheld = "this mirror can't tell a reboot from a restored disk, so it withholds /latest and unpinned URLs until %s, or it is started with --trust-own-disk"
 	if f.unknown.Load() {
-		return fail.As(fail.ErrUnavailable, withheld, "the origin has answered, or each --source")
+		return fail.As(fail.ErrUnavailable, withheld, "the origin, each --source or a server that remembers it has answered")
 	}
 	if possible := f.possible.Load(); version < possible {
 		return fail.As(fail.ErrUnavailable, withheld, fmt.Sprint("it has version ", possible))
@@ -127,17 +118,19 @@ func (f *floor) whyInDoubt(version uint64) error {
 	return nil
 }
 
-// bound takes the newest version that the mirror can have offered before it started.
+func (f *floor) whyLatestIsNot(version uint64) error { return f.whyInDoubt(version) }
+
+// bound takes a version above which the mirror can't have offered any before it started. The lowest counts.
 func (f *floor) bound(newest uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.unknown.Load() {
+	if f.unknown.Load() || newest < f.possible.Load() {
 		f.possible.Store(newest)
 		f.unknown.Store(false)
 	}
 }
 
-// trustDisk ends any doubt, on the operator's word or by a [pledge].
+// trustDisk ends any doubt, on the operator's word.
 func (f *floor) trustDisk() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

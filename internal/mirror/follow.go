@@ -118,9 +118,6 @@ func (f *follower) advance(ctx context.Context) error {
 		return err
 	}
 	err := f.fetchTarget(ctx, job)
-	if err == nil {
-		f.pledger.end(ctx)
-	}
 	if errors.Is(err, errNewPlan) || f.targetVoid(job) {
 		return nil
 	}
@@ -130,6 +127,7 @@ func (f *follower) advance(ctx context.Context) error {
 	if f.sources.fixed != nil || f.version() == 0 { // its source may go once it has the version
 		_ = transfer.Restore(ctx, f.store, f.sources.pool, job.target.Tree) // the repairs try again
 	}
+	f.raiseWatermark(job.target.Version) // the reports travel while the disk syncs
 	if err := f.board.PrepareCommit(); err != nil {
 		return err
 	}
@@ -173,6 +171,7 @@ func (f *follower) switched(job *syncJob) {
 	f.health.setProgress(nil)
 	f.board.PostWhole(job.target)
 	f.floor.noteHeld(job.target.Version)
+	f.raiseWatermark(job.target.Version) // in case the doubt ended during the commit
 	f.expirer.switched(job.target)
 	if f.fleet != nil {
 		f.fleet.noteSwitch(job.target.Version)

@@ -27,18 +27,6 @@ func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {
 	})
 }
 
-func TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
-	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
-		rebooted := s.fallBehind()
-		rebooted.Key = ""
-		var fault error
-		if status, _ := start(t, rebooted).get("/latest"); status != http.StatusOK {
-			fault = fmt.Errorf("/latest gives %d", status)
-		}
-		testbug.Known(t, "rebooted-slow-mirror-serves-no-latest", fault)
-	})
-}
-
 func TestKnownAMirrorWithRoomForOneVersionTakesTheNext(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		c := u.config()

@@ -12,10 +12,10 @@ import (
 const (
 	ownerKey     = "mirror/repository/1"
 	placementKey = "mirror/placement/1"
-	pledgeKey    = "mirror/pledge/1"
 	retentionKey = "mirror/retention/1"
 	keepAllKey   = "mirror/spared/1"
 	targetKey    = "mirror/target/1"
+	witnessesKey = "mirror/witnesses/1"
 )
 
 // loadMeta fills value from the store, or leaves it alone if nothing is saved.

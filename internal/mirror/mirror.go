@@ -62,7 +62,9 @@ type Mirror struct {
 	repairStarved chan struct{}
 
 	checkpoints  *checkpointFetcher
-	pledger      *pledger
+	pledger      *floor // the floor, as checkin.go names it
+	witnesses    *witnesses
+	pseudonym    string // its key's name for them, if it has one
 	listOffers   chan listOffer
 	awaitingNews atomic.Int32 // peers that have spoken of a version which the mirror has yet to hear
 	// announced is when the watcher got the announcement that it is still working on, or nil.
@@ -83,6 +85,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		return nil, err
 	}
 	m.floor = openFloor(repo.RootKey, c.Data, log)
+	m.pledger = m.floor
 	if c.TrustOwnDisk {
 		m.floor.trustDisk()
 	}
@@ -98,7 +101,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.name = key.Name
+		m.name, m.pseudonym = key.Name, key.Pseudonym("watermark")
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
 			return nil, err
@@ -156,7 +159,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Plan)
 	}
 	m.floor.noteHeld(m.version())
-	if m.pledger, err = openPledger(m); err != nil {
+	if m.witnesses, err = openWitnesses(m); err != nil {
 		return err
 	}
 	m.reviewSources()
@@ -198,7 +201,8 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	m.checkpoints.deferring.Store(m.fleet != nil && m.version() == 0 && m.board.State().Checkpoint == nil)
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
-		m.learnNewest,
+		m.resolveDoubt,
+		m.witnesses.run,
 		m.follow,
 		m.stager.run,
 		m.followMirrorList,
@@ -221,12 +225,10 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	if m.fleet != nil {
 		tasks = append(tasks, m.timeNodes)
 	}
-	if m.pledges() {
-		tasks = append(tasks, m.pledger.run)
-	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })
 	}
+	defer m.witnesses.tellLast(context.WithoutCancel(ctx))
 	return group.Wait()
 }
 
@@ -277,8 +279,8 @@ func (n node) Status() wire.Status {
 	for _, source := range n.sources.ranked() {
 		status.Sources = append(status.Sources, source.String())
 	}
-	if held := n.version(); held > 0 {
-		if err := n.pledger.whyLatestIsNot(held); err != nil {
+	if n.version() > 0 {
+		if _, err := n.latest(); err != nil {
 			status.Problems = append(status.Problems, err.Error())
 		}
 	}

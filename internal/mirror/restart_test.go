@@ -47,6 +47,7 @@ func (u *upstream) refuseContent() {
 
 func TestACopyThatHasHeardTheOriginCanStillBeAccepted(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
+		u.refuse(wire.PathWatermark) // so that nobody remembers the mirror
 		c := u.config()
 		m := start(t, c)
 		m.await(u.publish(files{"file": {1}}))

@@ -33,7 +33,6 @@ type leaderState struct {
 	reservations sequencer.Reservations
 	stages       stageQueues
 	placement    placement
-	pledges      pledges
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.

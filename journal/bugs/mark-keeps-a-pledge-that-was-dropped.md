@@ -2,6 +2,8 @@
 
 State: fixed
 
+Pledges and their tests have since given way to [witnesses](../rebooted-mirrors.md#witnesses).
+
 **Found by** a model, by reading.
 
 **How it showed.** A mirror with a [pledge](../rebooted-mirrors.md#pledges) on version 1 ran with `--trust-own-disk`, and gave 2 as `/latest`. With no reboot, it was started without that flag on a backup that had version 2 and the pledge. With the origin down, `/latest` was 1.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Pledges and their tests have since given way to [witnesses](../rebooted-mirrors.md#witnesses).
+
 **Found by** a model that tested [pledges](../rebooted-mirrors.md#pledges), before their release.
 
 **How it showed.** With no origin quorum, a slow mirror that had switched gave 503 for `/latest` after a plain restart.

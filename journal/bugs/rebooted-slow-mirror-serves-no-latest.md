@@ -1,6 +1,6 @@
 # A mirror that reboots while behind gives no `/latest`
 
-State: fixed for a mirror with a key
+State: fixed
 
 **Found by** a model that tested the faults that the journal and manual record, on 0.6.0.
 
@@ -8,8 +8,8 @@ State: fixed for a mirror with a key
 
 **Cause.** A reboot can't be told from a restore, so it waited for the origin's newest version.
 
-**Fix.** [A pledge](../rebooted-mirrors.md#pledges), which the leader holds while the mirror is far behind. It remains for a mirror with no key, of which nothing outside its disk knows, and when the lead moves while the mirror is down.
+**Fix.** 0.7.0 had [pledges](../rebooted-mirrors.md#pledges), which left out mirrors with no key, those that were current when they stopped, and any change of leader. [Witnesses](../rebooted-mirrors.md#witnesses) replaced them.
 
-**Test.** The four of `internal/mirror/pledge_test.go`. `TestKnownAKeylessMirrorThatRebootsWhileBehindGivesItsVersion` and `TestKnownAMirrorThatRebootsWhileBehindGivesItsVersionUnderANewLeader` show the rest.
+**Test.** `internal/mirror/witnesses_test.go`.
 
-**Cost.** One call a minute from each slow mirror, and one before its switch. If the origin is down then, the switch waits 3 s, and `/latest` stays behind until it is back.
+**Cost.** A small request to each of about seven servers at each switch, and every 30 s.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It follows both. A mirror that has reported `withheld` checks in as soon as that ends, so a wait isn't kept for a round of check-ins. Two older tests then failed now and then: the first `/latest` after a reboot raced with the call that proves a pledge. It now waits for that call, for up to 600 ms after the start.
 
-**Test.** `TestAWaitLeavesOutARebootedMirrorThatWithholdsLatest` and `TestAWaitLeavesOutAMirrorThatAPledgeHoldsBack` in `internal/mirror`. Both failed before the fix.
+**Test.** `TestAWaitLeavesOutARebootedMirrorThatWithholdsLatest` in `internal/mirror`, which failed before the fix. A second test went with the pledges.
 
 **Cost.** Such a mirror isn't fresh in the list either. While a pledge holds it back, it counts for no version, not even the pledged one.

@@ -17,20 +17,9 @@ func (c *Client) CheckIn(ctx context.Context, report fleet.Report) (fleet.Advice
 	return CheckIn.Do(ctx, c, report)
 }
 
-// Pledge is the call by which a mirror makes, keeps or ends its pledge to stay on one version.
-// Only the leader's memory has pledges, since one that is lost merely proves nothing.
-const Pledge Call[PledgeRequest, PledgeReply] = "/v1/pledge"
-
-// PledgeRequest ends the mirror's pledge, unless that is Held and Wanted.
-type PledgeRequest struct {
-	Held   string `json:"held,omitempty"`
-	Wanted bool   `json:"wanted,omitempty"`
-}
-
-// PledgeReply has the ID of the pledge that stands: the one held, a new one, or none.
-type PledgeReply struct {
-	ID string `json:"id,omitempty"`
-}
+// Pledge is the call by which a mirror on 0.7.0 asks for a pledge to stay on one version, or for its end.
+// The empty reply says that none stands. Without one, such a mirror would hold /latest back for good.
+const Pledge Call[None, None] = "/v1/pledge"
 
 // WantsLate asks whether the origin has yet to read a checkpoint from before a recovery.
 const WantsLate Call[checkpoint.Position, bool] = "/v1/late/wanted"

@@ -14,29 +14,81 @@ import (
 
 var errKnowsNoVersion = errors.New("it knows of no version")
 
-// learnNewest asks which version is the newest, if the mirror is in doubt, until
-// someone says or ctx ends. See [floor].
-func (m *Mirror) learnNewest(ctx context.Context) {
+// resolveDoubt seeks bounds on what the mirror has offered, until it is out of doubt or ctx ends. See [floor].
+// The origin's head is one. The watermark is a lower one if the mirror is behind, and needs no origin.
+func (m *Mirror) resolveDoubt(ctx context.Context) {
+	defer func() { m.raiseWatermark(m.version()) }()
 	asked := sync.OnceFunc(func() { close(m.floor.asked) })
 	defer asked()
-	ask := m.askForBound
-	if m.version() == 0 { // so it is no snapshot, and a new mirror needs no origin
-		ask = m.askForNewest
+	if m.floor.whyInDoubt(m.version()) == nil {
+		return
 	}
-	for retry := (backoff{longest: 2 * time.Second}); m.floor.unknown.Load() && ctx.Err() == nil; retry.pause(ctx) {
+	if m.version() == 0 { // so it is no snapshot, and a new mirror needs no origin
+		m.learnBound(ctx, m.askForNewest, asked)
+		return
+	}
+
+	ctx, resolved := context.WithCancel(ctx)
+	defer resolved()
+	inDoubt := func() bool { return ctx.Err() == nil && m.floor.whyInDoubt(m.version()) != nil }
+	headAsked := make(chan struct{})
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() {
+		tried := sync.OnceFunc(func() { close(headAsked) })
+		defer tried()
+		m.learnBound(ctx, m.askForBound, tried)
+		if !inDoubt() {
+			resolved()
+		}
+	})
+	var highest wire.Watermark
+	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
+		highest = highest.Later(m.witnesses.ask(ctx))
+		if highest.IsFinal() && ctx.Err() == nil { // a stop may have cut off the best answer
+			m.boundFloor(highest.Version)
+		}
+		if !inDoubt() {
+			break
+		}
+		<-headAsked
+		asked()
+	}
+	resolved()
+}
+
+// learnBound asks for the newest version until someone says or ctx ends. It calls failed after each failure.
+func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint64, bool), failed func()) {
+	for retry := (backoff{longest: 2 * time.Second}); ctx.Err() == nil; retry.pause(ctx) {
 		newest, answered := ask(ctx)
 		if answered && ctx.Err() == nil { // a stop may have cut off the best answer
 			m.boundFloor(newest)
 			return
 		}
-		asked()
+		failed()
 	}
 }
 
-// boundFloor takes the newest version as the most that a mirror in doubt can have offered.
-func (m *Mirror) boundFloor(newest uint64) {
-	m.floor.bound(newest)
+// boundFloor takes a version as the most that a mirror in doubt can have offered.
+func (m *Mirror) boundFloor(bound uint64) {
+	m.floor.bound(bound)
 	m.floor.noteHeld(m.version())
+}
+
+// raiseWatermark has the witnesses told of a version, if the mirror is sure that it has offered none higher.
+func (m *Mirror) raiseWatermark(version uint64) {
+	if m.floor.whyInDoubt(version) == nil && version >= m.floor.version.Load() {
+		m.witnesses.raise(version)
+	}
+}
+
+// latest returns the version that /latest names.
+func (m *Mirror) latest() (uint64, error) {
+	version, err := m.offer()
+	if err != nil {
+		return 0, err
+	}
+	return version, m.floor.whyInDoubt(version)
 }
 
 var _ serve.Restorable = node{}
@@ -52,10 +104,7 @@ func (n node) StockLatest(ctx context.Context) (uint64, error) {
 	if n.fleet != nil {
 		n.fleet.awaitFirstAdvice(ctx)
 	}
-	if n.pledges() {
-		<-n.pledger.asked // which takes no longer than that advice may
-	}
-	return n.pledger.latest()
+	return n.latest()
 }
 
 // askForBound returns a version above which the mirror can't have offered any: the origin's head, as a quorum
@@ -121,7 +170,7 @@ func (m *Mirror) askForNewest(ctx context.Context) (newest uint64, answered bool
 			}
 		})
 	}
-	for _, source := range m.witnesses() {
+	for _, source := range m.knownServers() {
 		requests.Go(func() {
 			if version, err := m.announcedVersion(ctx, source); err == nil {
 				note(version)
@@ -132,8 +181,8 @@ func (m *Mirror) askForNewest(ctx context.Context) (newest uint64, answered bool
 	return newest, answered
 }
 
-// witnesses returns the origin's nodes, the peers and the mirrors in repo.toml.
-func (m *Mirror) witnesses() []*wire.Client {
+// knownServers returns the origin's nodes, the peers and the mirrors in repo.toml.
+func (m *Mirror) knownServers() []*wire.Client {
 	all := slices.Concat(m.sources.origins(), m.sources.relays())
 	for _, other := range m.configuredMirrors() {
 		if !slices.ContainsFunc(all, named(other.URL)) {

@@ -1,0 +1,320 @@
+package mirror
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+)
+
+// fallBehind publishes a version that takes the mirror 48 s, and returns the mirror's disk as it is 5 s later.
+func (s stagingSite) fallBehind() Config {
+	s.Publish(map[string]string{"large": string(noise(1, 6e6))})
+	time.Sleep(5 * time.Second)
+	s.mirror.stop()
+	return copyOf(s.t, s.mirror.settings) // which has no mark
+}
+
+func (s stagingSite) awaitSwitch(version uint64) {
+	for s.mirror.version() < version {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func simulateSlowMirror(t *testing.T, test func(*testing.T, stagingSite)) {
+	simulateStaging(t, 0, func(t *testing.T, s stagingSite) {
+		s.mirror.stop()
+		s.mirror.settings.DownloadLimit = 125_000
+		s.mirror.start(t)
+		test(t, s)
+	})
+}
+
+func TestAMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.mirror.settings = s.fallBehind()
+		for range 2 {
+			s.mirror.start(t).expect("/latest", http.StatusOK, []byte("1\n"))
+			s.mirror.stop()
+			s.mirror.settings = copyOf(t, s.mirror.settings)
+		}
+		s.mirror.start(t).awaitSlowly(2)
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func TestAFullMirrorThatRebootsGivesItsVersion(t *testing.T) {
+	simulateStaging(t, smallDisk, func(t *testing.T, s stagingSite) {
+		s.replace(smallDisk)
+		s.mirror.awaitFull()
+		time.Sleep(time.Second)
+		s.mirror.stop()
+		s.mirror.settings = copyOf(t, s.mirror.settings)
+		s.mirror.start(t).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestASnapshotFromBeforeASwitchIsCaught(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		snapshot := s.fallBehind()
+		s.mirror.start(t)
+		s.awaitSwitch(2)
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+		s.mirror.stop()
+		s.mirror.settings = snapshot
+		s.mirror.start(t)
+		for range 600 {
+			if status, body := s.mirror.get("/latest"); status == http.StatusOK && string(body) != "2\n" {
+				t.Fatalf("/latest went back to %s", body)
+			}
+			if s.mirror.version() < 2 && s.mirror.floor.whyInDoubt(1) == nil {
+				t.Fatal("the restored disk counts as proven")
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func (s stagingSite) waitCounts(version uint64) bool {
+	const within = 3 * time.Second
+	_, err := admin.AwaitFleet(s.t.Context(), s.Repo, admin.Goal{Version: version, Deadline: within}, within)
+	return err == nil
+}
+
+func TestAWaitLeavesOutARebootedMirrorThatWithholdsLatest(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.mirror.settings = s.fallBehind()
+		s.restartOrigin() // so that nobody remembers
+		s.mirror.start(t)
+		time.Sleep(3 * time.Second)
+		if s.waitCounts(1) {
+			t.Error("the wait counts a mirror whose /latest fails")
+		}
+		s.mirror.expect("/latest", http.StatusServiceUnavailable, nil)
+		s.awaitSwitch(2)
+		if !s.waitCounts(2) {
+			t.Error("the wait leaves out a mirror that has caught up")
+		}
+	})
+}
+
+func (s stagingSite) restartOrigin() {
+	for _, node := range s.Nodes {
+		node.Stop()
+	}
+	for _, node := range s.Nodes {
+		node.Start()
+	}
+	time.Sleep(10 * time.Second)
+}
+
+// reboot starts a stopped mirror with no mark.
+func (v *volunteer) reboot(t *testing.T) *volunteer {
+	v.settings = copyOf(t, v.settings)
+	return v.start(t)
+}
+
+// simulateThreeNodes has a mirror with a key and a slow link, which holds version 1.
+func simulateThreeNodes(t *testing.T, test func(*testing.T, *flotilla, *volunteer)) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, origin *testcluster.Cluster) {
+		f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
+		f.Publish(map[string]string{"first": "version"})
+		m := f.keyed("mirror")
+		m.settings.DownloadLimit = 125_000
+		m.start(t).await(1)
+		test(t, f, m)
+	})
+}
+
+func TestAMirrorThatWasOffGivesItsVersionUnderANewLeader(t *testing.T) {
+	simulateThreeNodes(t, func(t *testing.T, f *flotilla, m *volunteer) {
+		m.stop()
+		f.Leader().Stop()
+		f.Publish(map[string]string{"large": string(noise(1, 6e6))})
+		m.reboot(t).expect("/latest", http.StatusOK, []byte("1\n"))
+		m.expect("/healthz", http.StatusOK, nil)
+	})
+}
+
+func TestAKeylessMirrorThatRebootsWhileBehindGivesItsVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		u.publish(files{"file": noise(2, 1<<20)})
+		u.refuseContent()
+		start(t, copyOf(t, c)).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestInAnOutagePeersTellARebootFromARestore(t *testing.T) {
+	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
+		leaf := f.leaves[0]
+		time.Sleep(5 * time.Second)
+		leaf.stop()
+		snapshot := copyOf(t, leaf.settings)
+		leaf.start(t)
+		f.publish()
+		f.await()
+		for _, node := range f.Nodes {
+			node.Stop()
+		}
+		leaf.stop()
+		leaf.reboot(t).expect("/latest", http.StatusOK, []byte("2\n"))
+		leaf.stop()
+
+		leaf.settings = snapshot
+		leaf.settings.DownloadLimit = 50_000
+		leaf.start(t).expect("/latest", http.StatusServiceUnavailable, nil)
+		leaf.awaitSlowly(2)
+		leaf.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func TestAnOriginThatHasRestartedIsReminded(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		s.restartOrigin()
+		time.Sleep(2 * remindEvery)
+		for _, node := range s.Nodes {
+			if heard := must(node.Reader().ReportWatermark(t.Context(), s.mirror.witnesses.ids, wire.Watermark{})); heard != (wire.Watermark{Version: 1}) {
+				t.Errorf("a node remembers %+v", heard)
+			}
+		}
+	})
+}
+
+func TestABackupIsCaughtThoughItsDiskOrKeyHasBeenReplacedSince(t *testing.T) {
+	for name, replace := range map[string]func(*flotilla, *Config){
+		"disk": func(f *flotilla, c *Config) { c.Data = f.t.TempDir() },
+		"key":  func(f *flotilla, c *Config) { c.Key = f.keyed("other").settings.Key },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateThreeNodes(t, func(t *testing.T, f *flotilla, m *volunteer) {
+				m.stop()
+				backup := copyOf(t, m.settings)
+				f.Publish(map[string]string{"large": string(noise(1, 6e6))})
+				replace(f, &m.settings)
+				m.start(t).awaitSlowly(2)
+				m.stop()
+				for _, node := range f.Nodes[1:] { // which leaves a witness, and no leader to tell of the check-ins
+					node.Stop()
+				}
+				time.Sleep(10 * time.Second)
+				start(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+			})
+		})
+	}
+}
+
+// heardBy returns what the origin remembers of a mirror.
+func (r *running) heardBy(u *upstream) wire.Watermark {
+	return must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(r.t.Context(), r.witnesses.ids, wire.Watermark{}))
+}
+
+func TestInABurstTheOriginIsToldLittleAndNeverVouchesForTooLittle(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		var reports atomic.Int32
+		u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == wire.PathWatermark && r.URL.Query().Get("version") != "0" {
+				reports.Add(1)
+			}
+			return false
+		}))
+		m := start(t, u.config())
+		const versions = 3 * burstReports
+		for i := range versions {
+			m.await(u.publish(files{"file": {byte(i)}}))
+			if heard := m.heardBy(u); !heard.Rising && heard.Version != m.version() {
+				t.Fatalf("at version %d the origin has %+v", m.version(), heard)
+			}
+		}
+		time.Sleep(2 * burstEnds)
+		if heard := m.heardBy(u); heard != (wire.Watermark{Version: versions}) || reports.Load() > burstReports+2 {
+			t.Errorf("after %d reports the origin has %+v", reports.Load(), heard)
+		}
+	})
+}
+
+func TestAMirrorInDoubtDoesNotVouchForItself(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.refuse(wire.PathWatermark)
+		snapshot := snapshotAtOne(t, u)
+		u.refuseContent()
+		for range 2 {
+			m := start(t, copyOf(t, snapshot))
+			time.Sleep(2 * remindEvery)
+			m.expect("/latest", http.StatusServiceUnavailable, nil)
+			m.stop()
+		}
+	})
+}
+
+func TestAWitnessThatMissedASwitchIsOverruledByASlowerOne(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		peer := start(t, u.config())
+		distant := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != wire.PathWatermark {
+				http.NotFound(w, r)
+				return
+			}
+			time.Sleep(2 * time.Second)
+			proxyTo(peer.url).ServeHTTP(w, r)
+		}))
+		c := u.config()
+		m := start(t, c, distant.URL)
+		m.await(u.publish(files{"file": {1}}))
+		time.Sleep(5 * time.Second)
+		m.stop()
+		snapshot := copyOf(t, c)
+		u.refuse(wire.PathWatermark)
+		m = start(t, c)
+		m.await(u.publish(files{"file": noise(2, 1<<20)}))
+		time.Sleep(5 * time.Second)
+		m.expect("/latest", http.StatusOK, []byte("2\n")) // though the origin can't be told
+		m.stop()
+
+		u.refuseContent()
+		start(t, snapshot).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestAWitnessThatClaimsTooMuchDelaysOnlyUntilTheHead(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(t.Context(), m.witnesses.ids, wire.Watermark{Version: 1 << 60}))
+		u.refuse(wire.PathHead)
+		m = start(t, copyOf(t, c))
+		m.expect("/latest", http.StatusServiceUnavailable, nil)
+		u.intercept.Store(nil)
+		time.Sleep(5 * time.Second)
+		m.expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestAPeerThatKeepsFailingIsReplacedAsAWitness(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		gone := start(t, u.config())
+		m := start(t, u.config(), gone.url)
+		m.await(u.publish(files{"file": {1}}))
+		gone.stop()
+		other := start(t, u.config())
+		m.sources.advise([]string{other.url}, nil)
+		for _, want := range [][]string{{gone.url, other.url}, {other.url}} {
+			time.Sleep(replaceWitnessAfter * 3 / 4)
+			if got := m.witnesses.peers(); !slices.Equal(got, want) {
+				t.Errorf("its witnesses are %q, want %q", got, want)
+			}
+		}
+	})
+}
