@@ -1,7 +1,6 @@
 package indexfile
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -16,12 +15,9 @@ import (
 // maxListBytes bounds the memory of one list. It has room for over two million packages.
 const maxListBytes = 256 << 20
 
-// maxLeadingChunks is how far into a list its first package must be.
-const maxLeadingChunks = 1024
-
 var errTooMany = errors.New("it names too many files")
 
-// A List is a parsed index, as the origin keeps it: about 100 bytes a package. It never changes.
+// A List is a parsed index, as the origin keeps it: about 120 bytes a package. It never changes.
 type List struct {
 	Info
 	// Primary is the name of a Repomd's list of packages.
@@ -55,17 +51,17 @@ func (r Record) Contradicts(sum object.ID) bool {
 // HasOtherSum reports whether the index gives a hash, but no SHA-256.
 func (r Record) HasOtherSum() bool { return r.kind == otherSum }
 
-// A part is some of a list's records. Those of one chunk of text are shared by each version of the index that has it.
+// A part is some of a list's records. The versions of an index share the parts whose text they share.
 type part struct {
 	records []Record
+	names   []Name // the steps of their paths
 	bytes   int
 
-	// These are set for a chunk: its text before the first whole stanza, and after the last.
-	chunk      object.ID
-	head, tail []byte
+	chunk   chunk   // if [ReadChunks] made it
+	segment segment // if [readSegments] did
 }
 
-const recordBytes = 40
+const recordBytes = 56
 
 func (p *part) add(file *File) {
 	r := Record{Name: string(file.Name), Size: file.Size}
@@ -80,12 +76,35 @@ func (p *part) add(file *File) {
 			r.kind, r.sum = otherSum, maphash.Bytes(seed, text)
 		}
 	}
+	p.addNames(r.Name)
 	p.records = append(p.records, r)
 	p.bytes += recordBytes + len(r.Name)
 }
 
-// ReadList parses an index's plain bytes. After an error the list has only its Info.
-func ReadList(format Format, plain io.Reader) (*List, error) {
+// addNames leaves out the folders that the last record has too.
+func (p *part) addNames(path string) {
+	previous := ""
+	if len(p.records) > 0 {
+		previous = p.records[len(p.records)-1].Name
+	}
+	for start := 0; ; {
+		length := strings.IndexByte(path[start:], '/')
+		if length < 0 {
+			p.names = append(p.names, FileName(path[start:]))
+			return
+		}
+		if start += length + 1; !strings.HasPrefix(previous, path[:start]) {
+			p.names = append(p.names, FolderName(path[start-length-1:start-1]))
+		}
+	}
+}
+
+// ReadList parses an index's plain bytes, but for what it can take from an earlier version, which may be nil.
+// After an error the list has only its Info.
+func ReadList(format Format, plain io.Reader, earlier *List) (*List, error) {
+	if format == AptList {
+		return readSegments(plain, earlier)
+	}
 	list, all := &List{}, &part{}
 	var err error
 	list.Info, err = Parse(format, plain, func(file *File) {
@@ -103,64 +122,6 @@ func ReadList(format Format, plain io.Reader) (*List, error) {
 		list.parts, list.bytes = []*part{all}, all.bytes
 	}
 	return list, err
-}
-
-// ReadChunks is ReadList for an uncompressed Packages or Sources. It reads only the chunks that an earlier list, which may be nil, lacks.
-func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte, error), earlier *List) (*List, error) {
-	known := map[object.ID]*part{}
-	if earlier != nil {
-		for _, p := range earlier.parts {
-			known[p.chunk] = p
-		}
-	}
-	seams := &part{} // the stanzas that chunks' ends cut through
-	acrossChunks := newControlParser(AptList, seams.add)
-	list, count := &List{parts: []*part{seams}}, 0
-	for id, err := range chunks {
-		p := known[id]
-		if err == nil && p == nil {
-			p, err = readChunk(id, read)
-		}
-		if err == nil {
-			_, err = acrossChunks.Write(p.head)
-		}
-		if err == nil && list.bytes+seams.bytes > maxListBytes {
-			err = errTooMany
-		}
-		if count++; err == nil && count > maxLeadingChunks && !list.Recognized {
-			err = errTooLong
-		}
-		if err != nil {
-			return &List{Info: Info{Recognized: list.Recognized}}, err
-		}
-		if p.tail != nil {
-			acrossChunks.read = 0
-			_, _ = acrossChunks.Write(p.tail) // which is no longer than a chunk
-			list.parts = append(list.parts, p)
-			list.bytes += p.bytes
-		}
-		list.Recognized = list.Recognized || acrossChunks.Recognized || len(p.records) > 0
-	}
-	acrossChunks.end()
-	list.Recognized = list.Recognized || acrossChunks.Recognized
-	list.bytes += seams.bytes
-	return list, nil
-}
-
-// readChunk returns a part with no tail if the chunk has no end of a stanza.
-func readChunk(id object.ID, read func(object.ID) ([]byte, error)) (*part, error) {
-	const partBytes = 144
-	text, err := read(id)
-	blank := []byte("\n\n")
-	first := bytes.Index(text, blank)
-	if first < 0 {
-		return &part{head: text}, err
-	}
-	start, end := first+len(blank), bytes.LastIndex(text, blank)+len(blank)
-	p := &part{chunk: id, head: bytes.Clone(text[:start]), tail: bytes.Clone(text[end:])}
-	p.bytes = partBytes + len(p.head) + len(p.tail)
-	_, err = newControlParser(AptList, p.add).Write(text[start:end])
-	return p, err
 }
 
 // Bytes is about how much memory the list takes.
@@ -217,20 +178,13 @@ func (l *List) overlap(other *List) (shared map[*part]bool, known map[uint64]boo
 
 // Names returns every step of the records' paths, in about 12 bytes a package.
 func (l *List) Names() Names {
-	var names []Name
-	previous := ""
-	for r := range l.Records() {
-		start := 0
-		for {
-			length := strings.IndexByte(r.Name[start:], '/')
-			if length < 0 {
-				break
-			}
-			if start += length + 1; !strings.HasPrefix(previous, r.Name[:start]) {
-				names = append(names, FolderName(r.Name[start-length-1:start-1]))
-			}
-		}
-		names, previous = append(names, FileName(r.Name[start:])), r.Name
+	count := 0
+	for _, p := range l.parts {
+		count += len(p.names)
+	}
+	names := make([]Name, 0, count)
+	for _, p := range l.parts {
+		names = append(names, p.names...)
 	}
 	return NewNames(names)
 }

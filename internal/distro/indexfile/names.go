@@ -22,10 +22,31 @@ func FolderName(path string) Name { return ^FileName(path) }
 // Names is a sorted set.
 type Names []Name
 
-// NewNames sorts its argument in place.
+// NewNames may reuse its argument's memory. Hashes are spread evenly, so one pass by their top bits nearly sorts them.
 func NewNames(names []Name) Names {
-	slices.Sort(names)
-	return slices.Compact(names)
+	const few, topBits = 1 << 12, 14
+	if len(names) < few {
+		slices.Sort(names)
+		return slices.Compact(names)
+	}
+	next := make([]int, 1<<topBits+1) // the place for each bucket's next name
+	for _, name := range names {
+		next[name>>(64-topBits)+1]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	sorted := make([]Name, len(names))
+	for _, name := range names {
+		sorted[next[name>>(64-topBits)]] = name
+		next[name>>(64-topBits)]++
+	}
+	start := 0
+	for _, end := range next {
+		slices.Sort(sorted[start:end])
+		start = end
+	}
+	return slices.Compact(sorted)
 }
 
 // Has reports whether a name is in the set.

@@ -106,7 +106,7 @@ func TestAListIsReadOnlyWhereItsChunksDiffer(t *testing.T) {
 			}
 			reads = 0
 			list := testrepo.Must(ReadChunks(ids, func(id object.ID) ([]byte, error) { reads++; return stored[id], nil }, earlier))
-			if whole := testrepo.Must(ReadList(AptList, bytes.NewReader(text))); !slices.Equal(sorted(list.Records()), sorted(whole.Records())) {
+			if whole := testrepo.Must(ReadList(AptList, bytes.NewReader(text), nil)); !slices.Equal(sorted(list.Records()), sorted(whole.Records())) {
 				t.Fatal("the chunks name other files than the whole does")
 			}
 			return list
@@ -119,6 +119,32 @@ func TestAListIsReadOnlyWhereItsChunksDiffer(t *testing.T) {
 			t.Fatalf("got %v, with %d reads", added, reads)
 		}
 	})
+}
+
+func TestAStreamedListSharesWhatItsLastVersionHad(t *testing.T) {
+	var earlier *List
+	stanzas := bytes.SplitAfter(testindex.Text(1, 6000), stanzaEnd)
+	for version := range 30 {
+		at := version * 199
+		stanzas[at] = [][]byte{nil, fmt.Appendf(nil, "Filename: %d\n\n\n", at), fmt.Appendf(nil, "Filename: %d\r\n\r\n", at)}[version%3]
+		text := bytes.Join(stanzas, nil)
+		text = text[:len(text)-version%3]
+		list := testrepo.Must(ReadList(AptList, iotest.HalfReader(bytes.NewReader(text)), earlier))
+		var want []string
+		testrepo.Must(Parse(AptList, bytes.NewReader(text), func(f *File) { want = append(want, string(f.Name)) }))
+		var got []string
+		names := list.Names()
+		for r := range list.Records() {
+			if got = append(got, r.Name); !names.Has(FileName(r.Name)) {
+				t.Fatalf("version %d lacks the name of %q", version, r.Name)
+			}
+		}
+		fresh := slices.DeleteFunc(slices.Clone(list.parts), func(p *part) bool { return earlier == nil || slices.Contains(earlier.parts, p) })
+		if !slices.Equal(got, want) || len(fresh) > 4 || len(list.parts) < 20 {
+			t.Fatalf("version %d has %d of %d records, in %d parts of which %d are new", version, len(got), len(want), len(list.parts), len(fresh))
+		}
+		earlier = list
+	}
 }
 
 func FuzzParse(f *testing.F) {

@@ -184,7 +184,7 @@ func (r *fileReader) parse(format indexfile.Format, name string, earlier *indexf
 		list, err = r.parseChunks(earlier)
 	} else {
 		plain := indexfile.Open(raw)
-		list, err = indexfile.ReadList(format, plain)
+		list, err = indexfile.ReadList(format, plain, earlier)
 		if format != indexfile.Pacman || indexfile.Stem(name) != name { // any program's file may end in .db
 			undecoded = plain.Err
 		}
