@@ -33,8 +33,11 @@ func indexesHold(t *transaction) rule {
 			}
 			step.Base, step.Delayed = t.BaseTree, t.Staged != nil || t.RestoredTree != nil || t.Expansion != nil
 			t.result.indexes = step
-			if t.result.SuiteDates, err = t.checkEntryPoints(ctx, step, t.Paths); err != nil || t.AllowMissing {
+			if t.result.SuiteDates, err = t.checkEntryPoints(ctx, step, t.Paths); err != nil {
 				return err
+			}
+			if t.AllowMissing {
+				return step.ReadNew(ctx)
 			}
 			return step.CheckNames(ctx)
 		}),

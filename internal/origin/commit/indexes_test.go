@@ -182,3 +182,15 @@ func TestASymlinkNamedReleaseIsFoundInAWideFolder(t *testing.T) {
 	_, err = New(m, dated("04")).Apply(t.Context(), first.Next(), 11)
 	wantRefusal(t, err, errOlderIndex, "d/Release")
 }
+
+func TestNoOtherPublishHasToReadAnIndexThatWentUnchecked(t *testing.T) {
+	m := newMemory(t)
+	head := m.force(Head{}, "a.deb= b.deb=")
+	request := m.request(head, "Packages=Filename:a.deb", "base")
+	request.AllowMissing = true
+	landed, err := New(m, request).Apply(t.Context(), head, 10)
+	m.check(err)
+	delete(m.objects, object.Sum([]byte("Filename:a.deb")))
+	_, err = New(m, m.request(landed.Next(), "-b.deb", "base")).Apply(t.Context(), landed.Next(), 11)
+	m.check(err)
+}

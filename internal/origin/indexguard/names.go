@@ -31,6 +31,25 @@ func (s *Step) CheckNames(ctx context.Context) error {
 			checks = append(checks, func() error { return s.excuse(s.checkKept(ctx, kept), kept, false) })
 		}
 	}
+	return inParallel(checks)
+}
+
+// ReadNew parses the second tree's new indexes, and judges nothing. Otherwise the next request would have to.
+func (s *Step) ReadNew(ctx context.Context) error {
+	var reads []func() error
+	for _, whole := range s.after.indexes {
+		if fresh, _ := s.split(whole); fresh != nil {
+			reads = append(reads, func() error {
+				_, _ = s.after.summarize(ctx, fresh, s.before.listAt(ctx, fresh.place)) // whoever needs it meets the same error
+				return ctx.Err()
+			})
+		}
+	}
+	return inParallel(reads)
+}
+
+// inParallel returns the error of the first check that has one.
+func inParallel(checks []func() error) error {
 	verdicts := make([]error, len(checks))
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""measure.py SLIPWAY PACKAGES FOLDER [FORM...]: times publishes of ten real lists, with and without the check of their names.
+"""measure.py SLIPWAY PACKAGES FOLDER [FORM...]: times publishes of ten real lists.
 
 PACKAGES is an uncompressed Debian list. Each of ten architectures gets a copy, and each package a small file.
 A publish rebuilds 30 packages in each list, and deletes their old files. Another publisher replaces one file meanwhile.
@@ -80,9 +80,9 @@ try:
         write_lists(form)
         first = run("publish", f"{work}/out/dists", "--prefix", "debian/dists", "--sync", "--allow-mass-delete", "--base", run("pin", "--origin")[1])[0]
         print(form, "first: %.2f s" % first, flush=True)
-        times = {}
-        for turn in range(12):
-            flags = ["--allow-missing"] * (turn % 4 >= 2)  # each second run follows one that has read its lists
+        took = []
+        for _ in range(5):
+            time.sleep(3)  # for the last version's patches
             added, deleted = [], []
             for stanzas in lists:
                 for i in random.sample(own, 30):
@@ -94,10 +94,8 @@ try:
                 os.makedirs(os.path.dirname(path := f"{work}/out/{name.decode()}"), exist_ok=True)
                 open(path, "wb").write(name)
             open(f"{work}/deleted", "wb").write(b"\n".join(deleted))
-            took = beside_others("publish", f"{work}/out", "--prefix", "debian", "--delete-from", f"{work}/deleted", "--base", run("pin", "--origin")[1], *flags)
-            times.setdefault(["checked, after unchecked", "checked", "unchecked", "unchecked"][turn % 4] if turn else "checked", []).append(took)
-        for kind, took in times.items():
-            print(f"  {kind}: median {statistics.median(t for t, _ in took):.2f} s of", *(f"{t:.2f}" for t, _ in took), f"; others at most {max(w for _, w in took):.2f} s", flush=True)
+            took.append(beside_others("publish", f"{work}/out", "--prefix", "debian", "--delete-from", f"{work}/deleted", "--base", run("pin", "--origin")[1]))
+        print(f"  median {statistics.median(t for t, _ in took):.2f} s of", *(f"{t:.2f}" for t, _ in took), f"; others at most {max(w for _, w in took):.2f} s", flush=True)
     memory = subprocess.run(f"grep -h VmHWM $(pgrep -P {up.pid} | sed 's|.*|/proc/&/status|')", shell=True, stdout=subprocess.PIPE).stdout
     print(memory.decode().strip())
 finally:
