@@ -87,3 +87,32 @@ func FuzzPacmanConfig(f *testing.F) {
 		}
 	})
 }
+
+func TestTheServiceIsForMachinesWithSystemd(t *testing.T) {
+	repo := testcluster.Start(t, testcluster.Options{Nodes: 1}).Repo
+	for files, want := range map[string]bool{
+		"":               true, // a package
+		PacmanConfigFile: false,
+		PacmanConfigFile + " /usr/lib/systemd/systemd": true,
+	} {
+		root := t.TempDir()
+		for _, file := range strings.Fields(files) {
+			testrepo.Must(0, os.MkdirAll(filepath.Dir(root+file), 0o755))
+			writeFile(root+file, "")
+		}
+		system := testrepo.Must(NewSystem("pacman", root))
+		result := testrepo.Must(system.Install(t.Context(), Request{Source: Source{Name: "a", Repo: repo, Path: "$arch"}, Offline: true}))
+		section := string(testrepo.Must(os.ReadFile(root + "/etc/slipway/pacman/a/section.conf")))
+		if strings.Contains(section, "Server = http://127.0.0.1:914/a/$arch\n") != want || strings.Contains(section, "Usage") == want ||
+			strings.Contains(result.Notes[0], "systemctl enable") != want {
+			t.Errorf("a root with %q gets the notes %q, and:\n%s", files, result.Notes, section)
+		}
+
+		testrepo.Must(0, os.MkdirAll(root+unitDir+"sockets.target.wants", 0o755))
+		testrepo.Must(0, os.Symlink(unitDir+pacmanSocket, root+unitDir+"sockets.target.wants/"+pacmanSocket))
+		testrepo.Must(system.Remove(t.Context(), "a"))
+		if left := append(globUnder(root, unitDir+"slipway*"), globUnder(root, unitDir+"*/*")...); len(left) > 0 {
+			t.Errorf("there is still %q", left)
+		}
+	}
+}

@@ -60,14 +60,14 @@ func wantsService(p *plan, r *Request) bool {
 func installPacmanService(p *plan) {
 	p.write(unitDir+pacmanService, "# "+notice+"\n"+pacmanServiceUnit)
 	p.write(unitDir+pacmanSocket, "# "+notice+"\n"+pacmanSocketUnit)
-	enable := []string{"systemctl", "enable", "--now", pacmanSocket}
 	if !p.runsSystemd() {
-		p.steps = append(p.steps, strings.Join(enable, " "))
+		// A package must install in a container too.
+		p.steps = append(p.steps, "{ systemctl enable "+pacmanSocket+" && systemctl start "+pacmanSocket+" || true; }")
 		return
 	}
 	p.afterwards = append(p.afterwards,
 		command{args: []string{"systemctl", "daemon-reload"}},
-		command{args: enable},
+		command{args: []string{"systemctl", "enable", "--now", pacmanSocket}},
 		command{args: []string{"systemctl", "try-restart", pacmanService}}) // which reads a source's settings once
 }
 

@@ -31,8 +31,8 @@ const (
 // It does the wrapper's work as their requests arrive, and sends only verified bytes.
 type libalpmServer struct {
 	sourcesDir string
-	// config is the system's, whose databases and pins the server goes by.
-	config *setup.PacmanConfig
+	// dbPath has the system's databases and pins, which the server goes by.
+	dbPath string
 	idle   *time.Timer
 
 	mu      sync.Mutex
@@ -62,10 +62,8 @@ func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listen
 	if err != nil {
 		return err
 	}
-	s := &libalpmServer{sourcesDir: sourcesDir, config: config, idle: time.NewTimer(libalpmIdleLimit), run: r, sources: map[string]*libalpmSource{}}
-	routes := http.NewServeMux()
-	routes.Handle("GET /{source}/{architecture}/{file}", s)
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: commandPause}
+	s := newLibalpmServer(r, sourcesDir, config.PinDir("", ""))
+	server := &http.Server{Handler: s.routes(), ReadHeaderTimeout: commandPause}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
@@ -76,17 +74,31 @@ func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listen
 	return errors.Join(err, server.Shutdown(ctx))
 }
 
-func (s *libalpmServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func newLibalpmServer(r *Run, sourcesDir, dbPath string) *libalpmServer {
+	return &libalpmServer{sourcesDir: sourcesDir, dbPath: dbPath, idle: time.NewTimer(libalpmIdleLimit), run: r, sources: map[string]*libalpmSource{}}
+}
+
+func (s *libalpmServer) routes() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /{source}/{architecture}/{file}", s.answer)
+	return routes
+}
+
+func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
 	defer s.begin()()
 	err := s.send(w, r)
 	switch {
 	case err == nil:
+		return
 	case isAbsent(err) || errors.Is(err, fail.ErrNotFound):
 		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	case errors.Is(err, fail.ErrTakenDown):
+		http.Error(w, err.Error(), http.StatusUnavailableForLegalReasons)
 	default:
-		s.run.warn(r.PathValue("source"), err) // pacman shows only the status
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
+	s.run.warn(r.PathValue("source"), err) // pacman shows only the status
 }
 
 // begin counts a request as under way until end is called.
@@ -125,7 +137,7 @@ func (s *libalpmServer) send(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	db := pacmanDB{source: source.Source, dir: s.config.PinDir("", ""), architecture: architecture}
+	db := pacmanDB{source: source.Source, dir: s.dbPath, architecture: architecture}
 	versions, err := s.versionsFor(ctx, source, db, name)
 	if err != nil {
 		return err
@@ -185,6 +197,9 @@ func (s *libalpmServer) versionsFor(ctx context.Context, source *libalpmSource, 
 		if list.Version == 0 {
 			return nil, err
 		}
+		if err != nil {
+			s.run.warn(source.Name, err)
+		}
 		installed.version, installed.sum, installed.at = list.Version, sum, time.Now()
 	}
 	pinned, err := source.folder.Read(db.pinFile())
@@ -210,6 +225,10 @@ func sendFile(w http.ResponseWriter, r *http.Request, folder *pin.Folder, versio
 		if sum, err := sumOfReader(held); err == nil && sum == file.Sum {
 			content = held
 		}
+	}
+	// Once the reply has begun, a failure can only cut it short.
+	if _, err := content.ReadAt(make([]byte, 1), 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(content, 0, int64(file.Size)))

@@ -1,0 +1,80 @@
+package hook
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/distro/pinlist"
+	"github.com/harborline/slipway/internal/distro/setup"
+	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+// simulateLibalpm serves the sources "core" and "extra". The test gets a function that returns a path's status and body.
+func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, get func(path string) (int, string))) {
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		s := newLibalpmServer(NewRun(io.Discard, nil), t.TempDir(), t.TempDir())
+		for _, name := range []string{"core", "extra"} {
+			source := setup.Source{Name: name, Repo: repo.Config, Path: "$repo/$arch"}
+			options := source.ReaderOptions()
+			options.StateDir, options.HTTPClient = t.TempDir(), repo.HTTPClient
+			folder := testrepo.Must(pin.Open(options, pinlist.PacmanWrapper, source.Path))
+			defer folder.Close()
+			s.sources[name] = &libalpmSource{Source: source, folder: folder}
+		}
+		test(t, repo, func(path string) (int, string) {
+			reply := httptest.NewRecorder()
+			s.routes().ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+			return reply.Code, reply.Body.String()
+		})
+	})
+}
+
+func TestOneRefreshThroughTheServiceGetsOneVersion(t *testing.T) {
+	simulateLibalpm(t, func(t *testing.T, repo *testrepo.Repo, get func(string) (int, string)) {
+		release := func(text string) {
+			repo.Publish(testrepo.Files{"core/x/core.db": text, "core/x/core.db.sig": text, "extra/x/extra.db": text})
+		}
+		want := func(text string, paths ...string) {
+			t.Helper()
+			for _, path := range paths {
+				if _, got := get(path); got != text {
+					t.Errorf("%s is %q, not %q", path, got, text)
+				}
+			}
+		}
+		release("1")
+		want("1", "/core/x/core.db")
+		release("2")
+		want("1", "/core/x/core.db.sig", "/extra/x/extra.db")
+		want("2", "/core/x/core.db")
+		release("3")
+		time.Sleep(2 * commandPause)
+		want("3", "/extra/x/extra.db")
+	})
+}
+
+func TestTheServiceGivesOnlyASourcesOwnFiles(t *testing.T) {
+	simulateLibalpm(t, func(t *testing.T, repo *testrepo.Repo, get func(string) (int, string)) {
+		repo.Publish(testrepo.Files{"core/x/core.db": "1", "core/x/bad.pkg": "backdoor", "core/x/dir/f": "1", "other": "1"})
+		for path, want := range map[string]int{
+			"/core/x/bad.pkg": 200, "/core/x/absent": 404, "/core/x/dir": 404, "/core/y/core.db": 404, "/none/x/none.db": 404,
+			"/core/x/..%2F..%2Fother": 404, "/core/%2E%2E/other": 404, "/%2E%2E/x/core.db": 404,
+		} {
+			if got, body := get(path); got != want {
+				t.Errorf("%s gives %d: %s", path, got, body)
+			}
+		}
+		repo.TakeDown("backdoor", false)
+		if got, body := get("/core/x/bad.pkg"); got != http.StatusUnavailableForLegalReasons {
+			t.Errorf("a file that was taken down gives %d: %s", got, body)
+		}
+		repo.Origin.Stop()
+		if got, body := get("/core/x/core.db"); got != http.StatusServiceUnavailable {
+			t.Errorf("with no server, the database gives %d: %s", got, body)
+		}
+	})
+}
