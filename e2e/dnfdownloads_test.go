@@ -78,6 +78,8 @@ func TestDnfPrintsTheURLsOfThePinnedVersion(t *testing.T) {
 		s.sh("%s; %s -Cq repoquery --location demo | grep /v/1/", m.update, dnf)
 		s.write("tree/other", "news")
 		s.publish()
+		// A user with no cache starts from root's.
+		s.sh("%s --setopt cachedir=$W/users -q repoquery --location demo | grep /v/2/", dnf)
 		s.sh("%s -q repoquery --location demo | grep /v/2/", dnf)
 	})
 }

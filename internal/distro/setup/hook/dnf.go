@@ -46,10 +46,16 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 	}
 	source.Path = strings.TrimSuffix(unescape(path), "/")
 
-	// dnf names its cache after the Metalink's URL as it is written, and each pin has a file of its own.
-	// So the URL is made of variables, which are the same for as long as the folder is.
 	variable := "slipway_" + shortSum([]byte(name+"\n"+source.RepoID()+"\n"+source.Path))
-	cache := dnfCache{dir: dnf.option("cachedir"), repo: name, url: "${" + variable + "_scheme}://${" + variable + "}"}
+	cache := dnfCache{dir: dnf.option("system_cachedir"), repo: name, variable: variable}
+	if dir := dnf.option("cachedir"); dir != cache.dir {
+		// Under root's name, dnf would put root's cache in place of a user's in every command, with its old URLs.
+		roots := cache
+		cache.dir, cache.variable = dir, variable+"_user"
+		if err := cache.startFrom(roots.folder()); err != nil {
+			r.warn(name, err) // dnf then fetches the index
+		}
+	}
 	proxy := pin.DnfProxy(func(option string) string { return dnf.option(name + "." + option) })
 	folder, err := r.open(source, pinlist.DnfAction, proxy)
 	if err != nil {
@@ -70,10 +76,10 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 		if err != nil {
 			return err
 		}
-		dnf.setVariable(variable+"_scheme", "file")
-		dnf.setVariable(variable, (&url.URL{Path: file}).EscapedPath())
+		dnf.setVariable(cache.variable+"_scheme", "file")
+		dnf.setVariable(cache.variable, (&url.URL{Path: file}).EscapedPath())
 	}
-	dnf.setOption(name+".metalink", cache.url)
+	dnf.setOption(name+".metalink", cache.url())
 	dnf.setOption(name+".baseurl", "")
 	dnf.setOption(name+".fastestmirror", "0") // an override for all repositories beats the source's own settings
 	return nil
@@ -85,15 +91,9 @@ func (r *Run) metalinkForDnf(ctx context.Context, dnf *dnfProcess, source setup.
 		Parallel: slices.Max(dnf.numbers("max_parallel_downloads")),
 		PerEntry: slices.Min(dnf.numbers("max_downloads_per_mirror")),
 	}
-	if dnf.option("cacheonly") == "metadata" {
-		roots := cache // dnf copies root's index for a user who has none
-		roots.dir = dnf.option("system_cachedir")
-		for _, cached := range []pin.DnfCache{cache.folder(), roots.folder()} {
-			if index, err := cached.Index(); err == nil && !index.IsZero() {
-				list, _, err := folder.Renewal(ctx, cached.Pin(), pin.Newest, r.notices)
-				return folder.Metalink(list, index, downloads), err
-			}
-		}
+	if index, err := cache.folder().Index(); err == nil && !index.IsZero() && dnf.option("cacheonly") == "metadata" {
+		list, _, err := folder.Renewal(ctx, cache.folder().Pin(), pin.Newest, r.notices)
+		return folder.Metalink(list, index, downloads), err
 	}
 	dnf.setOption(source.Name+".metadata_expire", "0")
 	if err := cache.expire(); err != nil {
