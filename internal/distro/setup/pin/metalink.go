@@ -37,6 +37,9 @@ func (f *Folder) Metalink(list List, index object.ID, downloads DnfDownloads) st
 			repeats = append(repeats, urls[len(repeats)%preferred])
 		}
 		urls = slices.Concat(urls[:preferred], repeats, urls[preferred:])
+		if preferred > 1 { // dnf swaps a server that it can't reach with the last entry
+			urls = append(urls, urls[preferred-1])
+		}
 	}
 	return pinlist.Metalink(urls, index)
 }
