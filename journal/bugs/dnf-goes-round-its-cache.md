@@ -8,6 +8,6 @@ State: fixed
 
 **Cause** packaging/dnf/slipway.py, pin_on_load lists all servers, and dnf takes the next once it has 3 connections to one.
 
-**Fix** By a model. With `--mirror`, dnf 4's plugin allows at most three downloads at once.
+**Fix** By a model. At first dnf 4's plugin allowed at most three downloads at once, which another repository's limit could override. The list now [repeats the first server](../verified-indexes.md#keeping-dnf-off-the-origin).
 
 **Test** `TestDnfTakesEveryPackageFromTheFirstNamedServer`, seen to fail on 0.6.0.

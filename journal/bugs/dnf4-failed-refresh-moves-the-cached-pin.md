@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The plugin must rewrite the cached list of mirrors before dnf loads, and didn't put it back.
 
-**Fix.** By a model. It does, if the load fails and the index is unchanged. A `kill -9` during the load still leaves the two apart, for commands with `-C` until the next without.
+**Fix.** By a model. At first it did, if the load failed and the index was unchanged, which a `kill -9` skipped. Now that the pin knows its index's hash, the cached list is rewritten only when the cached index has that hash.
 
 **Test.** `TestDnf4KeepsItsCachedIndexsVersionAfterAFailedRefresh`, seen to fail without the fix.
 

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause** internal/distro/setup/hook/dnf.go, pinForDnf knows only cacheonly=all. With "metadata" it pins the newest, and dnf ignores the expiry mark.
 
-**Fix** By a model. Pins are kept in dnf's cache under the hash of their index. That costs a lookup in each command.
+**Fix** By a model. The pin is the Metalink that dnf keeps with its index. That costs a lookup in each command.
 
 **Test** `TestDnf5GetsTheVersionOfItsCachedIndex`, seen to fail on 0.6.0. It plays dnf 5's side of the plugin's protocol; the script that found the bug passes with the real one.

@@ -1,6 +1,6 @@
 # `pacman --sysroot` refreshes without moving the pin
 
-State: fixed for `--sysroot`; open for programs that go round the wrapper
+State: fixed; with no systemd, programs that go round the wrapper still need a `pacman -Sy`
 
 **Found by** a model that listed the limits in the manual.
 
@@ -14,7 +14,7 @@ State: fixed for `--sysroot`; open for programs that go round the wrapper
 
 **Cost.** The floor is that of the user who runs the command, though the pin never goes back.
 
-**What is left.** A program that calls `/usr/bin/pacman` or libalpm runs none of our code before a refresh, so it stays on the pinned version. `TestKnownPacmanWithoutItsWrapperSeesANewVersion` is expected to fail. Three ways were weighed, and none was built:
+**Programs that go round the wrapper.** One that calls `/usr/bin/pacman` or libalpm runs none of our code before a refresh, so it stayed on the pinned version. It now reads from [a service on loopback](../verified-indexes.md#libalpm), which `TestPacmanWithoutItsWrapperSeesANewVersion` tests. We had first weighed three ways, and built none:
 
 | Way | Against it |
 |---|---|

@@ -1,6 +1,6 @@
 # With `--unsigned`, a mirror can have its own package installed
 
-State: open
+State: fixed
 
 **Found by** the project's own manual; a model reproduced it.
 
@@ -8,10 +8,10 @@ State: open
 
 **Cause.** The tool downloads by itself, and `--unsigned` tells it to check nothing. The origin only samples mirrors.
 
-**Fix.** apt refuses, since its method [looks each package's hash up](failed-apt-update-moves-the-pin.md) in the signed version. That is no guarantee: the lookup is skipped when no server answers it.
+**Fix.** Each tool now gets [a verified index](../verified-indexes.md), whose hashes cover every package.
 
-None was built for the others. `pacman -Syu` refreshes and installs in one process after the wrapper has ended, so it needs a hook before each transaction that compares the database with the version. dnf 4's plugin and dnf 5's action would each need the same. [A signed index](dnf-and-pacman-take-a-forged-index.md) already closes the hole.
+apt had seemed safe, since its method looks each package's hash up. But it skipped the lookup when no server answered, and passed any package of the right name whose forged entry had no SHA-256.
 
-**Test.** `TestAptRefusesAForgedPackageOfAnUnsignedSource`. `TestKnownDnfAndPacmanRefuseAForgedPackageOfAnUnsignedSource` is expected to fail.
+**Test.** `TestAnUnsignedSourceTakesNoForgedPackage`, `TestDnfPassesOverAForgedIndex`, `TestAptTakesNoForgedIndex` and `TestAptInstallsNothingThatItCannotLookUp`, all seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** See the decision's page. A machine that was set up by an earlier release keeps part of the hole until `setup` is run again.
