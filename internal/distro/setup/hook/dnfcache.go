@@ -45,7 +45,7 @@ func (c dnfCache) startFrom(roots pin.DnfCache) error {
 		return err
 	}
 	if index, err := roots.Index(); err != nil || index.IsZero() {
-		return nil //nolint:nilerr // root may keep its cache to itself
+		return nil // root may keep its cache to itself
 	}
 	if err := os.MkdirAll(own, 0o755); err != nil {
 		return err
