@@ -76,6 +76,7 @@ func TestAptGetsAnArchitectureThatTheTreeGains(t *testing.T) {
 	m.publish(s, 1)
 	const suite = "cd tree/repo/dists/stable; "
 	s.sh(suite + `sed -i 's/^Architectures: .*/& i386 arm64/; /binary-amd64/{p;s/amd64/i386/p;s/i386/arm64/}' Release`)
+	s.sh("slipway publish tree --state publisher --allow-missing")
 	s.publish()
 	s.sh(`echo 'APT::Architectures { "amd64"; "i386"; "arm64"; };' >>apt.conf`)
 	s.setup("apt harborline --path repo --unsigned")
