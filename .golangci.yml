@@ -47,7 +47,7 @@ linters:
               &indexfile github.com/harborline/slipway/internal/distro/indexfile,
             ]
         parts:
-          files: ["**/internal/{base/config,base/pathlist,protocol,distro/pinlist,read/symlinks,store,transfer/fetch,transfer/bulletin,origin/fleet}/**", "!$test"]
+          files: ["**/internal/{base/config,base/pathlist,protocol,distro/pinlist,read/symlinks,read/writeonce,store,transfer/fetch,transfer/bulletin,origin/fleet}/**", "!$test"]
           list-mode: lax
           deny: *upward
           allow:
@@ -87,6 +87,9 @@ linters:
               &mirror github.com/harborline/slipway/internal/mirror,
               &publish github.com/harborline/slipway/internal/publish,
               &mount github.com/harborline/slipway/internal/read/mount,
+              &writeonce github.com/harborline/slipway/internal/read/writeonce,
+              github.com/harborline/slipway/internal/read/cache,
+              github.com/harborline/slipway/internal/read/redirector,
             ]
         tools:
           files: ["**/internal/{operate,distro}/**", "!$test"]
@@ -94,12 +97,12 @@ linters:
           deny: *upward
           allow:
             [
-              *base, *format, *protocol, *symlinks, *store, *serve, *transfer, *session, *origin, *mirror, *publish, *mount,
+              *base, *format, *protocol, *symlinks, *store, *serve, *transfer, *session, *origin, *mirror, *publish, *mount, *writeonce,
               github.com/harborline/slipway/internal/operate,
               github.com/harborline/slipway/internal/distro,
             ]
         decisions:
-          files: ["**/internal/format/*/*.go", "**/internal/{store/retention,transfer/schedule,distro/indexfile,origin/fleet,origin/state,origin/commit,origin/standing,operate/recovery/plan,origin/consensus/replica}/*.go", "!$test"]
+          files: ["**/internal/format/*/*.go", "**/internal/{store/retention,transfer/schedule,distro/indexfile,origin/fleet,origin/state,origin/commit,origin/standing,operate/recovery/plan,origin/consensus/replica,read/writeonce,read/redirector/visit}/*.go", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }

@@ -10,10 +10,8 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
 
-// addMirrorBehindCache starts nginx with the shipped set-up, and returns its URL.
-// The mirror logs its requests to upstream.log.
-func (s *site) addMirrorBehindCache() string {
-	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
+// startNginx runs one of the shipped set-ups.
+func (s *site) startNginx(conf, front, back string) {
 	s.sh("mkdir cache") // empty, as /var/cache may be
 	yours := strings.NewReplacer("/var/cache/", "$W/cache/", "127.0.0.1:8080", back, "listen 80", "listen "+front)
 	s.write("nginx.conf", fmt.Sprintf(`
@@ -23,8 +21,15 @@ func (s *site) addMirrorBehindCache() string {
 			client_body_temp_path $W/nginx; proxy_temp_path $W/nginx;
 			fastcgi_temp_path $W/nginx; scgi_temp_path $W/nginx; uwsgi_temp_path $W/nginx;
 			%s
-		}`, yours.Replace(string(must(os.ReadFile("../packaging/nginx/cache.conf"))))))
+		}`, yours.Replace(string(must(os.ReadFile("../packaging/nginx/"+conf))))))
 	s.serve("nginx -e stderr -c $W/nginx.conf")
+}
+
+// addMirrorBehindCache starts nginx with the shipped set-up, and returns its URL.
+// The mirror logs its requests to upstream.log.
+func (s *site) addMirrorBehindCache() string {
+	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
+	s.startNginx("cache.conf", front, back)
 	url := "http://" + front + "/harborline"
 	s.sh("slipway grant mirror behind -o behind.key")
 	s.serve("slipway mirror --data behind --key behind.key --listen %s --advertise %s --access-log upstream.log", back, url)
@@ -125,7 +130,4 @@ func TestACacheSplicesNoResume(t *testing.T) {
 	withChangedLink(s).awaitOutput(url+"/v/2/", "curl -sI $LINK/daily.iso")
 	s.sh("curl -fsL $LINK/daily.iso | cmp - tree/iso/daily.iso")
 	s.sh("cp begun daily.iso; wget -qc --content-disposition $LINK/daily.iso && exit 1; cmp begun daily.iso")
-	if headers := s.sh("curl -fsI %s/v/2/iso/daily.iso", url); strings.Contains(headers, "Disposition") {
-		t.Errorf("the cache has kept the link's name:\n%s", headers)
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -17,6 +16,7 @@ func withChangedLink(s *site) *site {
 	s.write("tree/iso/stable.iso", testrepo.Binary(1, 3<<20))
 	s.write("tree/iso/daily.iso", testrepo.Binary(2, 3<<20))
 	s.publish()
+	s.sh("slipway immutable add stable.iso")
 	addr := testport.Addr(s.t, "127.0.0.4")
 	s.serve("slipway redirector --listen %s --path '*.iso' --state redirector", addr)
 	s.env = append(s.env, "LINK=http://"+addr+"/iso")
@@ -47,16 +47,12 @@ func TestWget2FetchesAChangedFileAndFailsToResumeIt(t *testing.T) {
 		s.sh("cmp begun daily.iso")
 	}
 	s.sh("timeout 60 %s -q --chunk-size=1M $LINK/stable.iso; cmp stable.iso tree/iso/stable.iso", wget2)
-	if status := s.sh("timeout 60 %s -q --chunk-size=1M $LINK/daily.iso || echo $?", wget2); status != "8" {
-		t.Errorf("chunks over an older file ended with %q, not as a server's error", status)
-	}
 }
 
-func TestKnownWget2sChunksLeaveNoMixedFile(t *testing.T) {
+func TestWget2sChunksLeaveNoMixedFile(t *testing.T) {
 	wget2 := newerTool("WGET2", "wget2")
 	need(t, "curl", wget2)
-	_, fault := changedLinkSite(t).try("cp begun daily.iso; %s -q --chunk-size=1M $LINK/daily.iso || true; cmp daily.iso begun || cmp daily.iso tree/iso/daily.iso", wget2)
-	testbug.Known(t, "wget2-chunks-mix-two-versions", fault)
+	changedLinkSite(t).sh("cp begun daily.iso; timeout 60 %s -q --chunk-size=1M $LINK/daily.iso; cmp daily.iso begun; cmp daily.iso.1 tree/iso/daily.iso", wget2)
 }
 
 func TestDownloadersFollowALastingLinkAndNeverSplice(t *testing.T) {

@@ -42,10 +42,10 @@ func (a archive) recordOtherRoles() {
 	a.wantResumesJudged()
 }
 
-// wantResumesJudged checks that the redirector knows which file has changed.
+// wantResumesJudged checks that the redirector gives a file, and lets nobody resume one that has changed.
 func (a archive) wantResumesJudged() {
 	links, stop := a.startRedirector()
-	a.awaitOutput("302 412", `for f in noise index; do curl -so /dev/null -r 1- -w '%%{http_code} ' http://%s/$f || true; done`, links)
+	a.awaitOutput("200 412", `for f in noise 'index -r 1-'; do curl -sLo /dev/null -w '%%{http_code} ' http://%s/$f || true; done`, links)
 	stop()
 }
 

@@ -94,6 +94,9 @@ func newSite(t *testing.T, retention time.Duration) *site {
 	return s
 }
 
+// isDownload is false for a redirector's samples.
+func isDownload(r *http.Request) bool { return r.Method == http.MethodGet && r.Header["Range"] == nil }
+
 // addMirror starts a mirror behind a proxy that can play its death.
 func (s *site) addMirror(name, host string) {
 	front := httptest.NewUnstartedServer(nil)
@@ -107,7 +110,7 @@ func (s *site) addMirror(name, host string) {
 		if dead.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		if fatal := s.fatal.Load(); fatal != nil && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, *fatal) && s.fatal.CompareAndSwap(fatal, nil) {
+		if fatal := s.fatal.Load(); fatal != nil && isDownload(r) && strings.HasSuffix(r.URL.Path, *fatal) && s.fatal.CompareAndSwap(fatal, nil) {
 			sent, plain := 0, w
 			w = testrepo.Tap(w, func(p []byte) []byte {
 				if sent += len(p); sent > payloadSize/2 {

@@ -26,6 +26,7 @@ contents:
   # Machines that were set up by hand, before there was "slipway setup", have a symlink to this.
   - { src: packaging/dnf/slipway.py, dst: /usr/share/slipway/dnf/slipway.py }
   - { src: packaging/nginx/cache.conf, dst: /usr/share/slipway/nginx-cache.conf }
+  - { src: packaging/nginx/redirector.conf, dst: /usr/share/slipway/nginx-redirector.conf }
   - { src: dist/doc, dst: /usr/share/doc/slipway, type: tree }
   - { src: packaging/prometheus/alerts.yml, dst: /usr/share/slipway/alerts.yml }
   - { src: LICENSE, dst: /usr/share/doc/slipway/copyright }

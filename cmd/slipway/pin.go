@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
@@ -130,21 +130,11 @@ func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 	return pin.At(version), err
 }
 
-// parseTime takes no time without a zone, since it must mean one version on every machine.
-func parseTime(text string) (at time.Time, _ error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "20060102T150405Z", time.DateOnly} {
-		if parsed, err := time.Parse(layout, text); err == nil {
-			at = parsed
-		}
-	}
-	if seconds, found := strings.CutPrefix(text, "@"); found {
-		if unix, err := strconv.ParseUint(seconds, 10, 40); err == nil {
-			at = time.Unix(int64(unix), 0)
-		}
-	}
+func parseTime(text string) (time.Time, error) {
+	at, err := units.ParseTime(text)
 	switch {
-	case at.IsZero():
-		return at, fail.As(fail.ErrUsage, "--at: %q is not a time such as 2027-01-08T09:30:00Z, @1799400600, or 2027-01-08 for the start of that day in UTC", text)
+	case err != nil:
+		return at, fmt.Errorf("--at: %w", err)
 	case time.Until(at) > time.Minute:
 		return at, fail.As(fail.ErrUsage, "--at: %s is still to come", text)
 	}

@@ -1,10 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"net"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/read/redirector"
@@ -13,46 +19,99 @@ import (
 func init() { register(newRedirectorCommand) }
 
 func newRedirectorCommand() *cobra.Command {
-	var c redirector.Config
-	var reading readFlags
-	var listen mirror.Address
+	var configFile string
+	var given redirector.Settings
 	cmd := &cobra.Command{
-		Use:   "redirector --listen ADDR --path PATTERN",
-		Short: "Give lone files, such as ISOs, a download link that lasts",
-		Long: `For each file that matches a pattern, answer GET /PATH with a redirect to its
-pinned URL on a mirror that holds the newest version. /PATH?metalink gives
-several mirrors, and the file's hash.
+		Use:   "redirector --listen ADDR",
+		Short: "Serve one URL from which unchanged package managers install whole versions",
+		Long: `Serve the whole tree at one URL, for apt, dnf, pacman and conda as they come, and
+for download links that last. Each client's update gets its indexes from one
+version. Packages and other files are redirected to a live mirror that has them.
+/v/N/PATH, /v/TAG/PATH and /at/TIME/PATH are pinned.
 
-Two requests may get two versions, so never point a package manager here.`,
-		Example: `  slipway redirector --listen :8080 --path '*.iso' --geoip GeoLite2-Country.mmdb`,
-		Args:    cobra.NoArgs,
+Run three under one DNS name, each with the others as --peer, and any one may fail.
+
+A config file holds the same settings, with _ for -. Flags override it.
+SIGHUP rereads the certificate.`,
+		Example: `  slipway redirector --listen :8080
+  slipway redirector --listen :80 --peer http://b.example.org --peer http://c.example.org`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			hangups := make(chan os.Signal, 1) // keeps one that comes during the start
+			signal.Notify(hangups, syscall.SIGHUP)
+			c, err := redirectorConfig(configFile, given, cmd.Flags())
+			if err != nil {
+				return err
+			}
+			r, err := redirector.Open(c)
+			if err != nil {
+				return err
+			}
+			go func() {
+				for range hangups {
+					if err := r.Reload(); err != nil {
+						c.Logger.Warn("the certificate was not reloaded", "cause", err)
+					}
+				}
+			}()
+			listener, err := net.Listen("tcp", c.Listen)
+			if err != nil {
+				return err
+			}
+			return r.Serve(cmd.Context(), listener)
+		},
 	}
 	flags := cmd.Flags()
-	flags.Var(&listen, "listen", "where to serve, such as :8080")
-	flags.StringArrayVar(&c.Paths, "path", nil, "redirect the files that match this `pattern`, in gitignore's syntax; repeatable")
-	flags.StringVar(&c.GeoIP, "geoip", "", "prefer mirrors in the reader's country or continent, by this MaxMind DB `file`")
-	flags.BoolVar(&reading.httpsOnly, "https-only", false, "send readers only to HTTPS servers")
+	flags.Var((*mirror.Address)(&given.Listen), "listen", "where to serve, such as :8080")
+	flags.StringArrayVar(&given.Peers, "peer", nil, "the `URL` of another redirector under the same name; repeatable")
+	flags.StringArrayVar(&given.Paths, "path", nil, "answer only for the files that match this `pattern`, in gitignore's syntax; repeatable")
+	flags.StringVar(&given.Data, "data", "", "the `folder` for the cache; by default in the state folder")
+	flags.Var(&given.Size, "size", "the most disk for the cache; 2GB by default")
+	flags.StringVar(&given.GeoIP, "geoip", "", "prefer mirrors in the reader's country or continent, by this MaxMind DB `file`")
+	flags.BoolVar(&given.HTTPSOnly, "https-only", false, "send readers only to HTTPS servers")
+	flags.StringVar(&given.TLSCert, "tls-cert", "", "serve HTTPS, with the certificate chain in this PEM `file`")
+	flags.StringVar(&given.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
+	flags.StringVar(&given.AccessLog, "access-log", "", "append a line for each request to this `file`, or - for standard output")
+	flags.StringVar(&configFile, "config", "", "read settings from this TOML `file`")
 	addProxyFlag(flags)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if listen == "" {
-			return fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080")
-		}
-		if err := applyServingFlags(flags, &c.Proxies); err != nil {
-			return err
-		}
-		if c.Session, err = reading.options(); err != nil {
-			return err
-		}
-		c.Logger = newLogger()
-		r, err := redirector.Open(c)
-		if err != nil {
-			return err
-		}
-		listener, err := net.Listen("tcp", string(listen))
-		if err != nil {
-			return err
-		}
-		return r.Serve(cmd.Context(), listener)
-	}
 	return cmd
+}
+
+// redirectorConfig takes each setting from its flag, else from the config file, else from the environment.
+func redirectorConfig(configFile string, given redirector.Settings, flags *pflag.FlagSet) (c redirector.Config, err error) {
+	if configFile != "" {
+		if c.Settings, err = redirector.LoadSettings(configFile); err != nil {
+			return c, err
+		}
+	}
+	override(flags, "listen", &c.Listen, given.Listen)
+	override(flags, "peer", &c.Peers, given.Peers)
+	override(flags, "path", &c.Paths, given.Paths)
+	override(flags, "data", &c.Data, given.Data)
+	override(flags, "size", &c.Size, given.Size)
+	override(flags, "geoip", &c.GeoIP, given.GeoIP)
+	override(flags, "https-only", &c.HTTPSOnly, given.HTTPSOnly)
+	override(flags, "tls-cert", &c.TLSCert, given.TLSCert)
+	override(flags, "tls-key", &c.TLSKey, given.TLSKey)
+	override(flags, "access-log", &c.AccessLog, given.AccessLog)
+	if err := parseRepeated(flags, "trusted-proxy", &c.TrustedProxies); err != nil {
+		return c, err
+	}
+	if c.Listen == "" {
+		return c, fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080")
+	}
+	c.State, c.Logger = cmp.Or(shared.state, c.State, stateDir()), newLogger()
+	if c.Repo == "" || shared.repo != "" {
+		if c.Repo, err = repoPath(); err != nil {
+			return c, err
+		}
+	}
+	c.Repository, err = config.LoadRepo(c.Repo)
+	return c, err
+}
+
+func override[T any](flags *pflag.FlagSet, name string, setting *T, value T) {
+	if flags.Changed(name) {
+		*setting = value
+	}
 }

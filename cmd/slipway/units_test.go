@@ -14,7 +14,7 @@ import (
 
 func TestTheUnitsRestartACrashButNotAMistakeInTheConfig(t *testing.T) {
 	t.Parallel()
-	for _, server := range []string{"origin", "mirror", "mount", "export"} {
+	for _, server := range []string{"origin", "mirror", "mount", "export", "redirector"} {
 		t.Run(server, func(t *testing.T) {
 			unit, err := os.ReadFile("../../packaging/systemd/slipway-" + server + ".service")
 			if err != nil {

@@ -19,8 +19,8 @@ func newUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up [TREE]",
 		Short: "Run a whole cluster on this machine, to try Slipway",
-		Long: `Run an origin and its mirrors on loopback, a process a node, and publish TREE or
-a small sample. It runs until interrupted. Run again, it resumes.`,
+		Long: `Run an origin, its mirrors and a redirector on loopback, a process a node, and
+publish TREE or a small sample. It runs until interrupted. Run again, it resumes.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if len(args) > 0 {

@@ -29,7 +29,7 @@ func commandIn(t *testing.T, dir string, args ...string) *exec.Cmd {
 
 func TestUpResumesAfterAMemberIsRemoved(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), testport.Reserve(t, 6)
+	dir, port := t.TempDir(), testport.Reserve(t, 7)
 	for _, origins := range []int{3, 2} {
 		up := commandIn(t, dir, "up", "--json", "--data", ".", "--mirrors", "0", "--port", fmt.Sprint(port))
 		printed, err := up.StdoutPipe()
@@ -49,7 +49,7 @@ func TestUpResumesAfterAMemberIsRemoved(t *testing.T) {
 
 func TestUpGrantsAMirrorKeyThatAnInterruptedRunLeft(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), testport.Reserve(t, 3)
+	dir, port := t.TempDir(), testport.Reserve(t, 4)
 	if err := admin.Init(dir, "demo", []string{fmt.Sprint("127.0.0.1:", port)}, admin.DefaultRetention); err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +71,7 @@ func TestUpGrantsAMirrorKeyThatAnInterruptedRunLeft(t *testing.T) {
 
 func TestUpLeavesAnAddressToTheMemberThatWasAddedThere(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), testport.Reserve(t, 6)
+	dir, port := t.TempDir(), testport.Reserve(t, 7)
 	address := fmt.Sprint("127.0.0.1:", port+2)
 	for _, origins := range []int{3, 2} {
 		up := commandIn(t, dir, "up", "--json", "--data", ".", "--mirrors", "0", "--port", fmt.Sprint(port))

@@ -15,7 +15,7 @@ import (
 
 func TestUpResumesAfterARecoveryThatFindsItsSampleBehind(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), testport.Reserve(t, 2)
+	dir, port := t.TempDir(), testport.Reserve(t, 3)
 	up := func(meanwhile func() error) (cluster localcluster.Cluster) {
 		cmd := commandIn(t, dir, "up", "--json", "--data", ".", "--origins", "1", "--mirrors", "0", "--port", fmt.Sprint(port))
 		printed, err := cmd.StdoutPipe()

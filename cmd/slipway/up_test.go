@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/operate/localcluster"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testport"
 )
@@ -26,7 +28,7 @@ func portsFree(first, count int) (err error) {
 
 func TestUpResumesAndLeavesNoOrphans(t *testing.T) {
 	t.Parallel()
-	const ports = 3
+	const ports = 4
 	dir, port := t.TempDir(), testport.Reserve(t, ports)
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.Command("slipway", args...)
@@ -53,6 +55,9 @@ func TestUpResumesAndLeavesNoOrphans(t *testing.T) {
 		var cluster localcluster.Cluster
 		if err := json.NewDecoder(printed).Decode(&cluster); err != nil || cluster.Version != version {
 			t.Fatalf("%+v, %v", cluster, err)
+		}
+		if got, err := wire.NewClient(cluster.Redirector, http.DefaultClient).Status(t.Context()); err != nil || got.Role != "redirector" {
+			t.Fatalf("its redirector says %+v, %v", got, err)
 		}
 		return cmd
 	}

@@ -40,6 +40,7 @@ func (n *node) routes() http.Handler {
 	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
 	control.DropStage.Handle(mux, n.publishes.dropStage)
 	control.Tag.Handle(mux, n.gateway.tag)
+	control.DeclareImmutable.Handle(mux, n.admin.declareImmutable)
 	control.CheckIn.Handle(mux, n.registrar.checkIn)
 	control.Pledge.Handle(mux, n.gateway.pledge)
 	control.WantsLate.Handle(mux, n.registrar.late.serveWanted)

@@ -17,37 +17,28 @@ var errorTitles = map[int]string{
 	http.StatusServiceUnavailable:         "Not available just now",
 }
 
-// WantsErrorPage reports whether a browser asks. Tools such as pip accept HTML too, but only a browser names it first.
-func WantsErrorPage(r *http.Request) bool {
+// wantsErrorPage reports whether a browser asks. Tools such as pip accept HTML too, but only a browser names it first.
+func wantsErrorPage(r *http.Request) bool {
 	return strings.HasPrefix(r.Header.Get("Accept"), "text/html,application/xhtml+xml")
-}
-
-// ErrorPage returns the page for a refusal, titled by its status, and sets its headers. It returns nil if it can't.
-func ErrorPage(h http.Header, data pages.ErrorData) []byte {
-	data.Title = cmp.Or(errorTitles[data.Status], http.StatusText(data.Status))
-	page, err := pages.Render("error.html", data)
-	if err != nil {
-		return nil
-	}
-	asPage(h)
-	return page
 }
 
 // sendErrorPage explains a refusal to a browser, and reports whether it did.
 func (s *Server) sendErrorPage(w *reply, r *http.Request, reason error) bool {
-	if !WantsErrorPage(r) {
+	if !wantsErrorPage(r) {
 		return false
 	}
 	home, path := s.urls.locate(r)
-	page := ErrorPage(w.Header(), pages.ErrorData{
-		Frame:  pageFrame(s.Board, "", home),
-		Status: w.status,
-		Reason: reason.Error(),
-		WaysOn: waysOn(w.status, reason, home, path),
-	})
-	if page == nil {
+	title := cmp.Or(errorTitles[w.status], http.StatusText(w.status))
+	data := pages.ErrorData{Frame: pageFrame(s.Board, title, home), Status: w.status, Reason: reason.Error(), WaysOn: waysOn(w.status, reason, home, path)}
+	if s.urls.onlyTree {
+		data.OnlyTree = true
+		data.WaysOn = []pages.Link{{Text: "Look in this folder", URL: "./"}, {Text: "Browse the newest version", URL: home}}
+	}
+	page, err := pages.Render("error.html", data)
+	if err != nil {
 		return false
 	}
+	asPage(w.Header())
 	_ = w.send(w.Header()["Content-Type"], page) // the client has left
 	return true
 }

@@ -29,6 +29,7 @@ func (f *fileHandler) listing(w *reply, r *http.Request, root trust.SignedRoot, 
 	}
 	home, urlPath := f.urls.locate(r)
 	data := pages.ListingData{Frame: pageFrame(f.board, pages.Visible("/"+path), home), Version: root.Version, Folder: dir, Crumbs: f.urls.crumbs(urlPath), Up: "../"}
+	data.OnlyTree = f.urls.onlyTree
 	if path == "" {
 		data.Up = home
 	}

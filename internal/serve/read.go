@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime"
 	"net/http"
 	"strconv"
 	"strings"
@@ -43,15 +42,6 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	}
 	defer release()
 	pinned(w.Header(), root)
-	if r.URL.RawQuery == QueryNoResume {
-		if ResumesBlindly(r) {
-			return errChanged
-		}
-		w.Header()["Cache-Control"] = noStore // or a CDN would answer the resume itself
-
-		_, name := manifest.Split(path) // or wget would put the query in the name that it saves
-		w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": name}))
-	}
 	if f.redirectByHash(w, r, root, path) {
 		return nil
 	}

@@ -203,10 +203,6 @@ func (u *unpinnedHandler) findOther(ctx context.Context, newest uint64, path str
 	return 0, nil
 }
 
-// QueryNoResume makes a pinned URL refuse a blind resume. It is for a client that was redirected
-// there from a path which has had other content.
-const QueryNoResume = "no-resume"
-
 var errChanged = refusal{http.StatusPreconditionFailed, "this file has changed, so a resumed download could mix versions: fetch it whole"}
 
 // ResumesBlindly reports whether a request resumes a file without saying which content it began with.

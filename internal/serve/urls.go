@@ -15,6 +15,8 @@ type urlLayout struct {
 	prefix  string // its path
 	https   bool
 	aliases []Alias
+	// onlyTree says that the top is the tree's, as on a redirector, and there are no pages about the server.
+	onlyTree bool
 }
 
 func newURLLayout(c Config) *urlLayout {

@@ -1,6 +1,6 @@
 # A redirector that is held at an old version splices a resume
 
-State: fixed, but for the seconds in which a version spreads
+State: fixed
 
 **Found by** a model that tested the clients and connectors.
 
@@ -15,3 +15,5 @@ That leaves the seconds by which a sound redirector trails another, 10 or so whi
 **Test.** `TestARedirectorThatCannotFollowLetsNothingResume`, seen to fail without the fix. The tester's script passes. `TestKnownARedirectorRefusesAResumeWhileTheChangeIsSpreading` is expected to fail.
 
 **Cost.** No file can be resumed blindly through a redirector that is stuck.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and `TestARedirectorRefusesAResumeWhileTheChangeIsSpreading` replaces the tests above.

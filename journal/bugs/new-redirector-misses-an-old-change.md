@@ -1,6 +1,6 @@
 # A new redirector misses a change that is older than every retained version
 
-State: fixed for a redirector that saw the change; open for one that started later, and for some paths through symlinks
+State: fixed
 
 **Found by** the project's own manual.
 
@@ -17,3 +17,5 @@ The rest is open. To a new redirector, a file that was added long ago and one th
 **Test.** `TestAChangeIsRememberedThoughNobodyAskedHere` and `TestAChangeBehindASymlinkIsRememberedThoughNobodyAskedHere`, both seen to fail without the fix. `TestKnownANewRedirectorRefusesAResumeAcrossAnExpiredChange`, expected to fail.
 
 **Cost.** A diff for each version, and a small file for each matching path that is replaced. A new symlink to a path that has ever changed can't be resumed blindly either.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and `TestANewRedirectorRefusesAResumeAcrossAnExpiredChange` replaces the tests above.

@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestExpiredVersionsStopNoResumeWhileTheOriginIsDown`.
 
 **Cost.** None.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and that needs no search of versions, so its tests have gone.

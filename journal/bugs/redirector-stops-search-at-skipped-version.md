@@ -11,3 +11,5 @@ State: fixed
 **Fix** By a model. A search with a gap gives 503 to a resume.
 
 **Test** `TestAResumeIsRefusedIfAVersionCannotBeSearched`, which fails on 0.6.0.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and that needs no search of versions, so its tests have gone.

@@ -1,6 +1,6 @@
 # Wget resume splices through redirector
 
-State: fixed, but a sound resume of a changed path is refused too
+State: fixed; that a path which may change can't be resumed blindly is a limit
 
 **Found by** a model that tested exports, caches, CDNs, the redirector and offline mirrors.
 
@@ -13,3 +13,5 @@ State: fixed, but a sound resume of a changed path is refused too
 **Test** `TestEveryClientIsKeptFromResumingAChangedFileAtTheMirror`, which fails on 0.6.0.
 
 **Cost** A resume doesn't say what it began with, so one that began after the change is refused too. `TestKnownADownloadThatBeganAfterAChangeCanResume` shows that.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and `TestOnlyAWriteOncePathIsResumedBlindly` replaces the tests above.

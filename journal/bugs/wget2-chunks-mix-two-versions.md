@@ -1,6 +1,6 @@
 # `wget2 --chunk-size` mixes an older copy with the new file
 
-State: fixed for the exit code; open for the file
+State: fixed
 
 **Found by** a model that tested the day's changes. 0.6.0 has it.
 
@@ -19,3 +19,5 @@ State: fixed for the exit code; open for the file
 **Test.** `TestWget2FetchesAChangedFileAndFailsToResumeIt`, seen to fail without the fix. `TestKnownWget2sChunksLeaveNoMixedFile` is expected to fail.
 
 **Cost.** For a changed path, `--spider` and a new download with `--chunk-size` exit 8 too.
+
+**Since 0.8.0** the redirector keeps no record of changes, and no URL has `?no-resume`. [Only write-once paths are resumed blindly](../immutable.md), and the redirector serves any other path to Wget2 itself, with no length for its HEAD, so it fetches the file whole. Refusing only the chunks made it ask for ever. `TestWget2sChunksLeaveNoMixedFile` now passes.

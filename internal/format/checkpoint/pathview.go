@@ -62,3 +62,8 @@ func (v PathView) SuiteDate(folder string) (unix int64, found bool) {
 	}
 	return v.committed.SuiteDate(folder)
 }
+
+// Size bounds that of the checkpoint which will have these rules.
+func (v PathView) Size() uint64 {
+	return v.committed.Signed().Size + uint64(len(v.tombstones)+len(v.dates))*PathRecordSize
+}

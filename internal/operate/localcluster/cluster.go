@@ -1,4 +1,4 @@
-// Package localcluster runs an origin and its mirrors on loopback, a process a
+// Package localcluster runs an origin, its mirrors and a redirector on loopback, a process a
 // node, through the same commands that an operator would use. No node outlives it.
 package localcluster
 
@@ -53,14 +53,15 @@ type Options struct {
 
 // Cluster is a running cluster's addresses and files.
 type Cluster struct {
-	Version uint64   `json:"version"`
-	Origins []string `json:"origins"`
-	Mirrors []string `json:"mirrors"`
-	Repo    string   `json:"repo"`
-	Key     string   `json:"key"`
-	State   string   `json:"state"`
-	Tree    string   `json:"tree"`
-	Logs    string   `json:"logs"`
+	Version    uint64   `json:"version"`
+	Origins    []string `json:"origins"`
+	Mirrors    []string `json:"mirrors"`
+	Redirector string   `json:"redirector"`
+	Repo       string   `json:"repo"`
+	Key        string   `json:"key"`
+	State      string   `json:"state"`
+	Tree       string   `json:"tree"`
+	Logs       string   `json:"logs"`
 	// PIDs gives each node's process, by the name of its log.
 	PIDs map[string]int `json:"pids"`
 
@@ -152,6 +153,17 @@ func realPath(path string) (string, error) {
 func (o *Options) originAddress(i int) string { return "127.0.0.1:" + strconv.Itoa(o.Port+2*i) }
 func (o *Options) mirrorAddress(i int) string {
 	return "127.0.0.1:" + strconv.Itoa(o.Port+2*o.Origins+i)
+}
+
+// redirectorAddress has the port after the mirrors', or any other if that is taken.
+func (o *Options) redirectorAddress() (string, error) {
+	listener, err := net.Listen("tcp", o.mirrorAddress(o.Mirrors))
+	if err != nil {
+		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			return "", err
+		}
+	}
+	return listener.Addr().String(), listener.Close()
 }
 
 // foundingNodes counts the configs that init wrote, whichever nodes have come and gone since.
@@ -300,7 +312,18 @@ func (o *Options) start(ctx context.Context, c *Cluster, nodes *processes) error
 	if err != nil {
 		return fmt.Errorf("publish %s: %w", c.Tree, err)
 	}
-	return awaitVersion(ctx, slices.Concat(c.Origins, c.Mirrors), c.Version)
+	if err := awaitVersion(ctx, slices.Concat(c.Origins, c.Mirrors), c.Version); err != nil {
+		return err
+	}
+	address, err := o.redirectorAddress()
+	if err != nil {
+		return err
+	}
+	c.Redirector = "http://" + address
+	if err := nodes.start("redirector", "redirector", "--repo", c.Repo, "--state", filepath.Join(o.Dir, "redirector"), "--listen", address); err != nil {
+		return err
+	}
+	return awaitVersion(ctx, []string{c.Redirector}, c.Version)
 }
 
 // awaitVersion returns once all the servers offer a version.

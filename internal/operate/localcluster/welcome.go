@@ -42,6 +42,7 @@ func (c Cluster) Welcome() string {
 			say("  %s  %s  (process %d)", name, url, c.PIDs[name])
 		}
 	}
+	say("\nThe one URL for apt, dnf, pacman and conda is %s  (process %d)", c.Redirector, c.PIDs["redirector"])
 	say("\nIn another terminal:\n")
 	say("export SLIPWAY_REPO=%s\nexport SLIPWAY_KEY=%s\nexport SLIPWAY_STATE=%s", quote(c.Repo), quote(c.Key), quote(c.State))
 	if installed, _ := exec.LookPath("slipway"); installed != c.program { // as under "go run"
@@ -54,7 +55,7 @@ func (c Cluster) Welcome() string {
 	say("slipway publish %s -m 'My first change'\nslipway status\nslipway log", quote(c.Tree))
 	if c.sample {
 		servers := slices.Concat(c.Mirrors, c.Origins)
-		say("curl %s/v/%d/index", servers[0], c.Version)
+		say("curl %s/v/%d/index\ncurl %s/index", servers[0], c.Version, c.Redirector)
 	}
 	say("\nThen kill any one process, and publish again. The logs are in %s.", c.Logs)
 	return text.String() + "Ctrl-C stops the cluster; the same command resumes it."

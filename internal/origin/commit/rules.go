@@ -12,6 +12,7 @@ var rules = []func(*transaction) rule{
 	withinGrant,
 	onlyAdds,
 	nothingTakenDown,
+	immutablePathsKeepTheirBytes,
 	stagedConditionsHold,
 	copiesAsMeant,
 	scopeAsExpected,

@@ -6,3 +6,6 @@ const (
 	ClosedAStage  Action = "close-stage"
 	MadeImmutable Action = "immutable"
 )
+
+// DeclareImmutable adds patterns of the paths that never get other bytes. It is safe to repeat.
+const DeclareImmutable Call[[]string, None] = "/v1/immutable"

@@ -61,6 +61,8 @@ const (
 type Config struct {
 	Repo config.Repo
 	Data string
+	// StateDir, if set, has the highest version seen, which is otherwise in Data.
+	StateDir string
 	// Size bounds all of Data.
 	Size units.Bytes
 	// Sources, if any, are the only servers used, in this order.
@@ -83,6 +85,8 @@ type Cache struct {
 	fetcher  *fetcher
 	board    *bulletin.Board
 	stop     context.CancelFunc
+	// hearing is held while a checkpoint is fetched for [Cache.Hear].
+	hearing sync.Mutex
 
 	takedownSerial              atomic.Uint64
 	source                      atomic.Pointer[string]
@@ -176,7 +180,7 @@ func (c *Cache) load() (err error) {
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
 	client.Transport = upToDate{client.Transport, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{
-		Repo: c.config.Repo, StateDir: filepath.Join(dir, stateDir), Mirrors: c.config.Sources,
+		Repo: c.config.Repo, StateDir: cmp.Or(c.config.StateDir, filepath.Join(dir, stateDir)), Mirrors: c.config.Sources,
 		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true,
 	})
 	if err != nil {
@@ -226,11 +230,27 @@ func (c *Cache) loadDocuments(dir string) (err error) {
 
 // Serve answers readers on a listener, and follows the repository, until ctx ends. It may be called once.
 func (c *Cache) Serve(ctx context.Context, listener net.Listener) error {
+	c.config.Logger.Info("cache listening", "address", listener.Addr().String(), "size", c.config.Size.String())
+	return c.Run(ctx, listener, serve.New(c.ServerConfig()))
+}
+
+// ServerConfig describes the server that [Cache.Serve] makes.
+func (c *Cache) ServerConfig() serve.Config {
 	content := content{c.fetcher, c.versions}
-	server := serve.New(serve.Config{
+	return serve.Config{
 		Store: content, Fetcher: content, Board: c.board, Node: node{c},
 		Informed: c.versions.informed, Logger: c.config.Logger, Settings: c.config.Settings,
-	})
+	}
+}
+
+// Reader returns the client through which the cache reads.
+func (c *Cache) Reader() *session.Reader { return c.reader }
+
+// Session returns that of the newest version that the cache follows, or nil. It can fetch any version's objects.
+func (c *Cache) Session() *session.Session { return c.versions.newest() }
+
+// Run is Serve with a server that the caller has made from [Cache.ServerConfig].
+func (c *Cache) Run(ctx context.Context, listener net.Listener, server *serve.Server) error {
 	informed := sync.OnceFunc(func() { close(c.versions.informed) })
 	defer time.AfterFunc(informedWithin, informed).Stop()
 
@@ -247,7 +267,6 @@ func (c *Cache) Serve(ctx context.Context, listener net.Listener) error {
 			c.report(&c.eraseProblem, "A takedown is in force, but its bytes may still be on disk", err)
 		})
 	})
-	c.config.Logger.Info("cache listening", "address", listener.Addr().String(), "size", c.config.Size.String())
 	return serve.Run(ctx, listener, server)
 }
 

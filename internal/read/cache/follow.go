@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,26 @@ func (c *Cache) dropContained() {
 
 // obey adopts the key lists and the orders that the reader has heard of.
 func (c *Cache) obey(ctx context.Context) {
-	serial := c.reader.Takedowns(ctx).Serial
+	c.adopt(ctx, c.reader.Takedowns(ctx).Serial)
+}
+
+// Hear takes in an announcement from a server that the caller watches, once the reader has its orders.
+func (c *Cache) Hear(ctx context.Context, source *wire.Client, a wire.Announcement) {
+	c.adopt(ctx, c.reader.KnownTakedowns().Serial)
+	state := c.board.State()
+	if !bytes.Equal(a.Heartbeat, state.HeartbeatNote) {
+		_ = c.board.PostHeartbeat(a.Heartbeat)
+	}
+	if a.Checkpoint.After(state.Checkpoint.Position()) && c.hearing.TryLock() {
+		defer c.hearing.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = c.board.FetchCheckpoint(ctx, source) // the cache's own next round has more patience
+	}
+}
+
+// adopt shows the reader's key lists, and its orders if they have a newer serial.
+func (c *Cache) adopt(ctx context.Context, serial uint64) {
 	chain := c.reader.Chain()
 	// Both take effect even if they can't be saved, and the board tries again.
 	_ = c.board.FetchKeyLists(ctx, chain.Seq(), func(_ context.Context, seq uint64) ([]byte, error) { return chain.Note(seq), nil })

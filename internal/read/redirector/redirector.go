@@ -1,10 +1,19 @@
-// Package redirector gives lone files, such as ISOs, a link that lasts: it sends each request to
-// the file's pinned URL on a mirror. It is a client, and has no key. docs/redirector.md is the manual.
+// Package redirector is the one URL from which unchanged package managers install whole versions, and at which lone files have
+// links that last. It is a client, and has no key. docs/redirector.md is the manual.
+//
+// It is a [cache.Cache] whose server has other routes. It gives indexes itself, and sends the rest to mirrors.
+//
+//	routes.go, tree.go, pinned.go   what each URL answers
+//	request.go                      what kind of file is asked for, and by what kind of client
+//	deliver.go, retries.go          whether to redirect, serve or refuse
+//	offer.go, history.go            the newest version on offer; the older ones, and what they had
+//	visit, peers                    where a visit ends; how several redirectors agree on that
+//	pool                            which mirrors are alive and have a file
 //
 // Invariants:
-//   - The version in its answers never falls, even across restarts.
-//   - It names only servers that lately held that version, and had every takedown that it has.
-//   - It lets a download resume only if the path has had no other content, or the request names its own.
+//   - Every index of a visit comes from one version, and no visit gets a lower version than an earlier one did, even across restarts.
+//   - No redirect has a query, or leads to other bytes than the path has in the version that was chosen.
+//   - A download resumes blindly only if its path is write-once, or its client checks the hash.
 package redirector
 
 import (
@@ -13,104 +22,145 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/cache"
+	"github.com/harborline/slipway/internal/read/redirector/peers"
+	"github.com/harborline/slipway/internal/read/redirector/pool"
 	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/serve/conns"
 )
 
 const (
-	maxConnections = 16384
-	// retryFor is how long a pin keeps trying, since the mirrors aren't surveyed meanwhile.
-	retryFor = 2 * time.Second
+	// missTimeout is below what package managers wait, so that they hear the 503 and try their next server.
+	missTimeout = 8 * time.Second
+	// memory is what the server sizes its caches and its limit on connections by.
+	memory = 600 << 20
+	// idleConnections leaves room for one to each mirror of a large fleet, and a few more to most.
+	idleConnections = 4096
 )
 
-// Config describes a redirector.
-type Config struct {
-	Session session.Options
-	// Paths are patterns, in gitignore's syntax, of the files that it answers for.
-	Paths []string
-	// GeoIP, if set, is a database of countries in MaxMind's format.
-	GeoIP  string
-	Logger *slog.Logger
-	// Proxies has the trusted ones.
-	Proxies serve.Settings
-}
-
-// Redirector answers requests from its latest table.
+// A Redirector has its folders open.
 type Redirector struct {
 	Config
-	reader *session.Reader
-	orders *session.TakedownWatch // on every server that the table names
-	paths  *pathlist.Rules
-	geo    *geoIP // or nil
-	served *servedFiles
-	table  atomic.Pointer[table]
-	wake   atomic.Pointer[context.CancelFunc] // ends the wait for the next survey
-	// surveyed is the highest version that the last survey saw. Only follow uses it.
-	surveyed uint64
-	// stuckOn is the last version that stayed on offer because a newer one couldn't be pinned.
-	stuckOn atomic.Uint64
+	cache  *cache.Cache
+	server *serve.Server
+	stop   context.CancelFunc
 
-	// Searches of older versions outlast the requests that began them.
-	searching context.Context
+	mirrors   *pool.Pool
+	group     *peers.Group
+	offer     *offer
+	history   *history
+	downloads *downloads
 }
 
-// Open checks the settings, and reads the client's state.
+// Open checks the settings, and reads the state.
 func Open(c Config) (_ *Redirector, err error) {
-	if len(c.Paths) == 0 {
-		return nil, fail.As(fail.ErrUsage, "give --path with a pattern of the files to redirect, such as '*.iso'")
-	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	r := &Redirector{Config: c}
-	if r.paths, err = pathlist.NewRules(c.Paths); err != nil {
-		return nil, fail.As(fail.ErrUsage, "%s", strings.Replace(err.Error(), "--exclude", "--path", 1))
+	paths, errPaths := c.pathRules()
+	certificate, errTLS := c.certificate()
+	if err := cmp.Or(errPaths, errTLS, c.checkPeers()); err != nil {
+		return nil, err
 	}
-	r.paths = r.paths.CommandLine()
+	var geo *pool.GeoIP
 	if c.GeoIP != "" {
-		if r.geo, err = openGeoIP(c.GeoIP); err != nil {
+		if geo, err = pool.OpenGeoIP(c.GeoIP); err != nil {
 			return nil, fail.As(fail.ErrUsage, "--geoip %s: %w", c.GeoIP, err)
 		}
 	}
-	state, err := session.StateDir(c.Session.StateDir)
+	r := &Redirector{Config: c}
+	dir, err := r.openCache()
 	if err != nil {
 		return nil, err
 	}
-	c.Session.ShareMemory = true
-	c.Session.Timeout = retryFor
-	c.Session.Logger = nil // it would warn at every round
-	if r.reader, err = session.Open(c.Session); err != nil {
-		return nil, err
+	seen, err := r.cache.Reader().Floor()
+	if err != nil {
+		return nil, errors.Join(err, r.cache.Close())
 	}
-	r.served = &servedFiles{dir: filepath.Join(state, "redirected"), repository: c.Session.Repo.RootKey}
-	if err := durable.MkdirAll(r.served.dir, 0o700); err != nil {
-		return nil, errors.Join(err, r.reader.Close())
+	floor, err := peers.OpenFloor(filepath.Join(dir, "floor"), seen.Version)
+	if err != nil {
+		return nil, errors.Join(err, r.cache.Close())
 	}
-	r.orders = r.reader.WatchTakedowns(r.ordersChanged)
-	r.table.Store(&table{replaced: make(chan struct{})})
+
+	serving := r.cache.ServerConfig()
+	status := &statusHandler{Node: serving.Node}
+	serving.Node, serving.Certificate, serving.Memory = status, certificate, memory
+	r.server = serve.New(serving)
+
+	var running context.Context
+	running, r.stop = context.WithCancel(context.Background())
+	r.mirrors = pool.New(running, pool.Config{Reader: r.cache.Reader(), Manifests: r.server, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger})
+	r.group = peers.New(peers.Config{URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, HTTPClient: cmp.Or(c.PeerClient, newPeerClient())})
+	r.offer = newOffer(r.server, r.mirrors, floor, c.Logger)
+	r.history = newHistory(r.cache, r.server, r.offer)
+	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
+	status.offer, status.mirrors, status.group = r.offer, r.mirrors, r.group
+
+	files := &deliverer{server: r.server, mirrors: r.mirrors, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
+	tree := &treeHandler{server: r.server, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
+	r.route(tree, newPinnedHandler(tree, r.cache.Reader()), status)
 	return r, nil
+}
+
+// openCache returns the redirector's own folder. Several on one machine may share a state folder.
+func (r *Redirector) openCache() (dir string, err error) {
+	state, err := session.StateDir(r.State)
+	if err != nil {
+		return "", err
+	}
+	dir = filepath.Join(state, "redirector", object.Sum([]byte(r.Repository.RootKey + "\n" + r.Listen)).String()[:16])
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	client := r.HTTPClient
+	if client == nil {
+		client = wire.NewHTTPClient()
+		client.Transport.(*http.Transport).MaxIdleConns = idleConnections
+	}
+	r.cache, err = cache.Open(cache.Config{
+		Repo: r.Repository, Data: cmp.Or(r.Data, filepath.Join(dir, "cache")), StateDir: state, Size: cmp.Or(r.Size, DefaultSize),
+		Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
+		Settings: serve.Settings{TrustedProxies: r.TrustedProxies, AccessLog: r.AccessLog},
+	})
+	return dir, err
+}
+
+func newPeerClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{MaxIdleConnsPerHost: 256, MaxConnsPerHost: 256, IdleConnTimeout: time.Minute},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // Serve answers on a listener until ctx ends, and then closes the redirector.
 func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
-	defer r.reader.Close()
-	var following sync.WaitGroup
-	defer following.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.searching = ctx
-	following.Go(func() { r.follow(ctx) })
-	following.Go(func() { r.recordReplaced(ctx) })
 	r.Logger.Info("redirector listening", "address", listener.Addr().String())
-	// Half of the files are left for surveys.
-	port := conns.NewPort(conns.Options{Connections: min(serve.OpenFileLimit()/2, maxConnections), HeadMemory: 4 << 20, Logger: r.Logger})
-	return port.Serve(ctx, listener, r, func() time.Duration { return time.Second })
+	// These outlast ctx, for the responses that are still under way.
+	running, stop := context.WithCancel(context.Background())
+	var beside sync.WaitGroup
+	beside.Go(r.mirrors.Run)
+	for _, run := range []func(context.Context){r.group.Run, r.offer.run, r.history.run, r.downloads.run} {
+		beside.Go(func() { run(running) })
+	}
+	err := r.cache.Run(ctx, listener, r.server)
+	stop()
+	r.stop()
+	beside.Wait()
+	return errors.Join(err, r.cache.Close())
+}
+
+// Reload reads the certificate again.
+func (r *Redirector) Reload() error {
+	certificate, err := r.certificate()
+	if err == nil {
+		r.server.Tune(serve.Tuning{Certificate: certificate})
+	}
+	return err
 }

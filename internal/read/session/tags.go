@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -84,9 +85,14 @@ func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ er
 	if err != nil {
 		return 0, err
 	}
+	return HeadAmong(head.History(ctx), signed, at)
+}
+
+// HeadAmong is [Reader.HeadAt] for a caller that has the retained roots, newest first, and knows that the first was still the head after that second.
+func HeadAmong(roots iter.Seq2[trust.SignedRoot, error], signed *checkpoint.Checkpoint, at time.Time) (version uint64, _ error) {
 	when := at.UTC().Format(time.RFC3339)
 	var next trust.SignedRoot
-	for root, err := range head.History(ctx) {
+	for root, err := range roots {
 		if err != nil {
 			return 0, err
 		}

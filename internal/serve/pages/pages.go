@@ -48,6 +48,8 @@ type Frame struct {
 	Site, Title string
 	// Home leads to the status page. Links are relative, to work under any prefix.
 	Home string
+	// OnlyTree says that Home leads to the tree instead, and that the other pages don't exist.
+	OnlyTree bool
 }
 
 // HomeData is what the status page shows.

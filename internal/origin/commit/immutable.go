@@ -1,0 +1,75 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/read/writeonce"
+)
+
+// immutablePathsKeepTheirBytes refuses other bytes at a write-once path, and leaves tombstones for those that are deleted.
+func immutablePathsKeepTheirBytes(t *transaction) rule {
+	declared := t.Paths.Immutable()
+	if len(declared) == 0 {
+		return rule{}
+	}
+	// added has the new files that match. A zero sum stands for a symlink.
+	var added []checkpoint.Tombstone
+	last := func(ctx context.Context) error {
+		patterns, err := writeonce.InForce(declared, math.MaxUint64)
+		if err != nil {
+			return err
+		}
+		ledger := writeonce.NewLedger(patterns, t.Paths)
+		for c, err := range manifest.Diff(ctx, t.nodes, t.before.Root, t.after.Root) {
+			if err == nil {
+				c.Old, err = t.published(ctx, c)
+			}
+			if err == nil {
+				err = ledger.Add(ctx, t.before, c)
+			}
+			if rewrite, ok := errors.AsType[*writeonce.RewriteError](err); ok {
+				return refuseRewrite(rewrite)
+			}
+			if err != nil {
+				return err
+			}
+			if isLeaf(c.New) && patterns.Match(c.Path) {
+				added = append(added, checkpoint.Tombstone{Path: checkpoint.HashPath(c.Path), Sum: c.New.Sum})
+			}
+		}
+		t.result.Tombstones = ledger.Tombstones(t.Paths.Size(), t.result.Stamp)
+		return nil
+	}
+	// Between two heads a path may have come and gone.
+	moved := func(_ context.Context, m move) error {
+		for _, file := range added {
+			if sum, found := m.paths.TombstoneOf(file.Path); found && sum != file.Sum {
+				return &manifest.OverlapError{Path: string(t.Scope)}
+			}
+		}
+		return nil
+	}
+	return rule{last: last, moved: moved}
+}
+
+// published returns what a changed path holds for readers. A file that is only staged may still be replaced.
+func (t *transaction) published(ctx context.Context, c manifest.Change) (manifest.Entry, error) {
+	if t.Stage == "" {
+		return c.Old, nil
+	}
+	return manifest.Tree{Nodes: t.nodes, Root: t.Published}.Find(ctx, c.Path)
+}
+
+func refuseRewrite(e *writeonce.RewriteError) error {
+	instead := "other bytes"
+	if e.Symlink {
+		instead = "a symlink"
+	}
+	return refuse(fail.ErrUsage, "nothing was published: %q is immutable, so it can't have %s, even after a deletion; "+
+		"give the new file another name (slipway immutable lists the patterns)", e.Path, instead)
+}

@@ -1,0 +1,131 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/record"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/read/writeonce"
+)
+
+// indexesThatChange are paths that no pattern may match, since a pattern is for good.
+var indexesThatChange = []string{"dists/stable/InRelease", "repodata/repomd.xml", "os/core.db", "noarch/repodata.json"}
+
+// A declaration is one request for immutable patterns, on its way to the log.
+type declaration struct {
+	replica  *replica
+	patterns []string // the new ones
+	review   *writeonce.Review
+	reviewed trust.SignedRoot // the newest version so far
+	releases []func()
+}
+
+// declareImmutable serves [control.DeclareImmutable]. Publishes wait only while it reviews those that came meanwhile.
+func (s *adminService) declareImmutable(ctx context.Context, from control.Caller, patterns []string) (none control.None, _ error) {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
+		return none, err
+	}
+	if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
+		return none, control.Decided{Err: err}
+	}
+	defer s.activity.begin()()
+	defer s.activity.reportTo(from)()
+	d := &declaration{replica: s.replica}
+	defer d.close()
+	if err := d.begin(ctx, patterns); err != nil || len(d.patterns) == 0 {
+		return none, err
+	}
+	if _, err := d.command(ctx); err != nil {
+		return none, err
+	}
+	resume, err := s.gateway.sequencer.Pause(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer resume()
+	for {
+		added, err := d.command(ctx)
+		if err == nil {
+			err = s.gateway.propose(state.Command{By: from.Identity, Immutable: added}).Err
+		}
+		if !errors.Is(err, state.ErrStale) {
+			return none, err
+		}
+	}
+}
+
+// begin checks the patterns, and reviews the record.
+func (d *declaration) begin(ctx context.Context, patterns []string) error {
+	paths := view(d.replica, (*state.State).Checkpoint).Paths()
+	d.patterns = slices.DeleteFunc(patterns, func(pattern string) bool {
+		return slices.ContainsFunc(paths.Immutable(), func(known checkpoint.Immutable) bool { return known.Pattern == pattern })
+	})
+	added, err := writeonce.Compile(d.patterns)
+	if err != nil || len(d.patterns) == 0 {
+		return err
+	}
+	if i := slices.IndexFunc(indexesThatChange, added.Match); i >= 0 {
+		return fail.As(fail.ErrUsage, "nothing was declared: that would match indexes too, such as %s, and a pattern is for good; use narrower ones, such as '*.deb'", indexesThatChange[i])
+	}
+	settled, err := writeonce.InForce(paths.Immutable(), math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	d.review = writeonce.NewReview(added, settled, paths)
+	current := d.replica.record()
+	release, err := d.replica.recordRefs.Keep(current.Tree)
+	defer release()
+	if err == nil {
+		_, err = record.EachPath(ctx, d.replica.store, current, d.review.Recorded) // what it has lost isn't known
+	}
+	if errors.Is(err, fail.ErrCorrupt) {
+		return awaitRepair(err)
+	}
+	return err
+}
+
+// command reviews the versions that have come since the last call, and returns the command for the newest.
+func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) {
+	nodes := commit.Retained(d.replica.store.Nodes())
+	for _, root := range view(d.replica, (*state.State).Roots) {
+		if root.Version <= d.reviewed.Version {
+			continue
+		}
+		_, release, err := d.replica.store.Acquire(root.Version)
+		if errors.Is(err, fail.ErrExpired) {
+			continue
+		}
+		if err != nil {
+			return nil, awaitRepair(err)
+		}
+		d.releases = append(d.releases, release)
+		if err := d.review.Retained(ctx, nodes, root.Tree); err != nil {
+			return nil, err
+		}
+		d.reviewed = root
+	}
+	rewritten, err := d.review.Rewritten(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(rewritten) > 0 {
+		return nil, fail.As(fail.ErrUsage, "nothing was declared: %d of the files that match have had other content, such as %q; use narrower patterns, or rename those files with slipway mv",
+			len(rewritten), rewritten[:min(len(rewritten), 5)])
+	}
+	size := view(d.replica, (*state.State).Checkpoint).Signed().Size
+	return &state.AddImmutable{Patterns: d.patterns, Head: d.reviewed.Version, Tombstones: d.review.Tombstones(size, d.reviewed.Stamp+1)}, nil
+}
+
+func (d *declaration) close() {
+	for _, release := range d.releases {
+		release()
+	}
+}

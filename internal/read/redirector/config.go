@@ -1,0 +1,99 @@
+package redirector
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/serve"
+)
+
+// DefaultSize is that of the cache.
+const DefaultSize units.Bytes = 2_000_000_000
+
+// Settings are what an operator chooses, in flags or in a config file. docs/redirector.md explains them.
+type Settings struct {
+	Repo   string `toml:"repo"`
+	State  string `toml:"state"`
+	Listen string `toml:"listen"`
+	// Paths, if any, are patterns in gitignore's syntax of the only files that it answers for.
+	Paths []string `toml:"path"`
+	Peers []string `toml:"peer"`
+	// Data and Size place the cache.
+	Data string      `toml:"data"`
+	Size units.Bytes `toml:"size"`
+	// GeoIP is a database of countries in MaxMind's format.
+	GeoIP     string `toml:"geoip"`
+	HTTPSOnly bool   `toml:"https_only"`
+	// With TLSCert and TLSKey it speaks HTTPS.
+	TLSCert string `toml:"tls_cert"`
+	TLSKey  string `toml:"tls_key"`
+
+	TrustedProxies []serve.Network `toml:"trusted_proxy"`
+	AccessLog      string          `toml:"access_log"`
+}
+
+// Config describes a redirector. Repository and Listen are required.
+type Config struct {
+	Settings
+	Repository config.Repo
+	// HTTPClient reaches the repository's servers, and PeerClient the other redirectors.
+	HTTPClient, PeerClient *http.Client
+	Logger                 *slog.Logger
+}
+
+// LoadSettings reads a config file. Its relative paths start from its folder.
+func LoadSettings(file string) (s Settings, _ error) {
+	if err := config.Decode(file, &s); err != nil {
+		return s, err
+	}
+	for _, path := range []*string{&s.Repo, &s.State, &s.Data, &s.GeoIP, &s.TLSCert, &s.TLSKey, &s.AccessLog} {
+		if *path != "" && *path != "-" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(file), *path)
+		}
+	}
+	return s, nil
+}
+
+func (s Settings) checkPeers() error {
+	for _, url := range s.Peers {
+		if err := trust.CheckURL(url); err != nil {
+			return fail.As(fail.ErrUsage, "--peer: %w", err)
+		}
+	}
+	return nil
+}
+
+// pathRules returns nil if there are no Paths.
+func (s Settings) pathRules() (*pathlist.Rules, error) {
+	if len(s.Paths) == 0 {
+		return nil, nil
+	}
+	rules, err := pathlist.NewRules(s.Paths)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "%s", strings.Replace(err.Error(), "--exclude", "--path", 1))
+	}
+	return rules.CommandLine(), nil
+}
+
+// certificate returns nil if there is to be no HTTPS.
+func (s Settings) certificate() (*tls.Certificate, error) {
+	if s.TLSCert+s.TLSKey == "" {
+		return nil, nil
+	}
+	if s.TLSCert == "" || s.TLSKey == "" {
+		return nil, fail.As(fail.ErrUsage, "HTTPS needs both --tls-cert and --tls-key")
+	}
+	certificate, err := tls.LoadX509KeyPair(s.TLSCert, s.TLSKey)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "--tls-cert and --tls-key: %w", err)
+	}
+	return &certificate, nil
+}

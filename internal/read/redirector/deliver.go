@@ -1,0 +1,160 @@
+package redirector
+
+import (
+	"encoding/base64"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/redirector/pool"
+	"github.com/harborline/slipway/internal/read/writeonce"
+	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/conns"
+)
+
+// stickFor is how long a client's packages go to one mirror, so that it needs one connection.
+const stickFor = time.Hour
+
+// revalidate keeps an index out of caches. With no-cache alone, micromamba keeps its old one.
+var revalidate = []string{"no-cache, max-age=0"}
+
+// The deliverer answers a request whose version has been chosen: with a redirect if that is safe, and otherwise itself.
+type deliverer struct {
+	server    *serve.Server
+	mirrors   *pool.Pool
+	retries   *retries
+	downloads *downloads
+	httpsOnly bool
+	patterns  atomic.Pointer[compiled]
+}
+
+// compiled is the write-once patterns that one checkpoint has for one version.
+type compiled struct {
+	writeonce.Patterns
+	checkpoint *checkpoint.Checkpoint
+	version    uint64
+}
+
+func (d *deliverer) deliver(r *request, from source) error {
+	h := r.Reply().Header()
+	h[wire.HeaderVersion] = []string{strconv.FormatUint(from.root.Version, 10)}
+	if from.entry.Kind != manifest.File {
+		return d.send(r, from, from.pinned)
+	}
+	if err := d.server.Board.State().Takedowns.Check(from.entry.Sum); err != nil {
+		return err
+	}
+	if r.URL.RawQuery != "" && r.URL.Query().Has("metalink") {
+		return d.sendMetalink(r, from)
+	}
+	blind := serve.ResumesBlindly(r.Request) && !r.checksHash()
+	lasting := (blind || r.mayResumeElsewhere() || r.fromCDN()) && d.isLasting(r, from)
+	if blind && !lasting {
+		return refuseResume(r)
+	}
+	redirects := r.kind == packageFile || r.kind == loneFile
+	if !redirects || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
+		return d.send(r, from, lasting || from.pinned)
+	}
+	holder, found := d.choose(r, from)
+	if !found {
+		return d.send(r, from, from.pinned)
+	}
+	h["Digest"] = []string{"SHA-256=" + base64.StdEncoding.EncodeToString(from.entry.Sum[:])}
+	h["Location"] = []string{holder.Link(r.path)}
+	r.Reply().WriteHeader(http.StatusFound)
+	d.downloads.count(r, holder.Name, from.entry.Size)
+	return nil
+}
+
+// isLasting reports whether a request's URL never gives other bytes. If that can't be shown now, it doesn't.
+func (d *deliverer) isLasting(r *request, from source) bool {
+	if from.pinned || r.kind == hashedIndex {
+		return true
+	}
+	signed := d.server.Board.State().Checkpoint
+	if signed.Signed().Version < from.root.Version {
+		return false
+	}
+	patterns := d.patterns.Load()
+	if patterns == nil || patterns.checkpoint != signed || patterns.version != from.root.Version {
+		patterns = &compiled{checkpoint: signed, version: from.root.Version}
+		patterns.Patterns, _ = writeonce.InForce(signed.Immutable(), from.root.Version) // the origin has checked them
+		d.patterns.Store(patterns)
+	}
+	holds, _ := patterns.Holds(r.Context(), d.server.Tree(from.root), signed, r.path)
+	return holds
+}
+
+func refuseResume(r *request) error {
+	status := http.StatusPreconditionFailed
+	if r.isWget2() {
+		status = http.StatusNotFound // after any other 4xx it exits 0, and the partial file passes for whole
+	}
+	return serve.Refusal(status, "this path may have had other content, so a resumed download could mix two files: fetch it whole, or from /v/VERSION/")
+}
+
+// send gives a file or a listing from the cache.
+func (d *deliverer) send(r *request, from source, cacheable bool) error {
+	r.Reply().Header()["Cache-Control"] = revalidate
+	if cacheable {
+		r.MarkPinned(from.root)
+	}
+	err := r.SendPath(from.root, r.path)
+	if !cacheable && r.isHead() && r.isWget2() {
+		// Given the length, "wget2 --chunk-size" keeps the chunks of any file that it has, and asks for a refused one for ever.
+		r.Reply().Header().Del("Content-Length")
+	}
+	if from.entry.Kind == manifest.File && r.Sent() > 0 {
+		d.downloads.count(r, self, uint64(r.Sent()))
+	}
+	return err
+}
+
+func (d *deliverer) download(r *request, from source) pool.Download {
+	download := pool.Download{Root: from.root, Path: r.path, File: from.entry, Client: r.Client(), Seed: rand.Uint64(), HTTPS: d.httpsOnly || d.cameByHTTPS(r)}
+	if r.client == packageManager {
+		download.Seed = uint64(r.key) + uint64(time.Now().UnixNano()/int64(stickFor))
+	}
+	return download
+}
+
+// cameByHTTPS reports whether the client would refuse a plain mirror, as apt and browsers then do.
+func (d *deliverer) cameByHTTPS(r *request) bool {
+	if scheme := r.Header["X-Forwarded-Proto"]; scheme != nil && d.server.IsProxy(conns.AddressOf(r.RemoteAddr)) {
+		return scheme[0] == "https"
+	}
+	return d.server.Certificate != nil
+}
+
+// choose returns the mirror for a download, unless there is none, or the client's last one seems to have failed it.
+func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) {
+	download := d.download(r, from)
+	tracked := r.kind == packageFile && !r.isHead()
+	if earlier, again := d.retries.last(r.key, r.path); tracked && again {
+		if earlier.sum == from.entry.Sum {
+			earlier.holder.Complain(download)
+		}
+		if d.retries.isFailure(r.key, earlier) {
+			return pool.Holder{}, false
+		}
+		download.Avoid = earlier.holder.Mirror
+	}
+	holders := d.mirrors.Choose(r.Context(), download, 1)
+	if len(holders) == 0 && download.Avoid != nil {
+		download.Avoid = nil
+		holders = d.mirrors.Choose(r.Context(), download, 1)
+	}
+	if len(holders) == 0 {
+		return pool.Holder{}, false
+	}
+	if tracked {
+		d.retries.note(r.key, r.path, redirect{holders[0], from.entry.Sum, time.Now()})
+	}
+	return holders[0], true
+}

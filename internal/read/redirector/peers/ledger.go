@@ -1,0 +1,166 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/harborline/slipway/internal/read/redirector/visit"
+)
+
+// maxVisits bounds the ledger, at about 300 bytes each.
+const maxVisits = 500_000
+
+// A Key stands for a client. Zero is none.
+type Key uint64
+
+// A ballot orders the attempts to change one visit.
+type ballot struct {
+	Count uint64 `json:"count"`
+	Node  uint64 `json:"node"` // random at each start
+}
+
+func (b ballot) after(other ballot) bool {
+	return cmp.Or(cmp.Compare(b.Count, other.Count), cmp.Compare(b.Node, other.Node)) > 0
+}
+
+// A slot is what one redirector has of one visit.
+type slot struct {
+	// No ballot before promised is taken. accepted is the one that wrote the visit.
+	promised, accepted ballot
+	visit              visit.Visit
+	// writers has, for each of the last few redirectors to change the visit, the ballot of its latest change.
+	writers []ballot
+	used    time.Time
+}
+
+// withWriter returns the writers after a change under a ballot.
+func (s slot) withWriter(b ballot) []ballot {
+	const most = 8
+	others := slices.DeleteFunc(slices.Clone(s.writers), func(w ballot) bool { return w.Node == b.Node })
+	return append(others[max(len(others)-most+1, 0):], b)
+}
+
+// A ledger is one redirector's copy of the visits. In Paxos's terms it is an acceptor.
+type ledger struct {
+	mu    sync.Mutex
+	slots *simplelru.LRU[Key, slot]
+	count uint64 // the highest of any ballot seen
+}
+
+func newLedger() *ledger {
+	slots, _ := simplelru.NewLRU[Key, slot](maxVisits, nil) // fails only for a size below 1
+	return &ledger{slots: slots}
+}
+
+// nextCount returns a count above all that have been seen. The clock only makes it likelier to be above the unseen ones too.
+func (l *ledger) nextCount(above uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.count = max(l.count+1, above+1, uint64(max(time.Now().UnixMicro(), 0)))
+	return l.count
+}
+
+// promise returns a key's slot, and reports whether it will now refuse ballots before b.
+func (l *ledger) promise(key Key, b ballot) (slot, bool) {
+	return l.update(key, b, func(*slot) {})
+}
+
+// accept writes a visit, unless a later ballot has been promised.
+func (l *ledger) accept(key Key, b ballot, value slot) (slot, bool) {
+	return l.update(key, b, func(s *slot) { s.accepted, s.visit, s.writers = b, value.visit, value.writers })
+}
+
+func (l *ledger) update(key Key, b ballot, write func(*slot)) (slot, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.count = max(l.count, b.Count)
+	s, _ := l.slots.Peek(key)
+	if s.promised.after(b) {
+		return s, false
+	}
+	s.promised, s.used = b, now
+	write(&s)
+	l.slots.Add(key, s)
+	for {
+		if _, oldest, _ := l.slots.GetOldest(); now.Sub(oldest.used) <= 2*visit.Linger {
+			return s, true
+		}
+		l.slots.RemoveOldest()
+	}
+}
+
+// merge takes in another redirector's slot.
+func (l *ledger) merge(key Key, theirs slot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s, _ := l.slots.Peek(key)
+	if theirs.accepted.after(s.accepted) {
+		s.accepted, s.visit, s.writers = theirs.accepted, theirs.visit, theirs.writers
+	}
+	if theirs.promised.after(s.promised) {
+		s.promised = theirs.promised
+	}
+	s.used = time.Now()
+	l.count = max(l.count, s.promised.Count)
+	l.slots.Add(key, s)
+}
+
+func (l *ledger) peek(key Key) (slot, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slots.Peek(key)
+}
+
+// records returns every slot.
+func (l *ledger) records() (all []record) {
+	l.mu.Lock()
+	keys := l.slots.Keys()
+	l.mu.Unlock()
+	for _, key := range keys {
+		if s, found := l.peek(key); found {
+			all = append(all, recordOf(key, s))
+		}
+	}
+	return all
+}
+
+// A record is a slot as it travels. It has ages in place of times, so the redirectors' clocks needn't agree.
+type record struct {
+	Key      Key            `json:"key"`
+	Promised ballot         `json:"promised,omitzero"`
+	Accepted ballot         `json:"accepted,omitzero"`
+	Writers  []ballot       `json:"writers,omitempty"`
+	Version  uint64         `json:"version,omitempty"`
+	Quiet    time.Duration  `json:"quiet,omitempty"`
+	Stale    *time.Duration `json:"stale,omitempty"`
+	Gap      time.Duration  `json:"gap,omitempty"`
+	Round    []uint32       `json:"round,omitempty"`
+	Doubled  bool           `json:"doubled,omitempty"`
+}
+
+func recordOf(key Key, s slot) record {
+	v := s.visit
+	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers}
+	r.Version, r.Gap, r.Round, r.Doubled = v.Version, v.Gap, v.Round, v.Doubled
+	if v.Version != 0 {
+		r.Quiet = time.Since(v.Last)
+	}
+	if !v.StaleSince.IsZero() {
+		r.Stale = new(time.Since(v.StaleSince))
+	}
+	return r
+}
+
+func (r record) slot() slot {
+	now := time.Now()
+	v := visit.Visit{Version: r.Version, Last: now.Add(-r.Quiet), Gap: r.Gap, Round: r.Round, Doubled: r.Doubled}
+	if r.Stale != nil {
+		v.StaleSince = now.Add(-*r.Stale)
+	}
+	return slot{promised: r.Promised, accepted: r.Accepted, visit: v, writers: r.Writers}
+}

@@ -1,0 +1,116 @@
+package pool
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/serve/pages"
+)
+
+const (
+	// chooseWithin bounds a reader's wait for probes and manifests. The redirector then serves the file itself.
+	chooseWithin = 2 * time.Second
+	// A stale mirror's manifest gets lookupWithin, and is left alone for unreadableFor if that isn't enough.
+	lookupWithin  = time.Second
+	unreadableFor = 5 * time.Second
+)
+
+// A Download is a file that somebody wants.
+type Download struct {
+	// Root is a version in which Path leads to File.
+	Root trust.SignedRoot
+	Path string
+	File manifest.Entry
+
+	Client netip.Addr
+	// Seed decides the order in which mirrors are tried, so that a client can keep to one.
+	Seed  uint64
+	HTTPS bool // only such a mirror will do
+	Avoid *Mirror
+}
+
+// A Holder is a mirror, and a version there that has a download.
+type Holder struct {
+	*Mirror
+	Version uint64
+}
+
+// Link returns the pinned URL of a path.
+func (h Holder) Link(path string) string {
+	return h.URL + "/v/" + strconv.FormatUint(h.Version, 10) + "/" + pages.EscapePath(path)
+}
+
+// Choose returns up to n live holders of a download, nearest regions first, and by weight within each.
+func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder) {
+	s := search{Pool: p, Download: d, serial: p.Reader.KnownTakedowns().Serial}
+	deadline := time.Now().Add(chooseWithin)
+	var tried []*Mirror
+	for m := range p.members.Load().regions.candidates(p.GeoIP.find(d.Client), d.Seed) {
+		version := s.versionOn(ctx, m)
+		if version == 0 || slices.Contains(tried, m) {
+			continue
+		}
+		tried = append(tried, m)
+		if h := (Holder{m, version}); m.probes.alive(ctx, version) && m.samples.admit(h, d) {
+			holders = append(holders, h)
+		}
+		if len(holders) == n || time.Now().After(deadline) || ctx.Err() != nil {
+			break
+		}
+	}
+	return holders
+}
+
+// A search is one download's.
+type search struct {
+	*Pool
+	Download
+	serial uint64
+	// same says, for each version that has been looked at, whether it has the file.
+	same map[uint64]bool
+}
+
+// versionOn returns the version in which a mirror may have the file, or 0. Its newest is best, since it may have skipped any other.
+func (s *search) versionOn(ctx context.Context, m *Mirror) uint64 {
+	state := m.state.Load()
+	switch {
+	case state == nil, state.takedowns < s.serial, s.HTTPS && !m.https, m == s.Avoid:
+		return 0
+	case s.hasFile(ctx, state):
+		return state.root.Version
+	case state.root.Version > s.Root.Version:
+		return s.Root.Version
+	}
+	return 0
+}
+
+func (s *search) hasFile(ctx context.Context, state *state) bool {
+	root := state.root
+	if root.Tree == s.Root.Tree {
+		return true
+	}
+	if same, known := s.same[root.Version]; known || time.Now().UnixNano() < state.unreadableUntil.Load() {
+		return same
+	}
+	brief, cancel := context.WithTimeout(ctx, lookupWithin)
+	defer cancel()
+	entry, err := s.Manifests.Find(brief, root, s.Path)
+	if err != nil && ctx.Err() == nil {
+		state.unreadableUntil.Store(time.Now().Add(unreadableFor).UnixNano())
+	}
+	if s.same == nil {
+		s.same = map[uint64]bool{}
+	}
+	s.same[root.Version] = err == nil && entry.Kind == manifest.File && entry.Sum == s.File.Sum
+	return s.same[root.Version]
+}
+
+// FailedSince reports whether the mirror has been seen to fail since a time.
+func (m *Mirror) FailedSince(t time.Time) bool {
+	return m.state.Load() == nil || m.probes.failedSince(t) || m.samples.failing()
+}

@@ -1,0 +1,112 @@
+// Package visit decides where one client's update ends and its next begins. It has no socket, disk or clock.
+//
+// A package manager sends nothing that names its session. But each update asks once for each repository's entry point,
+// such as InRelease. So a round is a run of requests in which no entry point comes twice, and a visit ends only
+// between rounds, or after a long silence. See journal/visits.md for the rules that were tried.
+package visit
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Pause is the silence after which a new round gets a new version. Machines that share an address
+	// keep one version for as long as their updates follow closer than that.
+	Pause = 3 * time.Second
+	// Patience is how long a visit may be stale while it waits for a Pause. The silence that it needs shrinks to nothing meanwhile.
+	Patience = time.Minute
+	// Linger is the longest silence within a package manager's visit: dnf reads each repository's lists before it asks for the next.
+	Linger = 2 * time.Minute
+	// ShortLinger is that for any other client.
+	ShortLinger = 15 * time.Second
+	// MaxStale ends a visit whatever is asked for.
+	MaxStale = 30 * time.Minute
+	// longestStep is the longest silence that is likelier within a command than between two.
+	longestStep = 30 * time.Second
+	maxRound    = 128
+)
+
+// A Request is what counts of a request for an index.
+type Request struct {
+	// Entry stands for the method and path of an entry point. It is 0 for any other index.
+	Entry uint32
+	// Doubles says that one update may ask for this twice in a row, as dnf does to check its copy and then to replace it.
+	Doubles bool
+	// PackageManager says that the client is known to be one.
+	PackageManager bool
+}
+
+// A Visit is one client's, or that of all who share its address and User-Agent. The zero value is none.
+type Visit struct {
+	Version uint64
+	// Last is when the client was last heard from, and StaleSince when a request first found a newer version, if one has.
+	Last, StaleSince time.Time
+	// Round has this round's entry points, in order, and Gap is the longest silence before one of them but the first.
+	Round []uint32
+	Gap   time.Duration
+	// Doubled says that the last of Round has come twice.
+	Doubled bool
+}
+
+// Next returns the visit after a request, given the newest version. It shares no changed memory with v.
+func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
+	quiet := max(now.Sub(v.Last), 0)
+	if v.StaleSince.IsZero() && newest > v.Version {
+		v.StaleSince = now
+	}
+	if v.ends(r, quiet, now) {
+		v = Visit{Version: max(newest, v.Version)}
+	}
+	v.Last = now
+	switch {
+	case r.Entry == 0:
+	case v.isDouble(r, quiet):
+		v.Doubled = true
+	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
+	case quiet > longestStep, len(v.Round) == 0, slices.Contains(v.Round, r.Entry):
+		v.Round, v.Gap, v.Doubled = []uint32{r.Entry}, 0, false
+	case len(v.Round) < maxRound:
+		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
+	}
+	return v
+}
+
+func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {
+	var stale time.Duration
+	if !v.StaleSince.IsZero() {
+		stale = now.Sub(v.StaleSince)
+	}
+	linger := ShortLinger
+	if r.PackageManager {
+		linger = Linger
+	}
+	switch {
+	case v.Version == 0, quiet > linger, stale > MaxStale:
+		return true
+	case r.Entry == 0, v.isDouble(r, quiet):
+		return false
+	}
+	// A silence that is no longer than one within the round shows no end.
+	needed := max(Pause, v.Gap).Seconds() * (1 - stale.Seconds()/Patience.Seconds())
+	return slices.Contains(v.Round, r.Entry) && quiet.Seconds() >= needed
+}
+
+func (v Visit) isDouble(r Request, quiet time.Duration) bool {
+	if !r.Doubles || v.Doubled || len(v.Round) == 0 || v.Round[len(v.Round)-1] != r.Entry {
+		return false
+	}
+	// With only this repository in the round, a pause more likely parts two commands.
+	return quiet < Pause || len(v.Round) > 1 && quiet < longestStep
+}
+
+// Touched returns the visit with the client heard from again, unless it is over.
+func (v Visit) Touched(now time.Time) Visit {
+	if v.Lasts(now) {
+		v.Last = now
+	}
+	return v
+}
+
+// Lasts reports whether any request could still continue the visit.
+func (v Visit) Lasts(now time.Time) bool { return v.Version != 0 && now.Sub(v.Last) <= Linger }

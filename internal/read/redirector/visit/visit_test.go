@@ -1,0 +1,107 @@
+package visit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A step is a request, after a silence.
+type step struct {
+	after time.Duration
+	Request
+}
+
+func entry(after time.Duration, id uint32) step {
+	return step{after, Request{Entry: id, PackageManager: true}}
+}
+
+func list(after time.Duration) step { return entry(after, 0) }
+
+func repomd(after time.Duration, id uint32) step {
+	return step{after, Request{Entry: id, Doubles: true, PackageManager: true}}
+}
+
+const moment = 20 * time.Millisecond
+
+// updates make one command's requests, as each tool sends them.
+var updates = map[string]func(*rand.Rand) []step{
+	"apt": func(*rand.Rand) []step {
+		return []step{entry(0, 1), entry(moment, 2), list(5 * time.Second), list(moment)}
+	},
+	"dnf": func(r *rand.Rand) (steps []step) {
+		for id := range uint32(3) {
+			steps = append(steps, repomd(time.Duration(r.IntN(2)*int(id))*10*time.Second, id+1))
+			if r.IntN(2) == 0 {
+				steps = append(steps, repomd(moment, id+1), list(moment))
+			}
+		}
+		return steps
+	},
+	"micromamba": func(r *rand.Rand) (steps []step) {
+		for _, id := range r.Perm(3) {
+			steps = append(steps, entry(moment, uint32(id+1)))
+		}
+		return steps
+	},
+}
+
+// A version comes each second.
+func newestAt(now time.Time) uint64 { return uint64(now.Unix()) }
+
+func TestALoneClientsUpdateHasOneVersionThatIsNeverVeryStale(t *testing.T) {
+	for tool, update := range updates {
+		for _, gap := range []time.Duration{time.Millisecond, time.Second, 4 * time.Second, 40 * time.Second, time.Hour} {
+			random, now := rand.New(rand.NewPCG(1, 1)), time.Unix(1000, 0)
+			var v Visit
+			for n := range 2000 {
+				now = now.Add(gap)
+				var version uint64
+				for i, s := range update(random) {
+					now = now.Add(s.after)
+					v = v.Next(s.Request, newestAt(now), now)
+					if i == 0 {
+						version = v.Version
+						if stale := time.Duration(newestAt(now)-version) * time.Second; stale > 2*Patience {
+							t.Fatalf("%s every %v: update %d is %v stale", tool, gap, n, stale)
+						}
+					}
+					if v.Version != version {
+						t.Fatalf("%s every %v: request %d of update %d has another version", tool, gap, i, n)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnUpdateAfterAPauseGetsTheNewestVersion(t *testing.T) {
+	now := time.Unix(1000, 0)
+	v := Visit{}.Next(entry(0, 1).Request, 1, now).Next(entry(0, 2).Request, 1, now)
+	for after, want := range map[time.Duration]uint64{Pause - 1: 1, Pause: 2} {
+		if got := v.Next(entry(0, 1).Request, 2, now.Add(after)).Version; got != want {
+			t.Errorf("after %v it gets version %d", after, got)
+		}
+	}
+}
+
+func TestACommandThatAddsARepositoryIsNotSplit(t *testing.T) {
+	now := time.Unix(1000, 0)
+	v := Visit{}.Next(repomd(0, 2).Request, 1, now)
+	for _, between := range []time.Duration{20 * time.Second, time.Minute} {
+		first := v.Next(repomd(0, 1).Request, 2, now.Add(between))
+		if second := first.Next(repomd(0, 2).Request, 2, now.Add(between+10*time.Second)); second.Version != first.Version {
+			t.Errorf("after %v it gets versions %d and %d", between, first.Version, second.Version)
+		}
+	}
+}
+
+func TestABusyAddressIsStaleForAMinuteAtMost(t *testing.T) {
+	var v Visit
+	for now := time.Unix(1000, 0); now.Unix() < 2000; now = now.Add(time.Millisecond) {
+		v = v.Next(entry(0, uint32(now.UnixMilli()%3+1)).Request, newestAt(now), now)
+		if stale := time.Duration(newestAt(now)-v.Version) * time.Second; stale > Patience+time.Second {
+			t.Fatalf("it is %v stale", stale)
+		}
+	}
+}

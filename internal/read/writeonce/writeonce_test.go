@@ -1,0 +1,101 @@
+package writeonce
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+var isos = testrepo.Must(Compile([]string{"*.iso"}))
+
+// An archive publishes under the pattern *.iso, as an origin whose checkpoint has a given size would.
+type archive struct {
+	*testrepo.Repo
+	t    *testing.T
+	past checkpoint.PathView
+	size uint64
+}
+
+func simulate(t *testing.T, first testrepo.Files, test func(*archive)) {
+	testrepo.Simulate(t, func(t *testing.T, r *testrepo.Repo) {
+		r.Publish(first)
+		test(&archive{Repo: r, t: t})
+	})
+}
+
+func (a *archive) publish(files testrepo.Files) error {
+	before := a.Tree(a.Head)
+	ledger := NewLedger(isos, a.past)
+	for c, err := range manifest.Diff(a.t.Context(), before.Nodes, before.Root, a.Publish(files).Tree) {
+		if err := ledger.Add(a.t.Context(), before, testrepo.Must(c, err)); err != nil {
+			return err
+		}
+	}
+	a.past = a.past.With(ledger.Tombstones(a.size, a.Head.Stamp), nil)
+	return nil
+}
+
+func (a *archive) wantHolding(want map[string]bool) {
+	a.t.Helper()
+	for path, holds := range want {
+		if got := testrepo.Must(isos.Holds(a.t.Context(), a.Tree(a.Head), a.past, path)); got != holds {
+			a.t.Errorf("%s is write-once: %v", path, got)
+		}
+	}
+}
+
+func TestNoPathThatASymlinkHasServedIsWriteOnce(t *testing.T) {
+	simulate(t, testrepo.Files{"r1/a.iso": "1", "a.txt": "t", "latest.iso": "-> r1/a.iso", "current": "-> r1"}, func(a *archive) {
+		a.wantHolding(map[string]bool{"r1/a.iso": true, "a.txt": false, "latest.iso": false, "current/a.iso": false})
+		testrepo.Must(0, a.publish(testrepo.Files{"latest.iso": "2", "current": testrepo.Deleted}))
+		testrepo.Must(0, a.publish(testrepo.Files{"current/a.iso": "2", "r2/a.iso": "2"}))
+		a.wantHolding(map[string]bool{"r1/a.iso": true, "r2/a.iso": true, "latest.iso": false, "current/a.iso": false})
+	})
+}
+
+func TestADeletionThatCannotBeRememberedCastsADoubtOnLaterFiles(t *testing.T) {
+	for size, elsewhere := range map[uint64]bool{filesSize: true, doubtsSize: false} {
+		simulate(t, testrepo.Files{"old/a.iso": "1", "old/b.iso": "b"}, func(a *archive) {
+			a.size = size
+			testrepo.Must(0, a.publish(testrepo.Files{"old/a.iso": testrepo.Deleted}))
+			testrepo.Must(0, a.publish(testrepo.Files{"old/a.iso": "2", "new/c.iso": "c"}))
+			a.wantHolding(map[string]bool{"old/a.iso": false, "old/b.iso": true, "new/c.iso": elsewhere})
+		})
+	}
+}
+
+func TestAMassDeletionFitsInALogEntry(t *testing.T) {
+	ledger := NewLedger(isos, checkpoint.PathView{})
+	for i := range 3 * maxAtOnce {
+		c := manifest.Change{Path: fmt.Sprintf("pool/%d/%d/a.iso", i%7, i), Old: manifest.Entry{Kind: manifest.File, Sum: object.Sum(nil)}}
+		testrepo.Must(0, ledger.Add(t.Context(), manifest.Tree{}, c))
+	}
+	if got := ledger.Tombstones(0, 5); len(got) != 7 || got[0] != doubt("pool/0", 5) {
+		t.Errorf("it leaves %d tombstones", len(got))
+	}
+}
+
+func TestAReviewFindsChangesThatOnlyTheRecordHas(t *testing.T) {
+	simulate(t, testrepo.Files{"once.iso": "1", "twice.iso": "2", "reverted.iso": "r", "restored.iso": "s"}, func(a *archive) {
+		review := NewReview(isos, Patterns{}, a.past)
+		for path, changes := range map[string]int{"once.iso": 1, "twice.iso": 2, "reverted.iso": 3, "restored.iso": 3, "deleted.iso": 2} {
+			for range changes {
+				review.Recorded(path)
+			}
+		}
+		for _, next := range []testrepo.Files{nil, {"restored.iso": testrepo.Deleted}, {"restored.iso": "s"}} {
+			tree := a.Tree(a.Publish(next))
+			testrepo.Must(0, review.Retained(a.t.Context(), tree.Nodes, tree.Root))
+		}
+		if got := testrepo.Must(review.Rewritten(a.t.Context())); !slices.Equal(got, []string{"twice.iso"}) {
+			t.Errorf("it finds %q", got)
+		}
+		a.past = a.past.With(review.Tombstones(0, a.Head.Stamp+1), nil)
+		a.wantHolding(map[string]bool{"once.iso": true, "restored.iso": true, "reverted.iso": false})
+	})
+}
