@@ -32,8 +32,8 @@ var commandProbes = map[string][]string{
 
 var (
 	// commandsThatServe give files by the routes that packages serve and origin probe, or as tested in package mount.
-	commandsThatServe   = []string{"cache", "mount", "origin", "up"}
-	commandsWithNoFiles = strings.Split("check-indexes,cmp,cp,diff,found,grant,grants,init,log,ls,mv,pin,publish,recover,redirector,revoke,rotate,"+
+	commandsThatServe   = []string{"cache", "mount", "origin", "redirector", "up"}
+	commandsWithNoFiles = strings.Split("check-indexes,cmp,cp,diff,found,grant,grants,immutable,immutable add,init,log,ls,mv,pin,publish,recover,revoke,rotate,"+
 		"status,tag,takedown,verify,version,watch,grant resume,hook,hook apt,hook dnf,hook pacman,list-ahead,setup,repo,repo refresh,"+
 		"member,member add,member remove,member vouch,stage,stage drop,stage remove,stage resume,stage show,stage spread", ",")
 )
