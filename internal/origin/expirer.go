@@ -82,13 +82,12 @@ func (e *expirer) run(ctx context.Context) {
 			return
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
-		changed, err := e.archiver.archive(ctx, e.tickEvery())
-		warn(ctx, err) // the tick goes ahead anyway: on a full disk, only it can make room
+		warn(ctx, e.archiver.archive(ctx)) // the tick goes ahead anyway: on a full disk, only it can make room
 		needsTime := view(e.replica, func(s *state.State) bool { return len(s.Roots()) > 1 || s.HasCountdowns() })
 		if !needsTime || e.replica.haltReason() != "" {
 			continue
 		}
-		tick.Holds, tick.Changed = e.holds.take(), changed
+		tick.Holds = e.holds.take()
 		if err := e.gateway.propose(state.Command{Tick: &tick}).Err; err != nil {
 			e.holds.add(tick.Holds...) // for the next leader
 		}

@@ -30,6 +30,11 @@ func (r *replica) keepPrefetched(request replication.Request) error {
 	if request.Upload == archiving {
 		return r.recordRefs.KeepUntil(0, request.Tree)
 	}
+	if strings.HasPrefix(request.Upload, listJob) {
+		defer r.leases.Drop(request.Upload)
+		r.recordRefs.Linger(request.Tree, longestLinger)
+		return r.recordRefs.KeepUntil(0, request.Tree)
+	}
 	if strings.HasPrefix(request.Upload, stagingJob) {
 		return r.stageRefs.KeepUntil(0, request.Tree)
 	}
@@ -62,7 +67,7 @@ func (r *replica) FetchEntries(ctx context.Context, from consensus.Member, entri
 		commands = append(commands, loggedCommand{command, e.Index, e.Committed})
 	}
 	var fetching errgroup.Group
-	fetching.Go(func() error { return r.fetchArchives(ctx, commands) })
+	fetching.Go(func() error { return r.fetchRecords(ctx, commands) })
 	fetching.Go(func() error { return r.fetchChanges(ctx, from, commands) })
 	return fetching.Wait()
 }
@@ -73,13 +78,20 @@ type loggedCommand struct {
 	committed bool
 }
 
-func (r *replica) fetchArchives(ctx context.Context, entries []loggedCommand) error {
+// fetchRecords takes the entries' segments and lists of paths.
+func (r *replica) fetchRecords(ctx context.Context, entries []loggedCommand) error {
 	for _, e := range entries {
-		if e.Archive == nil {
-			continue
+		trees := e.Lists()
+		if len(trees) > 0 && len(entries) == 1 {
+			r.inbox.AwaitTree(ctx, time.Second, trees[len(trees)-1])
 		}
-		if err := r.fetchRecord(ctx, e.Archive.Tree, e.index, e.committed); err != nil {
-			return err
+		if e.Archive != nil {
+			trees = append(trees, e.Archive.Tree)
+		}
+		for _, tree := range trees {
+			if err := r.fetchRecord(ctx, tree, e.index, e.committed); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -217,7 +229,14 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 		return err
 	}
 	var fetching errgroup.Group
-	fetching.Go(func() error { return r.fetchRecord(ctx, restored.Record.Tree, index, true) })
+	fetching.Go(func() error {
+		for _, tree := range restored.Record.Trees() {
+			if err := r.fetchRecord(ctx, tree, index, true); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	fetching.Go(func() error {
 		defer r.leases.UseOnce()()
 		if err := r.fetchStages(ctx, restored.Stages().Trees(), index, treesOf(r.lackingOf(restored.Roots()))...); err != nil {

@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"cmp"
+
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/replication"
@@ -28,12 +30,13 @@ func headOf(s *state.State) sequencer.Head {
 
 // Store first pushes the group's objects, so that they travel while this disk syncs.
 func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
-	var objects, trees []object.ID
+	var objects, trees, lists []object.ID
 	var parent object.ID // of the last tree
 	for _, item := range group {
 		if item.Next != nil {
 			objects = append(objects, item.Objects...)
 			trees = append(trees, item.Next.Tree)
+			lists = append(lists, item.Next.List)
 			parent = item.Basis.Tree
 		}
 	}
@@ -41,7 +44,12 @@ func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
 		l.replicator.Push(objects)
 		l.replica.patches.Prepare(parent, trees[len(trees)-1])
 	}
-	return l.replica.entryRefs.KeepAll(trees, 0)
+	releaseTrees, err := l.replica.entryRefs.KeepAll(trees, 0)
+	releaseLists, listErr := l.replica.recordRefs.KeepAll(lists, 0)
+	return func() {
+		releaseTrees()
+		releaseLists()
+	}, cmp.Or(err, listErr)
 }
 
 func (l groupLog) Append(command state.Command) (wait func() state.Result) {

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/testutil/testbug"
@@ -117,15 +117,23 @@ func withDamagedRecord(t *testing.T, test func(_ *testing.T, _ *cluster, lost ob
 	})
 }
 
-func TestKnownADamagedRecordTakesNewSegments(t *testing.T) {
+func TestADamagedRecordTakesNewSegments(t *testing.T) {
 	withDamagedRecord(t, func(t *testing.T, c *cluster, lost object.ID) {
 		c.Publish(files{"f": "three"})
+		c.Publish(files{"g": "four"})
 		time.Sleep(time.Minute)
-		var fault error
-		if topOfRecord(t, c.Nodes[0]).ID == lost {
-			fault = errors.New("the acts since then are only in the state")
+		want := []string{`unknown lost 0 "the recor" []`, `admin publish 3 "" [f]`, `admin publish 4 "" [g]`}
+		wantActs(t, c, control.RecordQuery{}, want...)
+
+		first, added := c.Nodes[0], c.AddMember()
+		time.Sleep(time.Minute)
+		check(t, c.Admin.RemoveMember(t.Context(), first.Address))
+		added.Stop()
+		objects := testrepo.Must(store.Open(filepath.Join(added.Dir, store.DirName), store.Options{}))
+		defer objects.Close()
+		if kept := objects.Refs(refs.Record); len(kept) != 2 || (kept[0].Tree == lost) == (kept[1].Tree == lost) {
+			t.Errorf("a new node has %v, and not the damaged volume and another", kept)
 		}
-		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
 	})
 }
 

@@ -32,10 +32,11 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 	if err := r.fetchVersions(ctx, view(r, (*state.State).Roots), 0); err != nil {
 		return err
 	}
-	record := view(r, (*state.State).RecordSoFar).Tree
-	taken := slices.Contains(r.store.Refs(refs.Record), refs.Hashed(refs.Record, record)) // then repairRefs judges what it lacks
-	if err := r.fetchRecord(ctx, record, 0, true); err != nil && (!taken || r.mustAwait(err, len(peers))) {
-		return err
+	for _, tree := range view(r, recordTrees) {
+		taken := slices.Contains(r.store.Refs(refs.Record), refs.Hashed(refs.Record, tree)) // then repairRefs judges what it lacks
+		if err := r.fetchRecord(ctx, tree, 0, true); err != nil && (!taken || r.mustAwait(err, len(peers))) {
+			return err
+		}
 	}
 	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {
 		return err
@@ -132,7 +133,7 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	r.peers.Prefer(peers...)                                     // for their takedowns
 	_ = r.fetcher.RequireTakedowns(ctx, command.TakedownsSeen()) // a sound store passes with the peers down
 	pool := r.poolOf(peers)
-	for _, tree := range trees {
+	for _, tree := range slices.Concat(trees, command.Lists()) {
 		err = r.fetchTree(ctx, tree, pool)
 		if err == nil && r.store.Stats().Damaged > 0 {
 			err = r.repairTree(ctx, tree, pool)
@@ -147,7 +148,7 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	if command.Staging != nil {
 		return r.stageRefs.KeepUntil(0, trees...)
 	}
-	return r.entryRefs.KeepUntil(0, trees...)
+	return errors.Join(r.entryRefs.KeepUntil(0, trees...), r.recordRefs.KeepUntil(0, command.Lists()...))
 }
 
 // repairTree replaces the damaged objects of a sealed tree. Only a walk through all

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
@@ -14,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 const (
@@ -22,8 +22,10 @@ const (
 	// segmentActs is how many acts make a segment worth writing.
 	segmentActs    = 64
 	maxSegmentActs = 2048
-	// loggedPathBytes is how much of the pending acts' paths the log takes when disks are full.
-	loggedPathBytes = 128 << 10
+	// segmentPathBytes is how much of their paths does, and segmentIDs how many old ids.
+	segmentPathBytes = 128 << 10
+	segmentIDs       = 1024
+	maxSegmentIDs    = state.MaxRequests
 )
 
 // record returns the state's record. Until its first segment, the retained
@@ -54,14 +56,27 @@ func (r *replica) record() state.Record {
 	return record
 }
 
+func recordTrees(s *state.State) []object.ID { return s.Record.Trees() }
+
+// holdRecord keeps a record's trees for a reader, until release. It writes nothing, so it works on a full disk.
+func (r *replica) holdRecord(current state.Record) (release func()) {
+	var releases []func()
+	for _, tree := range current.Trees() {
+		if release, held := r.store.AcquireRef(refs.Hashed(refs.Record, tree)); held { // or else the read says what is wrong
+			releases = append(releases, release)
+		}
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}
+
 // searchRecord returns a page of the record.
 func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (control.RecordPage, error) {
 	current := r.record()
-	release, err := r.recordRefs.Keep(current.Tree)
-	defer release()
-	if err != nil {
-		return control.RecordPage{}, err
-	}
+	defer r.holdRecord(current)()
 	page, err := record.Search(ctx, r.store, current, q)
 	if errors.Is(err, fail.ErrCorrupt) {
 		err = awaitRepair(err)
@@ -69,21 +84,19 @@ func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (cont
 	return page, err
 }
 
-// archiveDue reports whether the pending acts are many, or one of them is a version
-// whose changes could soon no longer be worked out.
-func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool {
-	if len(pending) >= segmentActs {
-		return true
+// archiveDue reports whether a segment is worth writing, or an act's paths are not in the state itself.
+func archiveDue(s *state.State, pending []state.Entry) bool {
+	pathBytes := 0
+	for _, e := range pending {
+		_, retained := s.Root(e.Version)
+		if e.From != e.To || (e.Version > 0 && !retained) {
+			return true
+		}
+		for _, path := range slices.Concat(e.Paths, e.Staged) {
+			pathBytes += len(path)
+		}
 	}
-	first := slices.IndexFunc(pending, func(e state.Entry) bool { return e.Version > 0 })
-	if first < 0 {
-		return false
-	}
-	// The version before it is the first of those needed to expire.
-	needed := s.Chain().Latest().Before(pending[first].Version)
-	ledger := copyLedger(s)
-	ledger.Advance(2 * tick)
-	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= needed })
+	return len(pending) >= segmentActs || pathBytes >= segmentPathBytes || s.CountUnindexedIDs() >= segmentIDs
 }
 
 // The archiver moves acts from the state, which every snapshot copies, to the permanent record's tree.
@@ -93,24 +106,17 @@ type archiver struct {
 	replicator *replication.Leader
 }
 
-// archive moves the pending acts to the record's tree, if that is due. The leader
-// calls it before each tick, since only a tick expires a version. If it fails, it
-// returns the paths for the tick to carry. So it is also due once they are too many for that.
-func (a *archiver) archive(ctx context.Context, tick time.Duration) ([]state.Changed, error) {
+// archive moves the pending acts and the old ids to the record's tree, if that is due. The leader
+// calls it before each tick, since only a tick expires a version.
+func (a *archiver) archive(ctx context.Context) error {
 	for {
 		current := a.replica.record()
-		changed, allFit, _ := record.ListChanges(ctx, a.replica.store.Nodes(), current.Pending, loggedPathBytes) // the segment meets the same error
-		if allFit && !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) }) {
-			return nil, nil
+		if !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending) }) {
+			return nil
 		}
-		if a.replica.clusterVersion() < state.Version7 {
-			changed = nil
-		}
-		if err := a.archiveSegment(ctx, current); err != nil {
-			return changed, err
-		}
-		if len(current.Pending) <= maxSegmentActs {
-			return nil, nil
+		moreIDs := view(a.replica, (*state.State).CountUnindexedIDs) > maxSegmentIDs
+		if err := a.archiveSegment(ctx, current); err != nil || (len(current.Pending) <= maxSegmentActs && !moreIDs) {
+			return err
 		}
 	}
 }
@@ -121,9 +127,22 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	for count < len(current.Pending) && current.Pending[count].Index == current.Pending[count-1].Index {
 		count++
 	}
+	archive := state.Archive{Segment: current.Segments + 1}
+	if count > 0 {
+		archive.Through = current.Pending[count-1].Index
+	}
+	ids := view(a.replica, func(s *state.State) (ids []state.OldID) {
+		ids, archive.IDs = s.UnindexedIDs(maxSegmentIDs)
+		return ids
+	})
 	defer a.replica.leases.Drop(archiving)
 	defer a.replica.leases.Use(archiving)()
-	tree, err := record.Append(ctx, a.replica.store, current, current.Pending[:count])
+	tree, err := a.append(ctx, current, count, ids)
+	if record.IsDamage(err) && a.isDamaged(current.Tree) && a.replica.clusterVersion() >= state.Version8 {
+		a.replica.log.Warn("the permanent record is damaged, and goes on in a new volume", "error", err)
+		current.Tree, archive.NewVolume = object.ID{}, true
+		tree, err = a.append(ctx, current, count, ids)
+	}
 	if err != nil {
 		return err
 	}
@@ -137,29 +156,47 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	if err := a.replicator.NewForwarder(ctx, sending, archiving).SendTree(sending, tree, nil, 0); err != nil {
 		return err
 	}
-	archive := state.Archive{Tree: tree, Segment: current.Segments + 1, Through: current.Pending[count-1].Index}
+	archive.Tree = tree
 	return a.gateway.propose(state.Command{Archive: &archive}).Err
 }
 
-// trackRecord follows a change of the record's tree, as of a log index. The old
-// tree is then like an expired version's: it lingers, and lagging followers are no longer
-// sent the entry that names it. It needs mu.
-func (r *replica) trackRecord(index uint64, old object.ID) {
-	if old == r.state.Record.Tree {
+// append stores and seals the record's next tree.
+func (a *archiver) append(ctx context.Context, current state.Record, count int, ids []state.OldID) (object.ID, error) {
+	tree, err := record.Append(ctx, a.replica.store, current, current.Pending[:count], ids)
+	if err != nil {
+		return tree, err
+	}
+	return tree, a.replica.store.Seal(ctx, tree)
+}
+
+// isDamaged tells the record's own damage from that of a version whose paths it has to compare.
+func (a *archiver) isDamaged(tree object.ID) bool {
+	whole, err := a.replica.store.Whole(tree)
+	return !tree.IsZero() && (!whole || err != nil || slices.Contains(a.replica.store.IncompleteRefs(), refs.Hashed(refs.Record, tree)))
+}
+
+// trackRecord follows a change of the record's trees, as of a log index. One that it no longer needs is then like
+// an expired version's: it lingers, and lagging followers are no longer sent the entry that names it. It needs mu.
+func (r *replica) trackRecord(index uint64, old state.Record) {
+	current := r.state.Record
+	if old.Tree == current.Tree {
 		return
 	}
-	if !old.IsZero() {
-		r.recordRefs.Linger(old, lingerFor)
+	if !old.Tree.IsZero() {
+		r.recordRefs.Linger(old.Tree, lingerFor)
 		r.noteExpired(r.recordAt)
 	}
 	r.recordAt = index
+	for _, list := range old.Lists {
+		if !slices.Contains(current.Lists, list) {
+			r.recordRefs.Linger(list.Tree, lingerFor)
+			r.noteExpired(list.Index)
+		}
+	}
 }
 
-// fetchRecord makes the record's tree whole in the store, and keeps it until a log index.
+// fetchRecord makes one of the record's trees whole in the store, and keeps it until a log index.
 func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64, committed bool) error {
-	if tree.IsZero() {
-		return nil
-	}
 	defer r.leases.Drop(archiving) // also after a prefetch, or the next one would keep its lease
 	defer r.leases.Use(archiving)()
 	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
@@ -143,19 +142,24 @@ func TestTheRecordKeepsThePathsOfVersionsThatExpireWhileDisksAreFull(t *testing.
 	})
 }
 
-func TestKnownTheRecordKeepsManyPathsIfDisksFillAtOnce(t *testing.T) {
+func TestTheRecordKeepsManyPathsIfDisksFillAtOnce(t *testing.T) {
 	t.Parallel()
-	options := withDisks(1)
+	options := withDisks(3)
 	options.Retention = time.Minute
 	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
 		c.Publish(morePathsThanTheLogTakes())
 		c.Publish(files{"f": "one"})
+		c.Leader().Stop() // so the list is a follower's
 		stayFull(c, 2*options.Retention)
-		var fault error
-		if acts := actsOf(t, c, control.RecordQuery{Path: "untouched"}); len(acts) > 0 {
-			fault = fmt.Errorf("the paths of %q are unknown", acts)
+		if status, _ := get(c.Leader().URL + "/v/1/many/"); status != http.StatusGone {
+			t.Fatalf("version 1 gave %d, so has not expired", status)
 		}
-		testbug.Known(t, "record-loses-paths-on-full-disks", fault)
+		for range 2 { // while it is pending, and once archived
+			wantActs(t, c, control.RecordQuery{Path: "untouched"})
+			last := fmt.Sprintf("many/%0200d", 699)
+			wantActs(t, c, control.RecordQuery{Path: control.Path(last)}, `admin publish 1 "" [`+last+`]`)
+			time.Sleep(options.Retention)
+		}
 	})
 }
 

@@ -65,38 +65,6 @@ func (p *publication) undoneFolders() []control.Path {
 	return p.grant.Prefixes
 }
 
-// recall looks in the permanent record for a named request that the state has forgotten.
-func (p *publication) recall(ctx context.Context, forgotten state.Result) state.Result {
-	defer p.activity.begin()()
-	act, err := p.findNamed(ctx)
-	if err != nil {
-		return state.Result{Err: err}
-	}
-	if act.Version == 0 || !view(p.replica, func(s *state.State) bool { return s.SurvivedRecoveries(act.Version) }) {
-		return forgotten
-	}
-	root, _ := p.replica.root(act.Version)
-	outcome := control.Outcome{Version: act.Version, Root: root.Note, Made: true, Repeated: true}
-	return state.Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}, Digest: act.Digest}
-}
-
-// findNamed returns the act that the permanent record has under the request's name, or the zero act.
-func (p *publication) findNamed(ctx context.Context) (none control.Act, _ error) {
-	query := control.RecordQuery{Name: p.by.Name, ID: p.Name}
-	for {
-		page, err := p.replica.searchRecord(ctx, query)
-		switch {
-		case err != nil:
-			return none, err
-		case len(page.Acts) > 0:
-			return page.Acts[0], nil
-		case page.Next == 0:
-			return none, nil
-		}
-		query.Next = page.Next
-	}
-}
-
 // takeDigest works out the digest of what the request asks for. That leaves out what a job may work out afresh when
 // it is run again: its base, its message, its files' times and what it expects their paths to hold.
 func (p *publication) takeDigest(ctx context.Context) error {
@@ -304,11 +272,7 @@ func (p *publication) findEarlier(ctx context.Context, outcome control.Outcome) 
 // stands for those that it renumbered, but their paths are recorded under their first numbers.
 func (p *publication) findRecorded(ctx context.Context, version uint64) (*record.Version, error) {
 	current := p.replica.record()
-	release, err := p.replica.recordRefs.Keep(current.Tree)
-	p.onClose(release)
-	if err != nil {
-		return nil, err
-	}
+	p.onClose(p.replica.holdRecord(current))
 	found, err := record.FindVersion(ctx, p.replica.store, current, version)
 	if err != nil {
 		return nil, err
@@ -316,7 +280,7 @@ func (p *publication) findRecorded(ctx context.Context, version uint64) (*record
 	if found == nil || found.Action != control.Recovered {
 		return found, nil
 	}
-	act, err := p.findNamed(ctx)
+	act, err := p.replica.findNamedAct(ctx, p.by.Name, p.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -33,15 +33,32 @@ func TestAnIDGivesItsVersionLongAfterTheLogHasForgottenIt(t *testing.T) {
 	})
 }
 
-func TestAForgottenIDThatChangedNothingGivesItsVersion(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		job := change{Request: request{Name: "build-7", Overwrite: true}, Files: files{"f": "one"}}
-		c.Publish(job.Files)
+func TestAnOldIDGivesItsOutcomeFromTheIndex(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1, Retention: 10 * time.Second}, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)
-		testrepo.Must(job.Send(t.Context(), client))
+		made := change{Request: request{Name: "build-6", Overwrite: true}, Files: files{"f": "one"}}
+		unchanged := change{Request: request{Name: "build-7", Overwrite: true}, Files: made.Files}
+		testrepo.Must(made.Send(t.Context(), client))
+		testrepo.Must(unchanged.Send(t.Context(), client))
 		settleMany(t.Context(), c, c.AdminKey, state.MaxRequests)
-		_, fault := job.Send(t.Context(), client)
-		testbug.Known(t, "099-read-only-disk-and-old-id", fault)
+		for _, when := range []string{"in the state", "in the index"} {
+			for job, wantMade := range map[*change]bool{&made: true, &unchanged: false} {
+				got, err := job.Send(t.Context(), client)
+				if err != nil || got.Version != 1 || !got.Repeated || got.Made != wantMade {
+					t.Errorf("%s, %s gives %+v, %v", when, job.Name, got, err)
+				}
+				named := testrepo.Must(client.BeginNamed(t.Context(), job.Name)).Named
+				if named == nil || named.Version != 1 || named.Made != wantMade {
+					t.Errorf("%s, the ticket for %s has %+v", when, job.Name, named)
+				}
+			}
+			for range 2 { // the second version expires, so a segment is written
+				c.Publish(files{"g": when + time.Now().String()})
+				time.Sleep(time.Minute)
+			}
+			c.Nodes[0].Stop()
+			c.Nodes[0].Start()
+		}
 	})
 }
 

@@ -44,7 +44,9 @@ func VerifyLog(data string, s *store.Store) (lacked []store.Problem, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(logged.stages)) {
 		check("stage "+name, logged.stages[name].tree)
 	}
-	check("the permanent record", logged.record.Tree)
+	for _, tree := range logged.record.Trees() {
+		check("the permanent record", tree)
+	}
 	return lacked, nil
 }
 
@@ -66,6 +68,7 @@ func (l *loggedTrees) Restore(_ uint64, snapshot []byte) error {
 	head, rest, err := state.SnapshotTrees(snapshot)
 	l.trees[head.Version] = head.Tree
 	l.record = rest.Record
+	l.record.Lists = nil // the log soon lets go of them
 	for _, stage := range rest.Stages.Open {
 		l.stages[stage.Name] = loggedStage{stage.Tree, stage.Revisions[len(stage.Revisions)-1].Number}
 	}
@@ -92,8 +95,8 @@ func (l *loggedTrees) Apply(_ uint64, data []byte) (any, error) {
 		stage.tree = cmp.Or(staging.To.Tree, staging.From)
 		l.stages[staging.Stage] = stage
 	}
-	if archive := command.Archive; archive != nil && archive.Segment == l.record.Segments+1 {
-		l.record = state.Record{Tree: archive.Tree, Segments: archive.Segment}
+	if archive := command.Archive; archive != nil {
+		_ = l.record.Archive(*archive) // a stale one changes nothing
 	}
 	return nil, err
 }

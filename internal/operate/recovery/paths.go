@@ -31,7 +31,7 @@ func spellOutPaths(ctx context.Context, p *plan.Plan, log plan.Log, trees *salva
 	acts.Pending = slices.Clone(acts.Pending)
 	endangered := slices.DeleteFunc(slices.Clone(acts.Pending), func(e state.Entry) bool { return kept[e.From] && kept[e.To] })
 	nodes := salvagedNodes{trees, time.Now().Add(pathsTimeout)}
-	lists, _, _ := record.ListChanges(ctx, nodes, endangered, maxPathBytes) // the rest stay unknown
+	lists, _ := record.ListChanges(ctx, nodes, endangered, maxPathBytes) // the rest stay unknown
 	acts.KeepPaths(lists)
 
 	for _, end := range log.Ends {
@@ -40,7 +40,7 @@ func spellOutPaths(ctx context.Context, p *plan.Plan, log plan.Log, trees *salva
 		}
 		if head := end.Roots[len(end.Roots)-1]; p.Descent.Of(head.Version) == state.Dropped {
 			undoing := []state.Entry{state.VersionEntry(head.Root, p.Content.Root)}
-			if lists, _, _ := record.ListChanges(ctx, nodes, undoing, maxPathBytes); len(lists) > 0 {
+			if lists, _ := record.ListChanges(ctx, nodes, undoing, maxPathBytes); len(lists) > 0 {
 				p.Undone = lists[0].Paths
 			}
 		}

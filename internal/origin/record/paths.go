@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -33,46 +35,36 @@ func EachPath(ctx context.Context, s *store.Store, record state.Record, visit fu
 
 // WriteAll writes the whole record as one segment.
 func WriteAll(ctx context.Context, w io.Writer, s *store.Store, record state.Record) error {
-	tree := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}
-	for number := range record.Segments {
-		file, err := tree.Lookup(ctx, segmentName(number+1))
-		if err != nil {
-			return err
-		}
-		if err := copyFile(ctx, w, s, file); err != nil {
+	for number := range record.Segments + 1 {
+		if err := segment(ctx, s, record, number+1)(w); err != nil {
 			return err
 		}
 	}
-	return write(ctx, w, s.Nodes(), record.Pending)
+	return nil
 }
 
-// ListChanges works out the paths of the pending versions, as far as they fit in room bytes with those already listed.
-func ListChanges(ctx context.Context, nodes manifest.Loader, pending []state.Entry, room int) (lists []state.Changed, allFit bool, _ error) {
-	allFit = true
+// ListChanges compares the trees of pending versions, as far as their paths fit in room bytes. It leaves out those that have gone.
+func ListChanges(ctx context.Context, nodes manifest.Loader, pending []state.Entry, room int) (lists []state.Changed, _ error) {
 	for _, entry := range pending {
-		if entry.Version == 0 {
+		if entry.Version == 0 || entry.From == entry.To {
 			continue
 		}
-		paths, size, err := pathsWithin(ctx, nodes, entry, room)
+		paths, size, err := pathsWithin(diffPaths(ctx, nodes, entry.From, entry.To), room)
 		switch {
-		case errors.Is(err, fail.ErrNotFound): // they are lost already
+		case errors.Is(err, fail.ErrNotFound):
 		case err != nil:
-			return nil, false, err
-		case entry.From == entry.To:
+			return nil, err
+		case size <= room:
 			room -= size
-		case size > room:
-			allFit = false
-		default:
-			room -= size
-			lists = append(lists, state.Changed{Version: entry.Version, Paths: paths})
+			lists = append(lists, state.Changed{Version: entry.Version, Paths: slices.Concat(entry.Paths, paths)})
 		}
 	}
-	return lists, allFit, nil
+	return lists, nil
 }
 
 // pathsWithin stops once the size is above room.
-func pathsWithin(ctx context.Context, nodes manifest.Loader, entry state.Entry, room int) (paths []control.Path, size int, _ error) {
-	for path, err := range pathsOf(ctx, nodes, entry) {
+func pathsWithin(all iter.Seq2[control.Path, error], room int) (paths []control.Path, size int, _ error) {
+	for path, err := range all {
 		if err != nil {
 			return nil, 0, err
 		}

@@ -3,7 +3,9 @@
 // The record is a tree of ordinary objects beside the versions, so it is copied,
 // checked and repaired as they are. Each of its files is a segment: some acts,
 // oldest first. An act is a line of JSON, after a line for each of its paths. That
-// is a space and the path, percent-encoded.
+// is a space and the path, percent-encoded. Its one folder is the index of old ids.
+//
+// A tree that has lost an object can't be added to. It is then kept as a closed volume, and the record goes on in another.
 package record
 
 import (
@@ -14,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"strings"
 
@@ -43,24 +44,55 @@ const (
 
 func segmentName(number uint64) string { return fmt.Sprintf("%012d", number) }
 
-// Append stores the record's tree with one more segment, which holds the entries.
+// IsDamage reports whether an error means that the store has lost an object, for now or for good.
+func IsDamage(err error) bool {
+	_, missing := errors.AsType[*store.MissingError](err)
+	return missing || errors.Is(err, fail.ErrCorrupt) || errors.Is(err, fail.ErrNotFound)
+}
+
+// Append stores the record's tree with one more segment, which holds some of its pending entries, and with more ids.
 // The caller holds a lease.
-func Append(ctx context.Context, s *store.Store, to state.Record, entries []state.Entry) (object.ID, error) {
+func Append(ctx context.Context, s *store.Store, to state.Record, entries []state.Entry, ids []state.OldID) (object.ID, error) {
 	var compressor object.Compressor
 	put := func(o object.Object) error { return s.Put(compressor.Compress(o)) }
 	// These versions' nodes are read once. In the store's cache they would stay until it was full.
 	oldNodes := manifest.NewCache(s, 1<<20)
-	segment := pipe(func(w io.Writer) error { return write(ctx, w, oldNodes, entries) })
-	defer segment.Close()
-	file, err := manifest.BuildFile(segment, put)
+	to.Pending = entries
+	file, err := buildFile(put, func(w *bufio.Writer) error { return writePending(ctx, w, s, oldNodes, to) })
 	if err != nil {
 		return object.ID{}, err
 	}
-	add := func(yield func(manifest.Change, error) bool) {
-		yield(manifest.Change{Path: segmentName(to.Segments + 1), New: file}, nil)
+	changes := append([]manifest.Change{{Path: segmentName(to.Segments + 1), New: file}}, idChanges(ids)...)
+	return extend(ctx, manifest.Tree{Nodes: oldNodes, Root: to.Tree}, changes, put)
+}
+
+// buildFile stores what produce writes.
+func buildFile(put func(object.Object) error, produce func(*bufio.Writer) error) (manifest.Entry, error) {
+	content := pipe(buffered(produce))
+	defer content.Close()
+	return manifest.BuildFile(content, put)
+}
+
+func extend(ctx context.Context, tree manifest.Tree, changes []manifest.Change, put func(object.Object) error) (object.ID, error) {
+	each := func(yield func(manifest.Change, error) bool) {
+		for _, change := range changes {
+			if !yield(change, nil) {
+				return
+			}
+		}
 	}
-	result, err := manifest.Tree{Nodes: s.Nodes(), Root: to.Tree}.Apply(ctx, add, manifest.ApplyOptions{Stamp: stamp, Put: put})
+	result, err := tree.Apply(ctx, each, manifest.ApplyOptions{Stamp: stamp, Overwrite: true, Put: put})
 	return result.Root.Tree, err
+}
+
+func buffered(produce func(*bufio.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		out := bufio.NewWriterSize(w, 64<<10)
+		if err := produce(out); err != nil {
+			return err
+		}
+		return out.Flush()
+	}
 }
 
 // pipe returns what produce writes. It must be closed.
@@ -70,43 +102,42 @@ func pipe(produce func(io.Writer) error) io.ReadCloser {
 	return reader
 }
 
-func write(ctx context.Context, w io.Writer, nodes manifest.Loader, entries []state.Entry) error {
-	out := bufio.NewWriterSize(w, 64<<10)
-	for _, entry := range entries {
+// writePending writes the pending acts as the segment that they will become.
+func writePending(ctx context.Context, w *bufio.Writer, s *store.Store, nodes manifest.Loader, record state.Record) error {
+	for _, entry := range record.Pending {
 		act := entry.Act
 		act.Paths = nil
-		for path, err := range pathsOf(ctx, nodes, entry) {
-			if errors.Is(err, fail.ErrNotFound) {
-				act.PathsUnknown = true
-				break
-			}
-			if err != nil {
-				return err
-			}
-			text, _ := path.MarshalText() // never fails
-			if _, err := fmt.Fprintf(out, " %s\n", text); err != nil {
-				return err
-			}
+		err := writePaths(w, pathsOf(ctx, s, nodes, record, entry))
+		if errors.Is(err, fail.ErrNotFound) {
+			act.PathsUnknown = true
+		} else if err != nil {
+			return err
 		}
-		if err := json.NewEncoder(out).Encode(act); err != nil {
+		if err := json.NewEncoder(w).Encode(act); err != nil {
 			return err
 		}
 	}
-	return out.Flush()
+	return nil
 }
 
-func pathsOf(ctx context.Context, nodes manifest.Loader, entry state.Entry) iter.Seq2[control.Path, error] {
-	return func(yield func(control.Path, error) bool) {
-		for _, path := range entry.Paths {
-			if !yield(path, nil) {
-				return
-			}
+// lostActs stands for a segment that a closed volume has lost.
+var lostActs = control.Act{By: "unknown", Action: control.ActsLost, Subject: "the record is damaged here", PathsUnknown: true}
+
+// segment returns what writes a segment. The one after the last has the pending acts.
+func segment(ctx context.Context, s *store.Store, record state.Record, number uint64) func(io.Writer) error {
+	if number > record.Segments {
+		return buffered(func(w *bufio.Writer) error { return writePending(ctx, w, s, s.Nodes(), record) })
+	}
+	closed := slices.IndexFunc(record.Closed, func(v state.Volume) bool { return number <= v.Last })
+	if closed < 0 {
+		return func(w io.Writer) error { return copyFile(ctx, w, s, record.Tree, segmentName(number)) }
+	}
+	return func(w io.Writer) error {
+		tree := record.Closed[closed].Tree
+		if IsDamage(copyFile(ctx, io.Discard, s, tree, segmentName(number))) {
+			return json.NewEncoder(w).Encode(lostActs)
 		}
-		for change, err := range manifest.Diff(ctx, nodes, entry.From, entry.To) {
-			if !yield(control.Path(change.Path), err) {
-				return
-			}
-		}
+		return copyFile(ctx, w, s, tree, segmentName(number))
 	}
 }
 
@@ -129,19 +160,9 @@ func Search(ctx context.Context, s *store.Store, record state.Record, q control.
 	if at.segment == 0 || at.segment > pending {
 		at = cursor{segment: pending}
 	}
-	tree := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}
 	room := replyBytes
-	for read := uint64(0); at.segment > 0 && len(page.Acts) < pageActs && read < pageBytes; {
-		produce := func(w io.Writer) error { return write(ctx, w, s.Nodes(), record.Pending) }
-		if at.segment < pending {
-			file, err := tree.Lookup(ctx, segmentName(at.segment))
-			if err != nil {
-				return page, err
-			}
-			produce = func(w io.Writer) error { return copyFile(ctx, w, s, file) }
-			read += file.Size
-		}
-		found, err := searchSegment(q, at.acts, room, produce)
+	for read := 0; at.segment > 0 && len(page.Acts) < pageActs && read < pageBytes; {
+		found, err := searchSegment(q, at.acts, room, segment(ctx, s, record, at.segment))
 		if err != nil {
 			return page, fmt.Errorf("segment %d of the record: %w", at.segment, err)
 		}
@@ -150,6 +171,7 @@ func Search(ctx context.Context, s *store.Store, record state.Record, q control.
 			continue
 		}
 		page.Acts = append(page.Acts, found.acts...)
+		read += found.read
 		room = found.room
 		if found.leftOut > 0 {
 			at.acts = found.leftOut
@@ -157,11 +179,16 @@ func Search(ctx context.Context, s *store.Store, record state.Record, q control.
 		}
 		at = cursor{segment: at.segment - 1}
 	}
+	page.Acts = slices.CompactFunc(page.Acts, func(a, b control.Act) bool { return a.Action == control.ActsLost && b.Action == a.Action })
 	page.Next = at.encode()
 	return page, nil
 }
 
-func copyFile(ctx context.Context, w io.Writer, s *store.Store, file manifest.Entry) error {
+func copyFile(ctx context.Context, w io.Writer, s *store.Store, tree object.ID, name string) error {
+	file, err := manifest.Tree{Nodes: s.Nodes(), Root: tree}.Lookup(ctx, name)
+	if err != nil {
+		return err
+	}
 	for chunk, err := range manifest.Chunks(ctx, s.Nodes(), file, 0) {
 		if err != nil {
 			return err
@@ -181,6 +208,7 @@ func copyFile(ctx context.Context, w io.Writer, s *store.Store, file manifest.En
 type findings struct {
 	acts    []control.Act // newest first
 	room    int           // what they left of it
+	read    int           // bytes
 	scanned uint64        // acts, matching or not
 	leftOut uint64        // how many of the first acts are still to be searched
 }
@@ -188,9 +216,9 @@ type findings struct {
 // searchSegment returns the newest matching acts that fit in room, of the segment
 // that produce writes. Unless limit is 0, it looks at only the first so many.
 func searchSegment(q control.RecordQuery, limit uint64, room int, produce func(io.Writer) error) (findings, error) {
-	segment := pipe(produce)
-	defer segment.Close()
-	lines := bufio.NewScanner(segment)
+	content := pipe(produce)
+	defer content.Close()
+	lines := bufio.NewScanner(content)
 	lines.Buffer(nil, maxLine)
 	type match struct {
 		control.Act
@@ -200,6 +228,7 @@ func searchSegment(q control.RecordQuery, limit uint64, room int, produce func(i
 	var act control.Act
 	found := findings{room: room}
 	for (limit == 0 || found.scanned < limit) && lines.Scan() {
+		found.read += len(lines.Bytes())
 		if text, isPath := bytes.CutPrefix(lines.Bytes(), []byte(" ")); isPath {
 			if err := notePath(&act, q, text); err != nil {
 				return found, err
@@ -255,6 +284,9 @@ func notePath(act *control.Act, q control.RecordQuery, text []byte) error {
 
 // matches keeps an act whose paths are unknown, since it may be the one that is sought.
 func matches(act control.Act, q control.RecordQuery) bool {
+	if act.Action == control.ActsLost {
+		return true
+	}
 	if q.ID != "" && act.ID != q.ID {
 		return false
 	}

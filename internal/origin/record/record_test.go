@@ -41,7 +41,7 @@ func TestLongActsComeInPagesThatFitAReply(t *testing.T) {
 					break
 				}
 				for _, size := range segments[record.Segments:] {
-					record.Tree = testrepo.Must(Append(t.Context(), s, record, record.Pending[:size]))
+					record.Tree = testrepo.Must(Append(t.Context(), s, record, record.Pending[:size], nil))
 					record.Segments++
 					record.Pending = record.Pending[size:]
 				}
@@ -61,7 +61,7 @@ func TestAVersionIsFoundWithAllOfItsOwnPaths(t *testing.T) {
 	var record state.Record
 	for _, versions := range [][]uint64{{1, 0, 2}, {3, 5, 6}, {7}} {
 		if record.Pending != nil {
-			record = state.Record{Tree: testrepo.Must(Append(t.Context(), s, record, record.Pending)), Segments: record.Segments + 1}
+			record = state.Record{Tree: testrepo.Must(Append(t.Context(), s, record, record.Pending, nil)), Segments: record.Segments + 1}
 		}
 		for _, version := range versions {
 			record.Pending = append(record.Pending, state.Entry{Act: control.Act{Version: version, Paths: paths[version]}})

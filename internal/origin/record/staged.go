@@ -9,9 +9,6 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// maxStagedBytes bounds an act's staged paths, which go through the log and wait in the state.
-const maxStagedBytes = 32 << 10
-
 // Staged returns the [control.Act.Staged] of some changes in tree order. It cuts them off at the greatest depth that fits.
 func Staged(changes iter.Seq2[manifest.Change, error]) ([]control.Path, error) {
 	list := stagedList{depth: manifest.MaxPath}
@@ -23,7 +20,7 @@ func Staged(changes iter.Seq2[manifest.Change, error]) ([]control.Path, error) {
 		if !onlyHolds {
 			list.add(c.Path)
 		}
-		for list.bytes > maxStagedBytes {
+		for list.bytes > maxLoggedBytes {
 			deeper := list
 			list = stagedList{depth: deeper.deepest - 1}
 			for _, path := range deeper.paths {

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
@@ -25,7 +24,7 @@ type Version struct {
 func FindVersion(ctx context.Context, s *store.Store, record state.Record, version uint64) (*Version, error) {
 	for _, entry := range record.Pending {
 		if entry.Version == version {
-			return &Version{entry.Act, pathsOf(ctx, s.Nodes(), entry)}, nil
+			return &Version{entry.Act, pathsOf(ctx, s, s.Nodes(), record, entry)}, nil
 		}
 	}
 	passed := false
@@ -48,7 +47,7 @@ func FindVersion(ctx context.Context, s *store.Store, record state.Record, versi
 func Backward(ctx context.Context, s *store.Store, record state.Record) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
 		for _, entry := range slices.Backward(record.Pending) {
-			if !yield(Version{entry.Act, pathsOf(ctx, s.Nodes(), entry)}, nil) {
+			if !yield(Version{entry.Act, pathsOf(ctx, s, s.Nodes(), record, entry)}, nil) {
 				return
 			}
 		}
@@ -67,12 +66,8 @@ func Backward(ctx context.Context, s *store.Store, record state.Record) iter.Seq
 	}
 }
 
-func actsOf(ctx context.Context, s *store.Store, record state.Record, segment uint64) (acts []Version, _ error) {
-	file, err := manifest.Tree{Nodes: s.Nodes(), Root: record.Tree}.Lookup(ctx, segmentName(segment))
-	if err != nil {
-		return nil, err
-	}
-	lines := readLines(func(w io.Writer) error { return copyFile(ctx, w, s, file) })
+func actsOf(ctx context.Context, s *store.Store, record state.Record, number uint64) (acts []Version, _ error) {
+	lines := readLines(segment(ctx, s, record, number))
 	for l, err := range lines {
 		if err != nil {
 			return nil, err

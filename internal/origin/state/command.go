@@ -106,6 +106,8 @@ type Publish struct {
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Patterns is how many immutable patterns it saw.
 	Patterns int `json:"patterns,omitempty"`
+	// Segments is how many the record had when Name was sought in its index, if it was.
+	Segments uint64 `json:"segments,omitempty"`
 	// Digest is its [RequestDigest]. It needs [Version7].
 	Digest string `json:"digest,omitempty"`
 	// Undoes is as in [control.Request].
@@ -129,6 +131,10 @@ type Draft struct {
 	Stamp     int64         `json:"stamp"`
 	Retention time.Duration `json:"retention"`
 	Message   string        `json:"message,omitempty"`
+	// Paths are those that it changes, unless they are in the tree List, as a [PathList]. From [Version8] on, it has neither
+	// only if it deletes what can't be listed.
+	Paths []control.Path `json:"paths,omitempty"`
+	List  object.ID      `json:"list,omitzero"`
 	// These go into the checkpoint with the version, from [Version8] on.
 	Tombstones []checkpoint.Tombstone `json:"tombstones,omitempty"`
 	SuiteDates []checkpoint.SuiteDate `json:"suite_dates,omitempty"`
@@ -149,7 +155,7 @@ type Tick struct {
 	Since   uint64        `json:"since"`
 	Elapsed time.Duration `json:"elapsed"`
 	Holds   []uint64      `json:"holds,omitempty"`
-	// Changed has the paths of versions that could not be archived, and that may expire. It needs [Version7].
+	// Changed has the paths of versions that could not be archived. It is only in the logs of release 0.7.0.
 	Changed []Changed `json:"changed,omitempty"`
 }
 
@@ -182,6 +188,16 @@ func (c Command) Trees() (trees []object.ID) {
 	for _, v := range c.Verdicts() {
 		if v.Next != nil && !v.Next.Tree.IsZero() {
 			trees = append(trees, v.Next.Tree)
+		}
+	}
+	return trees
+}
+
+// Lists returns the command's trees of [Draft.List], which a node must hold too.
+func (c Command) Lists() (trees []object.ID) {
+	for _, v := range c.Verdicts() {
+		if v.Next != nil && !v.Next.List.IsZero() {
+			trees = append(trees, v.Next.List)
 		}
 	}
 	return trees

@@ -40,8 +40,13 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 		return Result{Err: err}, true
 	case r == nil:
 		return Result{}, false
-	case r.Refusal != nil:
-		return Result{Err: control.Decided{Err: r.Refusal.Err()}}, true
+	}
+	return s.resultOf(r, repeated), true
+}
+
+func (s *State) resultOf(r *decision, repeated bool) Result {
+	if r.Refusal != nil {
+		return Result{Err: control.Decided{Err: r.Refusal.Err()}}
 	}
 	root, _ := s.Root(r.Version)
 	outcome := r.Counts.Outcome(root)
@@ -51,7 +56,7 @@ func (s *State) decision(by credential.Identity, id, name string) (_ Result, kno
 	outcome.Staged = r.Staged
 	outcome.LandedIn = r.LandedIn
 	outcome.FromStage = r.FromStage
-	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}, Digest: r.Digest}, true
+	return Result{Settlement: control.Settlement{Landed: true, Outcome: outcome}, Digest: r.Digest}
 }
 
 // publish applies the leader's verdict on a request. It checks again what may have
@@ -64,7 +69,7 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 	head := s.Head()
 	otherBasis := p.Basis != nil && *p.Basis != Basis{head.Tree, head.Stamp}
 	otherOrders := p.Takedowns != s.takedowns.Serial || p.Patterns != len(s.checkpoint.Immutable())
-	if p.Head != head.Version || otherBasis || otherOrders {
+	if p.Head != head.Version || otherBasis || otherOrders || s.missedOldID(by, p.ID, p.Name, p.Segments) {
 		return Result{Err: ErrStale}
 	}
 	err := cmp.Or(s.MayPublish(by), s.CheckLanding(p.Landing))

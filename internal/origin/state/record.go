@@ -16,10 +16,12 @@ import (
 // A Record is the state's part of the permanent record: the latest acts, and the
 // tree in the store to which the leader moves them. So it doesn't grow.
 type Record struct {
-	// Tree holds segments numbered from 1 to Segments.
-	Tree     object.ID `json:"tree,omitzero"`
-	Segments uint64    `json:"segments,omitempty"`
-	Pending  []Entry   `json:"pending,omitempty"` // oldest first
+	// Segments are numbered from 1. Tree holds those that follow the Closed volumes'.
+	Closed   []Volume   `json:"closed,omitempty"`
+	Tree     object.ID  `json:"tree,omitzero"`
+	Segments uint64     `json:"segments,omitempty"`
+	Pending  []Entry    `json:"pending,omitempty"` // oldest first
+	Lists    []PathList `json:"lists,omitempty"`
 }
 
 // An Entry is an act that has yet to be archived.
@@ -27,7 +29,7 @@ type Entry struct {
 	control.Act
 	// Index is its place in the log, or 0 if that was before a recovery. The acts of a group share one.
 	Index uint64 `json:"index"`
-	// From and To are the trees before and after a version.
+	// From and To are the trees before and after a version. They are equal if Paths has all that it changed.
 	From object.ID `json:"from,omitzero"`
 	To   object.ID `json:"to,omitzero"`
 }
@@ -37,6 +39,10 @@ type Archive struct {
 	Tree    object.ID `json:"tree"`
 	Segment uint64    `json:"segment"`
 	Through uint64    `json:"through"`
+	// IDs is as from [State.UnindexedIDs]. It needs [Version8], and so does the next.
+	IDs uint64 `json:"ids,omitempty"`
+	// NewVolume says that the tree has only this segment and those ids.
+	NewVolume bool `json:"new_volume,omitempty"`
 }
 
 // Changed lists the paths that a version changed.
@@ -81,6 +87,9 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 		entry = VersionEntry(head.Root, s.Head().Root)
 		entry.Index = index
 		s.describeVersion(&entry, c, head.Version)
+		if c.Publish != nil {
+			s.Record.takePaths(&entry, *c.Publish.Next)
+		}
 	case s.chain.Seq() != keys:
 		entry.Action = control.Rotated
 		entry.Subject = fmt.Sprint("key list ", s.chain.Seq())
@@ -126,11 +135,24 @@ func (s *State) describeVersion(entry *Entry, c Command, before uint64) {
 		for i := range s.Record.Pending {
 			s.Record.Pending[i].Index = 0
 		}
+		for i := range s.Record.Lists {
+			s.Record.Lists[i].Index = 0
+		}
 	case c.Publish.Landing != nil:
 		entry.Subject = "from stage " + c.Publish.Landing.String()
 	case c.Publish.Undoes != "":
 		entry.Action = control.Reverted
 		entry.Subject = c.Publish.Undoes
+	}
+}
+
+// takePaths makes a version's entry independent of the version's trees, which expire.
+func (r *Record) takePaths(entry *Entry, d Draft) {
+	switch {
+	case len(d.Paths) > 0:
+		entry.Paths, entry.From = d.Paths, entry.To
+	case !d.List.IsZero():
+		r.Lists = append(r.Lists, PathList{Tree: d.List, From: entry.From, To: entry.To, Index: entry.Index})
 	}
 }
 
@@ -196,7 +218,7 @@ func (s *State) countGrants(c Command) int {
 // RecordSoFar returns the record. Later commands leave it alone.
 func (s *State) RecordSoFar() Record {
 	record := s.Record
-	record.Pending = slices.Clone(record.Pending)
+	record.Pending, record.Lists = slices.Clone(record.Pending), slices.Clone(record.Lists)
 	return record
 }
 
@@ -210,14 +232,26 @@ func (r *Record) addMissed(acts []Entry) {
 	}
 }
 
-// archive goes by log index, not by count: a node that ran release 0.3.0 for
+func (s *State) archive(a Archive) error {
+	if err := s.Record.Archive(a); err != nil {
+		return err
+	}
+	s.Requests.noteIndexed(a.IDs)
+	return nil
+}
+
+// Archive takes in a segment. It goes by log index, not by count: a node that ran release 0.3.0 for
 // longer than the leader has fewer acts pending.
-func (r *Record) archive(a Archive) error {
+func (r *Record) Archive(a Archive) error {
 	if a.Segment != r.Segments+1 {
 		return ErrStale
+	}
+	if a.NewVolume {
+		r.Closed = append(slices.Clip(r.Closed), Volume{r.Tree, r.Segments})
 	}
 	r.Tree = a.Tree
 	r.Segments = a.Segment
 	r.Pending = slices.DeleteFunc(r.Pending, func(e Entry) bool { return e.Index <= a.Through })
+	r.Lists = slices.DeleteFunc(slices.Clone(r.Lists), func(list PathList) bool { return list.Index <= a.Through })
 	return nil
 }

@@ -47,6 +47,8 @@ type Recover struct {
 	// IDs are others that it includes, or may.
 	IDs    []checkpoint.ID
 	OldIDs checkpoint.Filter `json:",omitempty"`
+	// OldIDsLogged says that the log has seen all of those.
+	OldIDsLogged bool `json:",omitempty"`
 
 	// LeftBehind are the nodes of the cluster that it replaces.
 	LeftBehind []LeftNode `json:",omitempty"`
@@ -107,6 +109,8 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.Version = cmp.Or(r.Version, Version6)
+	s.beginOldIDs()
+	logHead, logged := s.Head().Version, s.Record
 	s.Halt = ""
 	s.noteLeftBehind(r.LeftBehind)
 	s.restoreUnmirrored(r.Unmirrored)
@@ -127,6 +131,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.restoreRequests(r)
+	s.restoreOldIDs(r, logHead, logged)
 	s.restoreStagedNames()
 	if !s.AtVersion7() { // which took stamps for the time, though they can run ahead
 		now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC()
@@ -191,7 +196,7 @@ func (s *State) restoreRequests(r Recover) {
 		}
 		return version
 	}
-	for _, request := range q.Decisions {
+	for _, request := range q.all() {
 		if request.Refusal != nil {
 			continue
 		}

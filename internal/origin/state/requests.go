@@ -23,11 +23,13 @@ const (
 
 // requests remembers what became of the latest requests. Nothing that it
 // forgets can land again: an id says how many requests had been decided when
-// it was issued, a renewal how many by then, and a name leaves a trace in Spent.
+// it was issued, a renewal how many by then, and a name leaves a trace in Spent
+// and its outcome in Old.
 type requests struct {
 	Decisions []*decision       `json:"records"` // oldest first
 	Forgotten uint64            `json:"forgotten"`
 	Spent     checkpoint.Filter `json:"spent,omitempty"`
+	Old       *oldIDs           `json:"old,omitempty"` // nil before [Version8]
 	// Renewed has the count at each slow request's last renewal, by the digest of its id.
 	Renewed map[string]uint64 `json:"renewed,omitempty"`
 
@@ -40,7 +42,7 @@ type requests struct {
 }
 
 type decision struct {
-	ID   string `json:"id"`             // a digest
+	ID   string `json:"id,omitempty"`   // a digest; only of the latest
 	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
 	// Digest is the [RequestDigest] of one that landed, from [Version7] on.
 	Digest   string           `json:"digest,omitempty"`
@@ -136,11 +138,11 @@ func (q *requests) find(publisher, id, name string) (r *decision, byName bool, e
 		if r := q.byDigest[key]; r != nil {
 			return r, true, nil
 		}
-		if q.Spent.Has(key, true) { // the permanent record would call it landed
+		if q.lost().Has(key, true) { // the permanent record would call it landed
 			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
 		}
-		if q.Spent.Has(key, false) {
-			return nil, false, fail.As(control.ErrForgotten, "the id %q was used over %d requests ago; if this is a new change, give it a new id", name, checkpoint.Recent)
+		if q.lost().Has(key, false) {
+			return nil, false, ErrLostID(name)
 		}
 	}
 	since, err := q.openAt(publisher, id)
@@ -216,8 +218,7 @@ func (q *requests) add(r *decision) {
 	q.Forgotten++
 	delete(q.byDigest, oldest.ID)
 	if oldest.Name != "" {
-		delete(q.byDigest, oldest.Name)
-		q.Spent.Add(oldest.Name, oldest.Refusal != nil)
+		q.retire(oldest)
 	}
 }
 
@@ -225,14 +226,16 @@ func (q *requests) index(r *decision) {
 	if q.byDigest == nil {
 		q.byDigest = map[string]*decision{}
 	}
-	q.byDigest[r.ID] = r
+	if r.ID != "" {
+		q.byDigest[r.ID] = r
+	}
 	if r.Name != "" {
 		q.byDigest[r.Name] = r
 	}
 }
 
 func (q *requests) reindex() {
-	for _, r := range q.Decisions {
+	for _, r := range q.all() {
 		q.index(r)
 	}
 }

@@ -53,7 +53,7 @@ func (s *State) restoreStagedNames() {
 	q := &s.Requests
 	for _, stage := range s.Staged.Open {
 		for _, r := range stage.Revisions {
-			if r.Name == "" || q.byDigest[r.Name] != nil || q.Spent.Has(r.Name, false) {
+			if r.Name == "" || q.byDigest[r.Name] != nil || q.lost().Has(r.Name, false) {
 				continue
 			}
 			at := &control.StageRevision{Name: stage.Name, Revision: r.Number}

@@ -273,12 +273,13 @@ func (s *State) land(l Landing) {
 		s.Staged.Landed = append(slices.Clip(earlier[max(0, len(earlier)+1-maxEndedStages):]), landed)
 	}
 	s.setStage(stage)
-	for _, r := range s.Requests.Decisions {
+	for _, r := range s.Requests.all() {
 		if r.awaitsLanding() && r.Staged.Name == l.Name && r.Staged.Revision <= l.Revision {
 			r.LandedIn = s.Head().Version
 			s.unsigned.landed = append(s.unsigned.landed, r)
 		}
 	}
+	s.Requests.settleOld()
 }
 
 func (s *State) setStage(stage Stage) {
@@ -381,10 +382,11 @@ func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
 
 // undoStaged lets the requests that made some revisions be made again, under the same names.
 func (q *requests) undoStaged(why string, gone func(control.StageRevision) bool) {
-	for _, r := range q.Decisions {
+	for _, r := range q.all() {
 		if r.awaitsLanding() && gone(*r.Staged) {
 			delete(q.byDigest, r.Name)
 			*r = decision{ID: r.ID, Refusal: &control.Failure{Message: why}}
 		}
 	}
+	q.settleOld()
 }

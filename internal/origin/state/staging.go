@@ -29,12 +29,13 @@ type Staging struct {
 
 // An Addition is the verdict on one of those publishes.
 type Addition struct {
-	By      credential.Identity `json:"by"`
-	ID      string              `json:"id"`
-	Name    string              `json:"name,omitempty"`
-	Message string              `json:"message,omitempty"`
-	Refusal *control.Failure    `json:"refusal,omitempty"`
-	Digest  string              `json:"digest,omitempty"` // as in [Publish]
+	By       credential.Identity `json:"by"`
+	ID       string              `json:"id"`
+	Name     string              `json:"name,omitempty"`
+	Message  string              `json:"message,omitempty"`
+	Refusal  *control.Failure    `json:"refusal,omitempty"`
+	Digest   string              `json:"digest,omitempty"`   // as in [Publish]
+	Segments uint64              `json:"segments,omitempty"` // likewise
 	// Made says that it is the next revision. Otherwise it had nothing to change.
 	Made   bool   `json:"made,omitempty"`
 	Size   uint64 `json:"size,omitempty"`
@@ -51,7 +52,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	}
 	for _, a := range g.Additions {
 		_, decided := s.decision(a.By, a.ID, a.Name)
-		if decided || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
+		if decided || s.missedOldID(a.By, a.ID, a.Name, a.Segments) || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
 			return Result{Err: ErrStale}
 		}
 	}

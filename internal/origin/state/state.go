@@ -156,9 +156,10 @@ func (s *State) execute(c Command) Result {
 	case c.Restore != nil:
 		err = s.restoreFile(*c.Restore)
 	case c.Archive != nil:
-		err = s.Record.archive(*c.Archive)
+		err = s.archive(*c.Archive)
 	case c.Raise != 0:
 		s.Version = max(s.Version, c.Raise)
+		s.beginOldIDs()
 	case !c.DateList.IsZero():
 		s.ListDate = NextListDate(s.ListDate, c.DateList)
 		return Result{ListDate: s.ListDate}

@@ -21,8 +21,8 @@ func (s *State) restoreUnmirrored(u Unmirrored) {
 
 // Refs returns the trees that it needs.
 func (u Unmirrored) Refs() (needed []refs.Ref) {
-	if !u.Record.Tree.IsZero() {
-		needed = append(needed, refs.Hashed(refs.Record, u.Record.Tree))
+	for _, tree := range u.Record.Trees() {
+		needed = append(needed, refs.Hashed(refs.Record, tree))
 	}
 	for _, tree := range u.Stages.Trees() {
 		needed = append(needed, refs.Hashed(refs.Stage, tree))

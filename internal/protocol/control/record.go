@@ -48,6 +48,8 @@ const (
 	Lifted    Action = "lift"
 	Rotated   Action = "rotate"
 	Recovered Action = "recover"
+	// ActsLost stands for a part of the record that is damaged.
+	ActsLost Action = "lost"
 
 	Staged        Action = "stage"
 	SpreadAStage  Action = "spread"

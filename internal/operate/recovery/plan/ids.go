@@ -21,6 +21,7 @@ func (d *decision) mergeIDs() {
 	known := []span{{1, min(d.log.head(), p.Descent.DroppedFrom-1)}}
 	knownOrAged := slices.Clone(known) // a checkpoint of release 0.6.0 lets go of old ids, which no better mirror would have either
 	ids := idSet{}
+	p.OldIDsLogged = true
 	for _, w := range slices.Backward(d.witnesses()) {
 		descent := d.descentFrom(w.Versions)
 		listed := span{w.IDsFrom, min(w.head(), descent.DroppedFrom-1)}
@@ -29,6 +30,7 @@ func (d *decision) mergeIDs() {
 		} else if len(w.OldIDs) > 0 && len(w.IDs) > 0 { // a thief's could refuse every new id
 			listed.first = max(listed.first, w.IDs[0].Version+1)
 		}
+		p.OldIDsLogged = p.OldIDsLogged && d.logHasOldIDs(w.Account)
 		known = append(known, listed)
 		if w.Seq > 0 {
 			listed.first = 1
@@ -48,6 +50,17 @@ func (d *decision) mergeIDs() {
 		p.IDsUnknown += versions.countOutside(known)
 		p.Checkpoint.LostIDs = p.Checkpoint.LostIDs || versions.countOutside(knownOrAged) > 0
 	}
+}
+
+// logHasOldIDs reports whether the log has seen all the ids that a witness no longer lists.
+func (d *decision) logHasOldIDs(w Account) bool {
+	if len(w.OldIDs) == 0 {
+		return true
+	}
+	if d.plan.Forked != 0 || len(w.IDs) == 0 {
+		return false
+	}
+	return !w.After(d.log.Position) || slices.ContainsFunc(d.log.IDs, func(id checkpoint.ID) bool { return id.Name == w.IDs[0].Name })
 }
 
 type idSet map[[checkpoint.NameSize]byte]checkpoint.ID

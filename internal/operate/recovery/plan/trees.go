@@ -25,7 +25,7 @@ func (p Plan) Refs() []refs.Ref {
 		all = append(all, refs.Hashed(refs.Entry, export.Head.Tree), refs.Hashed(refs.Entry, export.Base.Tree))
 	}
 	for _, other := range p.OtherRecords {
-		all = append(all, refs.Hashed(refs.Record, other.Tree))
+		all = append(all, state.Unmirrored{Record: other.Record}.Refs()...)
 	}
 	return slices.DeleteFunc(all, func(ref refs.Ref) bool { return ref.Tree.IsZero() })
 }
@@ -34,6 +34,8 @@ func (d *decision) isWhole(tree object.ID) bool {
 	_, incomplete := d.Incomplete[tree]
 	return !incomplete
 }
+
+func (d *decision) isLost(tree object.ID) bool { return !d.isWhole(tree) }
 
 // chooseTrees settles which versions and other trees are kept, and asks about those that aren't whole.
 func (d *decision) chooseTrees() error {
@@ -126,9 +128,12 @@ func (d *decision) keepOtherRecords(kept Account) (questions []Question) {
 		if a.Unmirrored == nil || !slices.ContainsFunc(a.Versions, parts) {
 			continue
 		}
-		other := OtherRecord{last(a.Versions), a.Unmirrored.Record}
+		record, lostActs := a.Unmirrored.Record.Without(d.isLost)
+		other := OtherRecord{last(a.Versions), record}
 		if !d.isWhole(other.Tree) {
-			other.Record = state.Record{Pending: other.Pending}
+			other.Record, lostActs = state.Record{Pending: other.Pending, Lists: other.Lists}, true
+		}
+		if lostActs {
 			questions = append(questions, p.lose("the other history's record"))
 		}
 		p.OtherRecords = append(p.OtherRecords, other)
@@ -136,15 +141,29 @@ func (d *decision) keepOtherRecords(kept Account) (questions []Question) {
 	return questions
 }
 
-// keepRecord takes an account's permanent record. If its archive is damaged, the longest whole one takes its place.
+// keepRecord takes an account's permanent record, less the closed volumes that nobody has whole.
 func (d *decision) keepRecord(from Account) []Question {
+	p := &d.plan
+	questions := d.keepOpenVolume(from)
+	var lostActs bool
+	if p.Unmirrored.Record, lostActs = p.Unmirrored.Record.Without(d.isLost); lostActs {
+		questions = append(questions, p.lose("an earlier part of "+state.UnmirroredKinds[refs.Record]))
+	}
+	return questions
+}
+
+// keepOpenVolume takes the record as it is. If its latest volume is damaged, the longest whole record takes its place.
+func (d *decision) keepOpenVolume(from Account) []Question {
 	p := &d.plan
 	record := from.Unmirrored.Record
 	p.Unmirrored.Record = record
 	if d.isWhole(record.Tree) {
 		return nil
 	}
-	var best state.Record
+	best := state.Record{Closed: record.Closed}
+	if len(best.Closed) > 0 {
+		best.Segments = last(best.Closed).Last
+	}
 	for _, saved := range d.logAndBackups(from) {
 		for _, older := range []state.Record{saved.Unmirrored.Record, saved.Earlier.Record} {
 			if older.IsLongerThan(best) && older.Segments < record.Segments && d.isWhole(older.Tree) {
@@ -156,6 +175,7 @@ func (d *decision) keepRecord(from Account) []Question {
 		return slices.ContainsFunc(record.Pending, func(other state.Entry) bool { return other.Index == e.Index && other.Time.Equal(e.Time) })
 	}
 	best.Pending = append(slices.DeleteFunc(slices.Clone(best.Pending), pendingStill), record.Pending...)
+	best.Lists = slices.Concat(best.Lists, record.Lists)
 	p.Unmirrored.Record = best
 	what := state.UnmirroredKinds[refs.Record]
 	if best.Segments > 0 {

@@ -1,0 +1,81 @@
+package record
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/store"
+)
+
+const (
+	// maxLoggedBytes bounds the paths that an act takes through the log, and that then wait in the state.
+	maxLoggedBytes = 32 << 10
+	// listName is that of the one file in a [state.PathList].
+	listName = "paths"
+)
+
+// FewPaths returns the paths in which two trees differ, unless they are too many for the log.
+func FewPaths(ctx context.Context, nodes manifest.Loader, from, to object.ID) (paths []control.Path, fit bool, _ error) {
+	paths, size, err := pathsWithin(diffPaths(ctx, nodes, from, to), maxLoggedBytes)
+	if err != nil || size > maxLoggedBytes {
+		return nil, false, err
+	}
+	return paths, true, nil
+}
+
+// WriteList makes the [state.PathList] of any number, and returns its tree.
+func WriteList(ctx context.Context, nodes manifest.Loader, from, to object.ID, put func(object.Object) error) (object.ID, error) {
+	file, err := buildFile(put, func(w *bufio.Writer) error { return writePaths(w, diffPaths(ctx, nodes, from, to)) })
+	if err != nil {
+		return object.ID{}, err
+	}
+	return extend(ctx, manifest.Tree{Nodes: nodes}, []manifest.Change{{Path: listName, New: file}}, put)
+}
+
+func writePaths(w *bufio.Writer, paths iter.Seq2[control.Path, error]) error {
+	for path, err := range paths {
+		if err != nil {
+			return err
+		}
+		text, _ := path.MarshalText() // never fails
+		if _, err := fmt.Fprintf(w, " %s\n", text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func diffPaths(ctx context.Context, nodes manifest.Loader, from, to object.ID) iter.Seq2[control.Path, error] {
+	return func(yield func(control.Path, error) bool) {
+		for change, err := range manifest.Diff(ctx, nodes, from, to) {
+			if !yield(control.Path(change.Path), err) {
+				return
+			}
+		}
+	}
+}
+
+// pathsOf yields the paths of a pending act. It compares the act's trees, in nodes, only if it has no sound list.
+func pathsOf(ctx context.Context, s *store.Store, nodes manifest.Loader, record state.Record, entry state.Entry) iter.Seq2[control.Path, error] {
+	return func(yield func(control.Path, error) bool) {
+		for _, path := range entry.Paths {
+			if !yield(path, nil) {
+				return
+			}
+		}
+		list := record.ListOf(entry)
+		copyList := func(w io.Writer) error { return copyFile(ctx, w, s, list, listName) }
+		if list.IsZero() || copyList(io.Discard) != nil {
+			diffPaths(ctx, nodes, entry.From, entry.To)(yield)
+			return
+		}
+		pathsAt(readLines(copyList), 0)(yield)
+	}
+}
