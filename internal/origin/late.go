@@ -21,8 +21,8 @@ const (
 	lateTimeout = time.Minute
 )
 
-// A lateReader applies checkpoints that were signed before a recovery, but found on mirrors only after it.
-// state/late.go has the rules.
+// A lateReader applies checkpoints that were signed before a recovery or a rotation, but found on mirrors only after it.
+// state/late.go and state/warrants.go have the rules.
 type lateReader struct {
 	gateway *gateway
 	replica *replica
@@ -43,7 +43,7 @@ type lateOffer struct {
 // consider has those of a mirror's checkpoints read that still count. It doesn't block: what it
 // has no room for is shown again.
 func (l *lateReader) consider(url string, e evidence) {
-	if url == "" || !l.expected() {
+	if url == "" || !l.mayWant() {
 		return
 	}
 	for _, note := range [][]byte{e.checkpoint, e.displaced} {
@@ -65,8 +65,12 @@ func (l *lateReader) consider(url string, e evidence) {
 
 func (l *lateReader) wants(at checkpoint.Position) bool {
 	_, done := l.done.Load(at)
-	return !done && l.expected() && view(l.replica, func(s *state.State) bool { return s.Heeds(at) })
+	expected := l.expected()
+	return !done && view(l.replica, func(s *state.State) bool { return s.Supersedes(at) || (expected && s.Heeds(at)) })
 }
+
+// mayWant reports whether any key has been retired.
+func (l *lateReader) mayWant() bool { return l.replica.keys().Seq() > 1 }
 
 // admit lets in a mirror whose grant is unknown too, since that may be in its checkpoint.
 func (l *lateReader) admit(from control.Caller) error {
@@ -92,7 +96,7 @@ func (l *lateReader) receive(ctx context.Context, from control.Caller, body io.R
 	if err := l.admit(from); err != nil {
 		return err
 	}
-	if !l.expected() {
+	if !l.mayWant() {
 		return nil
 	}
 	busy := &control.RetryError{Reason: "other checkpoints are being read"}
@@ -118,7 +122,7 @@ func (l *lateReader) receive(ctx context.Context, from control.Caller, body io.R
 	return l.apply(ctx, from.Name, found)
 }
 
-// expected reports whether any such checkpoint would count now.
+// expected reports whether such a checkpoint would count now, even for what has no warrant.
 func (l *lateReader) expected() bool {
 	now := l.gateway.clock.now(reading{})
 	return view(l.replica, func(s *state.State) bool { return s.AwaitsLate(now) })
@@ -130,7 +134,7 @@ func (l *lateReader) run(ctx context.Context) {
 	defer readers.Wait()
 	for range lateFetches {
 		readers.Go(func() {
-			warn := warnOnce(l.replica.log, "can't take in a checkpoint from before the recovery")
+			warn := warnOnce(l.replica.log, "can't take in a checkpoint of a retired key")
 			for {
 				select {
 				case offer := <-l.shown:
@@ -162,9 +166,23 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 	}
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	commands := view(l.replica, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) })
+	admin := credential.AdminKey(l.replica.repo.Authority)
+	if err := l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.WarrantedCommands(found, admin) }); err != nil {
+		return err
+	}
+	if l.expected() {
+		if err := l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) }); err != nil {
+			return err
+		}
+	}
+	l.done.Store(found.Position(), true)
+	return nil
+}
+
+func (l *lateReader) executeAll(ctx context.Context, mirror string, list func(*state.State) []state.Command) error {
+	commands := view(l.replica, list)
 	if len(commands) > 0 {
-		l.replica.log.Warn("a mirror has keys or takedowns that the recovery missed; they come into force, and slipway log --all lists them",
+		l.replica.log.Warn("a mirror has keys or takedowns that a recovery or a rotation missed; they come into force, and slipway log --all lists them",
 			"mirror", mirror, "changes", len(commands))
 	}
 	for _, command := range commands {
@@ -172,7 +190,6 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 			return err
 		}
 	}
-	l.done.Store(found.Position(), true)
 	return nil
 }
 

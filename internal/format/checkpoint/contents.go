@@ -40,6 +40,7 @@ const (
 	takedowns   section = 't'
 	tombstones  section = 'z'
 	versions    section = 'v'
+	warrants    section = 'q'
 )
 
 // key is that of the section's only record or, in a ring, of the count of all that it ever had.
@@ -69,6 +70,7 @@ type Contents struct {
 	Endings     []Ending
 	EndingsFrom uint64
 	Paths       PathRules
+	Warrants    []Warrant // unverified
 }
 
 // A Version is the ID of the root that has a number.
@@ -296,6 +298,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 			all.Grants = append(all.Grants, readGrant(r.key[1:], in))
 		case immutable, tombstones, suiteDates:
 			all.Paths.read(r.key, in)
+		case warrants:
+			all.Warrants = append(all.Warrants, readWarrant(r.key[1:], in.data))
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:

@@ -70,6 +70,9 @@ func (d *Draft) Add(all Contents) {
 		d.SetTag(t)
 	}
 	d.AddPathRules(all.Paths)
+	for _, w := range all.Warrants {
+		d.AddWarrant(w)
+	}
 	d.SetCluster(all.Cluster)
 	d.SetStages(all.Stages)
 	d.SetRevisions(all.Revisions)

@@ -105,6 +105,9 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 		keys = append(keys, present.Key)
 	}
 	a.noteRevoked(keys...) // first, since a revocation may land without an answer
+	if err := a.countersign(ctx, revocationsOf(keys)...); err != nil {
+		return err
+	}
 	_, err = control.RevokeKey.Do(ctx, a.origin, present)
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -38,6 +39,7 @@ func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.O
 	order, err := control.TakeDown.Do(ctx, a.origin, request)
 	if err == nil {
 		a.noteOrders(ctx)
+		err = a.countersign(ctx, checkpoint.OrderSubject(order))
 	}
 	if !errors.Is(err, fail.ErrUnavailable) && !errors.Is(err, fail.ErrUnknownOutcome) {
 		return order, err

@@ -44,6 +44,8 @@ type Restart struct {
 	EndingsFrom uint64              `json:"endings_from,omitempty"`
 	// Paths are the rules that the witnesses knew of.
 	Paths checkpoint.PathRules `json:"paths,omitzero"`
+	// Warrants are those that the recovery has dealt with.
+	Warrants []checkpoint.Warrant `json:"warrants,omitempty"`
 }
 
 // beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
@@ -112,7 +114,7 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 		all.OldIDs, all.IDsFrom, all.Revisions = s.Requests.Spent, r.IDsFrom, uint64(s.Staged.Revisions())
 	}
 	if s.AtVersion8() {
-		all.Paths = r.Paths
+		all.Paths, all.Warrants = r.Paths, r.Warrants
 	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
@@ -147,6 +149,7 @@ type unsigned struct {
 	stages       bool
 	endings      []checkpoint.Ending
 	paths        checkpoint.PathRules
+	warrants     []checkpoint.Warrant
 }
 
 // signChanges signs the next checkpoint, if a command has changed anything that it holds.
@@ -195,6 +198,9 @@ func (s *State) signChanges(c Command) error {
 		draft.SetRevisions(uint64(s.Staged.Revisions()))
 	}
 	draft.AddPathRules(changed.paths)
+	for _, w := range changed.warrants {
+		draft.AddWarrant(w)
+	}
 	draft.SetCluster(s.Cluster)
 	return s.sign(draft)
 }

@@ -21,7 +21,7 @@ import (
 //
 // Whoever has the retired key could thus revoke any key and withhold any file. So this holds only
 // for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
-// for a week after the last recovery at most.
+// for a week after the last recovery at most. What has a warrant needs none of that: see warrants.go.
 
 const lateWindow = 7 * 24 * time.Hour
 
@@ -62,6 +62,8 @@ type LateOrder struct {
 type LateGrant struct {
 	control.Grant
 	State checkpoint.GrantState `json:"state"`
+	// Warrant, if set, is that of its revocation, which then counts under any retired key.
+	Warrant *checkpoint.Warrant `json:"warrant,omitempty"`
 }
 
 var errNotHeeded = errors.New("the checkpoints of that key no longer count")
@@ -114,12 +116,12 @@ func (t *grantTable) lateGrants(found []checkpoint.Grant) []LateGrant {
 		own, known := states[g.Key]
 		switch {
 		case g.State.Outlasts(own):
-			revoked = append(revoked, LateGrant{fromCheckpoint(g), g.State})
+			revoked = append(revoked, LateGrant{Grant: fromCheckpoint(g), State: g.State})
 		case known:
 		case SurvivesRecovery(g):
-			unknown = append(unknown, LateGrant{fromCheckpoint(g), g.State})
+			unknown = append(unknown, LateGrant{Grant: fromCheckpoint(g), State: g.State})
 		default:
-			unknown = append(unknown, LateGrant{fromCheckpoint(g), checkpoint.Suspended})
+			unknown = append(unknown, LateGrant{Grant: fromCheckpoint(g), State: checkpoint.Suspended})
 		}
 	}
 	return append(revoked, unknown...)
@@ -162,7 +164,7 @@ func (t *grantTable) describeLateGrant(act *control.Act, g control.Grant) {
 }
 
 func (c Command) isLate() bool {
-	return c.LateGrant != nil || c.LateTag != nil || (c.Takedown != nil && c.Takedown.Late != nil)
+	return (c.LateGrant != nil && c.LateGrant.Warrant == nil) || c.LateTag != nil || (c.Takedown != nil && c.Takedown.Late != nil)
 }
 
 // Unconfirmed returns the IDs of the orders in force that rest only on a retired key, and so name nothing to erase.

@@ -171,9 +171,16 @@ func (r *recorder) addDay(day string) {
 	deletion := r.change(admin, "")
 	deletion.Publish.Next.Tombstones = []checkpoint.Tombstone{{Path: checkpoint.HashPath("a." + day), Sum: object.Sum([]byte(day))}}
 	deletion.Publish.Next.SuiteDates = []checkpoint.SuiteDate{{Folder: checkpoint.HashPath("dists/stable"), Unix: r.now.Unix()}}
+	deletion.Publish.Next.Paths = []control.Path{control.Path("a." + day)}
 	r.add(deletion)
+	large := r.change(admin, "")
+	large.Publish.Next.List = object.Sum([]byte(day + " paths"))
+	r.add(large)
 
 	r.addTakedown(day + " malware")
+	owner := newWarrantor(credential.Admin, admin.Name)
+	r.add(owner.countersign(checkpoint.OrderSubject(r.takedowns.Orders[len(r.takedowns.Orders)-1])))
+	r.add(Command{Settled: new(owner.sign(object.Sum([]byte(day))))})
 	r.addTakedown(day + " mistake")
 	r.add(Command{By: admin, Lift: uint64(len(r.takedowns.Orders))})
 	r.add(Command{Restore: &Restoration{Order: uint64(len(r.takedowns.Orders)), Version: r.Head().Version}})
@@ -182,7 +189,7 @@ func (r *recorder) addDay(day string) {
 	r.add(unsure)
 	r.add(Command{Redate: []checkpoint.Date{{Version: r.Head().Version, Unix: r.now.Unix() + 1}}})
 	r.add(Command{DateList: r.now})
-	r.add(Command{Archive: &Archive{Tree: object.Sum([]byte(day)), Segment: r.Record.Segments + 1, Through: uint64(len(r.log.Entries) - 3)}})
+	r.add(Command{Archive: &Archive{Tree: object.Sum([]byte(day)), Segment: r.Record.Segments + 1, Through: uint64(len(r.log.Entries) - 3), NewVolume: day == "second"}})
 	r.add(r.tick(40*time.Minute, r.Head().Version-1))
 	r.add(r.tick(40 * time.Minute))
 }
@@ -201,7 +208,7 @@ func (r *recorder) addRecovery() {
 		Version: NewestVersion, Lists: [][]byte{list}, Secret: secret, Retention: time.Hour, Content: head, Stamp: r.now.Unix(), Certain: head.Version,
 		Descent: Descent{Through: head.Version - 2, DroppedFrom: head.Version}, IDs: contents.IDs[:2],
 		Takedowns: r.takedowns.Orders, Grants: contents.Grants, Unmirrored: r.Unmirrored(),
-		Checkpoint: Restart{Cluster: r.Cluster, Tags: contents.Tags, HeedsFrom: r.chain.Seq(), Endings: contents.Endings, Paths: contents.Paths},
+		Checkpoint: Restart{Cluster: r.Cluster, Tags: contents.Tags, HeedsFrom: r.chain.Seq(), Endings: contents.Endings, Paths: contents.Paths, Warrants: contents.Warrants},
 	}
 	for _, root := range r.roots {
 		recovery.Retained = append(recovery.Retained, root.Version)

@@ -112,6 +112,11 @@ func (s *State) execute(c Command) Result {
 		err = errNotHeeded
 	case c.LateGrant != nil:
 		s.takeLateGrant(*c.LateGrant, s.Late.Names, c.Time)
+		s.noteWarrant(c.LateGrant.Warrant)
+	case c.Warrants != nil:
+		err = s.countersign(c.By, c.Warrants)
+	case c.Settled != nil:
+		s.noteWarrant(c.Settled)
 	case c.Publish != nil:
 		return s.publish(c.By, *c.Publish, c.Time)
 	case c.Staging != nil:

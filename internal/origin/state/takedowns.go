@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -18,6 +19,8 @@ type Takedown struct {
 	Replaces uint64 `json:"replaces,omitempty"`
 	// Late is the order of a late checkpoint that this one gives again.
 	Late *LateOrder `json:"late,omitempty"`
+	// Warrant is set in place of Late if that order has one.
+	Warrant *checkpoint.Warrant `json:"warrant,omitempty"`
 }
 
 // Takedowns returns the orders, signed under the current key.
@@ -41,6 +44,7 @@ func (s *State) takeDown(by credential.Identity, t Takedown) error {
 	if err := s.addOrder(by, t); err != nil {
 		return err
 	}
+	s.noteWarrant(t.Warrant)
 	if t.Late != nil {
 		s.Late.Orders = append(s.Late.Orders, *t.Late)
 	}

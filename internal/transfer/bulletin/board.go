@@ -14,6 +14,7 @@ package bulletin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"sync"
@@ -87,11 +88,13 @@ type Board struct {
 	nodeSets nodeSetCache
 	saved    checkpointLog
 
-	extending sync.Mutex // held while a key list is added
-	showing   sync.Mutex // orders reach the store and the state in one sequence
+	extending sync.Mutex            // held while a key list is added
+	showing   sync.Mutex            // orders reach the store and the state in one sequence
+	noted     trust.SignedTakedowns // the orders as their note has them
+	admin     ed25519.PublicKey     // see [Board.KeepWarrantedOrders]
 
-	withdrawing sync.Mutex // held while orders are saved
-	withdrawn   uint64     // the serial of the orders that the store has
+	withdrawing sync.Mutex      // held while orders are saved
+	withdrawn   trust.Takedowns // the orders that the store has
 	transfers   map[*transfer]struct{}
 	onTakedown  atomic.Pointer[takedownHooks]
 

@@ -38,6 +38,7 @@ func (b *Board) AdoptCheckpoint(c *checkpoint.Checkpoint) error {
 		s.Checkpoint = c
 		return true
 	})
+	b.dropSettledOrders()
 	return nil
 }
 

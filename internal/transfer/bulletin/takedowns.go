@@ -70,13 +70,19 @@ func (b *Board) replaceTakedowns(orders trust.SignedTakedowns) bool {
 	if orders.Serial <= b.State().Takedowns.Serial {
 		return false
 	}
+	b.noted = orders
+	b.putInForce(b.withWarranted(orders))
+	return true
+}
+
+// putInForce needs showing.
+func (b *Board) putInForce(orders trust.SignedTakedowns) {
 	b.store.Withhold(orders.Takedowns)
 	b.update(func(s *State) bool {
 		s.Takedowns = orders
 		s.Patches = slices.DeleteFunc(slices.Clone(s.Patches), func(p trust.SignedPatch) bool { return orders.CoversPatch(p.Version) })
 		return true
 	})
-	return true
 }
 
 // SaveTakedowns saves the orders, and has the store follow them.
@@ -84,13 +90,13 @@ func (b *Board) SaveTakedowns() error {
 	b.withdrawing.Lock()
 	defer b.withdrawing.Unlock()
 	orders := b.State().Takedowns
-	if orders.Serial == b.withdrawn {
+	if orders.Serial == b.withdrawn.Serial && len(orders.Orders) == len(b.withdrawn.Orders) {
 		return nil
 	}
 	if err := errors.Join(b.store.SetMeta(takedownsKey, orders.Note), b.store.Withdraw(orders.Orders)); err != nil {
 		return err
 	}
-	b.withdrawn = orders.Serial
+	b.withdrawn = orders.Takedowns
 	return nil
 }
 

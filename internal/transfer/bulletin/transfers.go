@@ -20,7 +20,7 @@ func (b *Board) BeginTransfer(ctx context.Context) (_ context.Context, end func(
 	ctx, cancel := context.WithCancel(ctx)
 	b.withdrawing.Lock()
 	defer b.withdrawing.Unlock()
-	t := &transfer{b.withdrawn, cancel, make(chan struct{})}
+	t := &transfer{b.withdrawn.Serial, cancel, make(chan struct{})}
 	if b.transfers == nil {
 		b.transfers = map[*transfer]struct{}{}
 	}
@@ -38,7 +38,7 @@ func (b *Board) BeginTransfer(ctx context.Context) (_ context.Context, end func(
 func (b *Board) stopOlderTransfers(ctx context.Context) error {
 	b.withdrawing.Lock()
 	older := maps.Clone(b.transfers)
-	maps.DeleteFunc(older, func(t *transfer, _ struct{}) bool { return t.serial == b.withdrawn })
+	maps.DeleteFunc(older, func(t *transfer, _ struct{}) bool { return t.serial == b.withdrawn.Serial })
 	b.withdrawing.Unlock()
 	for t := range older {
 		t.cancel()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // mergeDeclarations keeps the rules for paths that any believed witness has, and the stages' open names.
@@ -40,6 +41,23 @@ func (d *decision) mergeDeclarations() {
 		}
 	}
 	rules.Tombstones, rules.SuiteDates = byPathHash(tombstones), byPathHash(dates)
+}
+
+// mergeWarrants keeps the warrants of the orders that the plan has weighed, so that one which it drops stays dropped.
+func (d *decision) mergeWarrants() {
+	kept := map[object.ID]bool{}
+	for _, w := range append([]witness{{d.log.Account, true}}, d.witnesses()...) {
+		weighed := map[object.ID]bool{}
+		for _, order := range w.orders() {
+			weighed[checkpoint.OrderSubject(order)] = true
+		}
+		for _, warrant := range w.Warrants {
+			if (w.believed || weighed[warrant.Subject]) && !kept[warrant.Subject] {
+				kept[warrant.Subject] = true
+				d.plan.Checkpoint.Warrants = append(d.plan.Checkpoint.Warrants, warrant)
+			}
+		}
+	}
 }
 
 func byPathHash[T any](records map[checkpoint.PathHash]T) (sorted []T) {

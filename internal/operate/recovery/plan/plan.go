@@ -118,5 +118,6 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 	d.chooseTime()
 	d.describeFirstCheckpoint()
 	d.mergeDeclarations()
+	d.mergeWarrants()
 	return d.plan, nil
 }

@@ -1,0 +1,87 @@
+package checkpoint
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+)
+
+// A Warrant is the signature of whoever gave a takedown order or revoked a key. No thief of the online key can make
+// one, so it counts in a checkpoint of any key, however long ago that was retired.
+type Warrant struct {
+	Subject   object.ID         `json:"subject"` // from [OrderSubject] or [RevocationSubject]
+	Signer    ed25519.PublicKey `json:"signer"`
+	Signature []byte            `json:"signature"`
+}
+
+// OrderSubject stands for an order as it was given.
+func OrderSubject(o trust.Order) object.ID {
+	return sha256.Sum256(fmt.Appendf(nil, "order %d %s %d %x %s", o.ID, o.File, o.Stamp, o.Reason, o.Objects))
+}
+
+// RevocationSubject stands for the revocation of a key.
+func RevocationSubject(key KeyHash) object.ID {
+	return sha256.Sum256(fmt.Appendf(nil, "revocation %x", key[:]))
+}
+
+func (w Warrant) message() []byte { return append([]byte("slipway warrant v1\n"), w.Subject[:]...) }
+
+// NewWarrant signs a subject.
+func NewWarrant(subject object.ID, sign func(message []byte) (ed25519.PublicKey, []byte)) Warrant {
+	w := Warrant{Subject: subject}
+	w.Signer, w.Signature = sign(w.message())
+	return w
+}
+
+// IsBy reports whether a key has signed the warrant.
+func (w Warrant) IsBy(key ed25519.PublicKey) bool {
+	return len(key) == ed25519.PublicKeySize && key.Equal(w.Signer) && ed25519.Verify(key, w.message(), w.Signature)
+}
+
+func (w Warrant) key() string { return warrants.key() + string(w.Subject[:]) }
+
+func (w Warrant) value() []byte { return slices.Concat([]byte(w.Signer), w.Signature) }
+
+func readWarrant(subject string, value []byte) Warrant {
+	at := min(len(value), ed25519.PublicKeySize)
+	w := Warrant{Signer: value[:at], Signature: value[at:]}
+	copy(w.Subject[:], subject)
+	return w
+}
+
+// AddWarrant adds one, in place of any with its subject.
+func (d *Draft) AddWarrant(w Warrant) { d.set(w.key(), w.value()) }
+
+// Warrant returns the one with a subject, unverified.
+func (c *Checkpoint) Warrant(subject object.ID) (_ Warrant, found bool) {
+	value := c.table().get(Warrant{Subject: subject}.key())
+	return readWarrant(string(subject[:]), []byte(value)), value != ""
+}
+
+// OrdersUnknownTo yields the orders in force in c that have a warrant which a later checkpoint lacks. Neither is verified.
+func (c *Checkpoint) OrdersUnknownTo(later *Checkpoint) iter.Seq2[trust.Order, Warrant] {
+	return func(yield func(trust.Order, Warrant) bool) {
+		note, _ := trust.ParseTakedowns([]byte(c.table().get(takedowns.key()))) // or it has none
+		for _, order := range note.Orders {
+			w, found := c.Warrant(OrderSubject(order))
+			if found && !order.Lifted && later.table().get(w.key()) != string(w.value()) && !yield(order, w) {
+				return
+			}
+		}
+	}
+}
+
+// Settles reports whether some orders leave nothing to do about one of another history: the file
+// is taken down, or that very order or a later one has been lifted.
+func Settles(orders trust.Takedowns, other trust.Order) bool {
+	own, found := orders.Latest(other.File)
+	if !found || !own.Lifted {
+		return found && !own.Unconfirmed()
+	}
+	return own.Stamp > other.Stamp || (own.Stamp == other.Stamp && own.ID >= other.ID)
+}

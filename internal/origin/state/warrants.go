@@ -1,0 +1,96 @@
+package state
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
+)
+
+// A rotation or a recovery may miss a takedown or a revocation, whose only copy is then in a checkpoint of a retired key.
+// If it has a [checkpoint.Warrant], it comes into force whenever that turns up. The warrant is kept for good, so that
+// an order comes back only once, and stays lifted.
+
+// roomForWarrants is the size up to which a checkpoint takes them.
+const roomForWarrants = checkpoint.MaxSize * 3 / 4
+
+// countersign keeps those of a caller's warrants that are for an order, or for a key that it may revoke.
+func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warrant) error {
+	if _, err := s.Authorize(by, control.MayGrantMirrors); err != nil || !s.AtVersion8() {
+		return err
+	}
+	if s.checkpoint.Signed().Size > roomForWarrants {
+		return fail.As(fail.ErrUsage, "the checkpoint has no room for more signatures")
+	}
+	isAdmin := by.Role == credential.Admin
+	allowed := map[object.ID]bool{}
+	for _, order := range s.takedowns.Orders {
+		allowed[checkpoint.OrderSubject(order)] = isAdmin
+	}
+	for _, g := range s.allGrants() {
+		allowed[checkpoint.RevocationSubject(g.Key)] = isAdmin || g.Role == string(credential.Mirror)
+	}
+	key, _ := hex.DecodeString(by.Key) // or nothing is by it
+	for _, w := range warrants {
+		_, known := s.checkpoint.Warrant(w.Subject)
+		if allowed[w.Subject] && (isAdmin || !known) && w.IsBy(key) {
+			s.noteWarrant(&w)
+		}
+	}
+	return nil
+}
+
+func (s *State) noteWarrant(w *checkpoint.Warrant) {
+	if w != nil {
+		s.unsigned.warrants = append(s.unsigned.warrants, *w)
+	}
+}
+
+// Supersedes reports whether a checkpoint is of a retired key, and may have what this history lacks.
+func (s *State) Supersedes(p checkpoint.Position) bool {
+	return s.AtVersion8() && checkpoint.Compare(s.checkpoint, p) == checkpoint.Superseded
+}
+
+// WarrantedCommands returns those that take into force what such a checkpoint has warrants for.
+// A takedown among them is as from [State.LateCommands].
+func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.PublicKey) (commands []Command) {
+	if !s.Supersedes(found.Position()) {
+		return nil
+	}
+	by := credential.Identity{Role: credential.Admin, Name: recoverer}
+	for _, g := range s.allGrants() {
+		w, has := found.Warrant(checkpoint.RevocationSubject(g.Key))
+		if has && g.State != checkpoint.Revoked && (w.IsBy(admin) || g.Role == string(credential.Mirror) && s.isByRegistrar(w)) {
+			commands = append(commands, Command{By: by, LateGrant: &LateGrant{fromCheckpoint(g), checkpoint.Revoked, &w}})
+		}
+	}
+	for order, w := range found.OrdersUnknownTo(s.checkpoint) {
+		if !w.IsBy(admin) {
+			continue
+		}
+		if checkpoint.Settles(s.takedowns.Takedowns, order) {
+			commands = append(commands, Command{By: by, Settled: &w})
+			continue
+		}
+		takedown := Takedown{Order: order, Warrant: &w}
+		if own, _ := s.takedowns.Latest(order.File); own.Unconfirmed() {
+			takedown.Replaces = own.ID
+		}
+		commands = append(commands, Command{By: by, Takedown: &takedown})
+	}
+	return commands
+}
+
+// isByRegistrar reports whether a registrar that hasn't been revoked has signed a warrant.
+func (s *State) isByRegistrar(w checkpoint.Warrant) bool {
+	key := hex.EncodeToString(w.Signer)
+	g, known := s.findGrant(key)
+	if !known {
+		g.Grant, known = s.findSuspended(key)
+	}
+	return known && g.Role == credential.Registrar && !g.Revoked && w.IsBy(w.Signer)
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"testing"
+
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/credential"
+)
+
+// A warrantor is a key that can sign.
+type warrantor struct {
+	credential.Identity
+	public ed25519.PublicKey
+	secret ed25519.PrivateKey
+}
+
+func newWarrantor(role credential.Role, name string) warrantor {
+	seed := object.Sum([]byte(name))
+	secret := ed25519.NewKeyFromSeed(seed[:])
+	public := secret.Public().(ed25519.PublicKey)
+	return warrantor{credential.Identity{Role: role, Name: name, Key: hex.EncodeToString(public)}, public, secret}
+}
+
+func (w warrantor) sign(subject object.ID) checkpoint.Warrant {
+	return checkpoint.NewWarrant(subject, func(message []byte) (ed25519.PublicKey, []byte) { return w.public, ed25519.Sign(w.secret, message) })
+}
+
+func (w warrantor) countersign(subject object.ID) Command {
+	return Command{By: w.Identity, Warrants: []checkpoint.Warrant{w.sign(subject)}}
+}
+
+func revocationOf(key credential.Identity) object.ID {
+	return checkpoint.RevocationSubject(checkpoint.HashKey(key.Key))
+}
+
+func (f *fixture) order(content string) object.ID {
+	f.must(Command{By: admin, Takedown: &Takedown{Order: trust.Order{File: object.Sum([]byte(content)), Reason: "bad"}, Head: f.Head().Version}})
+	return checkpoint.OrderSubject(f.takedowns.Orders[len(f.takedowns.Orders)-1])
+}
+
+func (f *fixture) heedWarrants(lost *fixture, adminKey ed25519.PublicKey) {
+	for _, c := range f.WarrantedCommands(lost.Checkpoint(), adminKey) {
+		if c.Takedown != nil {
+			c.Takedown.Head = f.Head().Version
+		}
+		f.must(c)
+	}
+}
+
+func TestOnlyTheAdminsWarrantBringsAnOrderBackAndOnlyOnce(t *testing.T) {
+	owner, thief := newWarrantor(credential.Admin, "admin"), newWarrantor(credential.Admin, "thief")
+	lost := newFixture(t)
+	lost.must(lost.change(admin, ""))
+	lost.must(owner.countersign(lost.order("lifted since")))
+	f := lost.inNextEpoch(Restart{})
+	f.must(Command{By: admin, Lift: 1})
+
+	lost.order("unsigned")
+	lost.must(thief.countersign(lost.order("forged")))
+	lost.must(owner.countersign(lost.order("lifted there")))
+	lost.must(Command{By: admin, Lift: 4})
+	for range 5 { // so that its stamp is beyond the recovered origin's
+		lost.must(lost.change(admin, ""))
+	}
+	lost.must(owner.countersign(lost.order("real")))
+	f.heedWarrants(lost, owner.public)
+	for content, want := range map[string]bool{"lifted since": false, "unsigned": false, "forged": false, "lifted there": false, "real": true} {
+		if f.isDown(content) != want {
+			t.Errorf("%q is taken down: %v", content, !want)
+		}
+	}
+	f.must(Command{By: admin, Lift: 2})
+	if again := f.restored().WarrantedCommands(lost.Checkpoint(), owner.public); len(again) > 0 {
+		t.Errorf("shown again, it gives %+v", again)
+	}
+}
+
+func TestWhoseWarrantBringsARevocationBack(t *testing.T) {
+	owner := newWarrantor(credential.Admin, "admin")
+	registrar, stolen := newWarrantor(credential.Registrar, "registrar"), newWarrantor(credential.Registrar, "stolen")
+	lost := newFixture(t)
+	for _, key := range []credential.Identity{registrar.Identity, stolen.Identity, mirrorKey("a", "a"), mirrorKey("b", "b"), mirrorKey("c", "c"), mirrorKey("d", "d")} {
+		lost.must(grantTo(key))
+	}
+	f := lost.inNextEpoch(Restart{})
+	f.must(Command{By: admin, Revoke: stolen.Name})
+
+	lost.must(owner.countersign(revocationOf(mirrorKey("a", "a"))))
+	lost.must(registrar.countersign(revocationOf(mirrorKey("a", "a")))) // which must not replace the admin's
+	lost.must(registrar.countersign(revocationOf(mirrorKey("b", "b"))))
+	lost.must(stolen.countersign(revocationOf(mirrorKey("c", "c"))))
+	lost.must(Command{By: admin, Revoke: "d"})
+	forged := registrar.sign(revocationOf(builder))
+	lost.must(Command{Settled: &forged})
+	if kept, _ := lost.Checkpoint().Warrant(revocationOf(mirrorKey("a", "a"))); !kept.IsBy(owner.public) {
+		t.Error("the admin's warrant was replaced")
+	}
+	f.heedWarrants(lost, owner.public)
+	for key, want := range map[credential.Identity]bool{mirrorKey("a", "a"): true, mirrorKey("b", "b"): true, mirrorKey("c", "c"): false, mirrorKey("d", "d"): false, builder: false} {
+		if f.Revoked(key) != want {
+			t.Errorf("%s is revoked: %v", key.Name, !want)
+		}
+	}
+}
