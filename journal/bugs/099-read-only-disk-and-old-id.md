@@ -1,6 +1,6 @@
 # 99. A read-only disk stops serving, and an old `--id` is refused
 
-State: partly fixed (an old `--id` that made no version, or that landed under 0.4.0, is still refused); the other cases of 99 have their own entries
+State: fixed (ids that an earlier release or a recovery without the log had forgotten are still refused)
 
 **Found by** the project's own journal, and reproduced by a model on 0.4.0.
 
@@ -26,3 +26,7 @@ cases read-only-disk-stops-serving and id-refused-after-20000 pass; only the fir
 
 **For the changelog** A node now starts and serves on a disk that has turned read-only. An `--id` that lands under this release returns its version however long
 ago that was.
+
+## In 0.8.0
+
+Every named request's outcome goes into [an exact index](../record-with-the-version.md#ids). `TestAnOldIDGivesItsOutcomeFromTheIndex` and `TestNoNewIDIsTakenForAUsedOne` replace the two expected failures.

@@ -20,3 +20,7 @@ On real programs the same damage also kept a one-node origin from ever starting 
 **Test.** `TestNodesJoinPastAnObjectThatNobodyHas`, whose simpler form was an expected failure; the case. `TestANodeJoinsPastADamagedRecord`, seen to fail without its fix. `TestKnownANodeJoinsPastADamagedStage` and `TestKnownADamagedRecordTakesNewSegments` show the rest.
 
 **Cost.** None.
+
+## In 0.8.0
+
+A damaged record is closed as a volume, and [goes on in a new tree](../record-with-the-version.md#a-damaged-record). `TestADamagedRecordTakesNewSegments` was an expected failure.

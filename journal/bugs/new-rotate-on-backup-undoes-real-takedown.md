@@ -1,6 +1,6 @@
 # `rotate` on a backup undoes a real takedown everywhere
 
-State: fixed (an order that no note beside `admin.key` has can't be told from a thief's)
+State: fixed
 
 **Found by** a model's independent test of the operator's tools. 0.4.0 forgets the order anyway.
 
@@ -15,3 +15,7 @@ State: fixed (an order that no note beside `admin.key` has can't be told from a 
 **Cost** `rotate` also refuses if that file is damaged.
 
 **For the changelog** `rotate` refuses an origin that has lost a takedown which `admin.key.takedowns` has.
+
+## In 0.8.0
+
+The admin's key [signs each order](../warrants.md), so a mirror can tell it from a thief's without the notes. It keeps the order through the rotation, and the origin takes it back. `TestNoRotationOrRecoveryUndoesATakedownOrARevocation`.

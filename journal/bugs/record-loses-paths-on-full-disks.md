@@ -1,6 +1,6 @@
 # The record lost paths while disks were full, and a fork's other acts
 
-State: fixed, but for one case, which the record admits
+State: fixed (but for a large deletion that is published onto disks that are already full)
 
 **Found by** a model that read the manual.
 
@@ -17,3 +17,8 @@ What remains: a version with over 128 KiB of paths, if the disks fill within one
 **Test.** `TestTheRecordKeepsThePathsOfVersionsThatExpireWhileDisksAreFull` and `TestTheRecordOfAForksOtherSideIsSaved`.
 
 **Cost.** Each tick, a minute apart by default, compares the trees of the pending versions.
+
+## In 0.8.0
+
+A version's paths are now [saved with it](../record-with-the-version.md), and ticks carry none. `TestTheRecordKeepsManyPathsIfDisksFillAtOnce` was an expected failure.
+A deletion of over 32 KiB of paths goes ahead without its list if there is no room for that. Its paths are lost only if the disks then stay full until its parent expires.

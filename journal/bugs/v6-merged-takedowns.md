@@ -24,3 +24,7 @@ That alone left the real case failing: the mirror had never checked in, so `reco
 **What is left** A mirror can't tell an order that a recovery missed from one that it dropped. So until it has reached the origin, it may fetch that file from a peer and serve it.
 
 **For the changelog** If a file was published again on an origin that had lost its takedown, `recover` kept the order but not the erasure, and mirrors stopped at that version.
+
+## In 0.8.0
+
+What was left is fixed by [warrants](../warrants.md): a mirror keeps an order that the admin signed until the origin's checkpoint shows that it has been dealt with. `TestNoRotationOrRecoveryUndoesATakedownOrARevocation`.
