@@ -23,27 +23,28 @@ const listJob = "list "
 // changedPaths are those of a draft, as in [state.Draft].
 type changedPaths struct {
 	few    []control.Path
+	many   bool // they need a list, which has yet to be written
 	list   object.ID
 	unsent []object.ID // the first of the list's objects
 }
 
-// listPaths lists what a draft changes. One that has only been carried over to another head keeps its long list,
-// which may then name a folder that the head has made meanwhile.
-func (d *draft) listPaths(ctx context.Context, carriedOver bool) error {
+// listFewPaths lists what a draft changes, unless that needs [draft.listManyPaths]. One that has only been carried
+// over to another head keeps its long list, which may then name a folder that the head has made meanwhile.
+func (d *draft) listFewPaths(ctx context.Context, carriedOver bool) error {
 	if carriedOver && !d.paths.list.IsZero() || d.replica.clusterVersion() < state.Version8 {
 		return nil
 	}
-	d.paths = changedPaths{}
 	few, fit, err := record.FewPaths(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree())
-	if fit {
-		d.paths.few = few
-	} else if err == nil {
-		err = d.writeList(ctx)
-	}
-	if record.IsDamage(err) { // to delete a damaged folder is the way to be rid of it
+	d.paths = changedPaths{few: few, many: !fit}
+	return d.excuseList(err)
+}
+
+// listManyPaths writes the long list, if the draft still needs one.
+func (d *draft) listManyPaths(ctx context.Context) error {
+	if !d.paths.many || !d.makesVersion() {
 		return nil
 	}
-	return d.unlessOnlyDeleting(err)
+	return d.excuseList(d.writeList(ctx))
 }
 
 func (d *draft) writeList(ctx context.Context) error {
@@ -58,14 +59,14 @@ func (d *draft) writeList(ctx context.Context) error {
 	if err := cmp.Or(w.Close(), err); err != nil {
 		return err
 	}
-	d.paths.list, d.paths.unsent = list, unsent
+	d.paths = changedPaths{list: list, unsent: unsent}
 	return nil
 }
 
 // storeList makes a long list durable here and on a quorum, so that its entry won't hold up the log.
 func (d *draft) storeList(ctx context.Context) error {
-	if d.paths.list.IsZero() {
-		return nil
+	if err := d.listManyPaths(ctx); err != nil || d.paths.list.IsZero() {
+		return err
 	}
 	release, err := d.replica.recordRefs.Keep(d.paths.list)
 	d.onClose(release)
@@ -75,14 +76,15 @@ func (d *draft) storeList(ctx context.Context) error {
 		err = d.replicator.NewForwarder(d.leader.ctx, sending, listJob+rand.Text()).SendTree(sending, d.paths.list, d.paths.unsent, 0)
 	}
 	d.paths.unsent = nil
-	return d.unlessOnlyDeleting(err)
+	return d.excuseList(err)
 }
 
-// unlessOnlyDeleting lets a draft that brings no content do without its list where there is no room for that.
-// The record then compares its trees, if it has room before they expire.
-func (d *draft) unlessOnlyDeleting(err error) error {
+// excuseList lets a draft do without its list if it deletes a damaged folder, or if there is no room and it brings
+// no content. The record then compares its trees, if it can before they expire.
+func (d *draft) excuseList(err error) error {
 	_, refused := errors.AsType[*control.RetryError](err)
-	if d.result.NewBytes > 0 || !refused && !errors.Is(err, store.ErrFull) {
+	noRoom := refused || errors.Is(err, store.ErrFull)
+	if !record.IsDamage(err) && (!noRoom || d.result.NewBytes > 0) {
 		return err
 	}
 	d.paths = changedPaths{}
