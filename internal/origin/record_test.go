@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // actsOf returns the record's matching acts, oldest first, as lines.
@@ -177,4 +180,40 @@ func stayFull(c *cluster, period time.Duration) {
 		defer diskOf(n).noNewPacks.Store(false)
 	}
 	time.Sleep(period)
+}
+
+func TestALargeDeletionLandsOnDisksThatHaveNoRoomForItsList(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, withDisks(3), func(t *testing.T, c *cluster) {
+		c.Publish(morePathsThanTheLogTakes())
+		for _, n := range c.Nodes {
+			diskOf(n).noNewPacks.Store(true)
+		}
+		emptied := change{Request: request{Overwrite: true, AllowMassDelete: true}, Delete: []string{"many"}}
+		outcome, err := emptied.Send(t.Context(), c.Client(c.AdminKey))
+		check(t, err)
+		last := fmt.Sprintf("many/%0200d", 699)
+		wantActs(t, c, control.RecordQuery{Path: control.Path(last)}, `admin publish 1 "" [`+last+`]`, fmt.Sprintf(`admin publish %d "" [%s]`, outcome.Version, last))
+	})
+}
+
+func TestARecoveryKeepsAListOfPathsAndGivesUpADamagedVolume(t *testing.T) {
+	withDamagedRecord(t, func(t *testing.T, c *cluster, _ object.ID) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "three"})
+		c.Publish(files{"g": "four"})
+		time.Sleep(time.Minute)
+		c.Publish(morePathsThanTheLogTakes())
+		node.Stop()
+		recovery := recoveryOf(c, node)
+		_, err := recovery.Run(t.Context())
+		wantRefusal(t, err, "an earlier part of the permanent record")
+		recovery.Without = append(recovery.Without, plan.DamagedFiles)
+		testrepo.Must(recovery.Run(t.Context()))
+		node.Start()
+		time.Sleep(time.Minute)
+		last := fmt.Sprintf("many/%0200d", 699)
+		wantActs(t, c, control.RecordQuery{Path: control.Path(last)}, `unknown lost 0 "the recor" []`, `admin publish 5 "" [`+last+`]`)
+		wantActs(t, c, control.RecordQuery{Path: "g"}, `unknown lost 0 "the recor" []`, `admin publish 4 "" [g]`)
+	})
 }

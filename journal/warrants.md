@@ -1,0 +1,28 @@
+# Warrants: a takedown or a revocation that outlasts any key
+
+**The problem.** The online key alone signed orders and revocations, and a new key's word replaced the old one's. That is how `rotate` ends a theft. It also undid a true takedown, if the origin had gone back to a backup and the admin's notes were lost.
+After a recovery, a mirror that had been away served the file again until it reached the origin, and for good if that took over a week or a rotation came first.
+A true order and a thief's had the same signature, so no rule about when to believe the old key could serve both.
+
+| Option | Why not |
+|---|---|
+| `rotate` asks the mirrors first | The mirror that matters is the one that is away. |
+| Mirrors keep every order until a root-signed list drops it | A thief can give each mirror other orders, which the admin could never list. |
+| `rotate` keeps the old key's orders unless told `--stolen` | A removed node's disk could then withhold files for ever, and the safe command would no longer be the default. |
+| Only the issuer's signature counts, and lifts and tags have one too | It changes the note that every released mirror and client reads, and every existing order must be signed again. It would also stop a retired key's false revocations, which this design leaves. |
+| **The issuer's signature is added, in a section of the checkpoint** | Chosen. Released mirrors pass the section on, and nothing else changes for them. |
+
+None of the others was built.
+
+**The rule.** A warrant that the origin's checkpoint lacks takes effect, whichever retired key's checkpoint shows it. The origin then keeps it for good.
+That set is the whole memory: it makes an order come back only once, lets a lift or `recover --drop-takedown` hold, and tells a mirror when to stop obeying an order by itself. Lifts need no signature, since to lose one is safe.
+
+A first plan did without the set, and compared stamps. It fails after a rotation on a backup: the order is given again under an *earlier* stamp than it first had, so its lift would look older than the order.
+
+The admin signs an order after the origin has drawn it up, since only then are its hash and objects known. The objects are signed too, or a thief could attach another file's to a true warrant.
+A revocation is signed before it is asked for, so that a rerun, which finds no key left to revoke, has nothing to make up.
+
+**Cost.** One more log entry for each `takedown` and `revoke`, and 130 bytes of checkpoint for each order or key. A leader reads each checkpoint that a key change displaced once, also after the first week.
+
+**What remains.** An act of which no copy survives is lost. A mirror keeps one displaced checkpoint, so it can lose a warrant if it follows two lossy recoveries without reaching the origin between them.
+A mirror of 0.7.0 serves the file until the origin has read its checkpoint. For a week after a recovery, the retired key can still revoke keys and withhold files with no warrant.
