@@ -38,6 +38,8 @@ type draft struct {
 	// or that judging it was given up.
 	outdated bool
 
+	paths changedPaths
+
 	slow      bool // judging it takes too long for a turn
 	nodesMade int  // in all tries
 	bulky     bool // so does remaking its nodes, or sending them
@@ -72,6 +74,7 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	d.on = &on
 	d.outdated = false
 	d.unsentNodes = nil
+	d.paths = changedPaths{}
 	d.refusal = nil
 	d.result, err = d.judge.Apply(ctx, on, stamp)
 	if _, refused := errors.AsType[commit.Refusal](err); refused {
@@ -140,14 +143,17 @@ func (d *draft) keep(head sequencer.Head) commit.Head {
 	return head.Head
 }
 
-// seal proves that every object beneath the new tree is in the store.
+// seal proves that every object beneath the new tree is in the store, and lists the paths that it changes.
 func (d *draft) seal(ctx context.Context) error {
 	d.bulky = d.bulky || d.tooManyUnsent()
 	d.slow = d.slow || d.bulky || d.result.Asked > maxTurnChanges || d.judge.HasSlowIndexes()
 	if !d.makesVersion() || d.DryRun {
 		return nil
 	}
-	return d.sealTree(ctx, d.tree())
+	if err := d.sealTree(ctx, d.tree()); err != nil {
+		return err
+	}
+	return d.listFewPaths(ctx)
 }
 
 // sealTree seals a tree. Its error tells objects that the publisher never uploaded from those that this node has
@@ -183,6 +189,7 @@ func (d *draft) store(ctx context.Context) error {
 		}
 		return err
 	})
+	storing.Go(func() error { return d.storeList(ctx) })
 	err := storing.Wait()
 	d.storeTook = time.Since(began)
 	d.unsentContent = nil
@@ -207,16 +214,17 @@ func (d *draft) blameDamage(ctx context.Context, err error) error {
 // item returns the verdict for the log.
 func (d *draft) item() sequencer.Item {
 	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Digest: d.digest, Undoes: d.Undoes, UndoesIn: d.undoneFolders(), Landing: d.landing, Refusal: d.refusal}}
+	verdict.Segments = d.segments
 	if !d.makesVersion() {
 		return sequencer.Item{Verdict: verdict}
 	}
 	verdict.Counts = state.Counts{d.result.Added, d.result.Changed, d.result.Deleted}
 	verdict.Next = &state.Draft{
 		Tree: d.tree(), Size: d.result.Root.Size, Count: d.result.Root.Count,
-		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message,
+		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message, Paths: d.paths.few, List: d.paths.list,
 		Tombstones: d.result.Tombstones, SuiteDates: d.result.SuiteDates,
 	}
-	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.unsentNodes)}
+	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.paths.unsent, d.unsentNodes)}
 }
 
 // notes returns the result's notes for the user, or nil.

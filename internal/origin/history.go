@@ -114,11 +114,7 @@ func (p *publication) readFolderHistories(ctx context.Context) (folderHistories,
 	}
 
 	current := p.replica.record()
-	release, err := p.replica.recordRefs.Keep(current.Tree)
-	defer release()
-	if err != nil {
-		return nil, err
-	}
+	defer p.replica.holdRecord(current)()
 	complete, err := record.EachPath(ctx, p.replica.store, current, func(name string) {
 		histories.update(name, func(h *folderHistory) {
 			h.changed = h.named

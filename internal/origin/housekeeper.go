@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -75,12 +76,11 @@ func (h *housekeeper) treesInTransit() (map[object.ID]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, tree := range command.Trees() {
+		for _, tree := range slices.Concat(command.Trees(), command.Lists()) {
 			trees[tree] = true
 		}
 	}
-	trees[view(h.replica, (*state.State).RecordSoFar).Tree] = true
-	for _, tree := range h.replica.neededStageTrees() {
+	for _, tree := range slices.Concat(view(h.replica, recordTrees), h.replica.neededStageTrees()) {
 		trees[tree] = true
 	}
 	roots := view(h.replica, (*state.State).Roots)

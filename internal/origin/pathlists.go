@@ -30,8 +30,8 @@ type changedPaths struct {
 
 // listFewPaths lists what a draft changes, unless that needs [draft.listManyPaths]. One that has only been carried
 // over to another head keeps its long list, which may then name a folder that the head has made meanwhile.
-func (d *draft) listFewPaths(ctx context.Context, carriedOver bool) error {
-	if carriedOver && !d.paths.list.IsZero() || d.replica.clusterVersion() < state.Version8 {
+func (d *draft) listFewPaths(ctx context.Context) error {
+	if !d.paths.list.IsZero() || d.replica.clusterVersion() < state.Version8 {
 		return nil
 	}
 	few, fit, err := record.FewPaths(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree())

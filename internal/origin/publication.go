@@ -51,6 +51,8 @@ type publication struct {
 	landing *state.Landing
 	staged  stage.Landing
 
+	segments uint64 // see [pastRequest]
+
 	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
 	histories folderHistories   // nil until NeverFilled needs them
 
@@ -60,11 +62,13 @@ type publication struct {
 
 // run returns the outcome of the request, or of an earlier one that it repeats.
 func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
-	result, decided := p.earlierResult()
+	result, decided := p.earlierResult(ctx)
 	if !decided {
 		result = p.runNew(ctx, body)
-	} else if errors.Is(result.Err, control.ErrForgotten) && p.Name != "" {
-		result = p.recall(ctx, result)
+	} else {
+		idle := p.activity.begin()
+		result = p.replica.recall(ctx, p.by.Name, p.Name, result)
+		idle()
 	}
 	if staged := result.Outcome.Staged; staged != nil && staged.Name == "" { // a recovery restored it from a checkpoint
 		result.Outcome.Staged = &control.StageRevision{Name: cmp.Or(p.Stage, "unknown"), Revision: staged.Revision}
@@ -79,7 +83,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 // runNew gets the request's content checked and on its way to the followers, and then has a [contender] commit it.
 func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
-		if result, decided := p.earlierResult(); decided { // another copy of it has just landed its stage
+		if result, decided := p.earlierResult(ctx); decided { // another copy of it has just landed its stage
 			return result
 		}
 		return state.Result{Err: err}
@@ -119,10 +123,10 @@ func (p *publication) yieldSlot() {
 }
 
 // earlierResult returns the outcome of this request, if it is a retry of one that the log has decided.
-func (p *publication) earlierResult() (state.Result, bool) {
-	p.replica.mu.RLock()
-	defer p.replica.mu.RUnlock()
-	return p.replica.state.Decision(p.by, p.ID, p.Name)
+func (p *publication) earlierResult(ctx context.Context) (state.Result, bool) {
+	past := p.replica.findRequest(ctx, p.by, p.ID, p.Name)
+	p.segments = past.segments
+	return past.Result, past.decided
 }
 
 func (p *publication) prepare(ctx context.Context) error {

@@ -97,7 +97,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 	}
 	if from.Role == credential.Registrar { // which, like the admin, first makes sure that no recovery has left this node behind
 		grant, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors)
-		ticket, _ := s.newTicket(from, grant, control.Opening{}) // it won't publish
+		ticket, _ := s.newTicket(ctx, from, grant, control.Opening{}) // it won't publish
 		return ticket, err
 	}
 	if opening.Quick && s.replicator.QuorumIsFar() && s.succession.QuorumHasRoom() {
@@ -105,7 +105,7 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 		if err != nil {
 			return control.Ticket{}, err
 		}
-		ticket, refusal := s.newTicket(from, grant, opening)
+		ticket, refusal := s.newTicket(ctx, from, grant, opening)
 		if refusal == nil && !ticket.NameUsed && ticket.Version > 0 { // anything else is an answer, which only a confirmed leader may give
 			ticket.Unconfirmed = true
 			return ticket, nil
@@ -115,15 +115,14 @@ func (s *publishService) begin(ctx context.Context, from control.Caller, opening
 	if err != nil {
 		return control.Ticket{}, err
 	}
-	return s.newTicket(from, grant, opening)
+	return s.newTicket(ctx, from, grant, opening)
 }
 
-func (s *publishService) newTicket(from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
+func (s *publishService) newTicket(ctx context.Context, from control.Caller, grant control.Grant, opening control.Opening) (control.Ticket, error) {
 	ticket := control.Ticket{Publisher: grant.Name, Prefixes: grant.Prefixes, AddOnly: grant.AddOnly, Doubt: s.fence.Doubt(), Unfolds: true, Judges: true, Alone: s.hasAlwaysBeenAlone()}
 	ticket.Lanes = s.lanesFor(opening)
 	ticket.KeepsEmbargo = true
 	s.replica.mu.RLock()
-	defer s.replica.mu.RUnlock()
 	current := s.replica.state
 	ticket.ID = current.NewRequestID()
 	if opening.Staged {
@@ -132,12 +131,15 @@ func (s *publishService) newTicket(from control.Caller, grant control.Grant, ope
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
 	ticket.KeySeq = current.Chain().Seq()
+	refusal := current.MayPublish(from.Identity)
+	s.replica.mu.RUnlock()
 	// The request is new, so only its name can have been decided.
-	earlier, used := current.Decision(from.Identity, ticket.ID, opening.Name)
+	past := s.replica.findRequest(ctx, from.Identity, ticket.ID, opening.Name)
+	earlier, used := s.replica.recall(ctx, from.Name, opening.Name, past.Result), past.decided
 	if ticket.NameUsed = used; used && earlier.Err == nil {
 		ticket.Named = &control.Outcome{Version: earlier.Outcome.Version, Made: earlier.Outcome.Made, Staged: earlier.Outcome.Staged}
 	}
-	return ticket, current.MayPublish(from.Identity)
+	return ticket, refusal
 }
 
 // publish serves [control.Client.Publish]. The body is the stream of changes, and

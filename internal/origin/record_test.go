@@ -186,6 +186,7 @@ func TestALargeDeletionLandsOnDisksThatHaveNoRoomForItsList(t *testing.T) {
 	t.Parallel()
 	testcluster.Simulate(t, withDisks(3), func(t *testing.T, c *cluster) {
 		c.Publish(morePathsThanTheLogTakes())
+		c.Publish(files{"many/more": "so that the deletion's list is another"})
 		for _, n := range c.Nodes {
 			diskOf(n).noNewPacks.Store(true)
 		}

@@ -206,11 +206,11 @@ func (r *replica) change(index uint64, edit func()) {
 	keys := r.state.Chain()
 	orders := r.state.Takedowns().Serial
 	signed := r.state.Checkpoint()
-	recordTree := r.state.Record.Tree
+	record := r.state.Record
 	stageTrees := r.state.Stages().Trees()
 	edit()
 	r.trackStages(index, stageTrees)
-	r.trackRecord(index, recordTree)
+	r.trackRecord(index, record)
 	made, expired := changedVersions(before, r.state.Roots())
 	r.trackEntries(index, made, expired)
 	changed := keys != r.state.Chain() || orders != r.state.Takedowns().Serial || signed != r.state.Checkpoint() || len(made) > 0 || len(expired) > 0

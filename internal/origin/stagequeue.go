@@ -194,11 +194,11 @@ func (g *stageGroup) open(ctx context.Context) error {
 
 // admit gives a publish a verdict and returns the size of that, or else its outcome.
 func (g *stageGroup) admit(a *addition) (size int) {
-	if result, decided := a.earlierResult(); decided {
+	if result, decided := a.earlierResult(a.ctx); decided {
 		a.outcome <- result
 		return 0
 	}
-	verdict := state.Addition{By: a.by, ID: a.ID, Name: a.Name, Message: a.Message}
+	verdict := state.Addition{By: a.by, ID: a.ID, Name: a.Name, Message: a.Message, Segments: a.segments}
 	err := g.judge(a, &verdict)
 	if _, refused := errors.AsType[commit.Refusal](err); refused {
 		verdict.Refusal = describeRefusal(err)

@@ -70,7 +70,7 @@ func (c *contender) takeTurn(ctx context.Context) state.Result {
 		return state.Result{Err: err}
 	}
 	defer unlock()
-	if result, decided := c.earlierResult(); decided { // a retry or a settle overtook it
+	if result, decided := c.earlierResult(ctx); decided { // a retry or a settle overtook it
 		return result
 	}
 	if err := c.updateLanding(ctx); err != nil { // which leaves little for the turn
@@ -115,6 +115,9 @@ func (c *contender) useTurn(ctx context.Context, tip sequencer.Head) error {
 	}
 	if c.draft.tooManyUnsent() {
 		return sequencer.ErrTooSlow
+	}
+	if err := c.draft.listManyPaths(ctx); err != nil {
+		return err
 	}
 	if err := c.awaitDeletions(ctx, committed, tip); err != nil {
 		return err
@@ -191,7 +194,7 @@ func (c *contender) catchUp(ctx context.Context) error {
 		return err
 	}
 	if !d.bulky || !d.makesVersion() {
-		return nil
+		return d.listManyPaths(ctx)
 	}
 	if err := d.store(ctx); err != nil {
 		return err
