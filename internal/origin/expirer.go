@@ -82,7 +82,7 @@ func (e *expirer) run(ctx context.Context) {
 			return
 		}
 		tick.Elapsed = retention.Counted(time.Since(start), tick.Elapsed)
-		warn(ctx, e.archiver.archive(ctx)) // the tick goes ahead anyway: on a full disk, only it can make room
+		warn(ctx, e.archiver.archive(ctx, e.tickEvery())) // the tick goes ahead anyway: on a full disk, only it can make room
 		needsTime := view(e.replica, func(s *state.State) bool { return len(s.Roots()) > 1 || s.HasCountdowns() })
 		if !needsTime || e.replica.haltReason() != "" {
 			continue

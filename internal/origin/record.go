@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
@@ -85,18 +86,28 @@ func (r *replica) searchRecord(ctx context.Context, q control.RecordQuery) (cont
 }
 
 // archiveDue reports whether a segment is worth writing, or an act's paths are not in the state itself.
-func archiveDue(s *state.State, pending []state.Entry) bool {
+// However quiet the origin, a version's act waits only until its parent is about to expire.
+func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool {
 	pathBytes := 0
 	for _, e := range pending {
-		_, retained := s.Root(e.Version)
-		if e.From != e.To || (e.Version > 0 && !retained) {
+		if e.From != e.To {
 			return true
 		}
 		for _, path := range slices.Concat(e.Paths, e.Staged) {
 			pathBytes += len(path)
 		}
 	}
-	return len(pending) >= segmentActs || pathBytes >= segmentPathBytes || s.CountUnindexedIDs() >= segmentIDs
+	if len(pending) >= segmentActs || pathBytes >= segmentPathBytes || s.CountUnindexedIDs() >= segmentIDs {
+		return true
+	}
+	first := slices.IndexFunc(pending, func(e state.Entry) bool { return e.Version > 0 })
+	if first < 0 {
+		return false
+	}
+	parent := s.Chain().Latest().Before(pending[first].Version)
+	ledger := copyLedger(s)
+	ledger.Advance(2 * tick)
+	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= parent })
 }
 
 // The archiver moves acts from the state, which every snapshot copies, to the permanent record's tree.
@@ -108,10 +119,10 @@ type archiver struct {
 
 // archive moves the pending acts and the old ids to the record's tree, if that is due. The leader
 // calls it before each tick, since only a tick expires a version.
-func (a *archiver) archive(ctx context.Context) error {
+func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
 	for {
 		current := a.replica.record()
-		if !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending) }) {
+		if !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) }) {
 			return nil
 		}
 		moreIDs := view(a.replica, (*state.State).CountUnindexedIDs) > maxSegmentIDs

@@ -151,7 +151,10 @@ func TestTheRecordKeepsManyPathsIfDisksFillAtOnce(t *testing.T) {
 	options.Retention = time.Minute
 	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
 		c.Publish(morePathsThanTheLogTakes())
-		c.Publish(files{"f": "one"})
+		head := c.Publish(files{"f": "one"})
+		for _, n := range c.Nodes { // one that filled up without it could be part of no quorum
+			n.AwaitVersion(head)
+		}
 		c.Leader().Stop() // so the list is a follower's
 		stayFull(c, 2*options.Retention)
 		if status, _ := get(c.Leader().URL + "/v/1/many/"); status != http.StatusGone {
