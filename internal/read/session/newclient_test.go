@@ -176,7 +176,7 @@ func TestANewClientReadsWhatItCanFromAMirrorThatIsBehind(t *testing.T) {
 		fetched := repo.NewMirror()
 		fetched.Take(repo.Head)
 		mirror.Break(on(wire.PathLookup, func(w http.ResponseWriter, r *http.Request, _ http.Handler) { fetched.ServeHTTP(w, r) }))
-		s := pin(t, open(t, repo), 2, "same/f")
+		s := pin(t, open(t, repo), 2)
 		wantFile(t, s, "same/f", "same")
 		if asked := repo.Origin.Requests(wire.PathLookup) + repo.Origin.Requests(wire.PathObjects); asked > 0 {
 			t.Errorf("the origin had %d requests for objects", asked)
