@@ -34,7 +34,8 @@ func newPinCommand() *cobra.Command {
 		Use:   "pin",
 		Short: "Print the newest version on offer",
 		Long: `Print the newest version on offer, never one below what this client has seen.
-With --for, print a tool's list of URLs for that version instead.`,
+With --for, print a tool's list of URLs instead. While the mirrors are less
+than ten minutes behind, that is for their version.`,
 		Example: `  export SLIPWAY_VERSION=$(slipway pin)
   slipway pin --for apt --path debian --write /var/lib/slipway/apt.list`,
 		Args: cobra.NoArgs,
@@ -124,7 +125,7 @@ func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 			return r.At(ctx, version, expected)
 		}, err
 	case !cmd.Flags().Changed("version"):
-		return pin.Newest, nil
+		return o.newest, nil
 	}
 	version, _, err := o.chosen(cmd)
 	return pin.At(version), err
@@ -139,6 +140,20 @@ func parseTime(text string) (time.Time, error) {
 		return at, fail.As(fail.ErrUsage, "--at: %s is still to come", text)
 	}
 	return at, nil
+}
+
+// newest is the choice when no version is named.
+func (o *pinOptions) newest(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
+	floor, err := r.Floor()
+	if err != nil {
+		return nil, err
+	}
+	// A list that was written with another state folder may be ahead of the mirrors, and can't be lowered.
+	listed, _, _ := pinlist.Read(o.write) // any fault shows when it is replaced
+	if o.tool == "" || listed > floor.Version {
+		return r.Pin(ctx, expected)
+	}
+	return pin.Newest(ctx, r, expected)
 }
 
 func (o *pinOptions) pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {

@@ -94,7 +94,7 @@ func (o *setupOptions) run(cmd *cobra.Command, tool string) (setup.Result, error
 	if o.Repo, err = config.LoadRepo(path); err != nil {
 		return setup.Result{}, err
 	}
-	o.Timeout, o.DnfPlugin = timeout(), dnf.Plugin
+	o.Timeout, o.DnfPlugin, o.Logger = timeout(), dnf.Plugin, newCommandLogger()
 	if cmd.Flags().Changed("timeout") {
 		o.PinTimeout = shared.timeout
 	}

@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path"
@@ -37,6 +38,8 @@ type Request struct {
 	// Offline asks no server, and so can neither check the path nor look anything up.
 	Offline bool
 	Timeout time.Duration
+	// Logger, if set, gets warnings about the version that is read.
+	Logger *slog.Logger
 
 	key     signingKey          // read from KeyFile or KeyInTree
 	offered map[string][]string // the components of each of apt's suites
@@ -169,7 +172,7 @@ func (s System) inspect(ctx context.Context, r *Request) error {
 		defer os.RemoveAll(state)
 	}
 	options := r.ReaderOptions()
-	options.StateDir, options.Timeout = state, r.Timeout
+	options.StateDir, options.Timeout, options.Logger = state, r.Timeout, r.Logger
 	options.HTTPClient = s.manager.proxy(ctx, s.root).Client()
 	folder, err := pin.Open(options, s.tool, r.Path)
 	if err != nil {

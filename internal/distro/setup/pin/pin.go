@@ -53,9 +53,9 @@ func (f *Folder) Close() error { return f.Reader.Close() }
 // A Choice opens the version to list. The caller will read the expected folder.
 type Choice func(ctx context.Context, r *session.Reader, expected string) (*session.Session, error)
 
-// Newest chooses the newest version on offer.
+// Newest chooses the newest version that a stock tool should read: the mirrors', while they are only just behind the origin.
 func Newest(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
-	return r.Pin(ctx, expected)
+	return r.PinOnMirrors(ctx, expected)
 }
 
 // OriginsHead chooses the newest version that has been published.
