@@ -286,7 +286,7 @@ func (m *Mirror) whyWithheld() error {
 		return fmt.Errorf("version %d: %w", version, err)
 	}
 	release()
-	return cmp.Or(m.checkNotCutOff(), m.pledger.whyLatestIsNot(version))
+	return cmp.Or(m.checkNotCutOff(), m.floor.whyInDoubt(version))
 }
 
 // applyAdvice takes from a check-in's reply whether the mirror is listed, and the highest

@@ -118,8 +118,6 @@ func (f *floor) whyInDoubt(version uint64) error {
 	return nil
 }
 
-func (f *floor) whyLatestIsNot(version uint64) error { return f.whyInDoubt(version) }
-
 // bound takes a version above which the mirror can't have offered any before it started. The lowest counts.
 func (f *floor) bound(newest uint64) {
 	f.mu.Lock()

@@ -62,7 +62,6 @@ type Mirror struct {
 	repairStarved chan struct{}
 
 	checkpoints  *checkpointFetcher
-	pledger      *floor // the floor, as checkin.go names it
 	witnesses    *witnesses
 	pseudonym    string // its key's name for them, if it has one
 	listOffers   chan listOffer
@@ -85,7 +84,6 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		return nil, err
 	}
 	m.floor = openFloor(repo.RootKey, c.Data, log)
-	m.pledger = m.floor
 	if c.TrustOwnDisk {
 		m.floor.trustDisk()
 	}
