@@ -13,19 +13,6 @@ func TestKnownARevertRestoresNoIndexOfAnUnknownFormatWithoutItsPackage(t *testin
 	testbug.Known(t, "limit-revert-breaks-set", unless(s.sh("slipway revert 3 || echo refused"), "refused"))
 }
 
-func TestKnownAnEmbargoHoldsUnderANameThatHasLandedBefore(t *testing.T) {
-	s := newStagingSite(t)
-	s.sh(`for name in incoming used; do mkdir $name; echo $name >$name/$name; slipway publish $name --base 1 --stage $name; slipway publish --from-stage $name; done`)
-	leak := func(embargo string) string {
-		s.sh("mkdir -p secret; echo secret of %[1]s >secret/fix; tar -cC secret fix | slipway publish --tar - --base 3 --stage %[1]s", embargo)
-		return s.sh("(tar -cC secret fix | slipway publish --tar - --base 3 --stage incoming && slipway publish --from-stage incoming) >said 2>&1 || true; slipway cat fix 2>said || echo private")
-	}
-	if err := unless(leak("new"), "private"); err != nil {
-		t.Fatal(err)
-	}
-	testbug.Known(t, "other-stages-landing-ends-an-embargo", unless(leak("used"), "private"))
-}
-
 func TestKnownASourceThatIsClosedThroughoutIsRefused(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh("mkdir -p closed/inner; echo secret >closed/inner/f; chmod -R go= closed")

@@ -35,7 +35,7 @@ var (
 	commandsThatServe   = []string{"cache", "mount", "origin", "redirector", "up"}
 	commandsWithNoFiles = strings.Split("check-indexes,cmp,cp,diff,found,grant,grants,immutable,immutable add,init,log,ls,mv,pin,publish,recover,revoke,rotate,"+
 		"status,tag,takedown,verify,version,watch,grant resume,hook,hook apt,hook dnf,hook pacman,list-ahead,setup,repo,repo refresh,"+
-		"member,member add,member remove,member vouch,stage,stage drop,stage remove,stage resume,stage show,stage spread", ",")
+		"member,member add,member remove,member vouch,stage,stage close,stage drop,stage open,stage remove,stage resume,stage show,stage spread", ",")
 )
 
 func TestEveryCommandIsClassified(t *testing.T) {

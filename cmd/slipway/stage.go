@@ -28,8 +28,8 @@ func init() { register(newStageCommand) }
 
 func newStageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "stage [show|spread|remove|drop|resume NAME]",
-		Short: "List, show, spread, drop or resume stages",
+		Use:   "stage [show|spread|remove|drop|open|close|resume NAME]",
+		Short: "List and manage stages",
 		Long: `A stage is a saved set of changes that is no version yet. "publish --stage NAME"
 adds to one, and "publish --from-stage NAME" lands it. With no argument, this
 lists the stages.`,
@@ -38,7 +38,8 @@ lists the stages.`,
 			return withStages(func(s stages) error { return s.list(cmd) })
 		},
 	}
-	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageRemoveCommand(), newStageDropCommand(), newStageResumeCommand())
+	cmd.AddCommand(newStageShowCommand(), newStageSpreadCommand(), newStageRemoveCommand(), newStageDropCommand(),
+		newStageOpenCommand(), newStageCloseCommand(), newStageResumeCommand())
 	return cmd
 }
 
@@ -138,6 +139,43 @@ func newStageDropCommand() *cobra.Command {
 	return cmd
 }
 
+func newStageOpenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "open NAME",
+		Short: "Mark a stage's name as no embargo, as for a build farm",
+		Long: `Mark a name as no embargo, for this stage and every later one. Such a stage refuses
+a file that is under embargo in another, and its own files may be published from
+anywhere. Nothing becomes public until it spreads or lands.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return markStage(cmd, control.StageMark{Name: args[0]}, "is open: it is no embargo, and takes no file from one")
+		},
+	}
+}
+
+func newStageCloseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "close NAME",
+		Short: `Undo "stage open"`,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return markStage(cmd, control.StageMark{Name: args[0], Close: true}, "is an embargo whenever it isn't spreading")
+		},
+	}
+}
+
+func markStage(cmd *cobra.Command, mark control.StageMark, result string) error {
+	if err := control.CheckStageName(mark.Name); err != nil {
+		return err
+	}
+	return withStages(func(s stages) error {
+		if _, err := control.OpenStage.Do(cmd.Context(), s.origin, mark); err != nil {
+			return err
+		}
+		return printResult(cmd, mark, mark.Name+" "+result)
+	})
+}
+
 func newStageResumeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "resume NAME",
@@ -225,6 +263,9 @@ func (r stageRow) state() string {
 		text = r.Spread.String()
 	} else if r.Spreading {
 		text = "yes"
+	}
+	if r.Open {
+		text += "; open"
 	}
 	if r.Suspended {
 		text += "; suspended since a recovery"

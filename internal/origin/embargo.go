@@ -3,251 +3,125 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
-	"sort"
-	"strings"
-	"sync"
 
-	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
-	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
-	"github.com/harborline/slipway/internal/origin/keylock"
-	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// maxNamedEmbargoed is how many paths a refusal names, and maxComparedEmbargoed how many files one reading of a stage looks for.
-const (
-	maxNamedEmbargoed    = 20
-	maxComparedEmbargoed = 100_000
-)
+// A file that only embargoes hold may enter no version, and no stage that is open or spreading. It may enter
+// another embargo, and is then recorded as borrowed. A stage's borrowed files are checked again when it spreads or lands.
 
-// stagedSums remember which files each stage may have, so that a publish which has none of them reads no stage. The zero value is ready.
-type stagedSums struct {
-	reading keylock.Set[string]
-	byStage sync.Map // of *sumSet
+// isEmbargo reports whether the stage with a name, which may have yet to begin, is meant to keep its files private.
+func isEmbargo(stages state.Stages, name string) bool {
+	return !stages.Find(name).Spreading && !stages.IsOpenName(name) && !control.IsWhenSpread(name)
 }
 
-// A sumSet has 8 bytes of the SHA-256 of each file that a stage's revisions have brought, at about 20 bytes each.
-type sumSet struct {
-	first, through uint64 // the revisions that have been read
-
-	mu   sync.RWMutex
-	sums map[[8]byte]struct{}
-}
-
-func (s *sumSet) has(sum object.ID) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	_, found := s.sums[[8]byte(sum[:])]
-	return found
-}
-
-func (s *sumSet) add(sum object.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sums[[8]byte(sum[:])] = struct{}{}
-}
-
-// of reads only the revisions that are new. The caller keeps the stage's tree.
-func (all *stagedSums) of(ctx context.Context, objects stage.Objects, found state.Stage) (*sumSet, error) {
-	unlock, err := all.reading.Lock(ctx, found.Name)
+// openStage serves [control.OpenStage].
+func (s *publishService) openStage(ctx context.Context, from control.Caller, mark control.StageMark) (none control.None, _ error) {
+	_, grant, err := s.gateway.admit(ctx, from, control.MayRunStages)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	defer unlock()
-	known, _ := all.byStage.Load(found.Name)
-	set, _ := known.(*sumSet)
-	if first := found.Revisions[0].Number; set == nil || set.first < first {
-		set = &sumSet{first: first, sums: map[[8]byte]struct{}{}}
-		all.byStage.Store(found.Name, set)
+	if len(grant.Prefixes) > 0 { // the mark also counts for stages yet to come, whatever their paths
+		return none, fail.As(control.ErrDenied, "publisher %q is held to %q; to open or close a stage's name, use the admin's key or one for the whole tree", grant.Name, grant.Prefixes)
 	}
-	read := sort.Search(len(found.Revisions), func(i int) bool { return found.Revisions[i].Number > set.through })
-	found.Revisions = found.Revisions[read:]
-	contents, _, err := objects.Contents(ctx, found)
-	if err != nil {
-		return nil, err
+	if err := control.CheckStageName(mark.Name); err != nil {
+		return none, err
 	}
-	for i, content := range contents {
-		for file, err := range objects.Files(ctx, content) {
-			if err != nil {
-				return nil, err
-			}
-			set.add(file.Sum)
-		}
-		set.through = found.Revisions[i].Number
+	if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
+		return none, control.Decided{Err: err}
 	}
-	return set, nil
+	return none, s.gateway.propose(state.Command{By: from.Identity, OpenStage: &state.OpenName{Name: mark.Name, Close: mark.Close}}).Err
 }
 
-// keepOnly forgets the other stages.
-func (all *stagedSums) keepOnly(names []string) {
-	for name := range all.byStage.Range {
-		if !slices.Contains(names, name.(string)) {
-			all.byStage.Delete(name)
-		}
+func (p *publication) embargoGuard() embargoGuard {
+	g := embargoGuard{publishService: p.publishService, grant: p.grant, except: p.Stage}
+	if p.Intent != nil {
+		g.allowed = p.Intent.AllowStaged
 	}
+	return g
 }
 
-// checkEmbargo refuses a request that would make public a file which only a stage under embargo has.
-// It heeds only the staged paths that the publisher may read, or a refusal would confirm a guess.
+// checkEmbargo refuses a request that would disclose a file which only embargoes hold.
 func (p *publication) checkEmbargo(ctx context.Context) error {
-	stages := p.replica.stages()
-	var embargoed []string
-	for _, open := range stages.Open {
-		if !open.Spreading && !control.IsWhenSpread(open.Name) {
-			embargoed = append(embargoed, open.Name)
-		}
-	}
-	p.stagedSums.keepOnly(embargoed)
-	staysPrivate := p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && !stages.Find(p.Stage).Spreading
-	if (staysPrivate && !isQueue(stages, p.Stage)) || p.Revert != 0 || p.allowsStaged(string(p.Scope)) {
+	if p.Stage != "" && (p.Intent == nil || !p.Intent.SpreadOnly) && isEmbargo(p.replica.stages(), p.Stage) {
 		return nil
 	}
-	for _, name := range embargoed {
-		if name == p.Stage || (staysPrivate && isQueue(stages, name)) {
-			continue
-		}
-		err := p.checkEmbargoOf(ctx, name)
-		if retry, unread := errors.AsType[*control.RetryError](err); unread {
-			return &control.RetryError{Reason: fmt.Sprintf("stage %s can't be read, so this could end its embargo (if that lasts, drop it or give --allow-staged .): %s", name, retry.Reason)}
-		}
-		if err != nil {
+	p.embargoChecked = true
+	guard := p.embargoGuard()
+	if p.landing != nil {
+		if err := guard.checkBorrowed(ctx, p.landing.StageRevision, "published"); err != nil {
 			return err
 		}
+		guard.landing = p.landing.StageRevision
 	}
-	return nil
-}
-
-// isQueue reports whether a stage's name has landed before, as a build farm's has. Its next landing may come
-// at any time, so it takes no file from a stage that is new. Queues may share files, as an urgent fix does.
-func isQueue(stages state.Stages, name string) bool {
-	return slices.ContainsFunc(stages.Landed, func(l state.Landed) bool { return l.Name == name })
-}
-
-func (p *publication) checkEmbargoOf(ctx context.Context, name string) error {
-	defer p.activity.begin()()
-	found, release, err := p.replica.acquireStage(control.StageRevision{Name: name})
-	if errors.Is(err, fail.ErrNotFound) { // it has ended meanwhile
+	if guard.allows(string(p.Scope)) {
 		return nil
 	}
-	if err != nil {
+	held, err := guard.find(ctx, p.uploaded(ctx))
+	if err != nil || held == nil {
 		return err
-	}
-	defer release()
-	sums, err := p.stagedSums.of(ctx, p.stageObjects(), found)
-	if err != nil {
-		return err
-	}
-	suspects := map[object.ID]string{} // a path for each SHA-256
-	for c, err := range p.uploaded(ctx) {
-		if err != nil {
-			return err
-		}
-		if ref, _ := c.New.Ref(); !sums.has(c.New.Sum) || p.allowsStaged(c.Path) || p.replica.store.IsPublic(ref.ID) || p.holdsNothing(ctx, c.New) {
-			continue
-		}
-		if suspects[c.New.Sum] = c.Path; len(suspects) == maxComparedEmbargoed {
-			if err := p.refuseStaged(ctx, found, suspects); err != nil {
-				return err
-			}
-			clear(suspects)
-		}
-	}
-	return p.refuseStaged(ctx, found, suspects)
-}
-
-// maxEmptyStream is more than any compressor makes of an empty file, with its name.
-const maxEmptyStream = 256
-
-// holdsNothing reports whether a file is an empty one, compressed. Every suite's unused indexes are, so it discloses nothing.
-func (p *publication) holdsNothing(ctx context.Context, file manifest.Entry) bool {
-	if file.Size > maxEmptyStream {
-		return false
-	}
-	stored, err := p.replica.store.Get(ctx, file.Sum)
-	if err != nil {
-		return false
-	}
-	return decompress.IsEmpty(stored.Plain)
-}
-
-func (p *publication) allowsStaged(path string) bool {
-	return p.Intent != nil && slices.ContainsFunc(p.Intent.AllowStaged, func(allowed control.Path) bool { return manifest.Within(path, string(allowed)) })
-}
-
-// refuseStaged names those of some files that a stage would land, and that this request doesn't land from it.
-func (p *publication) refuseStaged(ctx context.Context, found state.Stage, suspects map[object.ID]string) error {
-	staged, err := p.stagedAmong(ctx, found, suspects)
-	if err != nil {
-		return err
-	}
-	if err := p.dropOwnStaged(ctx, staged); err != nil {
-		return err
-	}
-	if len(staged) == 0 {
-		return nil
-	}
-	var listed strings.Builder
-	for _, path := range slices.Sorted(maps.Values(staged))[:min(len(staged), maxNamedEmbargoed)] {
-		fmt.Fprintf(&listed, "\n  %q", strings.TrimPrefix(path, string(p.Scope)+"/"))
-	}
-	if more := len(staged) - maxNamedEmbargoed; more > 0 {
-		fmt.Fprintf(&listed, "\n  and %d more", more)
 	}
 	if p.Stage != "" && !control.IsWhenSpread(p.Stage) {
 		return fail.As(fail.ErrConflict, "nothing was staged, because these files are under embargo in stage %s, and %s would disclose them; "+
-			"leave them out with --exclude or --paths-from, or land that stage first, or give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, p.Stage, &listed)
+			"leave them out with --exclude or --paths-from, or land that stage first, or give --allow-staged PATH, with release 0.7.0 or later%s:%s",
+			held.stage, p.Stage, held.orOpen(), held.list(string(p.Scope)))
 	}
 	return fail.As(fail.ErrConflict, "nothing was published, because these files are under embargo in stage %s; leave them out with --exclude or --paths-from, "+
-		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later:%s", found.Name, &listed)
+		"or land them with --from-stage, or to publish them now give --allow-staged PATH, with release 0.7.0 or later%s:%s",
+		held.stage, held.orOpen(), held.list(string(p.Scope)))
 }
 
-// dropOwnStaged forgets the files that are already in the stage which this request lands or adds to. That discloses them anyway.
-func (p *publication) dropOwnStaged(ctx context.Context, files map[object.ID]string) error {
-	own := control.StageRevision{Name: p.Stage}
-	if p.landing != nil {
-		own = p.landing.StageRevision
+// checkSpreadDiscloses is checkEmbargo for a spread.
+func (s *publishService) checkSpreadDiscloses(ctx context.Context, from control.Caller, found state.Stage) error {
+	grant, err := s.replica.authorize(from.Identity, control.MayRunStages)
+	if err != nil || found.Spreading {
+		return err
 	}
-	if own.Name == "" || len(files) == 0 {
-		return nil
-	}
-	found, release, err := p.replica.acquireStage(own)
-	if p.landing == nil && errors.Is(err, fail.ErrNotFound) {
-		return nil
-	}
+	return embargoGuard{publishService: s, grant: grant}.checkBorrowed(ctx, control.StageRevision{Name: found.Name}, "spread")
+}
+
+// checkBorrowed refuses to disclose the files that a stage took from an embargo which still holds them.
+func (g embargoGuard) checkBorrowed(ctx context.Context, at control.StageRevision, done string) error {
+	defer g.activity.begin()()
+	found, release, err := g.replica.acquireStage(at)
 	if err != nil {
 		return err
 	}
 	defer release()
-	staged, err := p.stagedAmong(ctx, found, files)
-	for sum := range staged {
-		delete(files, sum)
+	g.except = at.Name
+	held, err := g.find(ctx, g.stageObjects().BorrowedFiles(ctx, found))
+	if err != nil || held == nil {
+		return err
 	}
-	return err
+	return fail.As(fail.ErrConflict, `nothing was %s, because stage %s has files that are under embargo in stage %s; take them out with "slipway stage remove %[2]s PATH", `+
+		"or land that stage first, or to disclose them stage them again with --allow-staged PATH%[4]s:%[5]s", done, at.Name, held.stage, held.orOpen(), held.list(""))
 }
 
-// stagedAmong leaves out the files that are taken down, which the rules refuse.
-func (p *publication) stagedAmong(ctx context.Context, found state.Stage, files map[object.ID]string) (map[object.ID]string, error) {
-	staged := map[object.ID]string{}
-	if len(files) == 0 {
-		return staged, nil
+// borrows returns a test for the files that an addition takes from another embargo. It errs towards yes, which only costs a later check.
+func (g *stageGroup) borrows(a *addition) func(manifest.Change) bool {
+	guard := a.embargoGuard()
+	if g.embargoes == nil && g.embargoesErr == nil {
+		g.embargoes, g.embargoesErr = guard.sums(a.ctx)
 	}
-	for c, err := range p.stageObjects().Changes(ctx, found) {
-		if err != nil {
-			return nil, err
-		}
-		ref, _ := c.New.Ref()
-		if path, listed := files[c.New.Sum]; listed && commit.MayRead(p.grant, c) && !p.replica.store.Withdrawn(ref) {
-			staged[c.New.Sum] = path
-		}
+	return func(c manifest.Change) bool {
+		return !guard.allows(c.Path) && (g.embargoesErr != nil || len(g.embargoes.holding(c.New)) > 0)
 	}
-	return staged, nil
+}
+
+// checkEmbargo is for an addition whose stage has been spread or opened since it arrived.
+func (g *stageGroup) checkEmbargo(a *addition) error {
+	if a.embargoChecked {
+		return nil
+	}
+	err := a.checkEmbargo(a.ctx)
+	if errors.Is(err, fail.ErrConflict) {
+		return commit.Refusal{Err: err}
+	}
+	return err
 }
 
 // checkSpreadWithin refuses to disclose a change on the word of a key that couldn't have made it.

@@ -66,6 +66,9 @@ func TestWhoMayDoWhat(t *testing.T) {
 			}},
 			{"spread", "full", func(by *control.Client) error { return errorOf(control.SpreadStage.Do(ctx, by, staged())) }},
 			{"resume a stage", "full", func(by *control.Client) error { return errorOf(control.ResumeStage.Do(ctx, by, staged())) }},
+			{"open a stage", "full", func(by *control.Client) error {
+				return errorOf(control.OpenStage.Do(ctx, by, control.StageMark{Name: fresh()}))
+			}},
 			{"land", "full", func(by *control.Client) error { return errorOf(landStage(t, by, staged())) }},
 			{"drop", "full", func(by *control.Client) error {
 				return errorOf(control.DropStage.Do(ctx, by, control.StageDrop{Name: staged().Name, Through: 1}))

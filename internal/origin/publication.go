@@ -47,6 +47,8 @@ type publication struct {
 	copiedFrom object.ID          // the tree that it was expanded from
 	unproven   map[object.ID]bool // see [publication.noteUnproven]
 
+	embargoChecked bool // false while it adds to an embargo, which may take any file
+
 	// These are nil unless it lands a stage.
 	landing *state.Landing
 	staged  stage.Landing

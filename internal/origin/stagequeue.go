@@ -98,6 +98,10 @@ type stageGroup struct {
 	head    commit.Head
 	preview stage.Preview // with the revisions so far
 
+	// embargoes are the others, as read for the first revision.
+	embargoes    embargoSums
+	embargoesErr error
+
 	members   []*addition // that have a verdict
 	verdicts  []state.Addition
 	revisions []stage.Revision
@@ -227,7 +231,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if err != nil {
 		return err
 	}
-	if err := g.checkSpreadWithin(a); err != nil {
+	if err := cmp.Or(g.checkSpreadWithin(a), g.checkEmbargo(a)); err != nil {
 		return err
 	}
 	if err := a.takeDigest(a.ctx); err != nil {
@@ -250,6 +254,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	w := g.newWriter(a.ctx, a.draft.chargeNode)
 	g.note(a.draft.unsentContent...)
 	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
+	effect.Borrows = g.borrows(a)
 	effect.TakesOut = a.Intent != nil && a.Intent.TakesOut
 	if a.Intent == nil || !a.Intent.SpreadOnly {
 		effect.Asked = a.draft.judge

@@ -172,7 +172,9 @@ func (s *publishService) listStages(ctx context.Context, from control.Caller, _ 
 	return view(s.replica, func(current *state.State) []control.Stage {
 		all := []control.Stage{}
 		for _, open := range current.Stages().Open {
-			all = append(all, current.Describe(open))
+			described := current.Describe(open)
+			described.Open = current.Stages().IsOpenName(open.Name)
+			all = append(all, described)
 		}
 		return all
 	}), nil
@@ -239,6 +241,9 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 	return control.None{}, s.controlStage(ctx, from, seen.Name, func(leader *leaderState, found state.Stage) error {
 		if seen.Revision < found.Opened {
 			return control.NoSuchStage(seen.String())
+		}
+		if err := s.checkSpreadDiscloses(ctx, from, found); err != nil {
+			return err
 		}
 		if !found.Spreading && found.Last > found.Opened { // a later revision may have taken files out
 			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {

@@ -17,9 +17,23 @@ import (
 // Changes yields what a stage's revisions come to, in tree order: for each path, what the head must hold, and what
 // it holds after the last. Old's stamp is the latest that the head's entry may have, or 0 for any. Memory is bounded.
 func (o Objects) Changes(ctx context.Context, stage state.Stage) commit.Changes {
+	return o.changesWhere(ctx, stage, func(history) bool { return true })
+}
+
+// BorrowedFiles yields those of the changes whose files another stage may have had under embargo first.
+func (o Objects) BorrowedFiles(ctx context.Context, stage state.Stage) commit.Changes {
+	return o.changesWhere(ctx, stage, func(h history) bool { return h.borrowed })
+}
+
+// OwnFiles yields those that bring any other file.
+func (o Objects) OwnFiles(ctx context.Context, stage state.Stage) commit.Changes {
+	return o.changesWhere(ctx, stage, func(h history) bool { return !h.borrowed && h.New.Kind == manifest.File })
+}
+
+func (o Objects) changesWhere(ctx context.Context, stage state.Stage, wanted func(history) bool) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
 		for h, err := range o.histories(ctx, stage) {
-			if (h.held || err != nil) && !yield(h.Change, err) {
+			if ((h.held && wanted(h)) || err != nil) && !yield(h.Change, err) {
 				return
 			}
 		}

@@ -14,6 +14,8 @@ type history struct {
 	// isNew says that no publisher has meant to replace anything of the head's. A deletion then only takes the path out of the stage.
 	isNew    bool
 	takenOut bool
+	// borrowed is as in each of the steps that have brought New.
+	borrowed bool
 	// overtaken, unless nil, is what the head had before earlier revisions landed. A step that saw the same
 	// may precede that landing too, though its revision was never told of it.
 	overtaken *manifest.Entry
@@ -33,6 +35,7 @@ func (h *history) add(s step, r state.Revision, stage state.Stage) {
 	}
 	outdated := s.restsOnLanded(r) || (h.overtaken != nil && h.overtaken.Same(s.published) && h.overtaken.Stamp == s.published.Stamp)
 	asserts := s.Old.Same(s.New)
+	h.borrowed = s.has(borrowed) && (h.borrowed || !h.held || h.New.Sum != s.New.Sum)
 	switch {
 	case !h.held:
 		h.Path, h.Old = s.Path, s.expected(r, stage, h.last == 0)

@@ -36,6 +36,8 @@ const (
 	ownEntry
 	// takesOut says that the deletion is meant only for what the stage has.
 	takesOut
+	// borrowed says that another stage may have had the file under embargo, and that the publisher didn't mean to end that.
+	borrowed
 )
 
 func (s step) has(f facts) bool { return s.facts&f != 0 }
@@ -83,6 +85,9 @@ func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step
 			}
 			if e.TakesOut && s.mayTakeOut() {
 				s.facts |= takesOut
+			}
+			if c.New.Kind == manifest.File && e.Borrows != nil && e.Borrows(c) {
+				s.facts |= borrowed
 			}
 			if !yield(s, err) {
 				return

@@ -73,6 +73,8 @@ type Stage struct {
 	Since     time.Time `json:"since"`   // when the oldest of those was saved
 	Updated   time.Time `json:"updated"` // and the newest
 	Spreading bool      `json:"spreading"`
+	// Open says that its name is marked as no embargo.
+	Open bool `json:"open,omitempty"`
 	// Suspended says that a recovery has brought it back, so that it can't spread or land until it is resumed.
 	Suspended bool `json:"suspended,omitempty"`
 	// Revoked names the publishers who have changes in it, and whose keys have been revoked.
@@ -90,12 +92,19 @@ type StageDrop struct {
 	OnlyRevoked bool `json:"only_revoked,omitempty"`
 }
 
+// A StageMark declares that the stages with a name are no embargo, or with Close that they are again.
+type StageMark struct {
+	Name  string `json:"name"`
+	Close bool   `json:"close,omitempty"`
+}
+
 // A publisher's calls for stages. Adding to one and landing one are publishes.
 const (
 	ListStages Call[None, []Stage] = "/v1/stages"
 	// SpreadStage needs a revision, so that a repeated call spreads no later stage of that name.
 	SpreadStage Call[StageRevision, None] = "/v1/stage/spread"
 	DropStage   Call[StageDrop, None]     = "/v1/stage/drop"
+	OpenStage   Call[StageMark, None]     = "/v1/stage/open"
 	// ResumeStage needs a revision from since the last recovery.
 	ResumeStage Call[StageRevision, None] = "/v1/stage/resume"
 )
