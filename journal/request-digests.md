@@ -12,4 +12,5 @@ since a rerun works them out afresh. It is kept in the state, the checkpoint and
 | Have the publisher send the digest | It would save the origin a pass over the changes, but older publishers and other callers would go without |
 | Refuse all other content with exit 2 | The advice, a new id, would land a rebuilt job twice. So that case has exit 10 and the version, and exit 2 stays for plainly another job |
 
-A request can name things whose content it doesn't list: a stage with no revision, or the sources of a copy. Those are checked apart, and count as rebuilt if they have gained something since.
+A request can name things whose content it doesn't list: a stage with no revision, or the sources of a copy. 0.7.0 counted both as rebuilt if they had gained something since.
+That [failed true retries of a copy](bugs/used-id-of-a-copy-says-done-after-expiry.md), so only the stage is still checked.

@@ -13,3 +13,5 @@ State: fixed
 **Test** `fresh_folder.txt`.
 
 **Cost** A folder that is emptied in place, with its token left, still deletes: that is what a user's deletion looks like.
+
+**Fix in 0.8.0** A deletion is [declared](../declared-intent.md), so the emptied folder exits 3 without `--prune`. `prune.txt` has that case.

@@ -59,4 +59,4 @@ A token that only its own record heeds would spare some of those, but would stil
 
 **A sign for a flat tree** was built and undone too: every unchanged file is new, and at least two have their recorded times, as after `cp -a`. It caught the refill, but a tester showed that `tar -x` or `install -p` over a flat tree, and then a deletion, leave the same disk.
 
-The tests in `knownrefill_test.go` show what remains: one folder, a flat tree, and a restore that only removes a file.
+**Fix in 0.8.0** A deletion is [declared](../declared-intent.md). The tests in `knownrefill_test.go` show that one folder, a flat tree, and a restore that only removes a file are all refused without `--prune`.

@@ -1,6 +1,6 @@
 # Undoing what an interrupted checkout did is taken for no edit
 
-State: fixed, but for an empty folder
+State: fixed
 
 **Found by** a model's independent test of [an earlier fix](new-edit-after-failed-checkout-drops-change.md). 0.4.0 has it too.
 
@@ -56,3 +56,6 @@ After any cut, a file that has neither name was deleted by somebody, and is a co
 
 That costs two syncs for each 4 MiB. A checkout of 65,000 files and 300 MB took 5 to 6 s, and 6 to 7 s before, on a shared machine with a fast disk; a slow disk wasn't tried. A kill now loses up to 128 MiB of small files that had arrived, and a checkout needs that much more spare room.
 Temporary files that are deleted by hand after a kill make their paths conflicts. An empty folder that is deleted after a power cut is still made again.
+
+**Fix in 0.8.0** A new empty folder is made under a temporary name too, and announced with its batch. A folder with content needs no such name, since its files speak for it.
+`TestAnEmptyFolderThatIsDeletedAfterAPowerCutIsNotMadeAgain` keeps what the log had synced, as the test for files does. The test that it replaces emptied the whole log, which no power cut can do once the log has been synced.

@@ -1,6 +1,6 @@
 # Landing one stage ends another's embargo
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the core under load.
 
@@ -24,3 +24,6 @@ The last is step for step the same as this bug, with the opposite right answer, 
 **Test.** `embargo_queue.txt`, on the real program, seen to fail without the fix. `TestKnownNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo` shows what remains.
 
 **Cost.** Until a new queue's first landing, a file that it had first needs `--allow-staged` to enter an older queue. An addition to a queue now waits, as a publish does, while a new stage can't be read.
+
+**Fix in 0.8.0.** The queue rule is gone, and a stage that is no embargo is [declared](../declared-intent.md) with `stage open`. A file that one embargo takes from another is recorded as borrowed, and holds up that stage's spread and landing.
+`TestNoLandingDisclosesAFileThatAnotherStageHasUnderEmbargo` and `embargo_open.txt` replace the tests above.

@@ -13,3 +13,5 @@ State: fixed
 **Test** `TestATokenThatCouldNotBeRenewedProvesNothing`.
 
 **Cost** A tree that has a token and is always published read-only needs the flag for each deletion. One that has never had a token doesn't, and isn't guarded.
+
+**Fix in 0.8.0** A deletion is [declared](../declared-intent.md), so a tree with no token exits 3 without `--prune`. `prune.txt` begins with such a tree.

@@ -13,3 +13,5 @@ State: fixed
 **Test** `printed_head.txt`.
 
 **Cost** A revert with another state folder isn't covered. Refusing other keys' versions was weighed: it misses jobs that share a key, and puts a flag on the ordinary revert of a colleague's mistake.
+
+**Fix in 0.8.0** `revert --of-id` undoes what one request made, or nothing, from any state folder. Its test is `revert_of_id.txt`.

@@ -1,6 +1,6 @@
 # A release's second try had no guard against other stages
 
-State: open
+State: fixed
 
 **Found by** a model that tested [the guard between stages](other-stages-landing-ends-an-embargo.md).
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** A name that has landed counts as a queue, even if the landing was reverted.
 
-**Fix.** None in the code. The guide now asks for a new stage name.
+**Fix.** A name's history no longer counts. A stage is an embargo unless its name is [declared](../declared-intent.md) open.
 
-**Test.** `TestKnownAnEmbargoHoldsUnderANameThatHasLandedBefore`.
+**Test.** `embargo_open.txt`, whose embargo has a name that has landed before.
 
-**Cost.** None.
+**Cost.** A build farm runs `stage open` once.

@@ -21,7 +21,7 @@ State: fixed
 **Cause.** A landing read the later revisions once, when it began.
 
 **Fix.** It reads the new ones before and in each of its turns, and is judged again if one takes out a file that it lands. Other revisions cost it no second judgement, so builders can't starve it.
-A take-out that commits between the landing's turn and its commit counts as following the landing, and so stages a deletion, as it would a moment later. No publish can come between those two. Holding the stage's lock over the turn was weighed, but would make versions wait for builders.
+A take-out that commits between the landing's turn and its commit counts as following the landing, and so, since 0.8.0, does nothing, as it would a moment later. No publish can come between those two. Holding the stage's lock over the turn was weighed, but would make versions wait for builders.
 
 **Test.** `TestAFileThatIsTakenOutDuringALandingStaysPublished`, seen to fail without the fix.
 

@@ -1,6 +1,6 @@
 # A take-out that is run twice deletes the published file
 
-State: fixed by `stage remove`
+State: fixed
 
 **Found by** a model that tested stages and clients' histories.
 
@@ -15,4 +15,5 @@ It deletes nothing of the head's, unless an earlier revision did so, or [a part 
 
 **Cost.** To delete a published file that the stage also changes now takes a `--base`, as the manual said. A stage can't land a replacement without the revision that withdraws it. Once a stage has landed whole, the same command names a path that no stage has, and so stages a deletion.
 
-That last case is open (`TestKnownATakeOutThatFollowsTheLandingDeletesNothing`). The request and the stage are then just those of a deletion that is meant, so only a separate command could tell them apart. An `--id` makes the second run harmless.
+**Fix in 0.8.0.** In that last case the request and the stage are just those of a deletion that is meant, so a take-out is now [declared](../declared-intent.md): `stage remove` marks its request, and nothing else counts as one.
+`TestATakeOutThatFollowsTheLandingDeletesNothing`, `TestATakeOutThatRacesALandingDeletesNothing` and `TestATakeOutThatFindsNothingDeletesNoLaterFile` cover a take-out after, during and twice before a landing.

@@ -1,6 +1,6 @@
 # A copy's id stands for what its source gained long ago
 
-State: fixed
+State: no longer counted as a bug
 
 **Found by** a model that tested the core under load.
 
@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestACopysIDDoesNotStandForWhatItsSourceGainedBeforeAnyRetainedVersion`.
 
 **Cost.** A copy's id from 0.6.0 has no digest, so once its version has expired a rerun exits 10 while the source exists.
+
+**Undone in 0.8.0.** Under load the rule gave exit 10 to true retries, whose source another job had changed meanwhile. An id promises the same version for the same command, so a repeated copy now exits 0 and warns that nothing new was published. The test is now `TestARepeatedCopyGetsItsVersionWhateverItsSourceHasGained`.
