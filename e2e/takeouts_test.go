@@ -6,8 +6,8 @@ import (
 )
 
 // statusByHash returns a script that prints what a server answers for a file's hash.
-func statusByHash(addr, file string) string {
-	return fmt.Sprintf("curl -so /dev/null -w '%%{http_code}' http://%s/objects/$(sha256sum <%s | cut -c-64)", addr, file)
+func statusByHash(server, file string) string {
+	return fmt.Sprintf("curl -so /dev/null -w '%%{http_code}' %s/objects/$(sha256sum <%s | cut -c-64)", server, file)
 }
 
 // wantOnlyOneSpread spreads a stage, and wants the origin and a mirror to have disclosed one file and not the other.
@@ -15,9 +15,9 @@ func (s *site) wantOnlyOneSpread(spread, stage, public, private string) {
 	s.t.Helper()
 	s.addMirror("mirror", "127.0.0.2")
 	s.sh("%s; slipway status --wait-stage %s", spread, stage)
-	for _, addr := range []string{s.originAddr, s.mirrorAddr} {
-		s.want("200", statusByHash(addr, public))
-		s.want("404", statusByHash(addr, private))
+	for _, server := range []string{s.origin.Nodes[0].URL, s.mirrors[0]} {
+		s.want("200", statusByHash(server, public))
+		s.want("404", statusByHash(server, private))
 	}
 	s.sh("grep -rqaFf %s mirror; ! grep -rqaFf %s mirror", public, private)
 }
@@ -27,7 +27,6 @@ const markedFiles = `for f in %s; do mkdir -p "$(dirname $f)"; head -c 24 /dev/u
 
 func TestASpreadLeavesOutAFileThatWasTakenOut(t *testing.T) {
 	s := newStagingSite(t)
-	need(t, "curl")
 	s.sh(markedFiles, "out/pkg out/notes")
 	s.want("A r\nA r/pkg", "(slipway publish out --prefix r --stage s; slipway stage remove s r/notes) >&2; slipway stage show s | sed 's|/$||'")
 	s.wantOnlyOneSpread("slipway stage spread s", "s", "out/pkg", "out/notes")
@@ -35,7 +34,6 @@ func TestASpreadLeavesOutAFileThatWasTakenOut(t *testing.T) {
 
 func TestANarrowKeySpreadsNoFileThatWasTakenOutOfLandedRevisions(t *testing.T) {
 	s := newStagingSite(t)
-	need(t, "curl")
 	s.sh(markedFiles, "fix/fix fix/exploit build/package")
 	const builder = "slipway --key builder.key --state builder-state "
 	s.sh(`slipway grant publisher builder --prefix contrib -o builder.key
