@@ -32,7 +32,7 @@ func TestATreeKeepsWhatItHasStagedUnderEmbargo(t *testing.T) {
 	s.sh("echo old | tee tree/index tree/f; slipway publish tree")
 
 	// With no record.
-	s.sh("mkdir a b; echo secret | tee a/iso b/iso; slipway publish a --prefix a --stage a; slipway publish b --prefix b --base 1 --stage b")
+	s.sh("mkdir a b; echo secret a >a/iso; echo secret b >b/iso; slipway publish a --prefix a --stage a; slipway publish b --prefix b --base 1 --stage b")
 	for _, args := range []string{"a --prefix a", "a", "b --prefix b --base 1"} {
 		s.wantExit(3, `"iso"`, "slipway publish "+args)
 	}
