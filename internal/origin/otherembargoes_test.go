@@ -39,7 +39,7 @@ func TestASpreadThatRacesAnAdditionDisclosesNoEmbargoedFile(t *testing.T) {
 		c.Publish(files{"f": "one"})
 		stageFiles(t, client, "security", files{"fix": "secret"})
 		for _, n := range c.Nodes {
-			n.Delay(10 * time.Millisecond)
+			n.Distance(5 * time.Millisecond)
 		}
 		for lag := range 40 {
 			name := fmt.Sprint("s", lag)
@@ -47,10 +47,10 @@ func TestASpreadThatRacesAnAdditionDisclosesNoEmbargoedFile(t *testing.T) {
 			var racing sync.WaitGroup
 			var spreadErr error
 			racing.Go(func() {
-				time.Sleep(time.Duration(lag) * 10 * time.Millisecond)
+				time.Sleep(time.Duration(lag) * 3 * time.Millisecond)
 				_, spreadErr = control.SpreadStage.Do(t.Context(), client, at)
 			})
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(50 * time.Millisecond)
 			_, addErr := change{Request: request{Stage: name}, Files: files{"stray": "secret"}}.Send(t.Context(), builder)
 			racing.Wait()
 			if (addErr == nil) == (spreadErr == nil) {

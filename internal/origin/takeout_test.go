@@ -49,17 +49,17 @@ func TestATakeOutThatRacesALandingDeletesNothing(t *testing.T) {
 		client, other := c.Client(c.AdminKey), c.Client(c.AdminKey)
 		c.Publish(files{"first": "version"})
 		for _, n := range c.Nodes {
-			n.Delay(10 * time.Millisecond)
+			n.Distance(5 * time.Millisecond)
 		}
 		for lag := range 40 {
 			name := fmt.Sprint("s", lag)
 			at := stageFiles(t, client, name, files{name: name})
 			var racing sync.WaitGroup
 			racing.Go(func() {
-				time.Sleep(time.Duration(lag) * 5 * time.Millisecond)
+				time.Sleep(time.Duration(lag) * 3 * time.Millisecond)
 				_, _ = landStage(t, client, at) // it is refused if the take-out comes first
 			})
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(50 * time.Millisecond)
 			_, err := takeOut(name, name).Send(t.Context(), other)
 			racing.Wait()
 			check(t, err)
