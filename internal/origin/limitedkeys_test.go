@@ -37,7 +37,9 @@ func TestWhoMayDoWhat(t *testing.T) {
 		base := c.Publish(files{"f": "0", "g": "0"})
 		var n int
 		fresh := func() string { n++; return fmt.Sprint("n", n) }
-		staged := func() control.StageRevision { return stageFiles(t, c.Client(c.AdminKey), fresh(), files{fresh(): fresh()}) }
+		staged := func() control.StageRevision {
+			return stageFiles(t, c.Client(c.AdminKey), fresh(), files{fresh(): fresh()})
+		}
 		granting := func(role credential.Role) func(*control.Client) error {
 			return func(by *control.Client) error {
 				return errorOf(control.AddGrant.Do(ctx, by, control.Grant{Name: fresh(), Role: role, Key: fmt.Sprintf("%064d", n)}))

@@ -36,6 +36,7 @@ func (n *node) routes() http.Handler {
 	control.ListStages.Handle(mux, n.publishes.listStages)
 	control.HandleReadStage(mux, n.publishes.readStage)
 	control.HandleStagedObjects(mux, n.uploads.stages.readObjects)
+	control.OpenStage.Handle(mux, n.publishes.openStage)
 	control.ResumeStage.Handle(mux, n.publishes.resumeStage)
 	control.SpreadStage.Handle(mux, n.publishes.spreadStage)
 	control.DropStage.Handle(mux, n.publishes.dropStage)
