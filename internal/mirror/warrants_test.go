@@ -1,0 +1,127 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/recovery"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+)
+
+func (in incident) rotate() { must(in.Admin.Rotate(in.t.Context(), in.RootKey)) }
+
+// recover recovers the one node, and asks no mirror but those named.
+func (in incident) recover(choices plan.Choices, mirrors ...string) {
+	node := in.Nodes[0]
+	node.Stop()
+	choices.Without = []string{plan.SilentMirrors}
+	must(recovery.Options{
+		ConfigFile: node.ConfigFile, DataDir: node.Dir, RootKeyFile: in.RootKey, Mirrors: mirrors, Choices: choices, Logger: slog.New(slog.DiscardHandler),
+	}.Run(in.t.Context()))
+	node.Start()
+}
+
+// loseATakedownAndARevocation puts the origin back on a backup, and loses the admin's notes.
+// It returns the settings of the one mirror that knows better, which is stopped, and the revoked key's client.
+func (in incident) loseATakedownAndARevocation() (Config, *control.Client) {
+	t, node, backup := in.t, in.Nodes[0], in.t.TempDir()
+	in.Publish(map[string]string{"tiny": string(smallMalware)})
+	leaked, settings := in.Client(in.Grant(credential.Publisher, "leaked")), in.settings("away")
+	node.Stop()
+	check(t, os.CopyFS(backup, os.DirFS(node.Dir)))
+	node.Start()
+	away := in.follow(settings, 1)
+	in.takeDown("tiny")
+	check(t, in.Admin.Revoke(t.Context(), "leaked"))
+	time.Sleep(5 * time.Second)
+	away.stop()
+
+	node.Wipe()
+	check(t, errors.Join(os.CopyFS(node.Dir, os.DirFS(backup)), os.Remove(in.AdminKey+".notes")))
+	node.PassAsSnapshot()
+	node.Reboot()
+	node.Start()
+	return settings, leaked
+}
+
+func TestNoRotationOrRecoveryUndoesATakedownOrARevocation(t *testing.T) {
+	for name, replaceKey := range map[string]func(incident){
+		"a rotation":               incident.rotate,
+		"a recovery":               func(in incident) { in.recover(plan.Choices{}) },
+		"a recovery after a theft": func(in incident) { in.recover(plan.Choices{Stolen: true, UpTo: 1}) },
+		"a recovery, and then a rotation": func(in incident) {
+			in.recover(plan.Choices{})
+			in.rotate()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, origin *testcluster.Cluster) {
+				in, node := incident{origin, t}, origin.Nodes[0]
+				settings, leaked := in.loseATakedownAndARevocation()
+				replaceKey(in)
+				head := in.Publish(map[string]string{"other": "file"})
+				tiny := fmt.Sprintf("/v/%d/tiny", head)
+				peer := in.follow(Config{Repo: in.RepoFile, Data: t.TempDir()}, head)
+				peer.expect(tiny, http.StatusOK, smallMalware)
+				node.Stop()
+				for range 2 { // also after a restart
+					away := start(t, settings, peer.url)
+					away.await(head)
+					time.Sleep(10 * time.Second)
+					away.expect(tiny, http.StatusUnavailableForLegalReasons, nil)
+					in.wantOffDisk(settings.Data, smallMalware)
+					away.stop()
+				}
+
+				node.Start()
+				away := in.follow(settings, head)
+				eventually(t, "the order to come back", func() bool {
+					status, _ := peer.get(tiny)
+					return status == http.StatusUnavailableForLegalReasons
+				})
+				in.awaitCompliance()
+				in.wantOffDisk(node.Dir, smallMalware)
+				if _, err := leaked.Begin(t.Context()); !errors.Is(err, control.ErrDenied) {
+					t.Errorf("the revoked key got %v", err)
+				}
+
+				// Once lifted it stays so, though the mirror still has its warrant.
+				check(t, in.Admin.Lift(t.Context(), 1))
+				head = in.Publish(map[string]string{"again": string(smallMalware)})
+				node.Stop()
+				node.Start()
+				in.rotate()
+				time.Sleep(time.Minute)
+				away.expect(fmt.Sprintf("/v/%d/again", head), http.StatusOK, smallMalware)
+				if orders := must(in.Admin.Compliance(t.Context(), 0)).Orders; (trust.Takedowns{Orders: orders}).InForce() {
+					t.Errorf("the orders are %+v", orders)
+				}
+			})
+		})
+	}
+}
+
+func TestATakedownThatARecoveryIsToldToDropStaysDropped(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, origin *testcluster.Cluster) {
+		in := incident{origin, t}
+		settings, _ := in.loseATakedownAndARevocation()
+		in.Nodes[0].Stop()
+		m := in.follow(settings, 1)
+		in.recover(plan.Choices{Stolen: true, UpTo: 1, DropOrders: []string{plan.OtherOrders}, TrustCheckpoints: true}, m.url)
+		head := in.Publish(map[string]string{"other": "file"})
+		time.Sleep(2 * time.Minute)
+		m.expect(fmt.Sprintf("/v/%d/tiny", head), http.StatusOK, smallMalware)
+		m.expect("/v/1/tiny", http.StatusOK, smallMalware)
+	})
+}
