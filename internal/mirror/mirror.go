@@ -129,6 +129,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.board, err = bulletin.Open(m.store, chain); err != nil {
 		return err
 	}
+	m.board.KeepWarrantedOrders(credential.AdminKey(repo.Authority))
 	m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
 	if !owned { // only now, since the board refuses another repository's origin
 		if err := m.refuseOriginsStore(); err != nil {

@@ -80,6 +80,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 			}},
 			{"grant a mirror", "registrar", granting(credential.Mirror)},
 			{"revoke a mirror", "registrar", revoking(credential.Mirror)},
+			{"countersign", "registrar", func(by *control.Client) error { return errorOf(control.Countersign.Do(ctx, by, nil)) }},
 			{"grant a publisher", "", granting(credential.Publisher)},
 			{"grant a registrar", "", granting(credential.Registrar)},
 			{"revoke a publisher", "", revoking(credential.Publisher)},

@@ -52,6 +52,7 @@ func (n *node) routes() http.Handler {
 	control.ReadExpired.Handle(mux, n.admin.readExpired)
 	handleCommand(n.admin, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })
 	control.RevokeKey.Handle(mux, n.admin.revokeKey)
+	control.Countersign.Handle(mux, n.admin.countersign)
 	handleCommand(n.admin, mux, control.Rotate, func(r control.Rotation) state.Command { return state.Command{Rotate: &r} })
 	control.TakeDown.Handle(mux, n.admin.takeDown)
 	handleCommand(n.admin, mux, control.LiftTakedown, func(id uint64) state.Command { return state.Command{Lift: id} })

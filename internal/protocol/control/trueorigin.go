@@ -20,7 +20,7 @@ import (
 var changingCalls = []string{
 	string(SpreadStage), string(DropStage), string(ResumeStage), string(OpenStage), string(ReadInventory), string(Tag), string(Settle),
 	string(AddGrant), string(AddLimitedGrant), string(Revoke), string(RevokeKey), string(Rotate),
-	string(TakeDown), string(LiftTakedown), string(DeclareImmutable), string(AddMember), string(RemoveMember),
+	string(TakeDown), string(LiftTakedown), string(DeclareImmutable), string(AddMember), string(RemoveMember), string(Countersign),
 }
 
 // uploadingCalls disclose content, or its hashes.
