@@ -1,5 +1,7 @@
 # A lease against nodes that were left behind
 
+This was the design of 0.7.0. [The recovery's watch](recovery-watch.md) has replaced the lease and the tars.
+
 Two nodes of three are cut off with a publisher, and the admin recovers the third. Until 0.7.0 the two went on acknowledging for as long as the cut lasted, and all of that was lost.
 
 ## Options

@@ -162,6 +162,10 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			retry.last = time.Second / 2
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
 			m.applyAdvice(advice)
+			_ = m.board.PostHeartbeat(advice.Heartbeat) // one under a new key comes again
+			if advice.Returned {
+				m.missed.returned.Store(report.Missed)
+			}
 			f.newest.Store(advice.Newest)
 			m.checkpoints.advised.Store(&advice.Checkpoint)
 			m.applyPlacement(advice)
@@ -255,6 +259,7 @@ func (m *Mirror) report() fleet.Report {
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
 	report.Displaced = state.Displaced.Signed().Note
+	report.Recovery, report.Missed = m.proofOfRecovery(), m.missed.version.Load()
 	report.Stages = m.stager.report()
 	report.Erased = m.complied(state)
 	if report.Erased > 0 && report.Erased == state.Takedowns.Serial {

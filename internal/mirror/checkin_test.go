@@ -55,7 +55,7 @@ func TestAReportLetsAnOriginOn050UseTheRelay(t *testing.T) {
 		m := start(t, u.config())
 		m.await(u.publish(files{"first": []byte("version")}))
 		// The mirror has no key, so this membership is the test's own.
-		reporter := &Mirror{floor: m.floor, board: m.board, store: m.store, health: m.health, stager: m.stager, sources: m.sources, server: m.server, fleet: new(membership)}
+		reporter := &Mirror{fence: m.fence, floor: m.floor, board: m.board, store: m.store, health: m.health, stager: m.stager, sources: m.sources, server: m.server, fleet: new(membership)}
 		if sent := must(json.Marshal(reporter.report())); !bytes.Contains(sent, []byte(`"mesh":true`)) {
 			t.Errorf("it reports %s", sent)
 		}

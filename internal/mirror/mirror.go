@@ -27,6 +27,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -49,6 +50,8 @@ type Mirror struct {
 	expirer *expirer
 	lease   *lease
 	stager  *stager
+	fence   *fence.Notice
+	missed  missedOffer
 	health  *health
 	floor   *floor
 	fleet   *membership // nil without a key
@@ -130,6 +133,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		return err
 	}
 	m.board.KeepWarrantedOrders(credential.AdminKey(repo.Authority))
+	m.fence = fence.OpenNotice(m.store, chain)
 	m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
 	if !owned { // only now, since the board refuses another repository's origin
 		if err := m.refuseOriginsStore(); err != nil {
@@ -181,7 +185,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	m.server = serve.New(serve.Config{
-		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Logger: m.log,
+		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
 		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, Tuning: m.tuning, Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())

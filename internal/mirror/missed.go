@@ -6,21 +6,32 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/dropped"
+	recovered "github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/store"
 )
 
-// A recovery can't ask a mirror that it doesn't know of. So a mirror that finds itself with
-// versions that a recovery missed saves their changes, and frees them only then.
+// A recovery can't ask a mirror that it doesn't know of. So a mirror that finds itself with versions that a recovery
+// missed has the origin fetch them, and frees them only then. If the origin can't, the mirror writes their changes to a tar.
+
+// offerFor is how long the origin has for that.
+const offerFor = 10 * time.Minute
+
+// A missedOffer is what the check-ins say of such versions.
+type missedOffer struct {
+	version  atomic.Uint64 // the newest, or 0
+	returned atomic.Uint64 // the last that the origin has taken
+	since    time.Time     // belongs to saveMissed
+}
 
 // missedKey holds the first epoch whose versions may still need that, in the store's metadata.
 const missedKey = "missed-by-recovery"
@@ -54,9 +65,17 @@ func (m *Mirror) saveMissed(ctx context.Context) error {
 		if !found {
 			continue
 		}
-		if err := m.writeMissed(ctx, missed); err != nil {
-			return fmt.Errorf("the origin was recovered without version %d, which stays here until its changes are saved: %w", missed.Head.Version, err)
+		switch {
+		case m.missed.returned.Load() == missed.Head.Version:
+			m.log.Info("the origin has taken a version that its recovery had missed", "version", missed.Head.Version)
+		case m.offerMissed(missed.Head.Version):
+			return nil
+		default:
+			if err := m.writeMissed(ctx, missed); err != nil {
+				return fmt.Errorf("the origin was recovered without version %d, which stays here until its changes are saved: %w", missed.Head.Version, err)
+			}
 		}
+		m.missed.version.Store(0)
 		if err := saveMeta(m.store, missedKey, epoch+1); err != nil {
 			return err
 		}
@@ -64,7 +83,19 @@ func (m *Mirror) saveMissed(ctx context.Context) error {
 	return nil
 }
 
-// awaitsSaving reports whether a version is needed for a tar that has yet to be written.
+// offerMissed reports whether the origin may yet fetch a version.
+func (m *Mirror) offerMissed(version uint64) bool {
+	if m.fleet == nil || m.config.Advertise == "" {
+		return false
+	}
+	if m.missed.version.Swap(version) != version {
+		m.missed.since = time.Now()
+		m.fleet.checkInSoon()
+	}
+	return time.Since(m.missed.since) < offerFor
+}
+
+// awaitsSaving reports whether a version is needed for changes that have yet to be saved.
 func (m *Mirror) awaitsSaving(version uint64) bool {
 	for epoch := trust.Epoch(version); epoch < m.board.Chain().Latest().Epoch(); epoch++ {
 		if missed, found := m.unsavedOf(epoch); found && (version == missed.Head.Version || version == missed.Base.Version) {
@@ -77,7 +108,7 @@ func (m *Mirror) awaitsSaving(version uint64) bool {
 // unsavedOf returns the versions of an epoch that a recovery missed, unless they have been saved.
 func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
 	s := m.board.State()
-	last := m.store.VersionsBefore(firstOf(epoch+1), 1)
+	last := m.store.VersionsBefore(recovered.FirstOf(epoch+1), 1)
 	if len(last) == 0 || trust.Epoch(last[0].Version) != epoch {
 		return missed, false
 	}
@@ -86,7 +117,7 @@ func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
 	}
 	var unsavedFrom uint64
 	_ = loadMeta(m.store, missedKey, &unsavedFrom) // or they are saved again
-	if epoch < unsavedFrom || !mayBeWanted(epoch, s.Chain.Latest(), s.Checkpoint) {
+	if epoch < unsavedFrom || !recovered.MayBeWanted(epoch, s.Chain.Latest(), s.Checkpoint) {
 		return missed, false
 	}
 	missed.Head = last[0]
@@ -97,28 +128,6 @@ func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
 	}
 	return missed, true
 }
-
-// mayBeWanted reports whether no recovery is known to have turned an epoch's last versions down.
-// That is for those up to the first which the head descends from. Later ones judged later versions.
-func mayBeWanted(epoch uint64, keys trust.KeyList, held *checkpoint.Checkpoint) bool {
-	if held == nil { // a source on release 0.5.0 gives none
-		return true
-	}
-	for next := epoch + 1; next <= keys.Epoch(); next++ {
-		if held.RecoveredAt(firstOf(next)) == 0 {
-			continue
-		}
-		if !held.WantsMissed(next) {
-			return false
-		}
-		if keys.Before(firstOf(next+1)) >= firstOf(next) {
-			break
-		}
-	}
-	return true
-}
-
-func firstOf(epoch uint64) uint64 { return epoch*trust.EpochSize + 1 }
 
 func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History) error {
 	for _, root := range []trust.SignedRoot{missed.Base, missed.Head} {

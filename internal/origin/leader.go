@@ -55,6 +55,7 @@ type leadership struct {
 	probe      *memberProbe
 	succession *succession.Succession
 	registrar  *registrar
+	returner   *returner
 	expirer    *expirer
 	checker    *filecheck.Checker
 	replicator *replication.Leader
@@ -132,6 +133,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
+	duties.Go(func() { l.returner.run(leader) })
 	duties.Go(func() { l.succession.WatchLinks(ctx) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })

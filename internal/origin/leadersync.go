@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
-	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -30,8 +29,8 @@ type leaderNews struct {
 	Successor uint64 `json:"heir,omitempty"`
 	// Stored is the size of all its objects. Release 0.6.0 gives none.
 	Stored int64 `json:"stored,omitempty"`
-	// Lease is nil from release 0.6.0.
-	Lease *fence.SharedLease `json:"lease,omitempty"`
+	// Stopped are the mirrors whose silence is no sign of a cut.
+	Stopped []string `json:"stopped,omitempty"`
 }
 
 // serveSync answers a follower's syncCall.
@@ -51,7 +50,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
 		Successor: l.successor(),
 		Stored:    l.replica.store.Stats().LiveBytes,
-		Lease:     l.gateway.fence.ShareLease(),
+		Stopped:   l.gateway.fence.Stopped(),
 	}, nil
 }
 
@@ -66,7 +65,6 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			continue
 		}
 		holds := l.expirer.holds.take()
-		asked := time.Now()
 		news, err := syncCall.Do(ctx, l.replica.peers.Control(leader), holds)
 		if err != nil { // /status shows a leader that can't be reached
 			l.expirer.holds.add(holds...)
@@ -82,7 +80,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 		if !bytes.Equal(news.Mirrors, posted.MirrorsNote) {
 			_ = board.PostOriginsMirrors(news.Mirrors)
 		}
-		l.gateway.fence.AdoptLease(news.Lease, asked)
+		l.gateway.fence.SetStopped(news.Stopped)
 		if !l.replica.hasOnlyExpired(news.Retained) {
 			lastCurrent = time.Now()
 		}

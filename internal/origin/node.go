@@ -22,6 +22,7 @@
 //	adminService    keys, grants, members, takedowns and searches of the record
 //	registrar       takes mirrors' check-ins
 //	lateReader      takes in checkpoints from before a recovery
+//	returner        gets what a recovery missed from old nodes and mirrors, as a stage
 //	announcer       signs heartbeats and the mirror list
 //	expirer         counts the time that expires versions
 //	archiver        writes the permanent record
@@ -118,7 +119,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	}
 	asServer, serverErr := key.ServerTLS(c.Repo.Authority)
 	asClient, clientErr := key.ClientTLS(c.Repo.Authority)
-	if err := errors.Join(serverErr, clientErr); err != nil {
+	toOldNodes, oldErr := key.ClientTLS(credential.WithRemovedNodes(c.Repo.Authority))
+	if err := errors.Join(serverErr, clientErr, oldErr); err != nil {
 		return err
 	}
 
@@ -147,6 +149,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, c, host, r, raft)
 	defer n.background.Wait()
+	n.leadership.returner.toOldNodes, n.leadership.returner.ownKey = toOldNodes, key.Key
 
 	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
 	group.Go(func() error { return n.serveControl(ctx, host.Control, asServer) })
@@ -199,7 +202,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	replicator := &replication.Leader{Members: members, Clients: r.peers, Pusher: pusher, Priority: r.inbox.Priority, Go: n.background.Go}
 
 	n.fence = fence.New(fence.Node{
-		Dir: host.Dir, Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
+		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
 		GrantedMirrors: r.grantedMirrors, Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
 	})
 	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1)}
@@ -229,10 +232,11 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes, keyChanges: perPublisher{limit: 1}}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
+	n.registrar.returner = newReturner(n.publishes)
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
-		replicator: replicator, moves: newMoveLimit(),
+		replicator: replicator, moves: newMoveLimit(), returner: n.registrar.returner,
 	}
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
@@ -277,7 +281,7 @@ func startLog(c Config, host Host, r *replica) (*consensus.Node, error) {
 	raft, err := consensus.Start(cfg, r)
 	if errors.Is(err, consensus.ErrOtherCluster) {
 		return nil, fmt.Errorf("%s: %w; if a recovery on this folder was interrupted, run it again; after one, start this node with its old config: "+
-			"it saves any version that the recovery lacks, and says when to go on with an empty folder", host.Dir, err)
+			"it gives back any version that the recovery lacks, and says when to go on with an empty folder", host.Dir, err)
 	}
 	return raft, err
 }

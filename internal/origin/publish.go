@@ -76,7 +76,7 @@ func (s *publishService) leads(ctx context.Context, _ control.Caller, _ control.
 	}
 	keys := s.replica.keys()
 	reply := control.Leadership{Epoch: keys.Latest().Epoch()}
-	if err := s.fence.CheckLease(); err != nil {
+	if err := s.fence.CheckInTouch(); err != nil {
 		reply.CutOff = err.Error()
 	}
 	for _, member := range status.Members {

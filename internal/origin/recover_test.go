@@ -116,6 +116,7 @@ func leaveBehind(t *testing.T, c *cluster, survivor *testcluster.Node) {
 	check(t, err)
 	for _, n := range c.Nodes[1:] {
 		n.Cut(survivor)
+		survivor.Cut(n) // or it would tell them itself
 		n.Start()
 	}
 	survivor.Start()

@@ -1,8 +1,12 @@
 package origin_test
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,5 +83,58 @@ func TestARecoveryThatGivesUpAMinorityDoesNotWatch(t *testing.T) {
 		if took := time.Since(began); took >= options.Watch {
 			t.Errorf("it took %v", took)
 		}
+	})
+}
+
+func TestARecoveryAsksAboutATenthOfTheMirrorsThatGoSilentDuringItsWatch(t *testing.T) {
+	for silent, asks := range map[int]bool{1: false, 2: true} {
+		t.Run(fmt.Sprint(silent), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				version := c.Publish(files{"f": "one"})
+				var cut, never atomic.Bool
+				var mirrors []standIn
+				var answers sync.Map
+				for i := range 11 {
+					cuts := &never
+					if i < silent {
+						cuts = &cut
+					}
+					mirrors = append(mirrors, newStandIn(t, c, fmt.Sprint("m", i), c.Leader(), func(next http.Handler) http.Handler {
+						return abortingWhile(cuts)(repeatingOnceDown(&answers, next))
+					}))
+				}
+				checkInWith(mirrors, 30*time.Second)
+				for _, path := range []string{wire.PathWatch, wire.PathMirrors, wire.PathCheckpointNote, wire.PathCheckpoint + "0", wire.PathDisplacedNote, wire.PathDisplaced} {
+					get(mirrors[0].url + path)
+				}
+				stopAll(c, version)
+
+				options := recoveryOf(c, c.Nodes[0])
+				options.Watch = recovery.DefaultWatch
+				time.AfterFunc(30*time.Second, func() { cut.Store(true) })
+				_, err := options.Run(t.Context())
+				if asks {
+					wantRefusal(t, err, "2 of 11 listed mirrors")
+					options.Without = append(options.Without, "silent-mirrors")
+					_, err = options.Run(t.Context())
+				}
+				check(t, err)
+			})
+		})
+	}
+}
+
+// repeatingOnceDown gives the last answer to each request, when the node behind a stand-in has stopped.
+func repeatingOnceDown(answers *sync.Map, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		next.ServeHTTP(answer, r)
+		if last, known := answers.Load(r.Method + r.URL.Path); known && answer.Code == http.StatusBadGateway {
+			answer = last.(*httptest.ResponseRecorder)
+		}
+		answers.Store(r.Method+r.URL.Path, answer)
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		_, _ = w.Write(answer.Body.Bytes())
 	})
 }

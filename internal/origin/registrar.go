@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -37,12 +38,13 @@ var (
 // The registrar connects the leader's [fleet.Register], which has no socket, disk
 // or clock, to the mirrors and to the other nodes.
 type registrar struct {
-	address string // this node's public one
-	gateway *gateway
-	replica *replica
-	members *peer.Membership
-	peers   *peer.Clients
-	late    *lateReader
+	address  string // this node's public one
+	gateway  *gateway
+	replica  *replica
+	members  *peer.Membership
+	peers    *peer.Clients
+	late     *lateReader
+	returner *returner
 }
 
 // newRegister returns the register for a new term as leader.
@@ -90,6 +92,9 @@ func (r *registrar) originURLs() []string {
 
 // checkIn serves [control.CheckIn].
 func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fleet.Report) (fleet.Advice, error) {
+	if keys := r.replica.keys(); !bytes.Equal(report.Recovery, keys.Note(keys.Seq())) {
+		r.gateway.fence.Observe(report.Recovery)
+	}
 	// The notes come before the grant: they are signed, and an origin that lost them may have lost the grant too.
 	shown := evidence{root: report.Root, checkpoint: report.Checkpoint, displaced: report.Displaced}
 	if err := r.gateway.haltIfLost(ctx, shown); err != nil {
@@ -105,6 +110,8 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	}
 	r.gateway.fence.NoteCheckIn(grant.Name, report.Leaving)
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
+	advice.Heartbeat = r.replica.board.State().HeartbeatNote
+	advice.Returned = err == nil && r.returner.consider(mirrorOffer{name: grant.Name, url: report.URL, version: report.Missed})
 	advice.Newest = r.replica.board.State().Newest.Version
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial
 	advice.Checkpoint = r.replica.board.State().Checkpoint.Position()

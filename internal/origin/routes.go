@@ -68,6 +68,7 @@ func (n *node) routes() http.Handler {
 	control.Vouch.Handle(mux, n.admin.vouch)
 
 	control.Fence.Handle(mux, n.fence.Serve)
+	leftBehindCall.Handle(mux, n.serveLeftBehind)
 
 	port := http.NewServeMux()
 	callers := control.Doubting(mux, n.fence.Doubt)
@@ -123,7 +124,8 @@ func (n *node) mayReadPrivate(r *http.Request, isMember bool) bool {
 		return true
 	}
 	permit, _ := base64.StdEncoding.DecodeString(r.Header.Get(peer.HeaderPermit)) // a malformed one permits nothing
-	return n.replica.keys().Permits(permit, credential.Peer(*r.TLS).Key)
+	caller := credential.Peer(*r.TLS).Key
+	return n.replica.keys().Permits(permit, caller) || n.fence.Permits(permit, caller)
 }
 
 // prefetch answers a [replication.PrefetchCall].

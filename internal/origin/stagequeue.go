@@ -105,7 +105,8 @@ type stageGroup struct {
 	members   []*addition // that have a verdict
 	verdicts  []state.Addition
 	revisions []stage.Revision
-	unsent    []object.ID // the first of the objects that the followers lack
+	returned  *state.Return // if they are versions that a recovery missed
+	unsent    []object.ID   // the first of the objects that the followers lack
 }
 
 // begin keeps what the group stores, until end.
@@ -302,7 +303,7 @@ func (g *stageGroup) nextTrees(ctx context.Context, current state.Stage, put fun
 // propose makes the stage's next tree durable here and on a quorum, and commits the verdicts.
 func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
-	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts}
+	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts, Return: g.returned}
 	if len(g.verdicts) == 0 {
 		var err error
 		if staging.Sizes, err = g.stageObjects().Sizes(ctx, current); err != nil {

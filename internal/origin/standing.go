@@ -21,7 +21,8 @@ func (n *node) newStanding() *standing.Standing {
 		standing.Halted:      n.checkNotHalted,
 		standing.LacksOrders: n.replica.checkOrdersNotLost,
 		standing.ExposesFile: n.replica.checkNoFileExposed,
-		standing.CutOff:      n.fence.CheckLease,
+		standing.CutOff:      n.fence.CheckMayPublish,
+		standing.Unwitnessed: n.fence.CheckInTouch,
 		standing.JustStarted: n.orders.checkInformed,
 	}
 }

@@ -63,8 +63,11 @@ func (n *node) Status() wire.Status {
 	if err := n.orders.checkInformed(); err != nil && cluster.Proven {
 		status.Problems = append(status.Problems, err.Error())
 	}
-	if err := n.fence.CheckLease(); err != nil && cluster.Leading {
+	if err := n.fence.CheckMayPublish(); err != nil && cluster.Leading {
 		status.Problems = append(status.Problems, err.Error())
+	}
+	if cluster.Leading {
+		status.Problems = append(status.Problems, n.leadership.returner.problems()...)
 	}
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())

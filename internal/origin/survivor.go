@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/consensus"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 )
@@ -152,12 +151,9 @@ func (n *node) newestInLog() (version uint64) {
 		return 0
 	}
 	entries, _ := n.raft.Unapplied() // a node that is stopping has none
-	for _, data := range entries {
-		command, _ := state.DecodeCommand(data) // one that can't be read makes no version
-		for _, v := range command.Verdicts() {
-			if v.Next != nil {
-				version = v.Head + 1
-			}
+	for _, v := range verdictsIn(entries) {
+		if v.Next != nil {
+			version = v.Head + 1
 		}
 	}
 	return max(version, n.replica.head().Version)

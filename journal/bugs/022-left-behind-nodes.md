@@ -1,6 +1,6 @@
 # 22. Nodes that `recover` left behind go on acknowledging
 
-State: partly fixed (while nobody who can reach them has heard of the recovery)
+State: partly fixed
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 
@@ -31,3 +31,9 @@ that nodes which you give up stay stopped.
 
 A [lease from the mirrors](../left-behind-lease.md) now stops such nodes, if there are mirrors.
 A publisher that hears of the recovery after 2 to 4 s exits 8, but the old nodes have served its version meanwhile. `TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish` shows that.
+
+## In 0.8.0
+
+`recover` [now pays](../recovery-watch.md) in place of the publishers, and what old nodes still acknowledge comes back as a stage (`TestWhatOldNodesAcknowledgedReturnsOnceAsASuspendedStage`).
+A publish beside a silent node waits only if no mirror is a witness (`TestOnlyAChangeThatCouldComeBackSkipsTheWaitForASilentNode`).
+The three expected failures that name this page show the limit: nodes that nobody can tell still acknowledge, and serve, a version that then waits in a stage.

@@ -1,6 +1,6 @@
 # Left-behind nodes with no mirror acknowledge a publish
 
-State: open
+State: fixed
 
 **Found by** a model that tested 0.6.0.
 
@@ -17,3 +17,7 @@ State: open
 ## In 0.7.0
 
 The acknowledgement can't be prevented, but the nodes now [name and save](../left-behind-lease.md#the-two-fixes) what the recovery lacks once they hear of it. The case still fails, since someone has to publish that again.
+
+## In 0.8.0
+
+Nodes that are paused through [the watch](../recovery-watch.md) acknowledge nothing (`TestNodesThatWereStoppedThroughTheWatchAcknowledgeNothing`), and the case passes. What running ones acknowledge comes back as a stage.

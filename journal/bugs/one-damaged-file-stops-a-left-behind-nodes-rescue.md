@@ -1,6 +1,6 @@
 # One damaged file stops a left-behind node's tar
 
-State: fixed, but for a damaged listing
+State: partly fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -16,3 +16,8 @@ A node saves again at each start, so no tar replaces one that may have a file wh
 **Test.** `TestANodeThatWasLeftBehindSavesAllButItsDamagedFile`, seen to fail without the fix.
 
 **Cost.** Each file is read twice.
+
+## In 0.8.0
+
+The recovered origin [fetches the versions](../recovery-watch.md#the-returning-stage), less any damaged file or listing, and takes the rest from another node (`TestAnOldNodeGivesAllButItsDamageAndAnotherTheRest`).
+A mirror with no key or no address still writes a tar. A damaged listing stops that, and the mirror then keeps the version.

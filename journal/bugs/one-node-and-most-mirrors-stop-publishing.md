@@ -1,6 +1,6 @@
 # One dead node and most mirrors stop publishing
 
-State: open
+State: fixed
 
 **Found by** a model that tested the lease.
 
@@ -13,3 +13,7 @@ State: open
 **Test.** `TestKnownPublishingOutlastsAVoterAndMostMirrors`
 
 **Cost.** One command.
+
+## In 0.8.0
+
+The lease [has gone](../recovery-watch.md). Publishing stops only if a voter dies with over nine tenths of ten or more mirrors. The test is now `TestPublishingOutlastsAVoterAndMostMirrors`.

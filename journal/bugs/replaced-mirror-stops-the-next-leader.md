@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A follower that has failed to renew takes its leader's lease, with its age and witnesses, from the sync call. Passing on only who has left would miss a follower that was down at the time. A leader that dies within seconds of the mirror's stop still takes the news with it; `revoke` is then the way on.
 
-**Test.** `TestTheNextLeaderDoesNotWaitForAMirrorThatStoppedCleanly`.
+**Test.** `TestTheNextLeaderDoesNotWaitForMirrorsThatStoppedCleanly`.
 
 **Cost.** Up to 16 URLs in each sync reply.

@@ -9,13 +9,13 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// leaseWait lets the leader renew its lease, as it will if the admin has just revoked the mirrors that it missed.
-const leaseWait = 5 * time.Second
+// witnessWait lets the mirrors check in with a new leader, or that notice that the admin has revoked those which it missed.
+const witnessWait = 10 * time.Second
 
-// CheckInTouch fails if the leader says that it is cut off from a voter and most mirrors.
+// CheckInTouch fails if the leader says that it is cut off from a voter and nine tenths of the mirrors.
 // Such nodes take revocations and takedowns, but an origin that was recovered beyond the cut won't have them.
 func (a *Admin) CheckInTouch(ctx context.Context) error {
-	for deadline := time.Now().Add(leaseWait); ; {
+	for deadline := time.Now().Add(witnessWait); ; {
 		leader, _ := control.Leads.Do(ctx, a.origin, control.None{}) // an origin with no leader says nothing
 		if leader.CutOff == "" {
 			return nil

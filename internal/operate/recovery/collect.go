@@ -68,6 +68,9 @@ func (r *run) collect(ctx context.Context) (e plan.Evidence, err error) {
 	for _, node := range s.originNodes() {
 		addNode(&e, node.address, node.fence, node.lossProofs)
 	}
+	for _, mirror := range s.heardMirrors() {
+		e.Keys.Fences = append(e.Keys.Fences, mirror.fence)
+	}
 	return e, r.addFolder(&e)
 }
 

@@ -150,6 +150,7 @@ func (r *run) commit(ctx context.Context, e plan.Evidence, p plan.Plan, trees *s
 		return 0, err
 	}
 	p.Lists, p.Secret, p.Retention = state.Lists(chain), secret, time.Duration(r.node.Retention)
+	p.LeftBehind = r.servers.leftBehind()
 
 	node := r.node
 	node.Cluster = origin.NewClusterName(node.Repo.Name)

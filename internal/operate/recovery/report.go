@@ -187,7 +187,7 @@ func (r Report) Text() string {
 	if dryRun {
 		return strings.Join(append(text, "Nothing was signed, and the node's log and config are as they were."), "\n")
 	}
-	text.addIf(len(r.Untold) > 0, "The news of this recovery didn't reach %s. Keep each such node stopped: until it hears, it may acknowledge publishes that are lost.", strings.Join(r.Untold, " or "))
+	text.addIf(len(r.Untold) > 0, "The news of this recovery didn't reach %s. Until such a node hears, it may acknowledge publishes. Once this node reaches it, those come back as a suspended stage.", strings.Join(r.Untold, " or "))
 	text = append(text, `Start this node, and add members with "slipway member add".`)
 	text.addIf(r.Suspended > r.ByName, `Then let publishers in again with "slipway grant resume --all".`)
 	text.addIf(r.ByName > 0, `A revocation may have been missed. Check the suspended keys in "slipway grants", and resume each by name.`)

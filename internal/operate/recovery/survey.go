@@ -71,7 +71,7 @@ type server struct {
 	asked      bool
 	news       wire.Announcement
 	list       trust.MirrorList
-	fence      []byte // the key list of a recovery that left it behind, not yet verified
+	fence      []byte // the key list of a recovery that it is no part of, not yet verified
 	err        error  // why it wasn't heard in full
 	log        *consensus.Log
 	lossProofs origin.LossProofs
@@ -80,6 +80,7 @@ type server struct {
 	listErr    error
 	working    bool           // it can still acknowledge publishes
 	stranger   bool           // see markStrangers
+	watched    bool           // it answered at the end of the watch
 	untold     bool           // it didn't confirm the fence
 	clock      *time.Duration // how far its clock is ahead of this machine's; nil if it gave none
 }
@@ -278,6 +279,8 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 	var failures []error
 	if server.address != "" {
 		failures = append(failures, server.takeFence(ctx))
+	} else {
+		_ = server.takeFence(ctx) // the node of that recovery, if it ran, knows better
 	}
 	if len(server.news.Root) > 0 {
 		failures = append(failures, s.addRoot(chain, server.news.Root))
@@ -298,7 +301,7 @@ func (s *survey) query(ctx context.Context, server *server) (err error) {
 	return cmp.Or(failures...)
 }
 
-// takeFence asks an origin node for a recovery that it has heard of, and that is in none of its lists.
+// takeFence asks a server for a recovery that it has heard of, and that is in none of its lists.
 func (server *server) takeFence(ctx context.Context) (err error) {
 	server.fence, err = patiently(ctx, func(ctx context.Context) ([]byte, error) { return server.KeyListOrFence(ctx, server.news.KeySeq+1) })
 	if errors.Is(err, fail.ErrNotFound) {

@@ -2,10 +2,10 @@ package recovery
 
 import (
 	"context"
-	"encoding/base64"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -21,7 +22,7 @@ import (
 // A nodeClient reaches the TLS ports of other origin nodes, with the recovered node's credential.
 type nodeClient struct {
 	transport *http.Transport
-	permit    string // see [peer.HeaderPermit]
+	permit    []byte // see [peer.HeaderPermit]
 }
 
 func newNodeClient(node origin.Config, authority string, root trust.Signer) (*nodeClient, error) {
@@ -38,7 +39,7 @@ func newNodeClient(node origin.Config, authority string, root trust.Signer) (*no
 		return nil, err
 	}
 	dial := http.DefaultTransport.(*http.Transport).DialContext
-	return &nodeClient{permit: base64.StdEncoding.EncodeToString(permit), transport: &http.Transport{
+	return &nodeClient{permit: permit, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
@@ -63,19 +64,7 @@ func (c *nodeClient) copyLog(ctx context.Context, address string) (*consensus.Lo
 func (c *nodeClient) reader(address string) *wire.Client {
 	transport := c.transport.Clone()
 	transport.ResponseHeaderTimeout = 0 // a fetch has its own limits
-	return wire.NewClient("https://"+config.ControlAddr(address)+peer.ReadPrefix, &http.Client{Transport: permitted{transport, c.permit}})
-}
-
-// permitted is a transport that shows a permit.
-type permitted struct {
-	http.RoundTripper
-	permit string
-}
-
-func (p permitted) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set(peer.HeaderPermit, p.permit)
-	return p.RoundTripper.RoundTrip(r)
+	return peer.PermittedReader(config.ControlAddr(address), transport, c.permit)
 }
 
 // storedRoot returns a root from a node's store, even if the node may not answer readers.
@@ -143,14 +132,36 @@ func (s *survey) markStrangers(known []string, own consensus.Log) {
 	}
 }
 
-// fence tells the origin nodes of the recovery. Any that misses this finds out by asking.
+// fence tells the origin nodes and the mirrors of the recovery. A node that misses this hears it from a mirror, or by asking.
 func (s *survey) fence(ctx context.Context, keyList []byte) {
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	telling.Go(func() {
+		eachOf(s.heardMirrors(), func(mirror *server) {
+			_, err := patiently(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, mirror.Fence(ctx, keyList) })
+			mirror.untold = err != nil
+		})
+	})
 	eachOf(s.originNodes(), func(node *server) {
 		client := control.NewPeer(node.address, s.nodes.transport, surveyTimeout)
 		defer client.Close()
 		_, err := control.Fence.Do(ctx, client, keyList)
 		node.untold = err != nil
 	})
+}
+
+func (s *survey) heardMirrors() []*server {
+	return slices.DeleteFunc(s.all(), func(server *server) bool { return server.address != "" || !server.answered() })
+}
+
+// leftBehind returns the nodes that the recovered origin is to go on asking. A thief's has nothing that is wanted.
+func (s *survey) leftBehind() (nodes []state.LeftNode) {
+	for _, node := range s.originNodes() {
+		if node.address != s.self && !node.stranger && !s.disregards(node) {
+			nodes = append(nodes, state.LeftNode{Address: node.address, Heard: node.log != nil})
+		}
+	}
+	return nodes
 }
 
 // survivors returns the origin nodes' logs. Those of the latest recovery's cluster

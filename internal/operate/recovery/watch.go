@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/origin/consensus/replica"
+	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -16,9 +17,11 @@ import (
 // quorum signs. If they are stopped or paused, their marks run out. See journal/recovery-watch.md.
 
 const (
-	// DefaultWatch outlasts a stopped node's mark, and two of the origin's heartbeats.
-	DefaultWatch = replica.MarkLifetime + 5*time.Second
+	// DefaultWatch is what the origin's nodes count on.
+	DefaultWatch = fence.WatchTime
 	lookEvery    = 5 * time.Second
+	// A mirror has been watched if it answered in the last lastLooks, by when it has had a working origin's next heartbeat.
+	lastLooks = 3 * lookEvery
 )
 
 // mayLeaveMajority reports whether the nodes that gave no log could go on by themselves.
@@ -42,14 +45,33 @@ func (r *run) watch(ctx context.Context, surveyed time.Time) error {
 	known := r.servers.newestHeartbeat()
 	for {
 		left := time.Until(end)
-		if witness := r.servers.findHeartbeatAfter(ctx, known); witness != nil {
+		if witness := r.servers.findHeartbeatAfter(ctx, known, left <= lastLooks); witness != nil {
 			return fail.As(fail.ErrUnavailable, "nothing has changed, because the old origin still has a quorum: %s has just got a new heartbeat from it; "+
 				"mend the network, or stop the nodes that you gave up and run this again; if they are in other hands, add --stolen", witness.name())
 		}
 		if left <= 0 || !delay.For(ctx, min(time.Until(end), lookEvery)) {
-			return ctx.Err()
+			return cmp.Or(ctx.Err(), r.servers.checkFleetWatched())
 		}
 	}
+}
+
+// checkFleetWatched fails if the mirrors that went unwatched could be witnesses for the old nodes, unless they are given up.
+func (s *survey) checkFleetWatched() error {
+	var unwatched []string
+	fleet := 0
+	for _, mirror := range s.all() {
+		if mirror.address != "" || len(mirror.listedAs) == 0 {
+			continue
+		}
+		fleet++
+		if !mirror.watched {
+			unwatched = append(unwatched, mirror.name())
+		}
+	}
+	if !fence.CouldWitness(len(unwatched), fleet) {
+		return nil
+	}
+	return s.CheckWatched(unwatched, fleet)
 }
 
 // heartbeatTime is zero unless the announcement has a heartbeat that verifies.
@@ -69,13 +91,15 @@ func (s *survey) newestHeartbeat() (newest time.Time) {
 }
 
 // findHeartbeatAfter asks the servers that answered the survey, and returns one that has such a heartbeat, or nil.
-func (s *survey) findHeartbeatAfter(ctx context.Context, known time.Time) *server {
+func (s *survey) findHeartbeatAfter(ctx context.Context, known time.Time, nearEnd bool) *server {
 	var witness atomic.Pointer[server]
 	eachOf(s.all(), func(asked *server) {
 		if !asked.answered() {
 			return
 		}
-		if news, err := asked.announcement(ctx); err == nil && s.heartbeatTime(news).After(known) {
+		news, err := asked.announcement(ctx)
+		asked.watched = asked.watched || (err == nil && nearEnd)
+		if err == nil && s.heartbeatTime(news).After(known) {
 			witness.Store(asked)
 		}
 	})

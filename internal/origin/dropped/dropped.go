@@ -1,4 +1,5 @@
 // Package dropped saves the changes of a history that a recovery didn't keep, so that they can be published again.
+// That is for the other side of a fork, and for a mirror that the origin can't reach. Package missed has the rest come back by itself.
 package dropped
 
 import (
@@ -86,7 +87,6 @@ type Source struct {
 
 // Options say what [History.Save] puts in a tar.
 type Options struct {
-	WholeTree   bool // all the head's files, and not just the changed ones
 	SkipDamaged bool // or else a file that can't be read is an error
 }
 
@@ -97,14 +97,10 @@ func (h History) Save(ctx context.Context, from Source, name string, options Opt
 	if err != nil {
 		return 0, err
 	}
-	base := h.Base.Tree
-	if options.WholeTree {
-		base = object.ID{}
-	}
 	var damaged []string
 	lacking, hasEarlier := earlierDamage(name)
 	err = writeTar(name, partSuffix, func(archive *tar.Writer) error {
-		for c, err := range manifest.Diff(ctx, from.Nodes, base, h.Head.Tree) {
+		for c, err := range manifest.Diff(ctx, from.Nodes, h.Base.Tree, h.Head.Tree) {
 			ref, _ := c.New.Ref()
 			switch {
 			case err != nil:

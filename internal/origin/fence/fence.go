@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -27,13 +27,11 @@ import (
 // on as if nothing had happened. Whatever they acknowledged would be lost.
 //
 // The recovery's key list fences them off. The root key signed it, so it can be
-// believed whoever brings it: the recovery itself, a publisher, a peer, or any
+// believed whoever brings it: the recovery itself, a publisher, a peer, a mirror, or any
 // server that a node asks. A node that has seen it never again votes for,
 // decides or offers anything.
 
 const (
-	// MetaKey holds that key list in the store's metadata.
-	MetaKey = "fence"
 	// A recovery takes a member out of the cluster, unless it starts from a
 	// backup. So nodes ask around often only while a member is absent.
 	askWhileAbsent = time.Second
@@ -46,7 +44,6 @@ const (
 
 // Node is what a Fence needs of its origin node.
 type Node struct {
-	Dir     string // the data folder
 	Store   *store.Store
 	Board   *bulletin.Board
 	Members *peer.Membership
@@ -64,48 +61,25 @@ type Node struct {
 type Fence struct {
 	node Node
 
-	saving  sync.Mutex
-	latest  atomic.Pointer[recoveryProof]
-	lease   atomic.Pointer[lease]
-	rescued atomic.Pointer[rescue]
-	leaving sync.Map // of bool, by mirror
-	// allInTouch is when no member was last seen to be absent, or nil.
-	allInTouch atomic.Pointer[time.Time]
-}
-
-type recoveryProof struct {
-	list trust.KeyList
-	note []byte
+	notice    *Notice
+	witnesses witnesses
+	released  atomic.Pointer[Release]
 }
 
 // New restores what an earlier run had heard.
 func New(node Node) *Fence {
-	f := &Fence{node: node}
-	f.loadLease()
-	note, _ := node.Store.Meta(MetaKey) // the store is open
-	if list, err := node.First.OpenKeyList(note); err == nil {
-		f.latest.Store(&recoveryProof{list, note})
-	}
+	f := &Fence{node: node, notice: OpenNotice(node.Store, node.First)}
+	f.loadWitnesses()
 	return f
 }
 
 // Observe takes note of a signed key list, if it is of a later epoch than
-// any that this node knows. It ignores anything else.
+// this node's. It ignores anything else.
 func (f *Fence) Observe(note []byte) {
 	if len(note) == 0 {
 		return
 	}
-	list, err := f.node.First.OpenKeyList(note)
-	if err != nil || list.Epoch() <= f.node.Keys().Latest().Epoch() {
-		return
-	}
-	f.saving.Lock()
-	defer f.saving.Unlock()
-	if known := f.latest.Load(); known != nil && known.list.Epoch() >= list.Epoch() {
-		return
-	}
-	f.latest.Store(&recoveryProof{list, note})
-	if err := f.node.Store.SetMeta(MetaKey, note); err != nil {
+	if isNew, err := f.notice.Take(note, f.node.Keys().Latest().Epoch()); isNew && err != nil {
 		f.node.Log.Warn("can't save the news of a recovery; after a restart this node must hear it again", "error", err)
 	}
 }
@@ -113,7 +87,7 @@ func (f *Fence) Observe(note []byte) {
 // Check returns an error that sends callers elsewhere, if a recovery has
 // replaced this node's cluster.
 func (f *Fence) Check() error {
-	proof := f.latest.Load()
+	proof := f.notice.latest.Load()
 	if proof == nil {
 		return nil
 	}
@@ -121,16 +95,16 @@ func (f *Fence) Check() error {
 	if !f.node.Founded() {
 		return nil
 	}
-	if f.node.Keys().Latest().Epoch() >= proof.list.Epoch() {
-		f.latest.CompareAndSwap(proof, nil) // so that the log's messages never wait for the state's lock
+	if f.node.Keys().Latest().Epoch() >= proof.Epoch() {
+		f.notice.latest.CompareAndSwap(proof, nil) // so that the log's messages never wait for the state's lock
 		return nil
 	}
-	return &control.RetryError{Reason: fmt.Sprintf("this node was left behind when the origin was recovered (key list %d): %s", proof.list.Seq, f.advice(proof.list))}
+	return &control.RetryError{Reason: fmt.Sprintf("this node was left behind when the origin was recovered (key list %d): %s", proof.Seq, f.advice())}
 }
 
 // KeyList returns the proof that this node has been left behind, or nil.
 func (f *Fence) KeyList() []byte {
-	if proof := f.latest.Load(); proof != nil && f.Check() != nil {
+	if proof := f.notice.latest.Load(); proof != nil && f.Check() != nil {
 		return proof.note
 	}
 	return nil
@@ -171,13 +145,9 @@ func (f *Fence) Serve(_ context.Context, _ control.Caller, note []byte) (control
 func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
 	var others sync.WaitGroup
 	defer others.Wait()
-	others.Go(func() { f.keepLease(ctx) })
-	others.Go(func() { f.rescueVersions(ctx) })
+	others.Go(func() { f.trackWitnesses(ctx) })
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
-		if !f.MissesMember() {
-			f.allInTouch.Store(new(time.Now()))
-		}
 		if f.Check() == nil && (f.MissesMember() || time.Since(asked) >= askOtherwise) {
 			asked = time.Now()
 			f.Ask(ctx, slices.Concat(f.serversToAsk()))
@@ -224,7 +194,7 @@ func (f *Fence) laterKeyList(ctx context.Context, server *wire.Client, chain *tr
 func (f *Fence) tellMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	proof := f.latest.Load()
+	proof := f.notice.latest.Load()
 	var telling sync.WaitGroup
 	for _, m := range f.node.Members.Status().Members {
 		if proof != nil && m.ID != f.node.Members.Self {
@@ -242,8 +212,11 @@ func (f *Fence) serversToAsk() (origins, mirrors []string) {
 			origins = append(origins, "http://"+peer.ToPublic(m.Member).Address)
 		}
 	}
-	mirrors = slices.Collect(maps.Values(f.pickWitnesses()))
-	return origins, mirrors[:min(len(mirrors), mirrorsAsked)]
+	listed := f.node.Board.State().Mirrors.Mirrors
+	for _, i := range rand.Perm(len(listed))[:min(len(listed), mirrorsAsked)] {
+		mirrors = append(mirrors, listed[i].URL)
+	}
+	return origins, mirrors
 }
 
 // MemberURLs returns those of the public ports.
@@ -272,8 +245,8 @@ func (f *Fence) Doubt() *control.Doubt {
 		return nil
 	}
 	doubt := &control.Doubt{KeySeq: f.node.Keys().Seq(), Absent: absent, Mirrors: mirrors, Members: f.MemberURLs()}
-	last := f.allInTouch.Load()
-	doubt.Recent = last != nil && time.Since(*last) < recentAbsence
+	a := f.witnesses.absence()
+	doubt.Recent, doubt.Excused = a.age < recentAbsence, a.excused()
 	return doubt
 }
 

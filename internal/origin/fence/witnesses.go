@@ -1,60 +1,157 @@
 package fence
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
+	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"github.com/harborline/slipway/internal/protocol/wire"
 )
-
-// A majority that is cut off can't tell whether the rest is dead or has been recovered. But an admin
-// recovers where the mirrors are. So while a voter is absent, nodes publish only if mirrors
-// have lately told them of no recovery. See journal/left-behind-lease.md.
 
 const (
-	witnessesKey = "witnesses"
-	maxWitnesses = 16
-	// leaseTime rides out a mirror's restart, and is less than an admin needs to decide on a recovery.
-	leaseTime = 30 * time.Second
-	// renewEvery is for a lease that holds. One that has run out is tried for every askWhileAbsent.
-	renewEvery = 5 * time.Second
+	// fleetKey holds the names in [witnesses.fleet], in the store's metadata.
+	fleetKey = "fence/fleet"
+	// staleFor is how long after a pause a node's idea of who is in touch may be from before that.
+	staleFor = 5 * time.Second
 )
 
-// A lease is when the voters were all in touch, or half of the witnesses answered.
-type lease struct {
-	Renewed time.Time `json:"renewed"`
-	// Witnesses are the URLs of mirrors that were listed then, by name. A leader that is cut off soon lists none.
-	Witnesses map[string]string `json:"witnesses"`
+// witnesses has the facts that make up an [absence].
+type witnesses struct {
+	mu sync.Mutex
+	// allInTouch is when no member was last seen to be absent, or zero.
+	allInTouch time.Time
+	// fleet doesn't follow the list down while a voter is absent, since a leader that is cut off soon lists nobody.
+	fleet     []string
+	checkedIn map[string]time.Time
+	leaving   map[string]bool // by their last check-in
 }
 
-func (l *lease) age() time.Duration { return time.Since(l.Renewed).Abs() }
-
-func (f *Fence) loadLease() {
-	saved := new(lease)
-	data, _ := f.node.Store.Meta(witnessesKey) // the store is open
-	_ = json.Unmarshal(data, saved)            // there is none before a mirror is listed
-	f.lease.Store(saved)
+func (w *witnesses) absence() absence {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	a := absence{age: math.MaxInt64}
+	if !w.allInTouch.IsZero() {
+		a.age = now.Sub(w.allInTouch)
+	}
+	for _, name := range w.fleet {
+		if w.leaving[name] { // its silence is no sign of a cut
+			continue
+		}
+		a.fleet++
+		if now.Sub(w.checkedIn[name]) < witnessLife {
+			a.witnesses++
+		}
+	}
+	return a
 }
 
-// CheckLease says why this node may not publish, if it may have been cut off and replaced.
-func (f *Fence) CheckLease() error {
-	held, absent := f.lease.Load(), f.absentVoter()
-	if absent == "" || len(held.Witnesses) == 0 || held.age() < leaseTime {
+// NoteCheckIn counts a mirror as a witness, unless it says that it is stopping. Any key list that it brings must have been observed.
+func (f *Fence) NoteCheckIn(mirror string, leaving bool) {
+	w := &f.witnesses
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.checkedIn[mirror], w.leaving[mirror] = time.Now(), leaving
+}
+
+// Stopped returns the mirrors of the fleet that have said that they are stopping. Only the leader hears that.
+func (f *Fence) Stopped() []string {
+	w := &f.witnesses
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(w.fleet), func(name string) bool { return !w.leaving[name] })
+}
+
+// SetStopped takes the leader's [Fence.Stopped], in case this node leads next.
+func (f *Fence) SetStopped(mirrors []string) {
+	w := &f.witnesses
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.leaving)
+	for _, name := range mirrors {
+		w.leaving[name] = true
+	}
+}
+
+func (f *Fence) loadWitnesses() {
+	w := &f.witnesses
+	w.checkedIn, w.leaving = map[string]time.Time{}, map[string]bool{}
+	data, _ := f.node.Store.Meta(fleetKey) // the store is open
+	_ = json.Unmarshal(data, &w.fleet)     // there is none before a mirror is listed
+}
+
+// trackWitnesses follows the members and the mirror list, until ctx ends.
+func (f *Fence) trackWitnesses(ctx context.Context) {
+	var woke time.Time
+	for last := time.Now(); delay.For(ctx, askWhileAbsent); last = time.Now() {
+		if time.Since(last) > staleFor {
+			woke = time.Now()
+		}
+		if time.Since(woke) < staleFor || len(f.node.Members.Status().Members) == 0 {
+			continue
+		}
+		if !f.MissesMember() {
+			f.witnesses.mu.Lock()
+			f.witnesses.allInTouch = time.Now()
+			f.witnesses.mu.Unlock()
+		}
+		f.updateFleet()
+	}
+}
+
+func (f *Fence) updateFleet() {
+	if !f.node.Founded() { // so the grants are not known yet
+		return
+	}
+	w := &f.witnesses
+	names := map[string]bool{}
+	if f.absentVoter() != "" {
+		for _, name := range w.fleet { // only this goroutine changes it
+			names[name] = true
+		}
+	}
+	for _, m := range f.node.Board.State().Mirrors.Mirrors {
+		names[m.Name] = true
+	}
+	granted := f.node.GrantedMirrors()
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return !granted[name] })
+	fleet := slices.Sorted(maps.Keys(names))
+	if slices.Equal(fleet, w.fleet) {
+		return
+	}
+	w.mu.Lock()
+	w.fleet = fleet
+	w.mu.Unlock()
+	data, _ := json.Marshal(fleet)                 // strings can't fail
+	_ = f.node.Store.SetMetaLazily(fleetKey, data) // the list stands in for it
+}
+
+// CheckInTouch fails if a voter is absent and too few mirrors witness that it hasn't been recovered.
+func (f *Fence) CheckInTouch() error { return f.refuseIf(absence.looksLikeACut, "") }
+
+// CheckMayPublish is [Fence.CheckInTouch] for a fleet that is too large to have died by chance.
+func (f *Fence) CheckMayPublish() error {
+	return f.refuseIf(absence.stopsPublishing, "publishing waits, since ")
+}
+
+func (f *Fence) refuseIf(applies func(absence) bool, lead string) error {
+	voter := f.absentVoter()
+	if voter == "" {
 		return nil
 	}
-	return &control.RetryError{Reason: fmt.Sprintf("publishing waits, since %s and most mirrors are out of reach, and the origin may have been recovered there: "+
-		`mend the network or, if it has not been, revoke the mirrors that are gone, or run "slipway member remove %[1]s"`, absent)}
+	a := f.witnesses.absence()
+	if !applies(a) {
+		return nil
+	}
+	return &control.RetryError{Reason: fmt.Sprintf("%s%s and %d of %d mirrors are out of reach, and the origin may have been recovered there: "+
+		`mend the network or, if it has not been, revoke the mirrors that are gone, or run "slipway member remove %[2]s"`, lead, voter, a.fleet-a.witnesses, a.fleet)}
 }
 
 func (f *Fence) absentVoter() (address string) {
@@ -64,100 +161,4 @@ func (f *Fence) absentVoter() (address string) {
 		}
 	}
 	return ""
-}
-
-// keepLease renews the lease whenever it can, until ctx ends.
-func (f *Fence) keepLease(ctx context.Context) {
-	for ; ctx.Err() == nil; delay.For(ctx, askWhileAbsent) {
-		held := f.lease.Load()
-		next := &lease{Renewed: time.Now(), Witnesses: f.pickWitnesses()}
-		fresh := held.age() < renewEvery && len(next.Witnesses) <= len(held.Witnesses)
-		if fresh || len(f.node.Members.Status().Members) == 0 {
-			continue
-		}
-		if f.absentVoter() != "" && !f.halfAnswer(ctx, f.locate(held.Witnesses)) {
-			continue
-		}
-		f.setLease(next)
-	}
-}
-
-func (f *Fence) setLease(next *lease) {
-	if held := f.lease.Swap(next); len(held.Witnesses)+len(next.Witnesses) > 0 {
-		data, _ := json.Marshal(next)                // a time and strings can't fail
-		_ = f.node.Store.SetMeta(witnessesKey, data) // saved again at the next renewal
-	}
-}
-
-// A SharedLease is a leader's lease, as it tells its followers. Only it hears of mirrors that stop.
-type SharedLease struct {
-	Age       time.Duration     `json:"age"`
-	Witnesses map[string]string `json:"witnesses,omitempty"`
-}
-
-// ShareLease returns this node's lease, or nil if that has run out.
-func (f *Fence) ShareLease() *SharedLease {
-	held := f.lease.Load()
-	if held.age() >= leaseTime {
-		return nil
-	}
-	return &SharedLease{Age: held.age(), Witnesses: held.Witnesses}
-}
-
-// AdoptLease takes the lease that the leader gave when asked, if it has renewed since this node failed to.
-func (f *Fence) AdoptLease(shared *SharedLease, asked time.Time) {
-	if shared == nil {
-		return
-	}
-	if next := (&lease{Renewed: asked.Add(-shared.Age), Witnesses: shared.Witnesses}); next.age()+renewEvery < f.lease.Load().age() {
-		f.setLease(next)
-	}
-}
-
-func (f *Fence) pickWitnesses() map[string]string {
-	urls := map[string]string{}
-	listed := f.node.Board.State().Mirrors.Mirrors
-	for _, i := range rand.Perm(len(listed))[:min(len(listed), maxWitnesses)] {
-		urls[listed[i].Name] = listed[i].URL
-	}
-	return urls
-}
-
-// NoteCheckIn records whether a mirror has said that it is stopping. Its silence is then no sign of a cut.
-func (f *Fence) NoteCheckIn(mirror string, leaving bool) { f.leaving.Store(mirror, leaving) }
-
-// locate returns the present URLs of the witnesses, less those that have been revoked or have said that they are stopping.
-func (f *Fence) locate(witnesses map[string]string) (urls []string) {
-	granted, listed := f.node.GrantedMirrors(), map[string]string{}
-	for _, m := range f.node.Board.State().Mirrors.Mirrors {
-		listed[m.Name] = m.URL
-	}
-	for name, url := range witnesses {
-		if leaving, _ := f.leaving.Load(name); granted[name] && leaving != true {
-			urls = append(urls, cmp.Or(listed[name], url))
-		}
-	}
-	return urls
-}
-
-// halfAnswer reports whether that many have said whether they have a later key list.
-func (f *Fence) halfAnswer(ctx context.Context, witnesses []string) bool {
-	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
-	defer cancel()
-	client := f.node.Peers.Public(f.MemberURLs())
-	defer client.CloseIdleConnections()
-	next := f.node.Keys().Seq() + 1
-	var answered atomic.Int64
-	var asking sync.WaitGroup
-	for _, url := range witnesses {
-		asking.Go(func() {
-			note, err := wire.NewClient(url, client).KeyListOrFence(ctx, next)
-			f.Observe(note)
-			if err == nil || errors.Is(err, fail.ErrNotFound) {
-				answered.Add(1)
-			}
-		})
-	}
-	asking.Wait()
-	return 2*int(answered.Load()) >= len(witnesses)
 }

@@ -44,7 +44,7 @@ func (r Report) bounded() (Report, error) {
 		r.PassedOver = nil
 	}
 	r.Root = nil
-	r.Checkpoint, r.Displaced = nil, nil
+	r.Checkpoint, r.Displaced, r.Recovery = nil, nil, nil
 	r.Release = oneLine(r.Release, maxRelease)
 	r.Problem = oneLine(r.Problem, maxSentence)
 	r.Stages = boundedStages(r.Stages)

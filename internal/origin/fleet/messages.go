@@ -51,6 +51,10 @@ type Report struct {
 	// Checkpoint and Displaced are the notes of those checkpoints on its board.
 	Checkpoint []byte `json:"checkpoint,omitempty"`
 	Displaced  []byte `json:"displaced,omitempty"`
+	// Recovery is a key list from after the latest recovery that it knows of. It stops the nodes which that has replaced.
+	Recovery []byte `json:"recovery,omitempty"`
+	// Missed, unless 0, is a version that it holds and that a recovery has missed.
+	Missed uint64 `json:"missed,omitempty"`
 	// Erased is the serial of the last takedown orders that it has carried out.
 	Erased uint64 `json:"erased,omitempty"`
 	// ErasedNote is the hash of their note. Release 0.4.0 gives none.
@@ -113,6 +117,10 @@ type Advice struct {
 	Takedowns uint64 `json:"takedowns,omitempty"`
 	// Checkpoint is the origin's. The register leaves it to its caller.
 	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
+	// Heartbeat is the origin's latest, by which a recovery can tell that it works. The register leaves it to its caller.
+	Heartbeat []byte `json:"heartbeat,omitempty"`
+	// Returned says that the origin has taken [Report.Missed]. The register leaves it to its caller.
+	Returned bool `json:"returned,omitempty"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`
 }

@@ -53,8 +53,10 @@ const (
 	ExposesFile
 	// JustStarted means that it has yet to hear which takedowns it missed while it was stopped.
 	JustStarted
-	// CutOff means that a voter and most mirrors are out of reach, so that a recovery might not be heard of.
+	// CutOff means that it is Unwitnessed, though the fleet is too large to have died by chance.
 	CutOff
+	// Unwitnessed means that a voter and nine tenths of the mirrors are out of reach, so that a recovery might not be heard of.
+	Unwitnessed
 
 	numReasons
 )
@@ -75,8 +77,9 @@ var forbidden = [numReasons][]Action{
 	LacksOrders: {Publish, TakeDown},
 	ExposesFile: {Publish, TakeDown, ServeVersions, ServeObjects},
 	JustStarted: {ServeVersions, ServeObjects},
+	CutOff:      {Publish, Rotate},
 	// A recovery beyond the cut would give its key list the same number as a rotation here.
-	CutOff: {Publish, Rotate},
+	Unwitnessed: {Rotate},
 }
 
 // A Standing has a probe for every Reason, which returns what to tell a caller

@@ -33,6 +33,7 @@ func TestWhatEachReasonAllows(t *testing.T) {
 		LacksOrders: "yes  yes  no      no       yes    yes         yes      yes      yes",
 		ExposesFile: "yes  yes  no      no       yes    yes         yes      no       no",
 		JustStarted: "yes  yes  yes     yes      yes    yes         yes      no       no",
+		Unwitnessed: "yes  yes  yes     yes      no     yes         yes      yes      yes",
 		CutOff:      "yes  yes  no      yes      no     yes         yes      yes      yes",
 	}
 	for reason := range numReasons {

@@ -10,10 +10,11 @@ import (
 const (
 	// PathFence takes the key list of a recovery, by POST. A mirror passes that on to the origin nodes that it has replaced.
 	PathFence = PathKeyList + "fence"
-	// PathRootsBefore, with a number, gives up to MaxRoots of the signed roots that a server holds below that, from the
+	// PathRootsBefore takes a number, and gives up to MaxRoots of the signed roots that a server holds below that, from the
 	// newest down, as a JSON array of base64. It includes those that a recovery has abandoned.
 	PathRootsBefore = PathRoot + "before/"
-	MaxRoots        = 64
+	// MaxRoots keeps that reply small, though a root may have a message of 4 KiB.
+	MaxRoots = 64
 )
 
 // Fence shows a mirror the key list of a recovery.

@@ -161,6 +161,16 @@ func (c Choices) CheckServers(servers []Server) error {
 	return c.ask(append(questions, silent...)...)
 }
 
+// CheckWatched asks about mirrors that weren't heard to the end of the watch, and that are enough for an old majority to go on with.
+func (c Choices) CheckWatched(unwatched []string, fleet int) error {
+	open := slices.DeleteFunc(slices.Clone(unwatched), c.gaveUp)
+	if len(open) == 0 {
+		return nil
+	}
+	return c.ask(missing(SilentMirrors, "%d of %d listed mirrors, such as %s, didn't answer to the end of the watch, and the nodes that you gave up may go on publishing with them",
+		len(unwatched), fleet, open[0]))
+}
+
 func countMirrors(servers []Server) (heard, all int) {
 	for _, s := range servers {
 		if s.Origin {

@@ -1,0 +1,306 @@
+package origin_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+// meet starts some nodes, and gives the recovered origin time to ask the old ones.
+func meet(nodes ...*testcluster.Node) {
+	for _, n := range nodes {
+		n.Start()
+	}
+	time.Sleep(20 * time.Second)
+}
+
+func clientOf(c *cluster, recovered *testcluster.Node) *control.Client {
+	client := c.Client(c.AdminKey)
+	client.SetOrigins([]string{recovered.Address})
+	return client
+}
+
+func wantStages(t *testing.T, client *control.Client, names ...string) []control.Stage {
+	t.Helper()
+	stages := testrepo.Must(control.ListStages.Do(t.Context(), client, control.None{}))
+	var got []string
+	for _, s := range stages {
+		got = append(got, s.Name)
+	}
+	if fmt.Sprint(got) != fmt.Sprint(names) {
+		t.Fatalf("the stages are %q, not %q", got, names)
+	}
+	return stages
+}
+
+func resumeAndLand(t *testing.T, client *control.Client, s control.Stage) (control.Outcome, error) {
+	testrepo.Must(control.ResumeStage.Do(t.Context(), client, s.StageRevision))
+	return landStage(t, client, s.StageRevision)
+}
+
+// wantReturned lands a recovered origin's only stage, after which the head must have some files.
+func wantReturned(t *testing.T, c *cluster, recovered *testcluster.Node, name string, want files) {
+	t.Helper()
+	client := clientOf(c, recovered)
+	landed, err := resumeAndLand(t, client, wantStages(t, client, name)[0])
+	check(t, err)
+	wantFiles(t, recovered, landed.Version, want)
+}
+
+func problemsOf(t *testing.T, n *testcluster.Node) string {
+	return strings.Join(testrepo.Must(n.Reader().Status(t.Context())).Problems, "\n")
+}
+
+// leaveTwoBehind recovers the first node of a stopped cluster, and has the others delete a file and make some more versions.
+func leaveTwoBehind(t *testing.T, c *cluster, versions ...files) {
+	options := recoveryOf(c, c.Nodes[0])
+	options.Without = append(options.Without, "damaged-files")
+	testrepo.Must(options.Run(t.Context()))
+	c.Nodes[1].Start()
+	c.Nodes[2].Start()
+	last := testrepo.Must(change{Request: request{Overwrite: true, AllowMassDelete: true}, Delete: []string{"deleted"}}.Send(t.Context(), c.Client(c.AdminKey))).Version
+	for _, added := range versions {
+		last = c.Publish(added)
+	}
+	c.Nodes[1].AwaitVersion(last)
+	c.Nodes[2].AwaitVersion(last)
+	c.Nodes[1].Stop()
+	c.Nodes[2].Stop()
+}
+
+func TestWhatOldNodesAcknowledgedReturnsOnceAsASuspendedStage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, big := c.Nodes[0], noise(1, 900_000)
+		stopAll(c, c.Publish(files{"kept": "one", "changed": "one", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"new/big": big, "changed": "two"}, files{"changed": "three"})
+		meet(c.Nodes...)
+		client := clientOf(c, recovered)
+		returned := wantStages(t, client, "returned-4")[0]
+		if !returned.Suspended || returned.Revision-returned.First != 2 {
+			t.Fatalf("three versions came back as %+v", returned)
+		}
+		awaitProblem(t, recovered, `stage "returned-4"`)
+		for _, n := range c.Nodes[1:] {
+			awaitProblem(t, n, `now in stage "returned-4": stop it`)
+		}
+		wantFiles(t, recovered, trust.EpochSize+1, files{"changed": "one", "new/big": ""})
+		_, err := landStage(t, client, returned.StageRevision)
+		wantRefusal(t, err, "suspended")
+
+		wantReturned(t, c, recovered, "returned-4", files{"kept": "one", "changed": "three", "deleted": "", "new/big": big})
+		recovered.Stop()
+		meet(recovered)
+		wantStages(t, client)
+		if problems := problemsOf(t, recovered); problems != "" {
+			t.Errorf("it still says: %s", problems)
+		}
+	})
+}
+
+func TestAReturnedStageUndoesNothingThatWasPublishedSinceTheRecovery(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		stopAll(c, c.Publish(files{"index": "one", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"index": "old side's", "package": "lost"})
+		meet(recovered)
+		client := clientOf(c, recovered)
+		check(t, overwrite(t, client, files{"index": "since"}))
+		meet(c.Nodes[1])
+		returned := wantStages(t, client, "returned-3")[0]
+		_, err := resumeAndLand(t, client, returned)
+		wantError(t, err, fail.ErrConflict)
+
+		check(t, overwrite(t, client, files{"package": "lost"})) // so it is no embargo
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: returned.Name, Through: returned.Revision}))
+		recovered.Stop()
+		meet(recovered, c.Nodes[2])
+		wantStages(t, client)
+	})
+}
+
+func TestVersionsReturnToALaterLeaderUnderALaterKey(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, old := c.Nodes[0], c.Nodes[1]
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c, files{"package": "lost"})
+		meet(recovered)
+		c.Admin = testrepo.Must(admin.Open(c.RepoFile, c.AdminKey, time.Minute))
+		defer c.Admin.Close()
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		added := []*testcluster.Node{c.AddMember(), c.AddMember()}
+		time.Sleep(time.Minute)
+		recovered.Stop()
+		meet(old)
+		client := c.Client(c.AdminKey)
+		client.SetOrigins([]string{recovered.Address, added[0].Address, added[1].Address})
+		landed, err := resumeAndLand(t, client, wantStages(t, client, "returned-3")[0])
+		check(t, err)
+		for _, n := range added {
+			wantFiles(t, n, landed.Version, files{"package": "lost"})
+		}
+	})
+}
+
+func TestAVersionReturnsThoughItsLeaderDiedBeforeItSaidThatItWasCommitted(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"f": "one"}))
+		recovered := c.Nodes[0]
+		testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
+		c.Nodes = c.Nodes[1:]
+		meet(c.Nodes...)
+		leader, survivor := c.Leader(), follower(c)
+		leader.Distance(time.Second / 20)
+		check(t, overwrite(t, c.Client(c.AdminKey), files{"fix": "acknowledged"}))
+		survivor.Stop()
+		leader.Wipe()
+		meet(recovered, survivor)
+		acts := fmt.Sprintf("%+v", testrepo.Must(control.SearchRecord.Do(t.Context(), clientOf(c, recovered), control.RecordQuery{})))
+		if !strings.Contains(acts, "may not have been acknowledged") {
+			t.Errorf("the survivor knew of the commit: %s", acts)
+		}
+		wantReturned(t, c, recovered, "returned-2", files{"fix": "acknowledged"})
+	})
+}
+
+func TestAVersionWhoseNumberTheRecoveryHasReturns(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		leader, client := c.Leader(), c.Client(c.AdminKey)
+		others := otherNodes(c, leader)
+		testrepo.Must(control.ReadKeys.Do(t.Context(), client, control.KeysQuery{})) // which holds the head for a second
+		for _, n := range others {
+			time.AfterFunc(999*time.Millisecond, n.Stop)
+		}
+		moment, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := change{Files: files{"g": "uncommitted"}}.Send(moment, client)
+		wantError(t, err, nil)
+		leader.Stop()
+		for _, n := range others {
+			n.Start()
+		}
+		others[0].AwaitVersion(c.Publish(files{"fix": "acknowledged"}))
+		for _, n := range others {
+			n.Stop()
+		}
+		if done := testrepo.Must(recoveryOf(c, leader).Run(t.Context())); done.Renumbered != 2 {
+			t.Fatalf("the leader's log had no uncommitted version: %+v", done)
+		}
+		meet(leader, others[0])
+		_, err = admin.AwaitFleet(t.Context(), c.Repo, admin.Goal{Version: 2}, time.Second)
+		wantError(t, err, fail.ErrExpired)
+		wantReturned(t, c, leader, "returned-2", files{"fix": "acknowledged", "g": "uncommitted"})
+	})
+}
+
+func TestVersionsReturnAfterTheLastSharedOneHasExpired(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: time.Minute}, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		stopAll(c, c.Publish(files{"index": "one", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"package": "lost"})
+		meet(recovered)
+		check(t, overwrite(t, clientOf(c, recovered), files{"index": "since"}))
+		time.Sleep(10 * time.Minute)
+		if status, _ := get(recovered.URL + "/v/1/index"); status != http.StatusGone {
+			t.Fatalf("version 1 gives %d", status)
+		}
+		meet(c.Nodes[1])
+		wantReturned(t, c, recovered, "returned-3", files{"index": "since", "package": "lost", "deleted": ""})
+	})
+}
+
+func TestAFileThatWasTakenDownSinceTheRecoveryDoesNotReturn(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		stopAll(c, c.Publish(files{"bad": "malware", "deleted": "one"}))
+		leaveTwoBehind(t, c, files{"copy": "malware", "package": "lost"})
+		meet(recovered)
+		takeDownBad(t, c)
+		meet(c.Nodes[1])
+		wantReturned(t, c, recovered, "returned-3", files{"package": "lost", "copy": ""})
+	})
+}
+
+func TestAnOldNodeWithNothingMoreSaysThatItsFolderMayGoOnceItHasBeenAsked(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"f": "one"}))
+		c.Nodes[1].Start()
+		testrepo.Must(recoveryOf(c, c.Nodes[0]).Run(t.Context()))
+		awaitProblem(t, c.Nodes[1], "keep it running")
+		meet(c.Nodes[0], c.Nodes[2])
+		for _, n := range c.Nodes[1:] {
+			awaitProblem(t, n, "(key list 2): stop it")
+		}
+		wantStages(t, clientOf(c, c.Nodes[0]))
+	})
+}
+
+func TestAnOldNodeMendsAFileThatIsDamagedInTheRecovery(t *testing.T) {
+	for _, rots := range []string{"before", "after"} {
+		t.Run(rots, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				recovered, content := c.Nodes[0], noise(1, 1000)
+				stopAll(c, c.Publish(files{"f": content, "deleted": "one"}))
+				if rots == "before" {
+					rot(t, recovered, content)
+				}
+				leaveTwoBehind(t, c, files{"added": "two"})
+				if rots == "after" {
+					rot(t, recovered, content)
+				}
+				meet(recovered)
+				get(recovered.URL + "/v/1/f")
+				meet(c.Nodes[1])
+				wantReturned(t, c, recovered, "returned-3", files{"f": content, "added": "two", "deleted": ""})
+			})
+		})
+	}
+}
+
+func TestAnOldNodeGivesAllButItsDamageAndAnotherTheRest(t *testing.T) {
+	content := noise(1, 1000)
+	for name, rotten := range map[string]string{"file": content, "folder": "in-the-rotten-listing"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				recovered := c.Nodes[0]
+				stopAll(c, c.Publish(files{"folder/kept": "one", "deleted": "one"}))
+				leaveTwoBehind(t, c, files{"folder/in-the-rotten-listing": content, "sound": "acknowledged"})
+				rot(t, c.Nodes[1], rotten)
+				meet(recovered, c.Nodes[1])
+				awaitProblem(t, c.Nodes[1], "could not give 1 damaged")
+				awaitProblem(t, recovered, "but for 1 damaged")
+				wantReturned(t, c, recovered, "returned-3", files{"sound": "acknowledged", "deleted": "", "folder/kept": "one", "folder/in-the-rotten-listing": ""})
+
+				recovered.Stop()
+				meet(recovered)
+				wantStages(t, clientOf(c, recovered))
+				meet(c.Nodes[2])
+				wantReturned(t, c, recovered, "returned-3.2", files{"sound": "acknowledged", "folder/in-the-rotten-listing": content})
+			})
+		})
+	}
+}
+
+func TestARecoveryFromATheftAsksNothingOfTheNodesThatItGaveUp(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		stopAll(c, c.Publish(files{"f": "one"}))
+		options := recoveryOf(c, c.Nodes[0])
+		options.Stolen, options.UpTo = true, 1
+		testrepo.Must(options.Run(t.Context()))
+		meet(c.Nodes[1:]...)
+		c.Publish(files{"f": "the thief's"})
+		meet(c.Nodes[0])
+		wantStages(t, clientOf(c, c.Nodes[0]))
+	})
+}

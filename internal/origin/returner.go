@@ -1,0 +1,282 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/consensus"
+	"github.com/harborline/slipway/internal/origin/fence"
+	"github.com/harborline/slipway/internal/origin/missed"
+	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer"
+	"github.com/harborline/slipway/internal/transfer/fetch"
+)
+
+const (
+	// askOldNodesEvery is how soon a node that a recovery left behind is stopped, once it is in reach.
+	askOldNodesEvery = 2 * time.Second
+	// retryReturnAfter keeps a return that fails, as on a full disk, from being fetched all the time.
+	retryReturnAfter = 15 * time.Second
+	// mirrorsAtOnce keeps one mirror that stalls from holding up the others' versions.
+	mirrorsAtOnce = 4
+)
+
+// A returner gets what a recovery missed from the old nodes and the mirrors, for as long as this node leads.
+// returnedstage.go makes a stage of that.
+type returner struct {
+	publishes *publishService
+	replica   *replica
+	members   *peer.Membership
+	// toOldNodes accepts their credentials, which are void. ownKey is that of this node's.
+	toOldNodes *tls.Config
+	ownKey     string
+
+	offers chan mirrorOffer
+	taken  sync.Map // by a mirror's name, the newest version that it has given or is giving
+
+	mu       sync.Mutex
+	failures map[string]error // by server
+}
+
+// A mirrorOffer is a mirror's word that a recovery has missed its version.
+type mirrorOffer struct {
+	name, url string
+	version   uint64
+	done      bool
+}
+
+func newReturner(s *publishService) *returner {
+	return &returner{publishes: s, replica: s.replica, members: s.members, offers: make(chan mirrorOffer, mirrorsAtOnce), failures: map[string]error{}}
+}
+
+// run does the leader's part until its term ends.
+func (r *returner) run(leader *leaderState) {
+	ctx := leader.ctx
+	var asking sync.WaitGroup
+	defer r.forgetFailures()
+	defer asking.Wait()
+	for range mirrorsAtOnce {
+		asking.Go(func() { r.takeOffers(leader) })
+	}
+	for _, old := range view(r.replica, func(s *state.State) []state.LeftNode { return slices.Clone(s.LeftBehind) }) {
+		asking.Go(func() { r.keepAsking(leader, old) })
+	}
+	<-ctx.Done()
+}
+
+func (r *returner) keepAsking(leader *leaderState, old state.LeftNode) {
+	node := r.dial(old)
+	defer node.close()
+	for wait := time.Duration(0); delay.For(leader.ctx, wait); {
+		wait = askOldNodesEvery
+		isMember := func(m consensus.MemberStatus) bool { return peer.ToPublic(m.Member).Address == old.Address }
+		if slices.ContainsFunc(r.members.Status().Members, isMember) {
+			r.report(old.Address, nil)
+			continue
+		}
+		newest, err := node.list(leader.ctx, math.MaxUint64)
+		if err != nil { // as is usual
+			continue
+		}
+		err = r.takeFrom(leader, node, newest)
+		if r.report(old.Address, err); err != nil {
+			wait = retryReturnAfter
+		}
+	}
+}
+
+// takeFrom gets what an old node can give, and tells it so.
+func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.Version) error {
+	pool := poolOf(node.reader())
+	if damaged, _ := r.replica.store.Damaged(); len(damaged) > 0 {
+		if err := transfer.RepairOnce(leader.ctx, r.replica.store, pool, damaged, r.replica.log); err != nil && replication.Refusals(err) == 0 {
+			return err
+		}
+	}
+	if len(newest) > 0 && r.mayLack(node, newest[0]) {
+		outcome, err := r.publishes.bringBack(leader, node.Address, node.list, pool)
+		if err != nil {
+			return err
+		}
+		node.taken, node.release = newest[0], fence.Release{Stage: outcome.Stage, LeftOut: outcome.LeftOut}
+	}
+	_, err := node.call(leader.ctx, leftBehindQuery{Release: &node.release})
+	return err
+}
+
+// mayLack is false if a node's newest version has been taken, or the recovery has seen its versions and turned some down.
+func (r *returner) mayLack(node *oldNode, newest missed.Version) bool {
+	taken := node.taken.Number == newest.Number && node.taken.Tree == newest.Tree
+	return !taken && (!node.Heard || r.wants(newest.Number))
+}
+
+func poolOf(source fetch.Source) *fetch.Pool {
+	pool := fetch.NewPool(fetch.PoolOptions{})
+	pool.SetSources([]fetch.Source{source})
+	return pool
+}
+
+// An oldNode is the way to a node that a recovery has left behind.
+type oldNode struct {
+	state.LeftNode
+	returner  *returner
+	transport *http.Transport
+	control   *control.Client
+
+	taken   missed.Version // its newest, once that has come back
+	release fence.Release
+}
+
+func (r *returner) dial(old state.LeftNode) *oldNode {
+	transport := r.replica.peers.Transport.Clone()
+	transport.TLSClientConfig = r.toOldNodes
+	return &oldNode{LeftNode: old, returner: r, transport: transport, control: control.NewPeer(old.Address, transport, peer.Timeout)}
+}
+
+func (n *oldNode) close() {
+	n.control.Close()
+	n.transport.CloseIdleConnections()
+}
+
+// proof returns the newest key list, and a permit under its key.
+func (n *oldNode) proof() (keyList, permit []byte) {
+	r := n.returner.replica
+	r.mu.RLock()
+	keys, signer := r.state.Chain(), r.state.Signer()
+	r.mu.RUnlock()
+	permit, _ = signer.SignPermit(keys.Repository(), n.returner.ownKey) // or the node refuses
+	return keys.Note(keys.Seq()), permit
+}
+
+func (n *oldNode) call(ctx context.Context, query leftBehindQuery) ([]missed.Version, error) {
+	query.KeyList, query.Permit = n.proof()
+	return leftBehindCall.Do(ctx, n.control, query)
+}
+
+func (n *oldNode) list(ctx context.Context, before uint64) ([]missed.Version, error) {
+	return n.call(ctx, leftBehindQuery{Before: before})
+}
+
+func (n *oldNode) reader() *wire.Client {
+	_, permit := n.proof()
+	return peer.PermittedReader(config.ControlAddr(n.Address), n.transport, permit)
+}
+
+// consider has a mirror's missed version fetched, and reports whether it has been. It doesn't
+// block: an offer that there is no room for comes again.
+func (r *returner) consider(offer mirrorOffer) (done bool) {
+	if offer.version == 0 || offer.url == "" || !r.wants(offer.version) {
+		return false
+	}
+	last, _ := r.taken.Load(offer.name)
+	if last, found := last.(mirrorOffer); found && (!last.done || last.version == offer.version) {
+		return last.done
+	}
+	r.taken.Store(offer.name, offer)
+	select {
+	case r.offers <- offer:
+	default:
+		r.taken.Delete(offer.name)
+	}
+	return false
+}
+
+func (r *returner) wants(version uint64) bool {
+	return view(r.replica, func(s *state.State) bool {
+		keys := s.Chain().Latest()
+		return s.AtVersion8() && trust.Epoch(version) < keys.Epoch() && missed.MayBeWanted(trust.Epoch(version), keys, s.Checkpoint())
+	})
+}
+
+func (r *returner) takeOffers(leader *leaderState) {
+	for {
+		select {
+		case offer := <-r.offers:
+			err := r.takeOffer(leader, offer)
+			if r.report("mirror "+offer.name, err); err != nil {
+				delay.For(leader.ctx, retryReturnAfter)
+				r.taken.Delete(offer.name)
+				r.report("mirror "+offer.name, nil) // it tells its own operator, if this goes on
+				continue
+			}
+			offer.done = true
+			r.taken.Store(offer.name, offer)
+		case <-leader.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *returner) takeOffer(leader *leaderState, offer mirrorOffer) error {
+	client := r.replica.peers.Public(r.publishes.fence.MemberURLs())
+	defer client.CloseIdleConnections()
+	mirror := wire.NewClient(offer.url, client)
+	list := func(ctx context.Context, before uint64) (versions []missed.Version, _ error) {
+		notes, err := mirror.RootsBefore(ctx, min(before, offer.version+1))
+		for _, note := range notes {
+			if _, err := r.replica.keys().OpenRoot(note); err != nil && !errors.Is(err, trust.ErrAbandoned) {
+				return nil, err
+			}
+			root, _ := trust.ParseRoot(note) // it has just been opened
+			if root.Version > offer.version {
+				return nil, fmt.Errorf("it gave version %d for one up to %d", root.Version, offer.version)
+			}
+			versions = append(versions, missed.VersionOf(root.Root))
+		}
+		return versions, err
+	}
+	_, err := r.publishes.bringBack(leader, "mirror "+offer.name, list, poolOf(mirror))
+	return err
+}
+
+func (r *returner) report(server string, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		delete(r.failures, server)
+		return
+	}
+	if r.failures[server] == nil && !errors.Is(err, context.Canceled) {
+		r.replica.log.Warn("can't get what the recovery may lack", "from", server, "error", err)
+	}
+	r.failures[server] = err
+}
+
+func (r *returner) forgetFailures() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.failures)
+}
+
+// problems are those of the leader's status.
+func (r *returner) problems() []string {
+	problems := view(r.replica, func(s *state.State) (waiting []string) {
+		for _, back := range s.Returns {
+			if len(s.Stages().Find(back.Stage).Revisions) > 0 {
+				waiting = append(waiting, describeReturn(back))
+			}
+		}
+		return waiting
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, server := range slices.Sorted(maps.Keys(r.failures)) {
+		problems = append(problems, fmt.Sprintf("can't get what the recovery may lack from %s, so keep its folder: %v", server, r.failures[server]))
+	}
+	return problems
+}
