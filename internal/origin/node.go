@@ -232,7 +232,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes, keyChanges: perPublisher{limit: 1}}
 	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
-	n.registrar.returner = newReturner(n.publishes)
+	n.registrar.returner = newReturner(n.publishes, n.registrar.late)
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,

@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -220,6 +223,70 @@ func TestVersionsReturnAfterTheLastSharedOneHasExpired(t *testing.T) {
 	})
 }
 
+func TestVersionsReturnThoughTheOldNodesHaveFreedTheLastSharedOne(t *testing.T) {
+	for name, recoveredRuns := range map[string]bool{"the origin has it": false, "nobody has it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: time.Minute}, func(t *testing.T, c *cluster) {
+				recovered := c.Nodes[0]
+				stopAll(c, c.Publish(files{"kept": "one", "deleted": "one"}))
+				leaveTwoBehind(t, c, files{"package": "lost"})
+				meet(c.Nodes[1:]...)
+				time.Sleep(10 * time.Minute)
+				c.Nodes[1].Stop()
+				c.Nodes[2].Stop()
+				want := files{"kept": "one", "package": "lost", "deleted": ""}
+				meet(recovered)
+				check(t, overwrite(t, clientOf(c, recovered), files{"since": "stays"}))
+				if want["since"] = "stays"; recoveredRuns {
+					time.Sleep(10 * time.Minute)
+					want["deleted"] = "one" // which can't be told from a file that is new
+				}
+				meet(c.Nodes[1])
+				wantReturned(t, c, recovered, "returned-3", want)
+			})
+		})
+	}
+}
+
+func TestAFileThatTheRecoveryLeftOutReturns(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, rotten, content := c.Nodes[0], c.Nodes[1], noise(1, 1000)
+		stopAll(c, c.Publish(files{"f": content, "g": "sound"}))
+		recovered.Wipe()
+		rot(t, rotten, content)
+		rotten.Start()
+		options := recoveryOf(c, recovered)
+		options.Without = append(options.Without, "damaged-files")
+		if done := testrepo.Must(options.Run(t.Context())); len(done.LostFiles) != 1 {
+			t.Fatalf("%+v", done)
+		}
+		rotten.Stop()
+		meet(recovered, c.Nodes[2])
+		wantReturned(t, c, recovered, "returned-1", files{"f": content, "g": "sound"})
+	})
+}
+
+func TestAReturnOutlastsTheDeathOfEitherEnd(t *testing.T) {
+	for victim := range 2 {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				recovered, big := c.Nodes[0], noise(1, 3_000_000)
+				stopAll(c, c.Publish(files{"deleted": "one"}))
+				leaveTwoBehind(t, c, files{"big": big})
+				recovered.ThrottleAll(50_000)
+				meet(recovered, c.Nodes[1])
+				wantStages(t, clientOf(c, recovered))
+				c.Nodes[victim].Stop()
+				time.Sleep(time.Minute)
+				meet(c.Nodes[victim])
+				time.Sleep(3 * time.Minute)
+				wantReturned(t, c, recovered, "returned-3", files{"big": big, "deleted": ""})
+			})
+		})
+	}
+}
+
 func TestAFileThatWasTakenDownSinceTheRecoveryDoesNotReturn(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		recovered := c.Nodes[0]
@@ -229,6 +296,42 @@ func TestAFileThatWasTakenDownSinceTheRecoveryDoesNotReturn(t *testing.T) {
 		takeDownBad(t, c)
 		meet(c.Nodes[1])
 		wantReturned(t, c, recovered, "returned-3", files{"package": "lost", "copy": ""})
+	})
+}
+
+func TestATakedownAndARevocationThatOnlyOldNodesHadComeIntoForce(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		key := c.Grant(credential.Mirror, "thief")
+		stopAll(c, c.Publish(files{"bad": "malware"}))
+		options := recoveryOf(c, recovered)
+		options.Without = append(options.Without, "silent-mirrors")
+		testrepo.Must(options.Run(t.Context()))
+		meet(c.Nodes[1:]...)
+		takeDownBad(t, c)
+		check(t, c.Admin.Revoke(t.Context(), "thief"))
+		meet(recovered)
+		awaitStatus(t, fmt.Sprintf("%s/v/%d/bad", recovered.URL, trust.EpochSize+1), http.StatusUnavailableForLegalReasons)
+		thief := c.Client(key)
+		thief.SetOrigins([]string{recovered.Address})
+		_, err := thief.CheckIn(t.Context(), fleet.Report{})
+		wantRefusal(t, err, "revoked")
+	})
+}
+
+func TestAReturnThatDoesNotFitWaitsForRoomAndSaysSo(t *testing.T) {
+	onDisks(t, 3, func(t *testing.T, c *cluster) {
+		recovered, big := c.Nodes[0], noise(1, 900_000)
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c, files{"big": big})
+		meet(recovered)
+		diskOf(recovered).onWrite(func() error { return syscall.ENOSPC })
+		meet(c.Nodes[1])
+		awaitProblem(t, recovered, "keep its folder")
+		awaitProblem(t, c.Nodes[1], "keep it running")
+		diskOf(recovered).onWrite(func() error { return nil })
+		time.Sleep(time.Minute)
+		wantReturned(t, c, recovered, "returned-3", files{"big": big})
 	})
 }
 

@@ -42,6 +42,7 @@ type returner struct {
 	publishes *publishService
 	replica   *replica
 	members   *peer.Membership
+	late      *lateReader
 	// toOldNodes accepts their credentials, which are void. ownKey is that of this node's.
 	toOldNodes *tls.Config
 	ownKey     string
@@ -60,8 +61,8 @@ type mirrorOffer struct {
 	done      bool
 }
 
-func newReturner(s *publishService) *returner {
-	return &returner{publishes: s, replica: s.replica, members: s.members, offers: make(chan mirrorOffer, mirrorsAtOnce), failures: map[string]error{}}
+func newReturner(s *publishService, late *lateReader) *returner {
+	return &returner{publishes: s, replica: s.replica, members: s.members, late: late, offers: make(chan mirrorOffer, mirrorsAtOnce), failures: map[string]error{}}
 }
 
 // run does the leader's part until its term ends.
@@ -102,6 +103,7 @@ func (r *returner) keepAsking(leader *leaderState, old state.LeftNode) {
 
 // takeFrom gets what an old node can give, and tells it so.
 func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.Version) error {
+	r.readCheckpoint(leader.ctx, "http://"+node.Address)
 	pool := poolOf(node.reader())
 	if damaged, _ := r.replica.store.Damaged(); len(damaged) > 0 {
 		if err := transfer.RepairOnce(leader.ctx, r.replica.store, pool, damaged, r.replica.log); err != nil && replication.Refusals(err) == 0 {
@@ -117,6 +119,16 @@ func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.
 	}
 	_, err := node.call(leader.ctx, leftBehindQuery{Release: &node.release})
 	return err
+}
+
+// readCheckpoint has an old node's revocations and takedowns come into force, as a mirror's do.
+func (r *returner) readCheckpoint(ctx context.Context, url string) {
+	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
+	defer cancel()
+	client := r.replica.peers.Public([]string{url})
+	defer client.CloseIdleConnections()
+	note, _ := wire.NewClient(url, client).CheckpointNote(ctx) // asked again next time
+	r.late.consider(url, evidence{checkpoint: note})
 }
 
 // mayLack is false if a node's newest version has been taken, or the recovery has seen its versions and turned some down.
