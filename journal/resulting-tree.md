@@ -1,0 +1,61 @@
+# Judging the resulting tree
+
+Release 0.7.0 [asked what had gone since an index was made](named-files.md), and searched the index for those words. Each way in (a base, a working copy, a stage, a copy, a revert) needed its own answer
+to "since when", and nine open bugs were ways that had none. A publish could also delete a package that the head's index named. Dates were found by looking back through 1,000 versions.
+
+Now `origin/indexguard` compares two trees, and refuses what the second breaks. The log keeps each suite's highest `Date`.
+
+## Which indexes can a change break?
+
+| Option | Verdict |
+|---|---|
+| Look every name of every index up | Ten of Debian's lists have 630,000 names, which take 2 s. That is the price of an archive's first publish, and too much for each. |
+| Keep a map from each real path to the indexes that reach it | Exact, but it needs those lookups at each start, and a repointed symlink changes much of it. Not built. |
+| Work out every alias of a changed path | `debian -> .` gives endless ones. Not built. |
+| **Go by the steps of paths** | Chosen. A path reads the same unless one of its steps has the name of something that changed, or of a symlink that leads to that. Each list keeps its steps' sorted hashes. Only the records that match are looked up. |
+
+`TestTheGuardAgreesWithLookingEverythingUp` compares the last with the first on 12,000 random changes.
+
+## Reading a changed list
+
+Each figure is for Debian 12's 50 MB `Packages`, on one core of a busy machine.
+
+| Step | Time |
+|---|---|
+| 0.7.0's search for words, plain | 330 ms |
+| A parser that lends its memory, plain | 77 ms |
+| Finding its new records by a map of the old ones | 22 ms, and 0.15 ms once unchanged parts are shared |
+| Sorting its steps | 21 ms, and 3.4 ms when they are kept with each part and sorted by their top bits |
+| Text that was decompressed: hashing runs of stanzas, and parsing only new ones | 16 ms. A first reading rises to 120 ms. |
+| Decompressing it | 70 to 85 ms for zstd, 275 ms for gzip |
+
+A plain list is read only in the chunks that its last version lacks. The other formats are parsed whole. Nothing is parsed during the upload: the origin learns a file's name only with the changes,
+so the parsing runs beside the check of the files' hashes instead.
+
+`experiments/index-guard/measure.py` publishes ten such lists over 354,000 packages, with 30 rebuilt in each. These are medians of five publishes, in three alternating runs on 32 idle cores and one origin node.
+
+| Lists | Before | After | Slowest other publish, before and after |
+|---|---|---|---|
+| Plain | 0.57, 0.69, 0.54 s | 0.72, 0.76, 0.84 s | 0.28 and 0.28 s |
+| gzip | 0.76, 0.59, 0.67 s | 1.04, 1.06, 1.16 s | 0.10 and 0.16 s |
+| zstd | 0.46, 0.52, 0.41 s | 0.77, 0.64, 0.83 s | 0.11 and 0.14 s |
+| Plain, the first time | 0.67, 0.96, 0.66 s | 2.55, 2.86, 2.68 s | Not measured |
+
+The aims were 0.2 s more for plain text and 0.5 s for the others. The medians meet them, and the worst plain pair, at 0.30 s, doesn't. On four busy cores the zstd lists took 0.5 to 0.7 s to judge. xz wasn't timed.
+
+In a turn the guard gets 20 ms, and then goes on outside it. A result is carried to a new head by judging only what others have changed. Every node reads the head's indexes each 30 s, so that a new leader has them.
+
+## Wrong guesses
+
+- **That an index must simply have all its files.** Five regression scripts then failed to publish: four had lists with no pool or a `Release` with no lists, and one left out i386, as the manual allows. The lab's real lists have no pool either.
+  So a list passes if no folder of its packages is in the result, the parent or the base, and a suite's first `Release` says what it carries. The cost: a new archive's index can land before its whole pool, when no client could use it anyway.
+- **That `--allow-missing` should skip the parsing.** The next publish to replace any file then had to parse those lists, and waited 1.0 to 2.0 s.
+- **That a cold start could fail on a damaged folder.** That would stop every publish. The survey passes over it, and only deletions of packages wait for the repair.
+
+## What is left
+
+- Only the quickest form of an index is read, and only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.
+- After `--allow-missing` has broken a name, later indexes may keep it. Release 0.7.0 refused one that was made from an earlier base.
+- A dry run doesn't upload its indexes, so it passes them.
+- A suite that was deleted or taken down before the upgrade has no remembered date.
+- A node keeps about 250 bytes for each of the head's symlinks, besides up to 290 MB of lists.
