@@ -74,4 +74,10 @@ func TestTheIndexerFollowsWhatHappensBetweenRuns(t *testing.T) {
 	const midRun = "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --base $(slipway pin --origin) 2>$W/said || true"
 	s.sh("%ssh indexer; grep 'names .*pf_1_all.deb' said", s.intercept("reprepro", midRun))
 	s.wantIndexed("pa_1 pe_1 pf_1 pg_1")
+
+	s.sh("sh build ph 1")
+	const forced = "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --allow-missing --base $(slipway pin --origin) >&2"
+	s.wantExit(3, "pf_1_all.deb", s.intercept("reprepro", forced)+"sh indexer")
+	s.sh("sh indexer")
+	s.wantIndexed("pa_1 pe_1 pg_1 ph_1")
 }

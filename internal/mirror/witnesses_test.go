@@ -81,6 +81,25 @@ func TestASnapshotFromBeforeASwitchIsCaught(t *testing.T) {
 	})
 }
 
+func TestASnapshotFromBeforeARunThatTrustedItsDiskIsCaught(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		snapshot := s.fallBehind()
+		s.mirror.settings.TrustOwnDisk = true
+		s.mirror.start(t).awaitSlowly(2)
+		s.mirror.expect("/latest", http.StatusOK, []byte("2\n"))
+		s.mirror.stop()
+		start(t, snapshot).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestAMirrorThatRebootsWhileBehindWithoutItsKeyGivesItsVersion(t *testing.T) {
+	simulateSlowMirror(t, func(t *testing.T, s stagingSite) {
+		rebooted := s.fallBehind()
+		rebooted.Key = ""
+		start(t, rebooted).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
 func (s stagingSite) waitCounts(version uint64) bool {
 	const within = 3 * time.Second
 	_, err := admin.AwaitFleet(s.t.Context(), s.Repo, admin.Goal{Version: version, Deadline: within}, within)

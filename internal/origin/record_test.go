@@ -169,6 +169,18 @@ func TestTheRecordKeepsManyPathsIfDisksFillAtOnce(t *testing.T) {
 	})
 }
 
+func TestALoneNodeKeepsManyPathsIfItsDiskFillsAtOnce(t *testing.T) {
+	t.Parallel()
+	options := withDisks(1)
+	options.Retention = time.Minute
+	testcluster.Simulate(t, options, func(t *testing.T, c *cluster) {
+		c.Publish(morePathsThanTheLogTakes())
+		c.Publish(files{"f": "one"})
+		stayFull(c, 2*options.Retention)
+		wantActs(t, c, control.RecordQuery{Path: "untouched"})
+	})
+}
+
 func morePathsThanTheLogTakes() files {
 	many := files{}
 	for i := range 700 {

@@ -59,6 +59,23 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 	})
 }
 
+func TestAPackageWithOtherBytesOfTheSameSizeIsFound(t *testing.T) {
+	sum := object.Sum([]byte("1")).String()
+	for name, c := range map[string]struct{ list, lands string }{
+		"apt":     {"r/Packages=Filename:a,Size:1,SHA256:" + sum, "+r/Packages"},
+		"sources": {"r/Sources=Package:a,Checksums-Sha256:,_" + sum + "_1_a", "+r/Sources"},
+		"conda":   {`r/repodata.json={"packages":{"a":{"sha256":"` + sum + `"}}}`, "+r/repodata.json"},
+		"dnf": {`r/repodata/repomd.xml=<repomd><data_type="primary"><location_href="p"/></data></repomd> ` +
+			`r/p=<m><package><checksum_type="sha256">` + sum + `</checksum><location_href="a"/></package></m>`, "+r/p +r/repodata +r/repodata/repomd.xml"},
+	} {
+		runOnBase(t, []row{
+			{name: name + ", the same", base: "r/a=1", send: c.list, want: c.lands},
+			{name: name + ", replaced before", base: "r/a=1", meanwhile: "r/a=2", send: c.list, want: `names "r/a"`},
+			{name: name + ", replaced after", base: "r/a=1 " + c.list, send: "r/a=2", want: `names "r/a"`},
+		})
+	}
+}
+
 func TestAReleaseKeepsOneFormOfEachList(t *testing.T) {
 	const release = "Release=MD5Sum:,_00_1_Packages,_00_1_Packages.gz"
 	runOnBase(t, []row{

@@ -242,14 +242,21 @@ func TestNobodyIsSentToAMirrorThatLacksATakedown(t *testing.T) {
 }
 
 func TestATakedownCountsAsSoonAsTheOriginHasIt(t *testing.T) {
-	simulate(t, func(s *site) {
-		s.start()
-		s.wantHolders("/iso/x.iso", holders{s.a: 1, s.b: 1})
-		s.TakeDown("odd", false)
-		time.Sleep(time.Millisecond)
-		s.wantStatus(http.StatusUnavailableForLegalReasons, "/iso/a%20b%2B%3F.iso")
-		s.wantBody("one", "/iso/x.iso")
-	})
+	for _, idle := range []time.Duration{0, time.Millisecond, time.Second, spreadFor} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.wantHolders("/iso/x.iso", holders{s.a: 1, s.b: 1})
+			time.Sleep(idle)
+			s.TakeDown("odd", false)
+			time.Sleep(time.Millisecond)
+			s.wantStatus(http.StatusUnavailableForLegalReasons, "/iso/a%20b%2B%3F.iso")
+			began := time.Now()
+			s.wantBody("one", "/iso/x.iso")
+			if waited := time.Since(began); waited > 2*time.Second {
+				t.Errorf("another file waited %v", waited)
+			}
+		})
+	}
 }
 
 func TestWithNoOriginATakedownCountsAsSoonAsAnyMirrorHasIt(t *testing.T) {
@@ -306,11 +313,32 @@ func TestOnlyAWriteOncePathIsResumedBlindly(t *testing.T) {
 
 func TestARedirectorRefusesAResumeWhileTheChangeIsSpreading(t *testing.T) {
 	simulate(t, func(s *site) {
+		s.ShowImmutable("*.iso")
 		s.start()
 		settle()
-		s.Publish(testrepo.Files{"iso/x.iso": "two"})
+		s.Publish(testrepo.Files{"iso/y.iso": "two", "latest.iso": "-> iso/y.iso"})
 		time.Sleep(spreadFor / 2)
 		s.wantStatus(http.StatusPreconditionFailed, "/latest.iso", "Range", "bytes=1-")
+		s.wantStatus(http.StatusFound, "/iso/x.iso", "Range", "bytes=1-")
+	})
+}
+
+func TestExpiredVersionsStopNoResumeWhileTheOriginIsDown(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.ShowImmutable("*.iso")
+		for version := uint64(1); version < 80; version++ {
+			s.Publish(testrepo.Files{"other": fmt.Sprint(version)}, s.a, s.b)
+			s.a.Expire(version)
+			s.b.Expire(version)
+		}
+		s.start()
+		settle()
+		s.Origin.Break(refuse)
+		for range 2 {
+			settle()
+			s.wantStatus(http.StatusFound, "/iso/x.iso", "Range", "bytes=1-")
+			s.start()
+		}
 	})
 }
 
