@@ -54,6 +54,34 @@ func TestAVisitHasOneVersion(t *testing.T) {
 	})
 }
 
+func TestARecoveryMixesNoUpdate(t *testing.T) {
+	for name, keeps := range map[string]bool{"that keeps the version": true, "that gives it up": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *site) {
+				kept := s.Head
+				if s.release(s.a, s.b); keeps {
+					kept = s.Head
+				}
+				s.start()
+				s.wantBody("2", "/a/InRelease", as(1)...)
+				s.wantBody("2", "/a/InRelease", as(2)...)
+				s.Recover(kept)
+				s.Publish(testrepo.Files{"a/InRelease": "new", "b/InRelease": "new"})
+				settle()
+				s.wantBody("new", "/a/InRelease", as(2)...)
+				if keeps {
+					s.wantBody("2", "/b/InRelease", as(1)...)
+					time.Sleep(2 * spreadFor)
+				} else {
+					s.wantStatus(http.StatusGone, "/b/InRelease", as(1)...)
+				}
+				s.wantBody("new", "/a/InRelease", as(1)...)
+				s.wantBody("new", "/b/InRelease", as(1)...)
+			})
+		})
+	}
+}
+
 func TestAVersionIsOfferedOnceItHasSpreadOrHadItsTime(t *testing.T) {
 	simulate(t, func(s *site) {
 		c := s.NewMirror()
@@ -325,12 +353,12 @@ func TestARedirectorRefusesAResumeWhileTheChangeIsSpreading(t *testing.T) {
 
 func TestExpiredVersionsStopNoResumeWhileTheOriginIsDown(t *testing.T) {
 	simulate(t, func(s *site) {
-		s.ShowImmutable("*.iso")
 		for version := uint64(1); version < 80; version++ {
 			s.Publish(testrepo.Files{"other": fmt.Sprint(version)}, s.a, s.b)
 			s.a.Expire(version)
 			s.b.Expire(version)
 		}
+		s.ShowImmutable("*.iso")
 		s.start()
 		settle()
 		s.Origin.Break(refuse)

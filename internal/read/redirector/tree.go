@@ -17,7 +17,10 @@ import (
 	"github.com/harborline/slipway/internal/serve"
 )
 
-var errNotOffered = serve.Refusal(http.StatusNotFound, "there is no such download")
+var (
+	errNotOffered = serve.Refusal(http.StatusNotFound, "there is no such download")
+	errVisitGone  = serve.Refusal(http.StatusGone, "the version with which this update began is gone: run the update again")
+)
 
 // The treeHandler chooses the version for a URL that names none.
 type treeHandler struct {
@@ -86,24 +89,28 @@ func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (f
 
 func (t *treeHandler) findInVisit(ctx context.Context, r *request) (source, error) {
 	asked := r.forVisit()
-	version, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit {
-		if trust.Epoch(v.Version) < trust.Epoch(newest) { // a recovery may have given its version up
-			v = visit.Visit{}
-		}
-		return v.Next(asked, newest, time.Now())
-	})
+	version, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit { return v.Next(asked, newest, time.Now()) })
 	if err != nil {
 		return source{}, serve.Unavailable(err)
 	}
 	from, err := t.findIn(ctx, version, r)
-	if errors.Is(err, errExpired) { // under a retention of minutes
-		version, err = t.group.Update(ctx, r.key, func(_ visit.Visit, newest uint64) visit.Visit { return visit.Visit{}.Next(asked, newest, time.Now()) })
-		if err != nil {
-			return source{}, serve.Unavailable(err)
-		}
-		return t.findIn(ctx, version, r)
+	if !errors.Is(err, errExpired) {
+		return from, err
 	}
-	return from, err
+	// A recovery has given the version up, or the retention is of minutes. Only an update that has just begun may take another.
+	next, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit {
+		if v.Version == version && v.BeganWith(asked) {
+			return visit.Visit{}.Next(asked, newest, time.Now())
+		}
+		return v
+	})
+	switch {
+	case err != nil:
+		return source{}, serve.Unavailable(err)
+	case next == version:
+		return source{}, errVisitGone
+	}
+	return t.findIn(ctx, next, r)
 }
 
 // keepVisit counts a response's whole time as part of any visit, until done is called.

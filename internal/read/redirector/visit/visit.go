@@ -100,6 +100,9 @@ func (v Visit) isDouble(r Request, quiet time.Duration) bool {
 	return quiet < Pause || len(v.Round) > 1 && quiet < longestStep
 }
 
+// BeganWith reports whether a request, which v has taken, is the first of its round.
+func (v Visit) BeganWith(r Request) bool { return slices.Equal(v.Round, []uint32{r.Entry}) }
+
 // Touched returns the visit with the client heard from again, unless it is over.
 func (v Visit) Touched(now time.Time) Visit {
 	if v.Lasts(now) {
