@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/redirector/peers"
 	"github.com/harborline/slipway/internal/read/redirector/pool"
 	"github.com/harborline/slipway/internal/read/writeonce"
 	"github.com/harborline/slipway/internal/serve"
@@ -27,6 +28,7 @@ var revalidate = []string{"no-cache, max-age=0"}
 type deliverer struct {
 	server    *serve.Server
 	mirrors   *pool.Pool
+	visits    *peers.Group
 	retries   *retries
 	downloads *downloads
 	httpsOnly bool
@@ -137,11 +139,12 @@ func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) 
 	download := d.download(r, from)
 	tracked := r.kind == packageFile && !r.isHead()
 	if earlier, again := d.retries.last(r.key, r.path); tracked && again {
-		if earlier.sum == from.entry.Sum {
+		// After an update it is another install, or another machine's.
+		if earlier.sum == from.entry.Sum && !d.visits.Peek(r.key).Last.After(earlier.at) {
 			earlier.holder.Complain(download)
-		}
-		if d.retries.isFailure(r.key, earlier) {
-			return pool.Holder{}, false
+			if d.retries.isFailure(r.key, earlier) {
+				return pool.Holder{}, false
+			}
 		}
 		download.Avoid = earlier.holder.Mirror
 	}

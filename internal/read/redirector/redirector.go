@@ -103,7 +103,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
 	status.offer, status.mirrors, status.group = r.offer, r.mirrors, r.group
 
-	files := &deliverer{server: r.server, mirrors: r.mirrors, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
+	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
 	tree := &treeHandler{server: r.server, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
 	r.route(tree, newPinnedHandler(tree, r.cache.Reader()), status)
 	return r, nil

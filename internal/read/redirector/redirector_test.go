@@ -204,6 +204,9 @@ func TestAClientThatAsksAgainIsServedHereButABusyAddressIsNot(t *testing.T) {
 		s.start()
 		s.wantStatus(http.StatusFound, "/pool/app_1.deb", as(1)...)
 		s.wantBody("app 1", "/pool/app_1.deb", as(1)...)
+		time.Sleep(moment)
+		s.get("/a/InRelease", as(1)...)
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb", as(1)...) // for a second install
 		served := 0
 		for range 200 {
 			if s.get("/pool/app_1.deb", as(1)...).status != http.StatusFound {

@@ -96,6 +96,11 @@ func (c *Cluster) AddCache(name, addr string, flags ...string) *Server {
 	return c.add(name, addr, nil, "", append([]string{"cache", "--listen", addr}, flags...)...)
 }
 
+// AddRedirector returns a redirector, ready to start.
+func (c *Cluster) AddRedirector(name, addr string, place process.Place, flags ...string) *Server {
+	return c.add(name, addr, place, "", append([]string{"redirector", "--listen", addr}, flags...)...)
+}
+
 // PlanOrigin returns another origin node, and its config file, which is for "init"
 // or "member add" to write.
 func (c *Cluster) PlanOrigin(addr string) (_ *Server, config string) {
