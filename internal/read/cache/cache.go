@@ -65,6 +65,8 @@ type Config struct {
 	StateDir string
 	// Size bounds all of Data.
 	Size units.Bytes
+	// MostlyLookups lets manifests keep half of Size, for a caller that finds far more files than it reads.
+	MostlyLookups bool
 	// Sources, if any, are the only servers used, in this order.
 	Sources []string
 	// Timeout is how long a miss goes on with no byte from any source.
@@ -177,6 +179,9 @@ func (c *Cache) load() (err error) {
 		return err
 	}
 	c.objects.remake = c.retakeFolder
+	if c.config.MostlyLookups {
+		c.objects.policy.nodeTenths = 5
+	}
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
 	client.Transport = upToDate{client.Transport, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{

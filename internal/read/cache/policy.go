@@ -42,17 +42,18 @@ func (q *queue) oldest() *entry { return q.entries.Front().Value.(*entry) }
 // the room, and enters the main queue only if it is asked for again. So a run through the whole
 // tree pushes out nothing that is popular. See journal/cache.md for what that gains over LRU.
 //
-// Nodes may keep a tenth of the room, since no file can be found without them.
+// Nodes may keep a share of the room, by default a tenth, since no file can be found without them.
 type policy struct {
 	entries                map[object.ID]*entry
 	probation, main, nodes queue
+	nodeTenths             int64 // their share of the room; it doesn't change once the cache is open
 	// dropped is what lately left probation unused.
 	dropped *simplelru.LRU[object.ID, struct{}]
 }
 
 func newPolicy() *policy {
 	dropped, _ := simplelru.NewLRU[object.ID, struct{}](1<<31-1, nil) // fails only for a size below 1
-	return &policy{entries: map[object.ID]*entry{}, dropped: dropped}
+	return &policy{entries: map[object.ID]*entry{}, dropped: dropped, nodeTenths: 1}
 }
 
 func (p *policy) cost() int64 { return p.probation.cost + p.main.cost + p.nodes.cost }
@@ -121,7 +122,7 @@ func (p *policy) evict(now time.Time) *entry {
 // overfull returns the queue that must give up its oldest entry.
 func (p *policy) overfull(now time.Time) *queue {
 	tenth := p.cost() / 10
-	if p.nodes.cost > tenth {
+	if p.nodes.cost > p.nodeTenths*tenth {
 		return &p.nodes
 	}
 	if p.main.cost == 0 {

@@ -23,8 +23,6 @@ import (
 const (
 	// historyWait is how long a request for a missing package waits for the history to be whole.
 	historyWait = 5 * time.Second
-	// historyRetry spaces the attempts at a history that can't be had whole.
-	historyRetry = 5 * time.Second
 	// maxRelinked is how many versions are searched only because a symlink changed after them.
 	maxRelinked = 8
 )
@@ -110,21 +108,10 @@ func (h *history) find(ctx context.Context, file string) (from source, _ error) 
 // run follows the offer until ctx ends.
 func (h *history) run(ctx context.Context) {
 	listed := false // every version below the newest that it has
-	for ctx.Err() == nil {
-		current := h.offer.current.Load()
-		var retry <-chan time.Time
-		if current.Version != 0 {
-			var whole bool
-			if listed, whole = h.update(ctx, current.SignedRoot, listed); !whole {
-				retry = time.After(historyRetry)
-			}
-		}
-		select {
-		case <-current.replaced:
-		case <-retry:
-		case <-ctx.Done():
-		}
-	}
+	h.offer.follow(ctx, func(root trust.SignedRoot) (whole bool) {
+		listed, whole = h.update(ctx, root, listed)
+		return whole
+	})
 }
 
 // update brings the history up to a version, and publishes each step.

@@ -28,6 +28,8 @@ const (
 	hearAllFor = 2 * time.Second
 	// startWait is how long a request waits for the first version.
 	startWait = missTimeout
+	// followAgainAfter spaces the attempts at work that a version needs.
+	followAgainAfter = 5 * time.Second
 	// The version on offer is reconsidered at most every leastPause, and at least every longestPause.
 	leastPause   = 10 * time.Millisecond
 	longestPause = 500 * time.Millisecond
@@ -76,6 +78,22 @@ func (o *offer) await(ctx context.Context) (*offered, error) {
 	case <-ctx.Done():
 	}
 	return nil, serve.Unavailable(errNoVersion)
+}
+
+// follow does some work for each version on offer, and again while that fails, until ctx ends.
+func (o *offer) follow(ctx context.Context, work func(trust.SignedRoot) (done bool)) {
+	for ctx.Err() == nil {
+		current := o.current.Load()
+		var retry <-chan time.Time
+		if current.Version != 0 && !work(current.SignedRoot) {
+			retry = time.After(followAgainAfter)
+		}
+		select {
+		case <-current.replaced:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // root returns a version's root. The client hasn't named that version, so whatever is wrong with it is a 503.

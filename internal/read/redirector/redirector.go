@@ -30,6 +30,7 @@ import (
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/cache"
 	"github.com/harborline/slipway/internal/read/redirector/peers"
@@ -126,7 +127,7 @@ func (r *Redirector) openCache() (dir string, err error) {
 	}
 	r.cache, err = cache.Open(cache.Config{
 		Repo: r.Repository, Data: cmp.Or(r.Data, filepath.Join(dir, "cache")), StateDir: state, Size: cmp.Or(r.Size, DefaultSize),
-		Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
+		MostlyLookups: true, Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
 		Settings: serve.Settings{TrustedProxies: r.TrustedProxies, AccessLog: r.AccessLog},
 	})
 	return dir, err
@@ -146,7 +147,7 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 	running, stop := context.WithCancel(context.Background())
 	var beside sync.WaitGroup
 	beside.Go(r.mirrors.Run)
-	for _, run := range []func(context.Context){r.group.Run, r.offer.run, r.history.run, r.downloads.run} {
+	for _, run := range []func(context.Context){r.group.Run, r.offer.run, r.history.run, r.downloads.run, r.warm} {
 		beside.Go(func() { run(running) })
 	}
 	err := r.cache.Run(ctx, listener, r.server)
@@ -154,6 +155,14 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 	r.stop()
 	beside.Wait()
 	return errors.Join(err, r.cache.Close())
+}
+
+// warm keeps the whole manifest of the version on offer at hand, unless only some paths are wanted.
+func (r *Redirector) warm(ctx context.Context) {
+	if len(r.Paths) == 0 {
+		warmer := r.cache.NewWarmer()
+		r.offer.follow(ctx, func(root trust.SignedRoot) bool { return warmer.Warm(ctx, root.Root) == nil })
+	}
 }
 
 // Reload reads the certificate again.

@@ -491,3 +491,19 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARedirectWaitsForNoManifest(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.Publish(testrepo.Files{"deep/down/new_1.deb": "new"}, s.a, s.b)
+		settle()
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				if !strings.HasPrefix(r.URL.Path, wire.PathObjects) {
+					honest.ServeHTTP(w, r)
+				}
+			})
+		}
+		s.wantStatus(http.StatusFound, "/deep/down/new_1.deb")
+	})
+}

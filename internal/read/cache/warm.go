@@ -1,0 +1,83 @@
+package cache
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/transfer/fetch"
+)
+
+const (
+	// warmBatch is how many nodes are asked for together. Readers' own fetches wait behind a batch at most.
+	warmBatch = 512
+	// maxWarmed bounds what a Warmer remembers, at about 20 bytes a node.
+	maxWarmed = 2 << 20
+)
+
+// A Warmer fetches all the folders' nodes of one tree after another, so that no lookup waits for a source. It is for one goroutine.
+type Warmer struct {
+	fetcher *fetcher
+	// warmed has the starts of the IDs of the nodes that it has fetched, with all beneath them.
+	warmed map[uint64]struct{}
+}
+
+// NewWarmer returns a warmer that has fetched nothing.
+func (c *Cache) NewWarmer() *Warmer { return &Warmer{c.fetcher, map[uint64]struct{}{}} }
+
+// Warm costs what is new in a tree. It leaves alone one whose nodes might not fit in their share of the cache.
+func (w *Warmer) Warm(ctx context.Context, root trust.Root) error {
+	const entryBytes = 256 // on disk, since most folders take a block each
+	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit/10*w.fetcher.objects.policy.nodeTenths/entryBytes) {
+		return nil
+	}
+	if len(w.warmed) > maxWarmed {
+		clear(w.warmed)
+	}
+	return w.warm(ctx, []object.ID{root.Tree})
+}
+
+func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
+	key := func(id object.ID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+	ids = slices.DeleteFunc(ids, func(id object.ID) bool {
+		_, warmed := w.warmed[key(id)]
+		return warmed
+	})
+	for batch := range slices.Chunk(ids, warmBatch) {
+		w.fetcher.start(fetch.Unsized(batch...), false)
+		var below []object.ID
+		for _, id := range batch {
+			o, err := w.fetcher.Get(ctx, id)
+			if err != nil {
+				return err
+			}
+			node, err := manifest.Decode(o.Plain)
+			if err != nil {
+				return err
+			}
+			below = appendFolderNodes(below, node)
+		}
+		if err := w.warm(ctx, below); err != nil {
+			return err
+		}
+		for _, id := range batch {
+			w.warmed[key(id)] = struct{}{}
+		}
+	}
+	return nil
+}
+
+func appendFolderNodes(ids []object.ID, node *manifest.Node) []object.ID {
+	for _, link := range node.Links {
+		ids = append(ids, link.ID)
+	}
+	for _, entry := range node.Entries {
+		if entry.Kind == manifest.Dir && !entry.Tree.IsZero() {
+			ids = append(ids, entry.Tree)
+		}
+	}
+	return ids
+}
