@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,7 @@ SIGHUP rereads the certificate.`,
 			if err != nil {
 				return err
 			}
+			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), redirector.HeapLimit))
 			r, err := redirector.Open(c)
 			if err != nil {
 				return err

@@ -69,6 +69,11 @@ func (x Exchange) SendPath(root trust.SignedRoot, path string) error {
 	return x.files.sendPath(x.reply, x.Request, root, path)
 }
 
+// CheckLostRelease refuses an apt that holds the Release of a version which a recovery has lost, and would silently keep it.
+func (x Exchange) CheckLostRelease(root trust.SignedRoot, path string) error {
+	return x.files.checkLostRelease(x.Request, root, path)
+}
+
 // Refusal returns an error that gives the client a status and a text.
 func Refusal(status int, text string) error { return refusal{status, text} }
 

@@ -101,7 +101,7 @@ func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) e
 	if err := u.checkResume(r, root, newest.Version, path); err != nil {
 		return err
 	}
-	if err := u.checkLostRelease(r, root, path); err != nil {
+	if err := u.files.checkLostRelease(r, root, path); err != nil {
 		return err
 	}
 	w.Header().Set(wire.HeaderVersion, strconv.FormatUint(version, 10))
@@ -114,12 +114,12 @@ var errLostRelease = refusal{http.StatusConflict, "your index is of a version th
 
 // checkLostRelease refuses an apt that holds a Release which a recovery has lost. It would ignore one with an earlier Date, and report success.
 // It gives itself away by the time of its copy: later than the file's own, and before the recovery.
-func (u *unpinnedHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, path string) error {
+func (f *fileHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, path string) error {
 	if _, name := manifest.Split(path); name != "InRelease" && name != "Release" {
 		return nil
 	}
 	since, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // long ago, if there is none
-	held, recoveries := since.Unix(), u.files.board.State().Checkpoint
+	held, recoveries := since.Unix(), f.board.State().Checkpoint
 	if held <= 0 || held >= recoveries.RecoveredAt(root.Version) {
 		return nil
 	}
@@ -128,7 +128,7 @@ func (u *unpinnedHandler) checkLostRelease(r *http.Request, root trust.SignedRoo
 			return nil
 		}
 	}
-	file, err := u.reader.find(r.Context(), root, path)
+	file, err := f.reader.find(r.Context(), root, path)
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,14 @@ func newHistory(c *cache.Cache, server *serve.Server, offer *offer) *history {
 
 func (h *history) newestFirst() []retained { return h.past.Load().versions }
 
+// roots returns those of the retained versions, newest first.
+func (h *history) roots() (roots []trust.SignedRoot) {
+	for _, v := range h.newestFirst() {
+		roots = append(roots, v.root)
+	}
+	return roots
+}
+
 // await returns once nothing is missing up to a version.
 func (h *history) await(ctx context.Context, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, historyWait)

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/serve"
@@ -25,11 +28,13 @@ type pinnedHandler struct {
 	reader *session.Reader
 	// heads has the version of each Unix time that has been asked for.
 	heads *lru.Cache[int64, uint64]
+	// asking keeps strangers from making work for the origin.
+	asking *semaphore.Weighted
 }
 
 func newPinnedHandler(tree *treeHandler, reader *session.Reader) *pinnedHandler {
 	heads, _ := lru.New[int64, uint64](maxTimes) // fails only for a size below 1
-	return &pinnedHandler{tree: tree, reader: reader, heads: heads}
+	return &pinnedHandler{tree: tree, reader: reader, heads: heads, asking: semaphore.NewWeighted(2)}
 }
 
 // byName answers /v/N/PATH and /v/TAG/PATH.
@@ -92,17 +97,27 @@ func (p *pinnedHandler) headAt(ctx context.Context, at time.Time) (uint64, error
 	date, known := state.Checkpoint.DateOf(newest.Root)
 	over := known && date.Unix > at.Unix() || state.Heartbeat.Version <= newest.Version && state.Heartbeat.Time.After(end)
 	if over && state.Checkpoint.Signed().Version >= newest.Version && p.tree.history.await(ctx, newest.Version) == nil {
-		version, err := session.HeadAmong(func(yield func(trust.SignedRoot, error) bool) {
-			for _, v := range p.tree.history.newestFirst() {
-				if !yield(v.root, nil) {
-					return
+		if roots := p.tree.history.roots(); hasTagged(roots, state.Checkpoint) {
+			return session.HeadAmong(func(yield func(trust.SignedRoot, error) bool) {
+				for _, root := range roots {
+					if !yield(root, nil) {
+						return
+					}
 				}
-			}
-		}, state.Checkpoint, at)
-		if err == nil { // otherwise only the origin may have the version, as with a tag
-			return version, nil
+			}, state.Checkpoint, at)
 		}
 	}
+	if err := p.asking.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer p.asking.Release(1)
 	time.Sleep(time.Until(end))
 	return p.reader.HeadAt(ctx, at)
+}
+
+// hasTagged reports whether some roots include those of all tags, which only the origin may hold.
+func hasTagged(roots []trust.SignedRoot, signed *checkpoint.Checkpoint) bool {
+	return !slices.ContainsFunc(signed.Tags(), func(tag checkpoint.Tag) bool {
+		return !tag.Deleted && tag.Number <= roots[0].Version && !slices.ContainsFunc(roots, func(root trust.SignedRoot) bool { return root.Version == tag.Number })
+	})
 }

@@ -44,6 +44,8 @@ const (
 	missTimeout = 8 * time.Second
 	// memory is what the server sizes its caches and its limit on connections by.
 	memory = 600 << 20
+	// HeapLimit keeps the process within 1 GiB.
+	HeapLimit = 900 << 20
 	// idleConnections leaves room for one to each mirror of a large fleet, and a few more to most.
 	idleConnections = 4096
 )
@@ -98,7 +100,9 @@ func Open(c Config) (_ *Redirector, err error) {
 	var running context.Context
 	running, r.stop = context.WithCancel(context.Background())
 	r.mirrors = pool.New(running, pool.Config{Reader: r.cache.Reader(), Manifests: r.server, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger})
-	r.group = peers.New(peers.Config{URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, HTTPClient: cmp.Or(c.PeerClient, newPeerClient())})
+	r.group = peers.New(peers.Config{
+		URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
+	})
 	r.offer = newOffer(r.server, r.mirrors, floor, c.Logger)
 	r.history = newHistory(r.cache, r.server, r.offer)
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)

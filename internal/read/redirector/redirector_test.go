@@ -507,3 +507,60 @@ func TestARedirectWaitsForNoManifest(t *testing.T) {
 		s.wantStatus(http.StatusFound, "/deep/down/new_1.deb")
 	})
 }
+
+func TestAVisitOutlastsARestartOfALoneRedirector(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantBody("1", "/a/InRelease", as(1)...)
+		s.release(s.a, s.b)
+		s.start()
+		s.wantBody("2", "/b/InRelease", as(2)...)
+		s.wantBody("1", "/b/InRelease", as(1)...)
+	})
+}
+
+func TestARecoveryEndsVisitsAndRefusesAnAptThatHoldsALostRelease(t *testing.T) {
+	simulate(t, func(s *site) {
+		kept := s.Head
+		time.Sleep(time.Minute)
+		s.release(s.a, s.b)
+		s.start()
+		lost := s.wantStatus(http.StatusOK, "/a/InRelease", as(1)...).Get("Last-Modified")
+		time.Sleep(10 * time.Second)
+		s.Recover(kept)
+		settle()
+		s.wantBody("1", "/b/InRelease", as(1)...)
+		s.wantStatus(http.StatusConflict, "/a/InRelease", append(as(1), "If-Modified-Since", lost)...)
+		s.wantStatus(http.StatusNotFound, "/pool/app_2.deb", as(1)...)
+	})
+}
+
+func TestAnExpiredVersionEndsItsVisitsAndGivesNoPackage(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Retention = 10 * time.Second
+		s.release(s.a, s.b)
+		s.start()
+		s.wantBody("2", "/a/InRelease", as(1)...)
+		s.release(s.a, s.b)
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Expire(2)
+		}
+		settle()
+		s.wantBody("3", "/b/InRelease", as(1)...)
+		s.wantStatus(http.StatusNotFound, "/pool/app_2.deb", as(1)...)
+		s.wantStatus(http.StatusGone, "/v/2/a/InRelease")
+	})
+}
+
+func TestReadersAreRedirectedAcrossARotation(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.Rotate()
+		s.release(s.a, s.b)
+		s.List(s.b)
+		settle()
+		s.wantBody("2", "/a/InRelease")
+		s.wantHolders("/pool/app_2.deb", holders{s.b: 2})
+	})
+}

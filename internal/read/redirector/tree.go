@@ -64,7 +64,9 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	var from source
 	switch r.kind {
 	case entryPoint, index:
-		from, err = t.findInVisit(ctx, r)
+		if from, err = t.findInVisit(ctx, r); err == nil {
+			err = r.CheckLostRelease(from.root, r.path)
+		}
 		defer t.keepVisit(r.key, false)()
 	case hashedIndex:
 		from, err = t.findVersioned(ctx, r)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -49,7 +50,7 @@ func (f *Floor) Raise(version uint64) error {
 	if version <= f.Version() {
 		return nil
 	}
-	if err := durable.WriteJSON(f.path, version); err != nil {
+	if err := errors.Join(durable.MkdirAll(filepath.Dir(f.path), 0o700), durable.WriteJSON(f.path, version)); err != nil {
 		return fmt.Errorf("save the version on offer: %w", err)
 	}
 	f.version.Store(version)

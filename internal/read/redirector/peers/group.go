@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A visit that begins has a version at least as high as any that was given before, by any of them.
-//   - A redirector has forgotten its visits when it starts, and its floor may be old, so it votes only once it has copied the others'.
+//   - A redirector may have lost visits when it starts, and its floor may be old, so it votes only once it has copied the others'.
 package peers
 
 import (
@@ -38,6 +38,8 @@ type Config struct {
 	// Repository tells groups apart.
 	Repository string
 	Floor      *Floor
+	// VisitsFile is where recent visits are kept.
+	VisitsFile string
 	HTTPClient *http.Client
 }
 
@@ -45,6 +47,7 @@ type Config struct {
 type Group struct {
 	floor  *Floor
 	ledger *ledger
+	log    *visitLog
 	node   uint64
 	links  *links
 	// caughtUp is closed once this redirector may vote.
@@ -66,7 +69,12 @@ type change struct {
 
 // New returns a group. It answers nothing until [Group.Run] has begun.
 func New(c Config) *Group {
-	return &Group{floor: c.Floor, ledger: newLedger(), node: rand.Uint64(), links: newLinks(c), caughtUp: make(chan struct{}), waiting: map[Key][]*change{}}
+	g := &Group{
+		floor: c.Floor, ledger: newLedger(), log: &visitLog{path: c.VisitsFile}, node: rand.Uint64(), links: newLinks(c),
+		caughtUp: make(chan struct{}), waiting: map[Key][]*change{},
+	}
+	g.log.replay(g.ledger)
+	return g
 }
 
 // Peek returns this redirector's copy of a visit, which may be behind.
@@ -262,7 +270,9 @@ func (g *Group) vote(m message) (answer, error) {
 	case stepRead:
 		s, taken = g.ledger.promise(m.Record.Key, m.Record.Promised)
 	case stepWrite:
-		s, taken = g.ledger.accept(m.Record.Key, m.Record.Promised, m.Record.slot())
+		if s, taken = g.ledger.accept(m.Record.Key, m.Record.Promised, m.Record.slot()); taken {
+			g.log.append(recordOf(m.Record.Key, s))
+		}
 	case stepRaise:
 	default:
 		return answer{}, fmt.Errorf("no such step as %q", m.Step)

@@ -20,6 +20,7 @@ const (
 // Run catches up with the peers, and then keeps in touch with them until ctx ends.
 func (g *Group) Run(ctx context.Context) {
 	var running sync.WaitGroup
+	defer g.log.close()
 	defer g.links.close()
 	defer running.Wait()
 	copied := make(chan *link, len(g.links.all))
@@ -39,6 +40,7 @@ func (g *Group) Run(ctx context.Context) {
 	if g.awaitCopies(ctx, copied) {
 		close(g.caughtUp)
 	}
+	<-ctx.Done()
 }
 
 func (g *Group) awaitCopies(ctx context.Context, copied <-chan *link) bool {

@@ -89,6 +89,8 @@ func (m *Mirror) poll(ctx context.Context) {
 		case !changed:
 			pause = leastPause
 			delay.For(ctx, leastPause-time.Since(began))
+		default: // a server that keeps changing its story gets no busy loop
+			delay.For(ctx, leastPause/10-time.Since(began))
 		}
 	}
 }
