@@ -50,3 +50,10 @@ A second filter has the ids that the index may lack: those forgotten before the 
 They are refused as before, since a new id and a job that changed nothing look the same there.
 
 Requests that change nothing now grow the record, by about 100 bytes for each id. That was the earlier reason against this; one a minute is 50 MB a year.
+
+## Under faults
+
+Four publishers sent 1 to 3,000 paths at a time, each with an id, to three nodes with a retention of 20 s. Nodes were killed 14 times, the leader at least every other time, and two came back empty.
+After all but the head had expired, the record had each of the 395 versions once, with its id and the right count of paths. Two runs of `slipway-lab faults --upgrade-from` 0.7.0 broke no promise.
+
+`faults --farm 8 --stages`, seeds 8111 to 8114, ran on four cores that other tests were also using. It broke the 5 s limit on stalls and no other promise: 54 times before this change and 31 times after, side by side, and 87 times on a later commit. It has not been run on a quiet machine.
