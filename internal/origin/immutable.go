@@ -23,6 +23,7 @@ var indexesThatChange = []string{"dists/stable/InRelease", "repodata/repomd.xml"
 type declaration struct {
 	replica  *replica
 	patterns []string // the new ones
+	added    writeonce.Patterns
 	review   *writeonce.Review
 	reviewed trust.SignedRoot // the newest version so far
 	releases []func()
@@ -73,13 +74,13 @@ func (d *declaration) begin(ctx context.Context, patterns []string) error {
 		return err
 	}
 	if i := slices.IndexFunc(indexesThatChange, added.Match); i >= 0 {
-		return fail.As(fail.ErrUsage, "nothing was declared: that would match indexes too, such as %s, and a pattern is for good; use narrower ones, such as '*.deb'", indexesThatChange[i])
+		return refuseToFreeze(indexesThatChange[i])
 	}
 	settled, err := writeonce.InForce(paths.Immutable(), math.MaxUint64)
 	if err != nil {
 		return err
 	}
-	d.review = writeonce.NewReview(added, settled, paths)
+	d.added, d.review = added, writeonce.NewReview(added, settled, paths)
 	current := d.replica.record()
 	release, err := d.replica.recordRefs.Keep(current.Tree)
 	defer release()
@@ -112,6 +113,9 @@ func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) 
 		}
 		d.reviewed = root
 	}
+	if err := d.spareIndexes(ctx); err != nil {
+		return nil, err
+	}
 	rewritten, err := d.review.Rewritten(ctx)
 	if err != nil {
 		return nil, err
@@ -122,6 +126,25 @@ func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) 
 	}
 	size := view(d.replica, (*state.State).Checkpoint).Signed().Size
 	return &state.AddImmutable{Patterns: d.patterns, Head: d.reviewed.Version, Tombstones: d.review.Tombstones(size, d.reviewed.Stamp+1)}, nil
+}
+
+// spareIndexes refuses patterns that would keep one of the newest version's repositories from ever changing again.
+func (d *declaration) spareIndexes(ctx context.Context) error {
+	if d.reviewed.Version == 0 {
+		return nil
+	}
+	index, err := d.replica.indexes.Find(ctx, d.replica.indexSource(), d.reviewed.Tree, d.added.Match)
+	switch {
+	case err != nil:
+		return commit.Damaged(err)
+	case index != "":
+		return refuseToFreeze(index)
+	}
+	return nil
+}
+
+func refuseToFreeze(index string) error {
+	return fail.As(fail.ErrUsage, "nothing was declared: that would match indexes too, such as %q, and a pattern is for good; use narrower ones, such as '*.deb'", index)
 }
 
 func (d *declaration) close() {

@@ -13,15 +13,19 @@ import (
 // warmInterval bounds how much of the head's indexes a new leader has yet to read.
 const warmInterval = 30 * time.Second
 
-// keepIndexesWarm reads the head's indexes on every node, so that the first publish after an election need not.
-func (r *replica) keepIndexesWarm(ctx context.Context) {
+func (r *replica) indexSource() indexguard.Source {
 	objects := r.store
-	source := indexguard.Source{Nodes: objects.Nodes(), Files: filecheck.Uploaded{Store: objects}, Withdrawn: func(file manifest.Entry) bool {
+	return indexguard.Source{Nodes: objects.Nodes(), Files: filecheck.Uploaded{Store: objects}, Withdrawn: func(file manifest.Entry) bool {
 		ref, _ := file.Ref()
 		return objects.Withdrawn(ref)
 	}}
+}
+
+// keepIndexesWarm reads the head's indexes on every node, so that the first publish after an election need not.
+func (r *replica) keepIndexesWarm(ctx context.Context) {
+	source := r.indexSource()
 	delay.Every(ctx, warmInterval, func() {
-		if root, release, err := objects.Acquire(r.head().Version); err == nil {
+		if root, release, err := r.store.Acquire(r.head().Version); err == nil {
 			defer release()
 			_ = r.indexes.Warm(ctx, source, root.Tree) // a publish that needs them meets the same error
 		}

@@ -103,7 +103,7 @@ func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
 		}
 		p, err := compilePattern(dir, line)
 		if err == nil && !r.lenient {
-			err = refuseLookalike(line)
+			err = RefuseLookalike(line)
 		}
 		if err != nil && r.lenient {
 			inside.patterns = append(inside.patterns, salvagePatterns(dir, line)...)

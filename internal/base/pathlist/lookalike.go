@@ -21,8 +21,8 @@ var lookalikes = []struct {
 // indentedComment names nothing, so it needs no refusal.
 var indentedComment = regexp.MustCompile(`^[\t ]+#[^\r]*$`)
 
-// refuseLookalike is for a line of an ignore file.
-func refuseLookalike(line string) error {
+// RefuseLookalike is for a pattern whose failure to match would go unnoticed, such as a line of an ignore file.
+func RefuseLookalike(line string) error {
 	for _, l := range lookalikes {
 		if l.form.MatchString(line) && !indentedComment.MatchString(line) {
 			return errors.New(l.advice)

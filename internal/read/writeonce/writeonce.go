@@ -26,6 +26,9 @@ func Compile(patterns []string) (Patterns, error) {
 		if strings.HasPrefix(pattern, "!") {
 			return Patterns{}, fail.As(fail.ErrUsage, "pattern %q: no pattern can make an exception to another, so use narrower ones", pattern)
 		}
+		if err := pathlist.RefuseLookalike(pattern); err != nil {
+			return Patterns{}, fail.As(fail.ErrUsage, "pattern %q: %w", pattern, err)
+		}
 	}
 	if len(patterns) == 0 {
 		return Patterns{}, nil
