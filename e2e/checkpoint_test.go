@@ -3,6 +3,10 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // awaitCheckpoint waits until a mirror has the checkpoint of every origin node.
@@ -12,11 +16,24 @@ func (d *drill) awaitCheckpoint(mirror int) {
 	d.awaitOutput("alike", `[ $(for s in %s; do curl -s http://$s/checkpoint | sha256sum; done | uniq | wc -l) = 1 ] && echo alike`, servers)
 }
 
+// takeDownWithNoWarrant gives an order that only the online key signs, as before 0.8.0.
+func (d *drill) takeDownWithNoWarrant(request control.Takedown) {
+	origin := must(control.Open(must(config.LoadRepo(d.dir+"/conf/repo.toml")), d.dir+"/conf/admin.key", time.Minute))
+	defer origin.Close()
+	must(control.TakeDown.Do(d.t.Context(), origin, request))
+}
+
+func (d *drill) takeDown(request control.Takedown) {
+	d.sh("slipway takedown %s --reason %s", request.Path, request.Reason)
+}
+
 // recoverWithoutTheLastActs leaves a revocation, a takedown and its own new key only on mirror 1, which is stopped.
-func (d *drill) recoverWithoutTheLastActs() {
+func (d *drill) recoverWithoutTheLastActs(takeDown func(control.Takedown)) {
 	d.stopMirrors[0]()
 	d.stopMirrors[2]()
-	d.sh("slipway revoke builder; slipway takedown news --reason late; slipway grant mirror newcomer -o newcomer.key")
+	d.sh("slipway revoke builder")
+	takeDown(control.Takedown{Path: "news", Reason: "late"})
+	d.sh("slipway grant mirror newcomer -o newcomer.key")
 	d.awaitCheckpoint(1)
 	d.stopMirrors[1]()
 	d.sh("mv newcomer.key m1.key")
@@ -32,7 +49,7 @@ const publishAsBuilder = `mkdir -p new; echo text >new/file; slipway publish new
 
 func TestACheckpointThatTurnsUpAfterARecoveryComesIntoForce(t *testing.T) {
 	d := newDrill(t)
-	d.recoverWithoutTheLastActs()
+	d.recoverWithoutTheLastActs(d.takeDown)
 	d.startMirror(1)
 	for _, server := range []string{d.origins[0], d.mirrors[0], d.mirrors[1]} {
 		d.awaitStatus("451", server+"/v/1000000001/news")
@@ -48,7 +65,7 @@ func TestACheckpointThatTurnsUpAfterARecoveryComesIntoForce(t *testing.T) {
 
 func TestALateTakedownErasesNothingUntilTheAdminGivesItAgain(t *testing.T) {
 	d := newDrill(t)
-	d.recoverWithoutTheLastActs()
+	d.recoverWithoutTheLastActs(d.takeDownWithNoWarrant)
 	d.startMirror(1)
 	d.awaitOutput("only a retired key signed it", "slipway takedown")
 	d.awaitOutput("erases nothing", "curl -fs http://%s/status", d.origins[0])
@@ -83,7 +100,7 @@ func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {
 func TestALateCheckpointBehindANATComesIntoForce(t *testing.T) {
 	d := newDrill(t)
 	d.sh("cp m1.key site.key")
-	d.recoverWithoutTheLastActs()
+	d.recoverWithoutTheLastActs(d.takeDown)
 	d.serve("slipway mirror --repo safe/repo.toml --data m1 --key site.key --listen %s", d.mirrors[1])
 	d.awaitLatest(d.mirrors[1], 1000000001)
 	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")

@@ -16,7 +16,7 @@ func TestKnownALateTakedownWithholdsItsChunksToo(t *testing.T) {
 	d.write("tree/news", content)
 	d.sh("slipway publish tree")
 	d.awaitLatest(d.mirrors[0], 4)
-	d.recoverWithoutTheLastActs()
+	d.recoverWithoutTheLastActs(d.takeDownWithNoWarrant)
 	d.startMirror(1)
 	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")
 	const ask = "curl -fso /dev/null http://%s/objects/%s && echo given || echo withheld"

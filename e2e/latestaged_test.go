@@ -3,6 +3,8 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 func TestALateTakedownOfAStagedFileIsRecordedUnderItsPath(t *testing.T) {
@@ -10,7 +12,7 @@ func TestALateTakedownOfAStagedFileIsRecordedUnderItsPath(t *testing.T) {
 	d.sh("mkdir staged; echo evil >staged/evil; slipway publish staged --prefix pool --stage s; slipway backup saved")
 	d.stopMirrors[0]()
 	d.stopMirrors[2]()
-	d.sh("slipway takedown pool/evil --stage s --reason late")
+	d.takeDownWithNoWarrant(control.Takedown{Path: "pool/evil", Stage: control.StageRevision{Name: "s"}, Reason: "late"})
 	d.awaitCheckpoint(1)
 	d.stopMirrors[1]()
 	d.destroyOrigin()

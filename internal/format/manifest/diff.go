@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// ErrSkipNode, from a [Loader], has [Diff] go on as if that part of a directory were empty.
+// ErrSkipNode from a [Loader] has [Diff] go on as if that part of a directory were empty.
 var ErrSkipNode = errors.New("the listing is skipped")
 
 // Diff yields, in tree order, the changes that turn one tree into another,
