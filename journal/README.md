@@ -12,6 +12,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [collector](collector.md) | Reference counts, or mark and sweep? |
 | | [full-disks](full-disks.md) | How is an expiry recorded when there is no room to write it? |
 | | [recounts](recounts.md) | What may a seal be trusted for after a takedown or a lost pack? |
+| | [lost-packs](lost-packs.md) | Must a mirror recount when it has lost one pack? |
+| | [shared-walks](shared-walks.md) | Why did a replaced node run out of memory? |
 | | [refs](refs.md) | What must a store keep, how does clean-up pass damage, and what does "complied" mean? |
 | | [disk-layout](disk-layout.md) | How are a file's chunks kept together, and the index in memory? |
 | | [update-reads](update-reads.md) | How do an update's reads follow only what changed? |
@@ -19,6 +21,10 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [recovery-watch](recovery-watch.md) | How does `recover` notice a majority that still works? |
 | | [declared-intent](declared-intent.md) | When does a missing file mean a deletion? |
+| | [resulting-tree](resulting-tree.md) | Which indexes can a change break, and how fast is that found? |
+| | [record-with-the-version](record-with-the-version.md) | Where do a version's paths and old ids live? |
+| | [warrants](warrants.md) | How does a true takedown outlast its key? |
+| | [disclosure-tables](disclosure-tables.md) | Which calls and commands can give a file's bytes? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
 | | [old-evidence](old-evidence.md) | What must end a proof, why did witnesses go, and what can't be told from a restart? |
@@ -102,6 +108,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [http-rules](http-rules.md) | Does the reader keep to the text of the HTTP RFCs? |
 | | [client-sessions](client-sessions.md) | When is an offered version good enough? |
 | | [client-choice](client-choice.md) | How does a client find near mirrors, without piling onto a few? |
+| | [new-clients-and-slow-mirrors](new-clients-and-slow-mirrors.md) | What does a new client read while the mirrors are behind? |
+| | [verified-indexes](verified-indexes.md) | How does a package manager get an index that no mirror can forge? |
 | | [stock-recipes](stock-recipes.md) | How are rsync, dnf and pacman kept from wrong results, and readers from stopping? |
 | | [client-lookups](client-lookups.md) | How do 25 files arrive in three round trips, verified? |
 | | [client-cache](client-cache.md) | How does a returning client fetch only the index's edits? |

@@ -30,7 +30,7 @@ A number with several causes has a page for each.
 | [19. A rehearsed or abandoned `recover` blocks `rotate`, and makes the next one drop versions](019-abandoned-recovery.md) | fixed |
 | [20. `recover` takes its irreversible step while a member that has more is only silent](020-recover-ignores-silent-member.md) | fixed |
 | [21. A `recover` that refuses has already erased files](021-failed-recover-erases-files.md) | fixed |
-| [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed (while nobody who can reach them has heard of the recovery) |
+| [22. Nodes that `recover` left behind go on acknowledging](022-left-behind-nodes.md) | partly fixed |
 | [23. A node with another history counts as a follower, and can lead](023-forked-node-counts.md) | fixed |
 | [24. A founder on an empty or old disk starts a second history](024-founder-starts-second-history.md) | fixed |
 | [25. A one-node origin on a backup uses numbers again](025-one-node-backup-reuses-numbers.md) | fixed (unless `trust_own_disk` is set) |
@@ -117,7 +117,7 @@ A number with several causes has a page for each.
 | [98. A key held to a prefix is denied its own changes](098-held-key-denied.md) | fixed |
 | [99. Three departures from HTTP](099-http-departures.md) | fixed (the other cases of 99 have their own entries) |
 | [99. Opening a named pipe ignores a signal](099-named-pipe-ignores-signal.md) | fixed |
-| [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | partly fixed |
+| [99. A read-only disk stops serving, and an old `--id` is refused](099-read-only-disk-and-old-id.md) | fixed (ids that an earlier release or a recovery without the log had forgotten are still refused) |
 | [100. Every origin node had complied, and still had the bytes in a pack](100-complied-with-bytes-in-a-pack.md) | fixed |
 | [101. `recover` on a member that was added seconds earlier strands every mirror](101-recover-on-new-member-strands-mirrors.md) | fixed |
 | [102. `status` shows a stuck origin node as sound](102-status-hides-stuck-node.md) | fixed |
@@ -360,7 +360,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A revocation made through a symlink to `admin.key` is undone after a recovery](new-revocation-noted-beside-symlink.md) | fixed |
 | [A revoked key's open calls hold up the key that replaces it](new-revoked-key-holds-its-successor.md) | fixed |
 | [`rotate` on a backup makes `recover` drop versions in silence](new-rotate-on-backup-hides-lost-versions.md) | fixed |
-| [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed (an order that no note beside `admin.key` has can't be told from a thief's) |
+| [`rotate` on a backup undoes a real takedown everywhere](new-rotate-on-backup-undoes-real-takedown.md) | fixed |
 | [After `rotate`, a mirror forgets where the origin has moved](new-rotate-strands-mirror-after-move.md) | fixed |
 | [Rot on the leader makes a mirror of 0.4.0 erase part of another file](new-rotten-list-hides-container.md) | closed |
 | [An rsync connection mixes versions across a restart of the mount](new-rsyncd-mixes-after-mount-restart.md) | fixed |
@@ -372,7 +372,7 @@ Some were in 0.4.0, and some came from a fix.
 | [A silent member keeps takedown orders from a restarted origin node](new-silent-leader-hides-orders-from-node.md) | fixed |
 | [A mirror that restarts beside a silent origin gives a taken-down file](new-silent-origin-skips-peers-orders.md) | fixed |
 | [Easy slips exit 0, having done something else](new-slips-exit-0.md) | fixed |
-| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | fixed, but for a restore that leaves the same disk as edits do, and a refill of one folder or a flat tree |
+| [A slot that is checked out under its own name is judged by its old record](new-slot-checked-out-before-flip.md) | fixed; with `--prune`, a restore that leaves the same disk as edits do is taken for edits |
 | [A leader's slow clock freezes the mirror list](new-slow-leader-clock-freezes-mirror-list.md) | fixed |
 | [A mirror's slow clock dates a recovery before a lost version](new-slow-mirror-dates-recovery-before-lost-index.md) | fixed |
 | [One slow mirror hides a publish from `recover`](new-slow-mirror-reopens-recover-window.md) | fixed |
@@ -403,7 +403,7 @@ Some were in 0.4.0, and some came from a fix.
 | [After a tried rollback to 0.4.0, a vouch is refused for good](new-tried-rollback-refuses-vouch.md) | fixed |
 | [Beside a switched-off node, the loss of the leader makes a publish wait 6.7 s](new-two-dark-nodes-publish-waits-over-5s.md) | fixed |
 | [One slow or uncallable follower limits the origin to two publishes a second](new-uncallable-follower-serialises-publishes.md) | fixed |
-| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | fixed, but for an empty folder |
+| [Undoing what an interrupted checkout did is taken for no edit](new-undo-after-interrupted-checkout-dropped.md) | fixed |
 | [A spared file is published once it is no longer ignored](new-unignored-file-comes-back.md) | fixed |
 | [An unpinned URL gives another file if a folder is named like the public prefix](new-unpinned-prefix-taken-off-twice.md) | fixed |
 | [`up` stops its cluster when the sample has a conflict](new-up-conflicts-after-practised-recovery.md) | fixed |
@@ -689,7 +689,7 @@ Those that had no page above.
 | [A tag's deletion that only a late mirror knows of is undone](late-mirror-leaves-a-deleted-tag-in-force.md) | fixed |
 | [A leader behind an MTU black hole keeps the lead](leader-that-loses-full-packets-keeps-the-lead.md) | fixed |
 | [The advice for a leaked key stopped the indexer](leaked-key-advice-stops-the-indexer.md) | fixed |
-| [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | open |
+| [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | fixed |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
 | [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (the retired key can still revoke keys and withhold files) |
@@ -712,9 +712,9 @@ Those that had no page above.
 | [A `mv` that landed says that nothing was published](mv-that-landed-says-nothing-was-published.md) | fixed |
 | [Named mirror gets 8s whatever the timeout](named-mirror-gets-8s-whatever-the-timeout.md) | fixed |
 | [A narrow key spread a release's stage in advance](narrow-key-spreads-stage-in-advance.md) | fixed |
-| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed, but for files of unknown formats at an older export |
+| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed |
 | [A new publisher's request is called malformed by a leader on 0.6.0](new-publisher-fails-at-an-old-leader.md) | fixed |
-| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed for a redirector that saw the change; open for one that started later, and for some paths through symlinks |
+| [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed |
 | [`SlipwayNoLeader` misses a dead origin](no-leader-alert-misses-a-dead-origin.md) | fixed |
 | [A noted revocation is dropped, and a late mirror brings the key back](noted-revocation-is-dropped-and-key-returns.md) | fixed |
 | [An offline site never got a lifted file](offline-site-never-gets-lifted-file.md) | fixed |
@@ -727,7 +727,7 @@ Those that had no page above.
 | [One bad file blocks all recovery](one-bad-file-blocks-all-recovery.md) | fixed |
 | [One dead source withholds `/latest`](one-dead-source-withholds-latest.md) | fixed |
 | [One download keeps a whole expired version](one-download-keeps-a-whole-expired-version.md) | fixed |
-| [One dead node and most mirrors stop publishing](one-node-and-most-mirrors-stop-publishing.md) | open |
+| [One dead node and most mirrors stop publishing](one-node-and-most-mirrors-stop-publishing.md) | fixed |
 | [One slow clock sets the origin's time](one-slow-clock-sets-the-origins-time.md) | fixed |
 | [An open file on a mount outlived a recovery or a takedown](open-file-outlives-its-version-on-a-mount.md) | fixed |
 | [An origin node redirected out of its CDN's prefix](origin-redirect-drops-cdn-prefix.md) | fixed |
@@ -737,7 +737,7 @@ Those that had no page above.
 | [Pacman image build gets an old version](pacman-image-build-gets-an-old-version.md) | fixed |
 | [Pacman package empties the pin](pacman-package-empties-the-pin.md) | fixed |
 | [Pacman remove takes a key it didnt add](pacman-remove-takes-a-key-it-didnt-add.md) | fixed |
-| [`pacman --sysroot` refreshes without moving the pin](pacman-sysroot-sees-no-new-version.md) | fixed for `--sysroot`; open for programs that go round the wrapper |
+| [`pacman --sysroot` refreshes without moving the pin](pacman-sysroot-sees-no-new-version.md) | fixed; with no systemd, programs that go round the wrapper still need a `pacman -Sy` |
 | [A panic in one call kills the node, and leaves no trace of its cause](panic-in-a-call-kills-the-node.md) | fixed |
 | [Revocations that run together lose their notes](parallel-revokes-lose-their-notes.md) | fixed |
 | [Partly failed backup loses saved stage](partly-failed-backup-loses-saved-stage.md) | fixed |
@@ -753,7 +753,7 @@ Those that had no page above.
 | [A promotion is refused once its version has expired](promotion-run-again-is-refused.md) | fixed |
 | [Rclone recipe ruins the copy](rclone-recipe-ruins-the-copy.md) | fixed |
 | [A token that could not be renewed still vouches for the tree](read-only-tree-keeps-its-token-and-deletes.md) | fixed |
-| [A mirror that reboots while behind gives no `/latest`](rebooted-slow-mirror-serves-no-latest.md) | fixed for a mirror with a key |
+| [A mirror that reboots while behind gives no `/latest`](rebooted-slow-mirror-serves-no-latest.md) | fixed |
 | [The record can't say who staged a file](record-cant-say-who-staged-a-file.md) | fixed |
 | [The record says that a recovery which left files out changed nothing](record-omits-what-recover-left-out.md) | fixed |
 | [Record says recover changed every path](record-says-recover-changed-every-path.md) | fixed |
@@ -867,7 +867,7 @@ Those that had no page above.
 | [`watch` ignores `origin_urls`](watch-ignores-origin-urls.md) | fixed |
 | [The example of `watch` announced an empty change](watch-recipe-announces-an-empty-change.md) | fixed |
 | [`watch` skips a version that has expired](watch-skips-an-expired-version.md) | fixed |
-| [Wget resume splices through redirector](wget-resume-splices-through-redirector.md) | fixed, but a sound resume of a changed path is refused too |
+| [Wget resume splices through redirector](wget-resume-splices-through-redirector.md) | fixed; that a path which may change can't be resumed blindly is a limit |
 | [wget saved a download as `NAME?no-resume`](wget-saves-no-resume-in-the-name.md) | fixed |
 | [--when-spread conflicts with its own stage](when-spread-conflicts-with-its-own-stage.md) | fixed |
 | [A fix with `--when-spread` waits behind a release](when-spread-fix-waits-behind-a-release.md) | fixed |
@@ -896,14 +896,14 @@ Those that had no page above.
 | [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | partly fixed (a name that no log, backup, mirror or note has) |
 | [A mirror with no room for the next version beside its own stays behind](mirror-needs-room-for-two-versions.md) | no fix possible |
 | [Behind a proxy, a mirror's name could lead a client to a private address](name-leads-inside-behind-a-proxy.md) | fixed, as far as a client can |
-| [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | partly fixed |
+| [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | fixed |
 | [A publish whose leader pauses waits 5.5 s](paused-leader-is-asked-late.md) | fixed |
 | [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | partly fixed |
 | [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
 | [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | open |
 | [A publish fails when the lead goes to a node on 0.6.0](publish-fails-when-the-lead-goes-to-an-old-node.md) | fixed |
 | [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
-| [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed, but for one case, which the record admits |
+| [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed (but for a large deletion that is published onto disks that are already full) |
 | [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
 | [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | open |
 | [A replaced mirror stops the next leader](replaced-mirror-stops-the-next-leader.md) | fixed |
@@ -924,11 +924,11 @@ Those that had no page above.
 | [`takedown` gave up on nodes that were about to comply](takedown-ends-before-an-idle-upload.md) | fixed |
 | [`takedown` said that all had complied, though some servers are in no report](takedown-report-leaves-servers-out.md) | partly fixed |
 | [An unproven node wins the election, and gives way](unproven-node-wins-the-election.md) | fixed |
-| [An unreadable object keeps withdrawn bytes in its pack](unreadable-object-keeps-withdrawn-bytes.md) | open |
-| [With `--unsigned`, a mirror can have its own package installed](unsigned-source-takes-a-forged-package.md) | open |
-| [A copy's id stands for what its source gained long ago](used-id-of-a-copy-says-done-after-expiry.md) | fixed |
+| [An unreadable object keeps withdrawn bytes in its pack](unreadable-object-keeps-withdrawn-bytes.md) | fixed |
+| [With `--unsigned`, a mirror can have its own package installed](unsigned-source-takes-a-forged-package.md) | fixed |
+| [A copy's id stands for what its source gained long ago](used-id-of-a-copy-says-done-after-expiry.md) | no longer counted as a bug |
 | [`status --wait` counts a mirror whose `/latest` fails or is older](wait-counts-a-mirror-without-latest.md) | fixed |
-| [`wget2 --chunk-size` mixes an older copy with the new file](wget2-chunks-mix-two-versions.md) | fixed for the exit code; open for the file |
+| [`wget2 --chunk-size` mixes an older copy with the new file](wget2-chunks-mix-two-versions.md) | fixed |
 | [Wget2 never finished a path that had changed](wget2-loops-for-ever-on-a-changed-link.md) | fixed |
 | [`--when-spread` is refused by the embargo on its own stage](when-spread-is-refused-by-its-own-embargo.md) | fixed |
 | [A wrong `found` or vouch starts a second history](wrong-word-starts-a-second-history.md) | partly fixed (not where nothing speaks against the word) |
@@ -937,17 +937,17 @@ Those that had no page above.
 | [An edit after a burst looks like a restore](edit-after-a-burst-looks-restored.md) | fixed |
 | [A mirror frees a missed version that it couldn't save](mirror-deletes-a-missed-version-it-could-not-save.md) | fixed |
 | [A mirror's tar outlasts a takedown](mirrors-saved-tar-outlasts-a-takedown.md) | fixed |
-| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | fixed, but for a damaged listing |
+| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | partly fixed |
 | [A replacement looks caught up without a file](replacement-looks-caught-up-without-a-file.md) | fixed |
 | [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | fixed |
 | [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | fixed |
 | [A mount refuses a file that has just been restored](mount-refuses-a-restored-file.md) | fixed |
 | [apt keeps a lost Release with an asctime date](apt-keeps-a-lost-release-with-an-asctime-date.md) | fixed |
-| [apt keeps a Release that was pulled before its revert](apt-keeps-a-pulled-release.md) | fixed while the pulled file's version is retained, unless a new symlink leads to its successor |
-| [apt keeps a taken-down Release whose predecessor has expired](apt-keeps-a-taken-down-head-release.md) | partly fixed |
+| [apt keeps a Release that was pulled before its revert](apt-keeps-a-pulled-release.md) | fixed |
+| [apt keeps a taken-down Release whose predecessor has expired](apt-keeps-a-taken-down-head-release.md) | fixed |
 | [A closed file and a takedown stopped an export](closed-file-and-takedown-stop-an-export.md) | fixed |
 | [A copied index names a rebuilt package](copied-index-names-a-rebuilt-package.md) | fixed |
-| [A working copy's index is refused after its pool moves](copy-refused-after-a-pool-moves.md) | open |
+| [A working copy's index is refused after its pool moves](copy-refused-after-a-pool-moves.md) | fixed |
 | [Nodes that are cut off acknowledge rotations and takedowns](cut-off-nodes-take-rotations-and-takedowns.md) | fixed |
 | [dnf 5's user is told to run `slipway pin`](dnf5-is-told-to-run-slipway-pin.md) | fixed |
 | [A drop of a revoked key turns a take-out into a deletion](drop-revoked-turns-a-take-out-into-a-deletion.md) | fixed |
@@ -966,14 +966,14 @@ Those that had no page above.
 | [A fleet that is short of CPU is slow](fleet-short-of-cpu-is-slow.md) | only slow |
 | [A freshly signed Release is refused after a takedown](freshly-signed-release-is-refused-after-a-takedown.md) | fixed, and in no release |
 | [An install falls back to servers that setup no longer allows](https-only-apt-falls-back-to-plain-http.md) | fixed |
-| [The guard on indexes misses a changed link to a folder](index-guard-misses-a-changed-folder-link.md) | partly fixed (a link that is deleted or repointed is missed) |
+| [The guard on indexes misses a changed link to a folder](index-guard-misses-a-changed-folder-link.md) | fixed |
 | [The guard on indexes misses a package behind a symlink](index-guard-misses-a-package-behind-a-symlink.md) | fixed |
 | [The index of a staged rebuild can't be staged](index-of-a-staged-rebuild-cant-be-staged.md) | fixed |
 | [An index that is staged before its rebuilt package is refused](index-staged-before-its-rebuilt-package-is-refused.md) | fixed |
 | [A job that is run again on a second runner blocks its copy](job-rerun-on-a-second-runner-blocks-its-copy.md) | fixed |
-| [A redirector that is held at an old version splices a resume](lagging-redirector-splices-a-resume.md) | fixed, but for the seconds in which a version spreads |
+| [A redirector that is held at an old version splices a resume](lagging-redirector-splices-a-resume.md) | fixed |
 | [A landing brings back a new package that was reverted](landing-brings-back-a-reverted-new-package.md) | fixed |
-| [A landing's own index names what its stage deletes](landings-own-index-names-what-its-stage-deletes.md) | fixed, but for a list that can't be searched |
+| [A landing's own index names what its stage deletes](landings-own-index-names-what-its-stage-deletes.md) | fixed |
 | [A later list hides a rebuild from another list](later-list-hides-a-rebuild-from-another-list.md) | fixed |
 | [A leftover `SLIPWAY_VERSION` takes an export back](leftover-variable-takes-an-export-back.md) | fixed |
 | [A stale list has the new hash under another name](list-has-the-new-hash-under-another-name.md) | fixed |
@@ -984,7 +984,7 @@ Those that had no page above.
 | [The index of an archive inside another is refused](nested-archives-index-is-refused.md) | fixed |
 | [A new `--https-only` client fails beside a mirror that is behind](new-https-only-client-fails-beside-a-slow-mirror.md) | fixed, and in no release |
 | [A new symlink makes an export copy the files behind it](new-symlink-makes-an-export-copy.md) | open |
-| [A newer Release is refused after a takedown](newer-release-refused-after-a-takedown.md) | open |
+| [A newer Release is refused after a takedown](newer-release-refused-after-a-takedown.md) | fixed |
 | [An old id is said to differ](old-id-is-said-to-differ.md) | fixed |
 | [The packaged nginx cache splices a resume](packaged-nginx-cache-splices-a-resume.md) | fixed |
 | [pacman can't install a cached package with no allowed server](pacman-cant-install-a-cached-package.md) | fixed, and in no release |
@@ -995,24 +995,24 @@ Those that had no page above.
 | [An interrupted `recover` never named its losses](rerun-of-recover-hides-its-losses.md) | fixed |
 | [A rerun that can't read the origin undoes a later revert](rerun-with-the-origin-unread-undoes-a-revert.md) | fixed |
 | [A respin is refused for a superseded primary.xml](respin-is-refused-for-a-superseded-primary.md) | fixed |
-| [A respin and then any revision is refused](respin-then-any-revision-is-refused.md) | fixed, but a retained list that is current again goes unchecked |
+| [A respin and then any revision is refused](respin-then-any-revision-is-refused.md) | fixed |
 | [A primary.xml that is staged again is not checked](restaged-primary-is-not-checked.md) | fixed |
 | [A rolled-back node gives an old version after a restart](restart-ends-a-mandates-silence.md) | fixed (by undoing the change that caused it, before its release) |
 | [A node that did without an object can't restart beside a dead node](restart-stalls-past-a-lost-object.md) | partly fixed (not for damage that no start has met) |
-| [A download that resumes at a CDN mixes a file](resume-at-a-cdn-mixes-a-file.md) | fixed for aria2; open for wget behind a CDN that drops `Range` |
+| [A download that resumes at a CDN mixes a file](resume-at-a-cdn-mixes-a-file.md) | fixed |
 | [The test of a rebooted node sometimes rotted every copy](rot-test-rots-every-copy.md) | fixed |
 | [A saved tar was refused if a folder had replaced a symlink](saved-tar-is-refused.md) | fixed |
 | [A saved tar was refused if an empty folder had replaced a symlink](saved-tar-with-an-empty-folder-is-refused.md) | partly fixed (not if the symlink led to a folder) |
 | [A second adoption leaves the served path behind](second-adoption-leaves-the-served-path-behind.md) | fixed, and in no release |
 | [A second staged incremental tar is refused](second-staged-incremental-tar-is-refused.md) | open |
-| [A release's second try had no guard against other stages](second-try-at-a-release-has-no-embargo.md) | open |
+| [A release's second try had no guard against other stages](second-try-at-a-release-has-no-embargo.md) | fixed |
 | [A slow node fills the other nodes' disks](slow-node-fills-the-others-disks.md) | fixed |
 | [A small publish on a damaged head blocks the log](small-publish-on-a-damaged-head-blocks-the-log.md) | fixed |
 | [A staged index lands after its package is taken out](staged-index-lands-after-its-package-is-taken-out.md) | fixed |
 | [A staged Sources is refused after a move to main](staged-sources-refused-after-a-move-to-main.md) | fixed |
 | [An origin that is short of CPU keeps changing leaders](starved-origin-changes-leaders.md) | open |
 | [A take-out after a second staging deletes the published file](take-out-after-a-restage-deletes-the-published-file.md) | fixed |
-| [A take-out that is run twice deletes the published file](take-out-run-twice-deletes-the-published-file.md) | fixed, unless the stage lands between the two runs |
+| [A take-out that is run twice deletes the published file](take-out-run-twice-deletes-the-published-file.md) | fixed |
 | [A backup's file that the user might not read was called damaged](unreadable-backup-is-called-damaged.md) | fixed |
 | [After `--up-to`, the record lost what the dropped versions had changed](up-to-loses-the-records-paths.md) | fixed |
 | [A used `--id` hides a working copy's rollback](used-id-hides-a-working-copys-rollback.md) | fixed |
@@ -1020,11 +1020,11 @@ Those that had no page above.
 | [One bad bit in a backup's index lost sound files](verified-backup-loses-files.md) | fixed |
 | [A working copy's guard on indexes follows no symlink](working-copys-index-guard-follows-no-symlink.md) | fixed |
 | [A job conflicts after a rerun that could read no version](job-after-an-unread-rerun-conflicts.md) | open |
-| [The retained list of an undone addition stops a landing](retained-primary-of-an-undone-addition-is-refused.md) | open |
-| [A retained list that is current again goes unchecked](retained-primary-restaged-is-not-checked.md) | open |
-| [apt keeps a pulled Release behind an old symlink](apt-keeps-a-pulled-release-behind-an-old-symlink.md) | open |
+| [The retained list of an undone addition stops a landing](retained-primary-of-an-undone-addition-is-refused.md) | fixed |
+| [A retained list that is current again goes unchecked](retained-primary-restaged-is-not-checked.md) | fixed |
+| [apt keeps a pulled Release behind an old symlink](apt-keeps-a-pulled-release-behind-an-old-symlink.md) | fixed |
 | [`recover --stolen` revives a deleted tag in silence](stolen-recovery-revives-a-deleted-tag.md) | fixed |
 | [A mirror's damaged index makes `recover` drop sound files](mirrors-bad-index-makes-recover-drop-files.md) | fixed |
-| [An older InRelease replaces a Release](older-inrelease-replaces-a-release.md) | open |
-| [An index that can't be rebuilt withholds sound objects](stuck-bad-index-withholds-sound-objects.md) | partly fixed |
+| [An older InRelease replaces a Release](older-inrelease-replaces-a-release.md) | fixed |
+| [An index that can't be rebuilt withholds sound objects](stuck-bad-index-withholds-sound-objects.md) | fixed |
 | [A test finds its own port still taken](same-port-test-finds-its-port-taken.md) | fixed |

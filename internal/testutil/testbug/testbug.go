@@ -1,4 +1,4 @@
-// Package testbug marks tests of the README's known issues as expected to fail.
+// Package testbug marks tests of the manual's limits and known issues as expected to fail.
 package testbug
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func Known(t testing.TB, entry string, fault error) {
 	t.Helper()
 	if fault == nil {
-		t.Fatalf("known issue %s no longer shows: make this an ordinary test, and take the issue out of the README", entry)
+		t.Fatalf("known issue %s no longer shows: make this an ordinary test, and take the issue out of the manual", entry)
 	}
 	t.Skipf("expected failure, known issue %s: %v", entry, fault)
 }
