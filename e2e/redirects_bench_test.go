@@ -79,16 +79,17 @@ func BenchmarkRedirects(b *testing.B) {
 		return response.Body.Close()
 	})
 	must(dir, os.WriteFile(dir+"/load.lua", fmt.Appendf(nil, redirectScript, benchFiles), 0o644))
-	load := func(length time.Duration) (perSecond, p99, notRedirected float64) {
+	load := func(length time.Duration) (perSecond, p99 float64) {
+		var notRedirected float64
 		out := must(exec.Command("taskset", "-c", cmp.Or(os.Getenv("WRK_CORES"), "2"), "wrk", "-t1", "-c64", "-d", fmt.Sprint(length.Seconds()), "-s", dir+"/load.lua", "http://"+addr).Output())
 		_, result, _ := strings.Cut(string(out), "RESULT")
 		must(fmt.Sscan(result, &perSecond, &p99, &notRedirected))
 		b.Logf("%.0f a second, p99 %.1f ms, %.3f%% not redirected", perSecond, p99/1e3, notRedirected/1e4)
-		return perSecond, p99, notRedirected
+		return perSecond, p99
 	}
 	load(40 * time.Second) // which fetches most of the manifest
 	for b.Loop() {
-		perSecond, p99, _ := load(10 * time.Second)
+		perSecond, p99 := load(10 * time.Second)
 		b.ReportMetric(perSecond, "redirects/s")
 		b.ReportMetric(p99/1e3, "p99-ms")
 	}

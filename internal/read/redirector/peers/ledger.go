@@ -141,12 +141,13 @@ type record struct {
 	Gap      time.Duration  `json:"gap,omitempty"`
 	Round    []uint32       `json:"round,omitempty"`
 	Doubled  bool           `json:"doubled,omitempty"`
+	Crowded  bool           `json:"crowded,omitempty"`
 }
 
 func recordOf(key Key, s slot) record {
 	v := s.visit
 	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers}
-	r.Version, r.Gap, r.Round, r.Doubled = v.Version, v.Gap, v.Round, v.Doubled
+	r.Version, r.Gap, r.Round, r.Doubled, r.Crowded = v.Version, v.Gap, v.Round, v.Doubled, v.Crowded
 	if v.Version != 0 {
 		r.Quiet = time.Since(v.Last)
 	}
@@ -158,7 +159,7 @@ func recordOf(key Key, s slot) record {
 
 func (r record) slot() slot {
 	now := time.Now()
-	v := visit.Visit{Version: r.Version, Last: now.Add(-r.Quiet), Gap: r.Gap, Round: r.Round, Doubled: r.Doubled}
+	v := visit.Visit{Version: r.Version, Last: now.Add(-r.Quiet), Gap: r.Gap, Round: r.Round, Doubled: r.Doubled, Crowded: r.Crowded}
 	if r.Stale != nil {
 		v.StaleSince = now.Add(-*r.Stale)
 	}

@@ -47,6 +47,9 @@ type Visit struct {
 	Gap   time.Duration
 	// Doubled says that the last of Round has come twice.
 	Doubled bool
+	// Crowded says that a round has been ended by another entry point than its first, as when machines update at once.
+	// Rounds and updates may since be out of step.
+	Crowded bool
 }
 
 // Next returns the visit after a request, given the newest version. It shares no changed memory with v.
@@ -65,6 +68,7 @@ func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
 		v.Doubled = true
 	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
 	case quiet > longestStep, len(v.Round) == 0, slices.Contains(v.Round, r.Entry):
+		v.Crowded = v.Crowded || quiet < Pause && slices.Index(v.Round, r.Entry) > 0
 		v.Round, v.Gap, v.Doubled = []uint32{r.Entry}, 0, false
 	case len(v.Round) < maxRound:
 		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
@@ -87,9 +91,17 @@ func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {
 	case r.Entry == 0, v.isDouble(r, quiet):
 		return false
 	}
-	// A silence that is no longer than one within the round shows no end.
-	needed := max(Pause, v.Gap).Seconds() * (1 - stale.Seconds()/Patience.Seconds())
-	return slices.Contains(v.Round, r.Entry) && quiet.Seconds() >= needed
+	// A silence that is no longer than one within an update shows no end.
+	within := max(Pause, v.Gap)
+	if v.Crowded && r.Doubles {
+		within = longestStep
+	} else if v.Crowded {
+		within = Pause
+	}
+	if quiet.Seconds() < within.Seconds()*(1-stale.Seconds()/Patience.Seconds()) {
+		return false
+	}
+	return slices.Contains(v.Round, r.Entry) || v.Crowded && quiet >= Pause
 }
 
 func (v Visit) isDouble(r Request, quiet time.Duration) bool {
@@ -97,7 +109,7 @@ func (v Visit) isDouble(r Request, quiet time.Duration) bool {
 		return false
 	}
 	// With only this repository in the round, a pause more likely parts two commands.
-	return quiet < Pause || len(v.Round) > 1 && quiet < longestStep
+	return quiet < Pause || len(v.Round) > 1 && !v.Crowded && quiet < longestStep
 }
 
 // BeganWith reports whether a request, which v has taken, is the first of its round.

@@ -24,6 +24,9 @@ func repomd(after time.Duration, id uint32) step {
 
 const moment = 20 * time.Millisecond
 
+// A rechecker's "A B C A" can't be told from the start of its next update, so it is promised nothing unless it pauses between them.
+const rechecker = "a tool that checks all repositories, and then fetches one"
+
 // updates make one command's requests, as each tool sends them.
 var updates = map[string]func(*rand.Rand) []step{
 	"apt": func(*rand.Rand) []step {
@@ -37,6 +40,9 @@ var updates = map[string]func(*rand.Rand) []step{
 			}
 		}
 		return steps
+	},
+	rechecker: func(r *rand.Rand) []step {
+		return []step{repomd(0, 1), repomd(moment, 2), repomd(moment, 3), repomd(moment, r.Uint32N(3)+1), list(moment)}
 	},
 	"micromamba": func(r *rand.Rand) (steps []step) {
 		for _, id := range r.Perm(3) {
@@ -52,6 +58,9 @@ func newestAt(now time.Time) uint64 { return uint64(now.Unix()) }
 func TestALoneClientsUpdateHasOneVersionThatIsNeverVeryStale(t *testing.T) {
 	for tool, update := range updates {
 		for _, gap := range []time.Duration{time.Millisecond, time.Second, 4 * time.Second, 40 * time.Second, time.Hour} {
+			if tool == rechecker && gap < Pause {
+				continue
+			}
 			random, now := rand.New(rand.NewPCG(1, 1)), time.Unix(1000, 0)
 			var v Visit
 			for n := range 2000 {
@@ -103,5 +112,16 @@ func TestABusyAddressIsStaleForAMinuteAtMost(t *testing.T) {
 		if stale := time.Duration(newestAt(now)-v.Version) * time.Second; stale > Patience+time.Second {
 			t.Fatalf("it is %v stale", stale)
 		}
+	}
+}
+
+func TestAfterUpdatesHaveOverlappedTheNextOneIsNotSplit(t *testing.T) {
+	now := time.Unix(1000, 0)
+	var v Visit
+	for _, id := range []uint32{1, 2, 3, 1, 2, 1, 3, 2, 3} {
+		v = v.Next(entry(0, id).Request, 1, now)
+	}
+	if got := v.Next(entry(0, 1).Request, 2, now.Add(Pause)).Version; got != 2 {
+		t.Errorf("it begins with version %d", got)
 	}
 }
