@@ -2,6 +2,8 @@
 
 **The problem.** A pinned URL dies with its version, so a collection had to keep mirrorbits or MirrorManager for its ISOs. [The manual](../docs/redirector.md) has the result. A model designed, built and measured this.
 
+This is the design of 0.6.0 and 0.7.0. [Long polls and probes](redirector-liveness.md) have replaced its survey, and [write-once paths](immutable.md) its rules for resuming.
+
 ## Who holds the version
 
 | Option | |

@@ -529,7 +529,7 @@ func TestARecoveryEndsVisitsAndRefusesAnAptThatHoldsALostRelease(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.Recover(kept)
 		settle()
-		s.wantBody("1", "/b/InRelease", as(1)...)
+		s.wantStatus(http.StatusGone, "/b/InRelease", as(1)...)
 		s.wantStatus(http.StatusConflict, "/a/InRelease", append(as(1), "If-Modified-Since", lost)...)
 		s.wantStatus(http.StatusNotFound, "/pool/app_2.deb", as(1)...)
 	})
@@ -546,6 +546,8 @@ func TestAnExpiredVersionEndsItsVisitsAndGivesNoPackage(t *testing.T) {
 			server.Expire(2)
 		}
 		settle()
+		s.wantStatus(http.StatusGone, "/b/InRelease", as(1)...)
+		s.wantBody("3", "/a/InRelease", as(1)...)
 		s.wantBody("3", "/b/InRelease", as(1)...)
 		s.wantStatus(http.StatusNotFound, "/pool/app_2.deb", as(1)...)
 		s.wantStatus(http.StatusGone, "/v/2/a/InRelease")
