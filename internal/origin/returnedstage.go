@@ -130,6 +130,9 @@ func describeStep(step missed.Step) string {
 	if v.ID.IsZero() {
 		text += ", which may not have been acknowledged"
 	}
+	if step.Skips {
+		text += ", with earlier versions whose publishers aren't known"
+	}
 	if step.KeepAbsent {
 		text += ", as far as it differs from the recovery, and without deletions"
 	}

@@ -41,6 +41,8 @@ func (f *Fetcher) LeftOut() int { return len(f.lost) }
 type Step struct {
 	From object.ID
 	To   Version
+	// Skips says that it also has the changes of versions before To, which the server never had or has expired.
+	Skips bool
 	// KeepAbsent leaves the deletions out, since From is no ancestor of To.
 	KeepAbsent bool
 }

@@ -89,10 +89,14 @@ func (k Known) Steps(gap Gap) (steps []Step) {
 	if first, found := k.firstAfter(gap.Base); found && gap.Base.Number == recoveredFrom(first) && first.Tree != gap.Base.Tree && !k.hasReturned(gap.Base) {
 		steps = append(steps, Step{From: first.Tree, To: gap.Base, KeepAbsent: true}) // the files of which the recovery had no sound copy
 	}
+	previous := gap.Base.Number
+	if previous == 0 && len(gap.Versions) > 0 {
+		previous = k.Keys.Before(gap.Versions[0].Number)
+	}
 	for _, v := range gap.Versions {
-		from.To = v
+		from.To, from.Skips = v, v.Number > previous+1
 		steps = append(steps, from)
-		from = Step{From: v.Tree}
+		from, previous = Step{From: v.Tree}, v.Number
 	}
 	return steps
 }
