@@ -27,15 +27,18 @@ func newGrantCommand() *cobra.Command {
 		Long: `Make a key, and put it into force.
 
 A registrar may only grant and revoke mirrors. An auditor may only read the
-permanent record and take backups, which have every stage. Both may list keys.`,
+permanent record and take backups, which have every stage. Both may list keys.
+
+A publisher's key can grant a key for one job, with --ttl. That key is named
+PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,
 		Example: `  slipway grant publisher arm-builder --prefix packages/arm64 -o arm-builder.key
-  slipway grant publisher job-4711 --add-only --ttl 1h -o job.key
+  slipway grant publisher job-4711 --key arm-builder.key --add-only --ttl 1h -o job.key
   slipway grant mirror uni-oslo -o uni-oslo.key`,
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), string(credential.Registrar), string(credential.Auditor)},
-		RunE: permitted(control.MayGrantMirrors, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
+		RunE: permitted(control.MayGrant, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			role := args[0]
-			name := args[1]
+			name := a.FullName(args[1])
 			if cmd.Flags().Changed("ttl") {
 				limits.TTL = new(time.Duration(ttl))
 			}
@@ -45,7 +48,7 @@ permanent record and take backups, which have every stage. Both may list keys.`,
 			return printResult(cmd, map[string]string{"role": role, "name": name, "file": file}, fmt.Sprintf("granted %s %s: its key is in %s", role, name, file))
 		}),
 	}
-	cmd.Flags().StringArrayVar(&limits.Prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: the whole tree)")
+	cmd.Flags().StringArrayVar(&limits.Prefixes, "prefix", nil, "hold a publisher to this `path` (repeatable; default: all that the granting key covers)")
 	cmd.Flags().BoolVar(&limits.AddOnly, "add-only", false, "let a publisher add paths, but not change or delete any")
 	cmd.Flags().Var(&ttl, "ttl", "have the key expire after this long")
 	cmd.Flags().Lookup("ttl").DefValue = "never"

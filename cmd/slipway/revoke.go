@@ -22,8 +22,9 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Withdraw a key",
 		Long: `Withdraw a key. Once this returns, nothing that the publisher sends can land,
 even if it is already on its way; a mirror is taken off the signed list. What it
-has staged can't land either, even if the key had expired. A registrar may revoke
-only mirrors, and those that it has granted stay when it is revoked itself.
+has staged can't land either, even if the key had expired. The same goes for the
+keys that it has granted to jobs. A registrar may revoke only mirrors, and those
+that it has granted stay when it is revoked itself.
 
 It then waits a few seconds for a mirror to have the revocation, since a recovery
 would look for it there. If mirrors are listed and none does, it exits 6.`,

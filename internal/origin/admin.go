@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // The adminService answers the calls that need the admin's credential, a registrar's or an auditor's.
@@ -32,7 +33,7 @@ type adminService struct {
 	unlockHead atomic.Pointer[func()]
 	// revoking keeps a name's key from being replaced between revokeKey's check and its command.
 	revoking sync.Mutex
-	// keyChanges keeps a registrar from filling the log ahead of publishes, and of its own revocation.
+	// keyChanges keeps a registrar or a publisher from filling the log ahead of publishes, and of its own revocation.
 	keyChanges perPublisher
 }
 
@@ -68,8 +69,13 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, need co
 
 // addGrant serves [control.AddGrant] and [control.AddLimitedGrant].
 func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
-	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
+	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrant); err != nil {
 		return control.None{}, err
+	}
+	if from.Role == credential.Publisher {
+		if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
+			return control.None{}, err
+		}
 	}
 	release, err := s.keyChanges.acquire(ctx, from.Identity)
 	if err != nil {
@@ -79,7 +85,7 @@ func (s *adminService) addGrant(ctx context.Context, from control.Caller, g cont
 	if g.IsLimited() && s.replica.clusterVersion() < state.Version6 { // such a node would take it for a full key
 		return control.None{}, control.ErrLimitsTooEarly
 	}
-	return control.None{}, s.execute(ctx, from, control.MayGrantMirrors, state.Command{Grant: &g})
+	return control.None{}, s.execute(ctx, from, control.MayGrant, state.Command{Grant: &g})
 }
 
 // revokeKey serves [control.RevokeKey]. The log's command has only the name, as in release 0.4.0.

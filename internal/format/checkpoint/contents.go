@@ -26,6 +26,7 @@ const (
 	endings     section = 'x'
 	endingsFrom section = 'y'
 	grants      section = 'g'
+	grantGroups section = 'k'
 	ids         section = 'i'
 	idsFrom     section = 'f'
 	immutable   section = 'w'
@@ -56,7 +57,7 @@ type Contents struct {
 	IDs     []ID
 	OldIDs  Filter
 	IDsFrom uint64
-	// Grants are all that were ever made, by name and then by key.
+	// Grants are all that the origin remembers, by name and then by key.
 	Grants     []Grant
 	Cluster    Cluster
 	Takedowns  trust.SignedTakedowns
@@ -295,7 +296,11 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		case endingsFrom:
 			all.EndingsFrom = in.number()
 		case grants:
-			all.Grants = append(all.Grants, readGrant(r.key[1:], in))
+			if r.value != forgottenGrant {
+				all.Grants = append(all.Grants, readGrant(r.key[1:], in))
+			}
+		case grantGroups:
+			all.Grants = append(all.Grants, readGrantGroup(in)...)
 		case immutable, tombstones, suiteDates:
 			all.Paths.read(r.key, in)
 		case warrants:
@@ -314,7 +319,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	return all, nil
 }
 
-// Covers reports whether c has every key, key's end and takedown in force that another has.
+// Covers reports whether c has every key, key's end and takedown in force that another has. It may have forgotten an expired key.
 func (c *Checkpoint) Covers(other *Checkpoint) bool {
 	own, err := c.Contents()
 	its, itsErr := other.Contents()
@@ -326,7 +331,7 @@ func (c *Checkpoint) Covers(other *Checkpoint) bool {
 		states[g.Key] = g.State
 	}
 	for _, g := range its.Grants {
-		if state, known := states[g.Key]; !known || g.State.Outlasts(state) {
+		if state, known := states[g.Key]; (!known && g.State != Expired) || (known && g.State.Outlasts(state)) {
 			return false
 		}
 	}

@@ -14,7 +14,8 @@ type Draft struct {
 	head    Version
 	changes map[string]string
 
-	keepsOldIDs bool
+	keepsOldIDs  bool
+	groupsGrants bool
 }
 
 // Next begins the checkpoint that follows c. If c is nil, it is the first.
@@ -107,9 +108,6 @@ func (d *Draft) AddID(id ID) {
 func (d *Draft) raise(s section, version uint64) {
 	d.setNumber(s.key(), max(version, asNumber(d.get(s.key()))))
 }
-
-// SetGrant adds a grant, or replaces the one for its key.
-func (d *Draft) SetGrant(g Grant) { d.set(grants.key()+string(g.Key[:]), g.encode()) }
 
 // SetCluster replaces the members.
 func (d *Draft) SetCluster(c Cluster) { d.set(members.key(), c.encode()) }

@@ -40,8 +40,17 @@ func (l Limits) newGrant(role credential.Role, name string) (control.Grant, erro
 	return grant, state.CheckGrant(grant)
 }
 
+// FullName returns the name that a key gets from [Admin.Grant]. A publisher's jobs are named under its own name.
+func (a *Admin) FullName(name string) string {
+	if a.key.Role == credential.Publisher {
+		return credential.JobName(a.key.Name, name)
+	}
+	return name
+}
+
 // Grant makes a credential, writes it to a new file, and has the origin accept it.
 func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, limits Limits, file string) error {
+	name = a.FullName(name)
 	grant, err := limits.newGrant(role, name)
 	if err := errors.Join(err, checkNewOutput(file)); err != nil {
 		return err
@@ -55,18 +64,20 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, li
 }
 
 func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
-	suspended, err := a.Suspended(ctx)
-	if err != nil {
-		return err
-	}
-	if replaced := grantOf(grant.Name, suspended, nil).Key; replaced != "" && checkpoint.HashKey(replaced) != checkpoint.HashKey(grant.Key) {
-		a.noteRevoked(replaced)
+	if a.key.Role == credential.Admin {
+		suspended, err := a.Suspended(ctx)
+		if err != nil {
+			return err
+		}
+		if replaced := grantOf(grant.Name, suspended, nil).Key; replaced != "" && checkpoint.HashKey(replaced) != checkpoint.HashKey(grant.Key) {
+			a.noteRevoked(replaced)
+		}
 	}
 	call := control.AddGrant
 	if grant.IsLimited() {
 		call = control.AddLimitedGrant
 	}
-	_, err = call.Do(ctx, a.origin, grant)
+	_, err := call.Do(ctx, a.origin, grant)
 	if errors.Is(err, control.ErrNoSuchCall) {
 		return control.ErrLimitsTooEarly
 	}

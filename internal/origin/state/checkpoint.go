@@ -70,6 +70,9 @@ func (s *State) nextCheckpoint() *checkpoint.Draft {
 	if s.AtVersion7() {
 		draft.KeepOldIDs()
 	}
+	if s.AtVersion8() {
+		draft.GroupGrants()
+	}
 	return draft
 }
 
@@ -107,7 +110,7 @@ func (s *State) signFirst(r Restart) error {
 func (s *State) firstContents(r Restart) checkpoint.Contents {
 	all := checkpoint.Contents{
 		IDs: byVersion(s.Requests.idsSince(0)), IDsFrom: max(r.IDsFrom, s.Requests.completeFrom(s.Head().Version)),
-		Grants: s.allGrants(), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
+		Grants: s.grantsWhere(grant.isInCheckpoint), Cluster: s.Cluster, Takedowns: s.TakedownsNote(), Stages: s.Staged.Spreading(),
 		Endings: r.Endings, EndingsFrom: r.EndingsFrom,
 	}
 	if s.AtVersion7() {
@@ -179,9 +182,11 @@ func (s *State) signChanges(c Command) error {
 	for _, id := range byVersion(append(idsOf(changed.landed), s.Requests.idsSince(changed.requestsFrom)...)) {
 		draft.AddID(id)
 	}
-	if s.grantsChanged {
-		for _, g := range s.allGrants() {
-			draft.SetGrant(g)
+	for _, edit := range s.edits {
+		if edit.forgotten {
+			draft.ForgetGrant(edit.Key)
+		} else {
+			draft.SetGrant(edit.Grant)
 		}
 	}
 	if changed.takedowns {

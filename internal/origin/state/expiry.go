@@ -55,25 +55,34 @@ func (t *grantTable) HasDueKeys(now time.Time) bool {
 	return slices.ContainsFunc(t.Countdowns, func(c countdown) bool { return c.isDue(now) })
 }
 
-// expireKeys ends the keys that are due, and returns the acts to record.
-func (t *grantTable) expireKeys(now time.Time) (acts []control.Act) {
+// expireKeys ends the keys that are due. It returns all of those, and the acts to record for the ones that hadn't ended.
+func (t *grantTable) expireKeys(now time.Time) (due []checkpoint.KeyHash, acts []control.Act) {
 	if !t.HasDueKeys(now) {
-		return nil
+		return nil, nil
 	}
-	due := map[string]bool{}
 	t.Countdowns = slices.DeleteFunc(t.Countdowns, func(c countdown) bool {
-		due[c.Key] = c.isDue(now)
-		return due[c.Key]
-	})
-	for _, g := range t.allGrants() {
-		if !due[g.Key.String()] || g.State.HasEnded() {
-			continue
+		if c.isDue(now) {
+			due = append(due, checkpoint.HashKey(c.Key))
 		}
-		g.State = checkpoint.Expired
+		return c.isDue(now)
+	})
+	var ending []checkpoint.Grant
+	for _, key := range due {
+		if g, suspended := t.findSuspended(key.String()); suspended {
+			ending = append(ending, toCheckpoint(g, checkpoint.Expired))
+		}
+		for _, g := range t.findHashed(key) {
+			if g.inForce() {
+				ending = append(ending, toCheckpoint(g.Grant, checkpoint.Expired))
+			}
+		}
+	}
+	checkpoint.SortGrants(ending)
+	for _, g := range ending {
 		t.restoreGrant(g, now)
 		acts = append(acts, control.Act{Time: now, By: expirer, Action: control.Expired, Subject: g.Name})
 	}
-	return acts
+	return due, acts
 }
 
 // ExpiredKeys returns those of a name that have not been revoked as well.

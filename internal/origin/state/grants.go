@@ -24,8 +24,56 @@ type grantTable struct {
 	Resumable []string `json:"resumable,omitempty"`
 	// Countdowns are those of the keys that have yet to expire. See expiry.go.
 	Countdowns []countdown `json:"countdowns,omitempty"`
+	// Lapsed are the keys whose end has passed, oldest first. Stages held the first Held of them at the last look. See lapsed.go.
+	Lapsed []string `json:"lapsed,omitempty"`
+	Held   int      `json:"held,omitempty"`
 
-	grantsChanged bool // by the command that is being applied
+	unhashed map[checkpoint.KeyHash]string // those keys of Grants that are not hashes
+	edits    []grantEdit                   // by the command that is being applied
+}
+
+// A grantEdit is one change for the checkpoint.
+type grantEdit struct {
+	checkpoint.Grant
+	forgotten bool
+}
+
+func (t *grantTable) indexGrants() {
+	t.unhashed = map[checkpoint.KeyHash]string{}
+	for key := range t.Grants {
+		t.indexKey(key)
+	}
+}
+
+func (t *grantTable) indexKey(key string) {
+	if hash := checkpoint.HashKey(key); key != hash.String() {
+		t.unhashed[hash] = key
+	}
+}
+
+// put adds a grant, or replaces the one for its key.
+func (t *grantTable) put(g grant) {
+	t.Grants[g.Key] = g
+	t.indexKey(g.Key)
+	t.edits = append(t.edits, grantEdit{Grant: toCheckpoint(g.Grant, g.state()), forgotten: !g.isInCheckpoint()})
+}
+
+// findHashed returns the grants for a key's hash. There are two only if they differ in name.
+func (t *grantTable) findHashed(hash checkpoint.KeyHash) (found []grant) {
+	if key, indexed := t.unhashed[hash]; indexed {
+		found = append(found, t.Grants[key])
+	}
+	if g, known := t.Grants[hash.String()]; known {
+		found = append(found, g)
+	}
+	return found
+}
+
+func (t *grantTable) remove(key string) {
+	delete(t.Grants, key)
+	if hash := checkpoint.HashKey(key); t.unhashed[hash] == key {
+		delete(t.unhashed, hash)
+	}
 }
 
 // A grant outlives its end, so that a delayed copy of it can't revive the key.
@@ -55,22 +103,29 @@ func (t *grantTable) Authorize(by credential.Identity, p control.Permission) (co
 	if err := cmp.Or(control.CheckRole(by, p), t.checkSuspended(by)); err != nil {
 		return control.Grant{}, err
 	}
+	if by.Maker != "" {
+		if _, err := t.Authorize(by.MadeBy(), control.MayConnect); err != nil {
+			return control.Grant{}, err
+		}
+	}
 	g, known := t.grantOf(by)
 	switch {
-	case !known:
-		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q", by.Role, by.Name)
+	case !known, g.inForce() && g.Maker != by.Maker:
+		return control.Grant{}, fail.As(control.ErrDenied, "the origin has no grant for this key of %s %q: it expired long ago, or was never accepted", by.Role, by.Name)
 	case g.Revoked:
 		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has been revoked", by.Role, by.Name)
+	case g.Expired && g.TTL == 0:
+		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has expired: a recovery of the origin ends every job's key", by.Role, by.Name)
 	case g.Expired:
 		return control.Grant{}, fail.As(control.ErrDenied, "the key of %s %q has expired: it was granted for %s", by.Role, by.Name, units.Duration(g.Lifetime()))
 	}
 	return g.Grant, g.Check(p)
 }
 
-// Revoked reports whether a key is known to have been revoked.
+// Revoked reports whether a key, or its maker's, is known to have been revoked.
 func (t *grantTable) Revoked(who credential.Identity) bool {
 	g, known := t.grantOf(who)
-	return known && g.Revoked
+	return (known && g.Revoked) || (who.Maker != "" && t.Revoked(who.MadeBy()))
 }
 
 func (t *grantTable) grantOf(who credential.Identity) (_ grant, known bool) {
@@ -107,7 +162,7 @@ func (t *grantTable) Granted(role credential.Role) map[string]bool {
 func (t *grantTable) GrantsInForce() []control.Grant {
 	grants := []control.Grant{}
 	for g := range maps.Values(t.Grants) {
-		if g.inForce() {
+		if t.isLive(g) {
 			grants = append(grants, g.Grant)
 		}
 	}
@@ -115,7 +170,7 @@ func (t *grantTable) GrantsInForce() []control.Grant {
 	return grants
 }
 
-// grant needs the size of the checkpoint, which lists every key.
+// grant is for the admin and registrars. It needs the size of the checkpoint, which lists their keys.
 func (t *grantTable) grant(by credential.Identity, g control.Grant, checkpointSize uint64, now time.Time) error {
 	if err := cmp.Or(t.checkMayGrant(by, g, checkpointSize), CheckGrant(g)); err != nil {
 		return err
@@ -130,19 +185,19 @@ func (t *grantTable) grant(by credential.Identity, g control.Grant, checkpointSi
 		return fail.As(fail.ErrUsage, "the name %q is the admin's", g.Name)
 	}
 	for _, other := range t.Grants {
-		if other.Name == g.Name && other.inForce() {
+		if other.Name == g.Name && t.isLive(other) {
 			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
 		}
 	}
+	g.Maker = ""
 	g, err := t.withLimits(g, now)
 	if err != nil {
 		return err
 	}
 	t.endSuspension(g.Name)
-	delete(t.Grants, checkpoint.HashKey(g.Key).String()) // if the same key was suspended under its hash
-	t.Grants[g.Key] = grant{Grant: g}
+	t.remove(checkpoint.HashKey(g.Key).String()) // if the same key was suspended under its hash
+	t.put(grant{Grant: g})
 	t.startCountdown(g, now)
-	t.grantsChanged = true
 	return nil
 }
 
@@ -188,25 +243,31 @@ func (t *grantTable) revoke(by credential.Identity, name string) error {
 		return err
 	}
 	t.endSuspension(name)
-	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key", name)
-	for key, g := range t.Grants {
-		if g.Name == name {
+	err := fail.As(fail.ErrNotFound, "nobody named %q has been granted a key, unless it expired long ago and has nothing staged", name)
+	for _, g := range t.Grants {
+		if g.Name != name {
+			continue
+		}
+		err = nil
+		if !g.Revoked {
 			g.Revoked = true
-			err = nil
-			t.Grants[key] = g
+			t.put(g)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	t.grantsChanged = true
-	return nil
+	return err
 }
 
-// allGrants returns every grant as a checkpoint has it.
-func (t *grantTable) allGrants() (all []checkpoint.Grant) {
+// allGrants returns every grant in a checkpoint's form.
+func (t *grantTable) allGrants() []checkpoint.Grant {
+	return t.grantsWhere(func(grant) bool { return true })
+}
+
+// grantsWhere returns some of them, and the suspended ones.
+func (t *grantTable) grantsWhere(wanted func(grant) bool) (all []checkpoint.Grant) {
 	for _, g := range t.Grants {
-		all = append(all, toCheckpoint(g.Grant, g.state()))
+		if wanted(g) {
+			all = append(all, toCheckpoint(g.Grant, g.state()))
+		}
 	}
 	for _, g := range t.Suspended {
 		all = append(all, toCheckpoint(g, checkpoint.Suspended))
@@ -219,29 +280,29 @@ func (t *grantTable) allGrants() (all []checkpoint.Grant) {
 func (t *grantTable) restoreGrant(from checkpoint.Grant, now time.Time) {
 	restored := fromCheckpoint(from)
 	sameKey := func(g control.Grant) bool { return checkpoint.HashKey(g.Key) == from.Key }
-	for key, g := range t.Grants {
-		if g.Name != from.Name || !sameKey(g.Grant) {
+	for _, g := range t.findHashed(from.Key) {
+		if g.Name != from.Name {
 			continue
 		}
 		if g.state().Outlasts(from.State) {
 			return
 		}
 		restored = g.Grant
-		delete(t.Grants, key)
+		t.remove(g.Key)
 	}
 	if i := slices.IndexFunc(t.Suspended, sameKey); i >= 0 {
 		restored = t.Suspended[i]
 		t.Suspended = slices.Delete(t.Suspended, i, i+1)
 	}
-	t.grantsChanged = true
 	if !from.State.HasEnded() {
 		t.startCountdown(restored, now)
 	}
 	if from.State != checkpoint.Suspended {
 		expired := from.State == checkpoint.Expired
-		t.Grants[restored.Key] = grant{Grant: restored, Expired: expired, Revoked: from.State.HasEnded() && !expired}
+		t.put(grant{Grant: restored, Expired: expired, Revoked: from.State.HasEnded() && !expired})
 		return
 	}
+	t.edits = append(t.edits, grantEdit{Grant: toCheckpoint(restored, checkpoint.Suspended)})
 	t.Suspended = append(t.Suspended, restored)
 	slices.SortStableFunc(t.Suspended, func(a, b control.Grant) int { return cmp.Compare(a.Name, b.Name) })
 }

@@ -115,6 +115,7 @@ func (t *grantTable) lateGrants(found []checkpoint.Grant) []LateGrant {
 	for _, g := range found {
 		own, known := states[g.Key]
 		switch {
+		case !known && g.State == checkpoint.Expired && len(t.Lapsed) >= keptLapsed: // it would only push out one that another checkpoint has
 		case g.State.Outlasts(own):
 			revoked = append(revoked, LateGrant{Grant: fromCheckpoint(g), State: g.State})
 		case known:

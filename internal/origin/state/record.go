@@ -70,7 +70,7 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	head := s.Head()
 	keys := s.chain.Seq()
 	orders := s.takedowns
-	grants := s.countGrants(c)
+	edits := len(s.edits)
 	var beforeLate []checkpoint.Grant
 	if c.LateGrant != nil {
 		beforeLate = s.allGrants()
@@ -101,9 +101,9 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 		describeTag(&entry.Act, *s.unsigned.tag)
 	case c.LateGrant != nil && !reflect.DeepEqual(beforeLate, s.allGrants()):
 		s.describeLateGrant(&entry.Act, c.LateGrant.Grant)
-	case s.countGrants(c) > grants:
+	case c.Grant != nil && len(s.edits) > edits:
 		describeGrant(&entry.Act, s.Grants[c.Grant.Key].Grant)
-	case s.countGrants(c) < grants:
+	case c.Revoke != "" && len(s.edits) > edits:
 		entry.Action = control.Revoked
 		entry.Subject = c.Revoke
 	default:
@@ -204,15 +204,6 @@ func endAction(end checkpoint.GrantState) control.Action {
 		return control.Expired
 	}
 	return control.Revoked
-}
-
-// countGrants returns a number that rises with each grant and falls with each
-// revocation, if the command is one of those.
-func (s *State) countGrants(c Command) int {
-	if c.Grant == nil && c.Revoke == "" {
-		return 0
-	}
-	return 2*len(s.GrantsInForce()) + len(s.Suspended) + len(s.ExpiredKeys(c.Revoke))
 }
 
 // RecordSoFar returns the record. Later commands leave it alone.

@@ -119,6 +119,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 		s.restoreTagOnly(r.Checkpoint.Tags, r.Certain, now)
 	}
 	s.restoreGrants(r.Grants, r.Resumable, now)
+	s.endJobKeys()
 	s.Record.addFoundGrants(r.Recorded.Grants, r.Grants, now)
 	s.Record.addFoundOrders(r.Recorded.Orders, s.takedowns.Orders, now)
 
@@ -136,7 +137,8 @@ func (s *State) recover(r Recover, now time.Time) error {
 	if !s.AtVersion7() { // which took stamps for the time, though they can run ahead
 		now = time.Unix(max(now.Unix(), draft.Stamp), 0).UTC()
 	}
-	s.Record.add(0, s.expireKeys(now)...)
+	_, expiries := s.expireKeys(now)
+	s.Record.add(0, expiries...)
 	return nil
 }
 

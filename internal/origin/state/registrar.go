@@ -10,8 +10,23 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
+// grantsOf returns all of a name's that are remembered, in no order.
+func (t *grantTable) grantsOf(name string) (found []control.Grant) {
+	for _, g := range t.Grants {
+		if g.Name == name {
+			found = append(found, g.Grant)
+		}
+	}
+	for _, g := range t.Suspended {
+		if g.Name == name {
+			found = append(found, g)
+		}
+	}
+	return found
+}
+
 // checkMayManage says why a key may not grant or revoke a name. Revocations, ids and the record go by
-// name, so a registrar has no say over one that has ever been anything but a mirror's.
+// name, so a registrar has no say over one that is remembered as anything but a mirror's.
 func (t *grantTable) checkMayManage(by credential.Identity, name string) error {
 	if _, err := t.Authorize(by, control.MayGrantMirrors); err != nil {
 		return err
@@ -19,8 +34,8 @@ func (t *grantTable) checkMayManage(by credential.Identity, name string) error {
 	if by.Role == credential.Admin {
 		return nil
 	}
-	isAnothers := func(g checkpoint.Grant) bool { return g.Name == name && g.Role != string(credential.Mirror) }
-	if slices.Contains([]string{string(credential.Admin), recoverer, expirer}, name) || slices.ContainsFunc(t.allGrants(), isAnothers) {
+	isAnothers := func(g control.Grant) bool { return g.Role != credential.Mirror }
+	if slices.Contains([]string{string(credential.Admin), recoverer, expirer}, name) || slices.ContainsFunc(t.grantsOf(name), isAnothers) {
 		return fail.As(control.ErrDenied, "registrar %q may grant and revoke only mirrors, and %q is or was another's name", by.Name, name)
 	}
 	return nil

@@ -79,6 +79,7 @@ func Restore(chain *trust.Chain, data []byte, parsed ...trust.SignedRoot) (*Stat
 		}
 	}
 	s.Requests.reindex()
+	s.indexGrants()
 	return s, nil
 }
 

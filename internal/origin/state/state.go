@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // State is not safe for concurrent use, though any number may read it at once.
@@ -56,7 +57,7 @@ type stored struct {
 // New returns the state of a repository whose log is empty. The chain holds its
 // first key list.
 func New(chain *trust.Chain) *State {
-	return &State{chain: chain, stored: stored{grantTable: grantTable{Grants: map[string]grant{}}}}
+	return &State{chain: chain, stored: stored{grantTable: grantTable{Grants: map[string]grant{}, unhashed: map[checkpoint.KeyHash]string{}}}}
 }
 
 // A Result is what a command came to.
@@ -82,8 +83,9 @@ func (s *State) ApplyAt(index uint64, c Command) Result {
 
 func (s *State) apply(index uint64, c Command, execute func(Command) Result) (result Result) {
 	s.unsigned = unsigned{requestsFrom: s.Requests.count()}
-	s.grantsChanged = false
-	s.Record.add(index, s.expireKeys(c.Time)...)
+	s.edits = nil
+	due, expiries := s.expireKeys(c.Time)
+	s.Record.add(index, expiries...)
 	if s.AtVersion7() {
 		s.Late.noteRunning(c.Time)
 	}
@@ -96,6 +98,7 @@ func (s *State) apply(index uint64, c Command, execute func(Command) Result) (re
 	for _, v := range c.Group {
 		result.Group = append(result.Group, execute(Command{By: v.By, Time: c.Time, Publish: &v.Publish}))
 	}
+	s.lapseKeys(c, due)
 	if c.Recover != nil && result.Err == nil {
 		return Result{Err: s.restartCheckpoints(c.Recover.Checkpoint)}
 	}
@@ -144,6 +147,8 @@ func (s *State) execute(c Command) Result {
 		s.tick(*c.Tick)
 	case c.Found != "":
 		err = s.found(c.Found)
+	case c.Grant != nil && c.By.Role == credential.Publisher && s.AtVersion8():
+		err = s.grantJob(c.By, *c.Grant, c.Time.Add(c.Slack))
 	case c.Grant != nil:
 		err = s.grant(c.By, *c.Grant, s.checkpoint.Signed().Size, c.Time.Add(c.Slack)) // its countdown keeps a late end from lengthening its life
 	case c.Revoke != "":

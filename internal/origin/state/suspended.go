@@ -74,8 +74,11 @@ func (t *grantTable) findSuspended(key string) (control.Grant, bool) {
 	return control.Grant{}, false
 }
 
-// checkSuspended refuses a suspended key. A publisher is told to wait.
+// checkSuspended refuses a suspended key, and those of its jobs. A publisher is told to wait.
 func (t *grantTable) checkSuspended(by credential.Identity) error {
+	if by.Maker != "" {
+		by = by.MadeBy()
+	}
 	if g, suspended := t.findSuspended(by.Key); !suspended || g.Name != by.Name {
 		return nil
 	}
@@ -90,7 +93,7 @@ func (t *grantTable) checkSuspended(by credential.Identity) error {
 func (t *grantTable) endSuspension(name string) {
 	i := slices.IndexFunc(t.Suspended, func(g control.Grant) bool { return g.Name == name })
 	if i >= 0 {
-		t.Grants[t.Suspended[i].Key] = grant{Grant: t.Suspended[i], Revoked: true}
+		t.put(grant{Grant: t.Suspended[i], Revoked: true})
 		t.Suspended = slices.Delete(t.Suspended, i, i+1)
 		t.Resumable = slices.DeleteFunc(t.Resumable, func(other string) bool { return other == name })
 	}

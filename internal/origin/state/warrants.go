@@ -15,8 +15,14 @@ import (
 // If it has a [checkpoint.Warrant], it comes into force whenever that turns up. The warrant is kept for good, so that
 // an order comes back only once, and stays lifted.
 
-// roomForWarrants is the size up to which a checkpoint takes them.
-const roomForWarrants = checkpoint.MaxSize * 3 / 4
+const (
+	// roomForWarrants is the size up to which a checkpoint takes them.
+	roomForWarrants = checkpoint.MaxSize * 3 / 4
+	// roomForBriefWarrants is that for keys that expire. A pipeline may revoke one for each job, and must leave room for grants.
+	roomForBriefWarrants = checkpoint.MaxSize * 3 / 8
+)
+
+var errNoRoomForWarrants = fail.As(fail.ErrUsage, "the checkpoint has no room for more signatures")
 
 // countersign keeps those of a caller's warrants that are for an order, or for a key that it may revoke.
 func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warrant) error {
@@ -24,24 +30,31 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 		return err
 	}
 	if s.checkpoint.Signed().Size > roomForWarrants {
-		return fail.As(fail.ErrUsage, "the checkpoint has no room for more signatures")
+		return errNoRoomForWarrants
 	}
 	isAdmin := by.Role == credential.Admin
-	allowed := map[object.ID]bool{}
+	allowed, crowdedOut := map[object.ID]bool{}, map[object.ID]bool{}
 	for _, order := range s.takedowns.Orders {
 		allowed[checkpoint.OrderSubject(order)] = isAdmin
 	}
 	for _, g := range s.allGrants() {
-		allowed[checkpoint.RevocationSubject(g.Key)] = isAdmin || g.Role == string(credential.Mirror)
+		subject := checkpoint.RevocationSubject(g.Key)
+		allowed[subject] = isAdmin || g.Role == string(credential.Mirror)
+		if g.TTL != 0 && s.checkpoint.Signed().Size > roomForBriefWarrants {
+			crowdedOut[subject] = true
+		}
 	}
+	var err error
 	key, _ := hex.DecodeString(by.Key) // or nothing is by it
 	for _, w := range warrants {
 		_, known := s.checkpoint.Warrant(w.Subject)
-		if allowed[w.Subject] && (isAdmin || !known) && w.IsBy(key) {
+		if crowdedOut[w.Subject] {
+			err = errNoRoomForWarrants
+		} else if allowed[w.Subject] && (isAdmin || !known) && w.IsBy(key) {
 			s.noteWarrant(&w)
 		}
 	}
-	return nil
+	return err
 }
 
 func (s *State) noteWarrant(w *checkpoint.Warrant) {

@@ -28,6 +28,8 @@ type Grant struct {
 	// TTL is how many seconds the key lasts, or 0 for ever. The origin works out Expires from it.
 	TTL     uint32    `json:"ttl_seconds,omitempty"`
 	Expires time.Time `json:"expires,omitzero"`
+	// Maker is the key of the publisher that granted a job's key. The origin sets it.
+	Maker string `json:"maker,omitempty"`
 }
 
 // IsLimited reports whether a grant has a limit or a role that release 0.5.0 doesn't know.

@@ -23,6 +23,7 @@ const (
 	MayTag          Permission = "make or delete tags"
 	MayCheckIn      Permission = "check in as a mirror"
 	MayGrantMirrors Permission = "grant or revoke keys"
+	MayGrant        Permission = "grant keys"
 	MayListKeys     Permission = "list keys"
 	MayAudit        Permission = "read the record or take backups"
 	MayAdminister   Permission = "do what needs admin.key"
@@ -33,10 +34,10 @@ const addOnly = "add-only " + credential.Publisher
 
 // permissions says who may do what. The admin may do everything. A publisher is also held to its prefixes.
 var permissions = map[credential.Role][]Permission{
-	credential.Publisher: {MayConnect, MayAdd, MayChange, MayRevert, MayRunStages, MayTag},
-	addOnly:              {MayConnect, MayAdd},
+	credential.Publisher: {MayConnect, MayAdd, MayChange, MayRevert, MayRunStages, MayTag, MayGrant},
+	addOnly:              {MayConnect, MayAdd, MayGrant},
 	credential.Mirror:    {MayConnect, MayCheckIn},
-	credential.Registrar: {MayConnect, MayListKeys, MayGrantMirrors},
+	credential.Registrar: {MayConnect, MayListKeys, MayGrant, MayGrantMirrors},
 	credential.Auditor:   {MayConnect, MayListKeys, MayAudit},
 }
 

@@ -2,7 +2,7 @@
 //
 // A credential is an Ed25519 key and an X.509 certificate that gives its role
 // and name. The admin's credential is the certificate authority and issues the
-// others. A registrar's may issue mirrors' too. No check depends on a clock or a host name. A
+// others. A registrar's may issue mirrors' too, and a publisher's those of its jobs. No check depends on a clock or a host name. A
 // certificate proves identity only: whether that identity is still granted, and
 // to which paths, is in the origin's replicated state.
 package credential
@@ -53,6 +53,25 @@ type Identity struct {
 	Role Role
 	Name string
 	Key  string // the public key, in hex; a name that is granted again gets a new one
+	// Maker is the key of the publisher that issued a job's credential, and empty in any other.
+	Maker string `json:",omitempty"`
+}
+
+// JobName returns the name of a publisher's job: the publisher's, a slash, and the job's own, which may already be in that form.
+func JobName(maker, job string) string { return maker + "/" + strings.TrimPrefix(job, maker+"/") }
+
+// MakerName undoes [JobName]. It is empty for a name that no job can have.
+func MakerName(job string) string {
+	slash := strings.LastIndexByte(job, '/')
+	if slash < 0 || slash == len(job)-1 {
+		return ""
+	}
+	return job[:slash]
+}
+
+// MadeBy returns the publisher that issued a job's credential.
+func (i Identity) MadeBy() Identity {
+	return Identity{Role: Publisher, Name: MakerName(i.Name), Key: i.Maker}
 }
 
 // Credential is an identity with the secret that proves it.
@@ -60,20 +79,20 @@ type Credential struct {
 	Identity
 	certificate *x509.Certificate
 	secret      ed25519.PrivateKey
-	registrar   *x509.Certificate // that issued it, or nil if the admin did
+	issuer      *x509.Certificate // that issued it, or nil if the admin did
 }
 
-// chain returns its certificate, and its registrar's if it has one.
+// chain returns its certificate, and its issuer's unless that is the admin.
 func (c *Credential) chain() []*x509.Certificate {
-	if c.registrar == nil {
+	if c.issuer == nil {
 		return []*x509.Certificate{c.certificate}
 	}
-	return []*x509.Certificate{c.certificate, c.registrar}
+	return []*x509.Certificate{c.certificate, c.issuer}
 }
 
 // mayIssue reports whether a key in one role can make keys for another.
 func mayIssue(issuer, role Role) bool {
-	return issuer == Admin || (issuer == Registrar && role == Mirror)
+	return issuer == Admin || (issuer == Registrar && role == Mirror) || (issuer == Publisher && role == Publisher)
 }
 
 // String keeps the secret out of logs.
@@ -82,13 +101,19 @@ func (c *Credential) String() string { return fmt.Sprintf("%s %q", c.Role, c.Nam
 // NewAuthority makes a repository's admin credential.
 func NewAuthority() (*Credential, error) { return issue(nil, Admin, string(Admin)) }
 
-// Issue makes a credential with a new key. The admin can make any, and a registrar a mirror's.
+// Issue makes a credential with a new key. The admin can make any, a registrar a mirror's, and a publisher one with a [JobName].
 func (c *Credential) Issue(role Role, name string) (*Credential, error) {
 	if !mayIssue(c.Role, role) {
 		return nil, fail.As(fail.ErrUsage, "the key of %s can't issue credentials for the role %q: use admin.key", c, role)
 	}
 	if role == Admin {
 		return nil, errors.New("a repository has one admin credential")
+	}
+	if c.Maker != "" {
+		return nil, fail.As(fail.ErrUsage, "the key of %s is a job's, and can't issue credentials: use that of %q", c, MakerName(c.Name))
+	}
+	if c.Role == Publisher && MakerName(name) != c.Name {
+		return nil, fail.As(fail.ErrUsage, "%.80q is not a name for a job of %q: the job's own part needs some text, and no slash", name, c.Name)
 	}
 	if err := CheckName(name); err != nil {
 		return nil, err
@@ -97,10 +122,26 @@ func (c *Credential) Issue(role Role, name string) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Role == Registrar {
-		issued.registrar = c.certificate
+	if c.Role != Admin {
+		issued.setIssuer(c.certificate)
 	}
 	return issued, nil
+}
+
+func (c *Credential) setIssuer(issuer *x509.Certificate) {
+	c.issuer = issuer
+	c.Maker = makerIn(c.chain())
+}
+
+// makerIn returns the [Identity.Maker] of a chain's first certificate.
+func makerIn(chain []*x509.Certificate) string {
+	if len(chain) < 2 {
+		return ""
+	}
+	if issuer, _ := identify(chain[1]); issuer.Role == Publisher {
+		return issuer.Key
+	}
+	return ""
 }
 
 // CheckName reports whether a credential may bear this name.
@@ -165,5 +206,5 @@ func identify(certificate *x509.Certificate) (Identity, error) {
 	if role != Admin && role != Origin && !role.IsGranted() {
 		return Identity{}, fmt.Errorf("unknown role %.32q", role)
 	}
-	return Identity{role, subject.CommonName, hex.EncodeToString(public)}, nil
+	return Identity{Role: role, Name: subject.CommonName, Key: hex.EncodeToString(public)}, nil
 }

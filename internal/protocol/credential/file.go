@@ -26,12 +26,12 @@ func encodePEM(kind string, content []byte) string {
 	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content}))
 }
 
-// Encode returns the certificate, the secret key and any registrar's certificate as PEM.
+// Encode returns the certificate, the secret key and any issuer's certificate as PEM.
 func (c *Credential) Encode() string {
 	der, _ := x509.MarshalPKCS8PrivateKey(c.secret) // fails only for unknown types of key
 	text := c.CertificatePEM() + encodePEM(secretBlock, der)
-	if c.registrar != nil {
-		text += encodePEM(certificateBlock, c.registrar.Raw)
+	if c.issuer != nil {
+		text += encodePEM(certificateBlock, c.issuer.Raw)
 	}
 	return text
 }
@@ -52,10 +52,12 @@ func Parse(text string) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	if registrar, _ := pem.Decode(rest); registrar != nil && registrar.Type == certificateBlock {
-		if c.registrar, err = x509.ParseCertificate(registrar.Bytes); err != nil {
+	if block, _ := pem.Decode(rest); block != nil && block.Type == certificateBlock {
+		issuer, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
 			return nil, err
 		}
+		c.setIssuer(issuer)
 	}
 	return c, nil
 }

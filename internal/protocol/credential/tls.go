@@ -136,17 +136,24 @@ func (c *Credential) tlsConfig(authority string, admit func(Identity) error) (*t
 	}, nil
 }
 
-// isIssuedUnder reports whether the authority signed a chain's first certificate, or a registrar's that could and did.
+// isIssuedUnder reports whether the authority signed a chain's only certificate, or that of a registrar or publisher that could and did.
 func isIssuedUnder(authority *x509.Certificate, chain []*x509.Certificate) bool {
-	if len(chain) > 0 && chain[0].CheckSignatureFrom(authority) == nil {
-		return true
-	}
-	if len(chain) != 2 || chain[1].CheckSignatureFrom(authority) != nil || chain[0].CheckSignatureFrom(chain[1]) != nil {
+	if len(chain) == 0 || len(chain) > 2 || chain[len(chain)-1].CheckSignatureFrom(authority) != nil {
 		return false
+	}
+	if len(chain) == 1 {
+		return true
 	}
 	holder, holderErr := identify(chain[0])
 	issuer, issuerErr := identify(chain[1])
-	return holderErr == nil && issuerErr == nil && mayIssue(issuer.Role, holder.Role)
+	if holderErr != nil || issuerErr != nil || !mayIssue(issuer.Role, holder.Role) {
+		return false
+	}
+	if issuer.Role == Publisher && MakerName(holder.Name) != issuer.Name {
+		return false
+	}
+	// The role says who may issue. CheckSignatureFrom would ask for the CA flag, which no publisher's certificate has.
+	return chain[1].CheckSignature(chain[0].SignatureAlgorithm, chain[0].RawTBSCertificate, chain[0].Signature) == nil
 }
 
 // Peer returns who is at the other end of a connection that was made with
@@ -157,5 +164,6 @@ func Peer(state tls.ConnectionState) Identity {
 		return Identity{}
 	}
 	peer, _ := identify(state.PeerCertificates[0])
+	peer.Maker = makerIn(state.PeerCertificates)
 	return peer
 }
