@@ -52,3 +52,41 @@ func TestOneMirrorKnowsEachKeysLimitsAndEnd(t *testing.T) {
 	d.wantExit(1, "has expired", "slipway publish out --key brief.key --overwrite")
 	d.wantExit(1, "may not change or delete", "slipway publish out --key adder.key --overwrite")
 }
+
+func TestAJobsKeyNeedsNoAdminAndEndsWithItsMakers(t *testing.T) {
+	s := newLoneSite(t, time.Hour)
+	s.sh("echo 1 > tree/f; slipway publish tree; mkdir out; echo 2 > out/g; slipway grant publisher ci --prefix pool --ttl 2h -o ci.key")
+	s.want("granted publisher ci/job: its key is in job.key", "slipway grant publisher job --key ci.key --ttl 1h -o job.key")
+	s.sh("slipway publish out --key job.key --prefix pool/a; slipway log | grep ci/job; slipway grants | grep 'ci/job  (until .*pool'")
+	s.wantExit(1, "it is held to", "slipway publish out --key job.key --prefix dists --base 2")
+	s.wantExit(1, "it is held to", "slipway grant publisher p --key ci.key --prefix dists --ttl 1h -o p.key")
+	s.wantExit(1, "shorter --ttl", "slipway grant publisher p --key ci.key --ttl 3h -o p.key")
+	s.wantExit(2, "give --ttl", "slipway grant publisher p --key ci.key -o p.key")
+	s.wantExit(2, "no slash", "slipway grant publisher a/b --key ci.key --ttl 1h -o p.key")
+	s.wantExit(2, "use admin.key", "slipway grant mirror p --key ci.key --ttl 1h -o p.key")
+	s.wantExit(2, "is a job's", "slipway grant publisher p --key job.key --ttl 1m -o p.key")
+	s.sh("test ! -e p.key; cp -r out more; slipway publish more --key job.key --prefix pool/b --stage next; slipway revoke ci")
+	s.wantExit(1, `"ci" has been revoked`, "slipway cp pool/a pool/c --key job.key")
+	s.wantExit(1, `revoked key, of "ci/job"`, "slipway publish --from-stage next")
+	s.want("", "slipway grants")
+}
+
+// The backup has the jobs' changes but not their keys, and only the mirrors know that one was revoked.
+func TestARecoveryEndsJobsKeysAndKeepsTheirRevocations(t *testing.T) {
+	d := newDrill(t)
+	d.sh(`for job in good bad doubted; do
+		slipway grant publisher $job --key builder.key --ttl 1h -o $job.key
+		mkdir $job; echo $job > $job/f; slipway publish $job --key $job.key --prefix jobs/$job --stage $job
+	done; slipway backup saved; slipway revoke builder/bad`)
+	d.awaitCheckpoint(0)
+	d.destroyOrigin()
+	d.recover("--backup saved --without silent-mirrors --mirror http://" + d.mirrors[0])
+	d.startOrigin(0)
+	d.sh("for job in good bad doubted; do slipway stage resume $job; done")
+	d.wantExit(1, "key is suspended", "slipway publish --from-stage good")
+	d.sh("slipway grant resume builder; slipway revoke builder/doubted; slipway publish --from-stage good")
+	d.wantExit(1, "revoked key", "slipway publish --from-stage bad")
+	d.wantExit(1, "revoked key", "slipway publish --from-stage doubted")
+	d.wantExit(1, "a recovery of the origin ends every job's key", "slipway cp jobs/good again --key good.key")
+	d.sh("slipway grant publisher good --key builder.key --ttl 1h -o new.key; slipway cp jobs/good again --key new.key")
+}

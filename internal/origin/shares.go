@@ -15,12 +15,24 @@ import (
 
 // Each publisher has a share of what the leader has, so that one that runs wild holds
 // up only itself. Package lease has its share of the disk. These go by key, so that
-// a revoked one takes nothing from its successor.
+// a revoked one takes nothing from its successor. Its jobs' keys count as its own.
 
 // perPublisher limits how many calls of one kind each publisher has under way.
 type perPublisher struct {
 	limit int64
-	byKey sync.Map // of *semaphore.Weighted
+
+	mu    sync.Mutex
+	inUse map[shareKey]*share // so a key that has ended leaves nothing here
+}
+
+type shareKey struct {
+	key      string
+	forStage bool
+}
+
+type share struct {
+	*semaphore.Weighted
+	calls int // that hold a place, or wait for one
 }
 
 func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (release func(), err error) {
@@ -30,33 +42,49 @@ func (p *perPublisher) acquire(ctx context.Context, by credential.Identity) (rel
 
 // slotFor counts the calls for stages apart, so that a fix never waits behind builders that have its key.
 func (p *perPublisher) slotFor(by credential.Identity, forStage bool) *slot {
-	type share struct {
-		key      string
-		forStage bool
+	return &slot{of: p, key: shareKey{by.OwnersKey(), forStage}}
+}
+
+// count adds to the calls of a share, and returns it.
+func (p *perPublisher) count(key shareKey, calls int) *share {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.inUse == nil {
+		p.inUse = map[shareKey]*share{}
 	}
-	found, _ := p.byKey.LoadOrStore(share{by.Key, forStage}, semaphore.NewWeighted(p.limit))
-	return &slot{among: found.(*semaphore.Weighted)}
+	found := p.inUse[key]
+	if found == nil {
+		found = &share{Weighted: semaphore.NewWeighted(p.limit)}
+		p.inUse[key] = found
+	}
+	if found.calls += calls; found.calls == 0 {
+		delete(p.inUse, key)
+	}
+	return found
 }
 
 // A slot is one call's place under the limit, which it may give up and take again.
 type slot struct {
-	among *semaphore.Weighted
-	held  bool
+	of   *perPublisher
+	key  shareKey
+	held bool
 }
 
 func (s *slot) take(ctx context.Context) error {
 	if s.held {
 		return nil
 	}
-	err := s.among.Acquire(ctx, 1)
-	s.held = err == nil
+	err := s.of.count(s.key, 1).Acquire(ctx, 1)
+	if s.held = err == nil; !s.held {
+		s.of.count(s.key, -1)
+	}
 	return err
 }
 
 func (s *slot) release() {
 	if s.held {
 		s.held = false
-		s.among.Release(1)
+		s.of.count(s.key, -1).Release(1)
 	}
 }
 

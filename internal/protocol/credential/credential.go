@@ -8,6 +8,7 @@
 package credential
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -73,6 +74,9 @@ func MakerName(job string) string {
 func (i Identity) MadeBy() Identity {
 	return Identity{Role: Publisher, Name: MakerName(i.Name), Key: i.Maker}
 }
+
+// OwnersKey is the key whose share of a server the holder uses: its maker's for a job, and otherwise its own.
+func (i Identity) OwnersKey() string { return cmp.Or(i.Maker, i.Key) }
 
 // Credential is an identity with the secret that proves it.
 type Credential struct {

@@ -148,7 +148,7 @@ func ConnOf(r *http.Request) net.Conn { return r.Context().Value(connKey{}).(*ga
 func (g *Gate) Sort(classify func(*http.Request) Class, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*gatedConn)
-		if !g.admit(conn, classify(r), credential.Peer(*r.TLS).Key) {
+		if !g.admit(conn, classify(r), credential.Peer(*r.TLS).OwnersKey()) {
 			w.Header().Set("Connection", "close")
 		} else {
 			defer conn.set(idle)
