@@ -24,6 +24,18 @@ It still lost publishes, since `recover` went on beside a majority whose fresh h
 | Count the fleet by its grants | Ten keys that were never used would stop publishing when a voter dies. |
 | Count it by the present list | A leader that is cut off with 60 of 600 soon lists 60, and then needs six. So the fleet only grows while a voter is absent. |
 
+## Measured
+
+Three nodes and one mirror on four busy cores; five small publishes each.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| All nodes well | 0.07 to 0.14 s | 0.07 to 0.17 s |
+| A follower paused for 10 s | 4.06 to 4.10 s | 0.08 to 0.25 s |
+| Paused for 70 s | 4.04 to 4.05 s | 0.05 to 0.07 s |
+
+Four builders went on publishing to a majority behind a cut, with no mirror, through a whole recovery. About 5 s after the cut healed, their 639 acknowledged versions were a stage, and its landing lacked none of their files.
+
 ## The model
 
 `origin/fence/model_test.go` runs the real rule through every order of pauses, cuts, check-ins and a recovery, in steps of 5 s: 19,910 states for each size of fleet.
