@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harborline/slipway/internal/testutil/testbug"
@@ -8,20 +9,33 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestKnownALateTakedownWithholdsItsChunksToo(t *testing.T) {
-	d := newDrill(t)
+// publishLargeNews returns a script that says whether the origin gives one of that file's chunks.
+func (d *drill) publishLargeNews() (ask string) {
 	content := testrepo.Binary(1, 1<<20)
 	records, _, err := testcluster.Change{Files: map[string]string{"news": content}}.Build()
-	chunk := must(records, err)[0].ID
 	d.write("tree/news", content)
 	d.sh("slipway publish tree")
 	d.awaitLatest(d.mirrors[0], 4)
+	return fmt.Sprintf("curl -fso /dev/null http://%s/objects/%s && echo given || echo withheld", d.origins[0], must(records, err)[0].ID)
+}
+
+func TestALateTakedownWithAWarrantWithholdsItsChunksToo(t *testing.T) {
+	d := newDrill(t)
+	ask := d.publishLargeNews()
+	d.recoverWithoutTheLastActs(d.takeDown)
+	d.startMirror(1)
+	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")
+	d.awaitOutput("withheld", "%s", ask)
+}
+
+func TestKnownALateTakedownWithholdsItsChunksToo(t *testing.T) {
+	d := newDrill(t)
+	ask := d.publishLargeNews()
 	d.recoverWithoutTheLastActs(d.takeDownWithNoWarrant)
 	d.startMirror(1)
 	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")
-	const ask = "curl -fso /dev/null http://%s/objects/%s && echo given || echo withheld"
-	got := d.sh(ask, d.origins[0], chunk)
+	got := d.sh("%s", ask)
 	d.sh("slipway takedown news --reason confirmed")
-	d.awaitOutput("withheld", ask, d.origins[0], chunk)
+	d.awaitOutput("withheld", "%s", ask)
 	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", unless(got, "withheld"))
 }
