@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -40,7 +40,7 @@ type orderWatcher struct {
 	versions sync.Map
 }
 
-var errJustStarted = errors.New("this origin node has just started, and has yet to hear from another node or a mirror which takedowns it missed")
+var errJustStarted = &control.RetryError{Reason: "this origin node has just started, and has yet to hear from another node or a mirror which takedowns it missed"}
 
 // checkInformed fails while the node may not know of an order that was given while it was stopped.
 func (w *orderWatcher) checkInformed() error {

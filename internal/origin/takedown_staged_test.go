@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +27,32 @@ func TestANodeThatLacksAnOrderGivesNoStagedFile(t *testing.T) {
 		if client.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, "staged"), func(object.Object) error { return nil }) == nil {
 			t.Error("the file was given")
 		}
+	})
+}
+
+func TestAReadOfAStageWaitsForALeaderThatHasJustStarted(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		var silent atomic.Bool
+		mirror := newStandIn(t, c, "m", c.Leader(), func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if silent.Load() {
+					<-r.Context().Done()
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+		checkInFor(mirror, c.Publish(files{"f": "one"}), 30)
+		client := c.Client(c.AdminKey)
+		at := stageFiles(t, client, "s", files{"staged": "staged"})
+		silent.Store(true)
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		check(t, client.StagedObjects(t.Context(), control.Stage{StageRevision: at}, objectsOf(t, "staged"), func(object.Object) error { return nil }))
 	})
 }
 
