@@ -187,3 +187,23 @@ func TestARedirectorTakesHTTPSFromItsConfigFile(t *testing.T) {
 	s.awaitOutput(`slipway_redirector_downloads_total{mirror="(redirector)"} 1`, "%s/metrics", curl)
 	s.awaitOutput("GET /a_1.deb", "cat etc/log")
 }
+
+func TestARequestThatWasGivenUpAtAFrozenRedirectorEndsNoVisit(t *testing.T) {
+	need(t, "curl")
+	s := newLoneSite(t, time.Hour)
+	addr := testport.Addr(t, "127.0.0.4")
+	s.serve("sh -c 'echo $$ >pid; exec slipway redirector --listen %s --access-log log'", addr)
+	release := func(number string) {
+		s.write("tree/a/Release", number)
+		s.write("tree/b/Release", number)
+		s.sh("slipway publish tree --allow-missing")
+		s.awaitOutput(number, "curl -fs http://%s/-/latest", addr)
+	}
+	pacman := "curl -s -A pacman/6 http://" + addr
+	release("1")
+	s.want("1", pacman+"/a/Release")
+	release("2")
+	s.sh("kill -STOP $(cat pid); %s/a/Release -m %v || true; kill -CONT $(cat pid)", pacman, visit.Pause.Seconds()+1)
+	s.awaitOutput("2", "grep -c /a/Release log")
+	s.want("1", pacman+"/b/Release")
+}

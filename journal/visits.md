@@ -26,7 +26,7 @@ Each cell has the updates that were mixed, and the longest that a version had be
 | lone dnf, 10 s apart | 6.67% (13336), 4m6s | 6.74% (13483), 1m0s | 8.37% (16749), 15s | 0.00% (0), 1m15s |
 | lone dnf, 1 h apart | 3.47% (6941), 32s | 3.47% (6942), 32s | 6.89% (13774), 15s | 0.00% (0), 32s |
 | shared apt, every 10 s | 0.00% (0), 4m5s | 0.06% (110), 59s | 0.15% (296), 14s | 0.00% (0), 13s |
-| shared apt, every 1 s | 0.00% (0), 55h25m15s | 0.26% (518), 59s | 0.39% (781), 6s | 0.08% (167), 1m2s |
+| shared apt, every 1 s | 0.00% (0), 55h25m15s | 0.26% (518), 59s | 0.39% (781), 6s | 0.08% (162), 1m2s |
 | shared apt, every 0.1 s | 0.00% (0), 5h28m1s | 0.26% (510), 5s | 0.25% (497), 0s | 0.23% (470), 1m0s |
 | shared dnf, every 10 s | 1.14% (2270), 28m59s | 6.16% (12313), 1m0s | 7.55% (15104), 14s | 5.85% (11691), 1m19s |
 
@@ -41,6 +41,8 @@ The pause that it needs shrinks to nothing in a minute of staleness. It mixed no
 - **After any pause, an unseen entry point begins a new round.** That was for a command which adds a repository. It put a slow dnf's rounds out of step with its updates, and mixed the fourth one. Now only a pause of 30 s does so.
 - **Rounds alone suit a shared address.** Overlapping updates put them out of step too: 0.58% of apt's were mixed at one every 10 s, which was the worst of the four rules.
   A round that is ended by another entry point than its first now marks the visit as crowded, and any entry point after a pause then ends it.
+- **A request means that its client is there.** In the lab a lone pacman was mixed twice in 302 installs. It had given up on a frozen redirector and gone to another, and on waking the first took the old request for a new update.
+  An entry point now counts only if its connection is still open. And the last entry point may come once more, as after a lost answer, except from conda's tools, whose order varies.
 - **A recovery should end every visit.** That mixed the updates under way, as a model that checked the promises found. They now keep their version, or get 410.
 
 ## What no rule can do

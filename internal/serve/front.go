@@ -58,6 +58,9 @@ func (x Exchange) Reply() http.ResponseWriter { return x.reply }
 // Client returns the client's address, behind any trusted proxies.
 func (x Exchange) Client() netip.Addr { return x.reply.client }
 
+// HungUp reports whether the client has stopped sending, as one has that gave up while this server was frozen.
+func (x Exchange) HungUp() bool { return x.reply.conn != nil && x.reply.conn.HungUp() }
+
 // Sent counts the bytes of the response's body so far.
 func (x Exchange) Sent() int64 { return x.reply.bodyBytes }
 

@@ -124,8 +124,11 @@ func newRequest(x serve.Exchange, raw string) *request {
 
 // forVisit returns what a visit takes from a request for an index. Other clients than package managers may start from any index.
 func (r *request) forVisit() visit.Request {
-	v := visit.Request{PackageManager: r.client == packageManager, Doubles: path.Base(r.path) == "repomd.xml"}
-	if r.kind == entryPoint || !v.PackageManager {
+	name := path.Base(r.path)
+	v := visit.Request{PackageManager: r.client == packageManager, Doubles: name == "repomd.xml"}
+	v.Ordered = v.PackageManager && !strings.Contains(name, "repodata")
+	// A client that has given up has since asked elsewhere, and this would look like its next update.
+	if (r.kind == entryPoint || !v.PackageManager) && !r.HungUp() {
 		v.Entry = max(crc32.ChecksumIEEE([]byte(r.Method+r.path)), 1)
 	}
 	return v

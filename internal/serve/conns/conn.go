@@ -93,6 +93,9 @@ func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 // LostPacket is [uplink.Flow.LostPacket].
 func (c *Conn) LostPacket() bool { return c.flow.LostPacket() }
 
+// HungUp is [uplink.Flow.HungUp].
+func (c *Conn) HungUp() bool { return c.flow.HungUp() }
+
 // SendWhile has [Port.CutForbidden] reset the connection if permitted says no. That holds
 // until the next call for this response, or until the client has all of it.
 func (c *Conn) SendWhile(permitted func() bool) { c.permits.set(permitted) }

@@ -87,6 +87,12 @@ func (f *Flow) LostPacket() bool {
 	return state.resent
 }
 
+// HungUp reports whether the client is known to have closed the connection, or its sending half.
+func (f *Flow) HungUp() bool {
+	state, _ := readTCPState(f.Conn)
+	return state.hungUp
+}
+
 func (f *Flow) Write(p []byte) (int, error) {
 	return f.send(len(p), func(done, n int) (int, error) {
 		if f.sending.bytes-f.sending.yielded >= turnBytes {

@@ -20,6 +20,8 @@ type tcpState struct {
 	ended               bool // by a reset, or by both sides
 	smoothedRTT, minRTT time.Duration
 	sinceSent, sinceAck time.Duration
+	// hungUp says that the other end has closed at least its sending half.
+	hungUp bool
 }
 
 // queueing estimates how long the connection's packets now wait on their way.

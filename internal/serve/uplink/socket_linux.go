@@ -28,6 +28,7 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 			outOfOrder:   uint64(info.Sacked) * uint64(info.Snd_mss),
 			resent:       info.Total_retrans > 0,
 			ended:        info.State == unix.BPF_TCP_CLOSE,
+			hungUp:       info.State != unix.BPF_TCP_ESTABLISHED,
 			inFlight:     info.Unacked > 0,
 			windowClosed: info.Notsent_bytes > 0 && info.Unacked == 0,
 			smoothedRTT:  time.Duration(info.Rtt) * time.Microsecond,

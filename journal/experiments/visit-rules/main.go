@@ -51,7 +51,7 @@ type request struct {
 // update returns one command's requests. apt takes about a second. dnf asks twice for each repository, and reads its lists for up to 20 s.
 func update(random *rand.Rand, dnf bool, at time.Duration, number int) (all []request) {
 	add := func(entry uint32, longest time.Duration) {
-		all = append(all, request{visit.Request{Entry: entry, Doubles: dnf, PackageManager: true}, at, number})
+		all = append(all, request{visit.Request{Entry: entry, Doubles: dnf, Ordered: true, PackageManager: true}, at, number})
 		at += time.Duration(random.Int64N(int64(longest)))
 	}
 	for repository := range uint32(3) {

@@ -33,6 +33,8 @@ type Request struct {
 	Entry uint32
 	// Doubles says that one update may ask for this twice in a row, as dnf does to check its copy and then to replace it.
 	Doubles bool
+	// Ordered says that each update asks for its entry points in the same order, as all but conda's do.
+	Ordered bool
 	// PackageManager says that the client is known to be one.
 	PackageManager bool
 }
@@ -68,7 +70,7 @@ func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
 		v.Doubled = true
 	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
 	case quiet > longestStep, len(v.Round) == 0, slices.Contains(v.Round, r.Entry):
-		v.Crowded = v.Crowded || quiet < Pause && slices.Index(v.Round, r.Entry) > 0
+		v.Crowded = v.Crowded || r.Ordered && quiet < Pause && slices.Index(v.Round, r.Entry) > 0
 		v.Round, v.Gap, v.Doubled = []uint32{r.Entry}, 0, false
 	case len(v.Round) < maxRound:
 		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
@@ -104,12 +106,13 @@ func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {
 	return slices.Contains(v.Round, r.Entry) || v.Crowded && quiet >= Pause
 }
 
+// isDouble reports whether a request is the second of a [Request.Doubles], or a retry after an answer was lost.
 func (v Visit) isDouble(r Request, quiet time.Duration) bool {
-	if !r.Doubles || v.Doubled || len(v.Round) == 0 || v.Round[len(v.Round)-1] != r.Entry {
+	if v.Doubled || len(v.Round) == 0 || v.Round[len(v.Round)-1] != r.Entry {
 		return false
 	}
 	// With only this repository in the round, a pause more likely parts two commands.
-	return quiet < Pause || len(v.Round) > 1 && !v.Crowded && quiet < longestStep
+	return r.Doubles && quiet < Pause || r.Ordered && len(v.Round) > 1 && !v.Crowded
 }
 
 // BeganWith reports whether a request, which v has taken, is the first of its round.

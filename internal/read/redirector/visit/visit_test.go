@@ -13,13 +13,13 @@ type step struct {
 }
 
 func entry(after time.Duration, id uint32) step {
-	return step{after, Request{Entry: id, PackageManager: true}}
+	return step{after, Request{Entry: id, Ordered: true, PackageManager: true}}
 }
 
 func list(after time.Duration) step { return entry(after, 0) }
 
 func repomd(after time.Duration, id uint32) step {
-	return step{after, Request{Entry: id, Doubles: true, PackageManager: true}}
+	return step{after, Request{Entry: id, Doubles: true, Ordered: true, PackageManager: true}}
 }
 
 const moment = 20 * time.Millisecond
@@ -46,7 +46,7 @@ var updates = map[string]func(*rand.Rand) []step{
 	},
 	"micromamba": func(r *rand.Rand) (steps []step) {
 		for _, id := range r.Perm(3) {
-			steps = append(steps, entry(moment, uint32(id+1)))
+			steps = append(steps, step{moment, Request{Entry: uint32(id + 1), PackageManager: true}})
 		}
 		return steps
 	},
@@ -123,5 +123,13 @@ func TestAfterUpdatesHaveOverlappedTheNextOneIsNotSplit(t *testing.T) {
 	}
 	if got := v.Next(entry(0, 1).Request, 2, now.Add(Pause)).Version; got != 2 {
 		t.Errorf("it begins with version %d", got)
+	}
+}
+
+func TestARetryAfterALostAnswerContinuesTheUpdate(t *testing.T) {
+	now := time.Unix(1000, 0)
+	v := Visit{}.Next(entry(0, 1).Request, 1, now).Next(entry(0, 2).Request, 1, now)
+	if got := v.Next(entry(0, 2).Request, 2, now.Add(time.Minute)).Version; got != 1 {
+		t.Errorf("it gets version %d", got)
 	}
 }
