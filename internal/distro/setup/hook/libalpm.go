@@ -129,7 +129,7 @@ func (s *libalpmServer) newRefresh() {
 }
 
 func (s *libalpmServer) send(w http.ResponseWriter, r *http.Request) error {
-	ctx, name, architecture := r.Context(), r.PathValue("file"), r.PathValue("architecture")
+	name, architecture := r.PathValue("file"), r.PathValue("architecture")
 	if setup.CheckName(r.PathValue("source")) != nil || strings.Contains(name+architecture, "/") || architecture == ".." {
 		return fail.As(fail.ErrNotFound, "there is no such file")
 	}
@@ -138,7 +138,17 @@ func (s *libalpmServer) send(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	db := pacmanDB{source: source.Source, dir: s.dbPath, architecture: architecture}
-	versions, err := s.versionsFor(ctx, source, db, name)
+	if err = s.sendFrom(w, r, source, db, name); errors.Is(err, fail.ErrExpired) { // since the pin was last renewed
+		s.mu.Lock()
+		source.installed.at = time.Time{}
+		s.mu.Unlock()
+		err = s.sendFrom(w, r, source, db, name)
+	}
+	return err
+}
+
+func (s *libalpmServer) sendFrom(w http.ResponseWriter, r *http.Request, source *libalpmSource, db pacmanDB, name string) error {
+	versions, err := s.versionsFor(r.Context(), source, db, name)
 	if err != nil {
 		return err
 	}

@@ -78,3 +78,16 @@ func TestTheServiceGivesOnlyASourcesOwnFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestTheServiceMovesOnAsSoonAsItsVersionExpires(t *testing.T) {
+	simulateLibalpm(t, func(t *testing.T, repo *testrepo.Repo, get func(string) (int, string)) {
+		repo.Publish(testrepo.Files{"core/x/core.db": "1", "core/x/a.pkg": "a", "core/x/b.pkg": "b"})
+		get("/core/x/core.db")
+		get("/core/x/a.pkg")
+		repo.Publish(testrepo.Files{"core/x/core.db": "2", "core/x/a.pkg": "a", "core/x/b.pkg": "b"})
+		repo.Origin.Expire(1)
+		if got, body := get("/core/x/b.pkg"); got != http.StatusOK || body != "b" {
+			t.Errorf("a package that hasn't changed gives %d: %s", got, body)
+		}
+	})
+}
