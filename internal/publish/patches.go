@@ -19,7 +19,7 @@ import (
 // The sizes of the files that are sent as patches on a slow link.
 const (
 	minPatched = 1 << 20
-	maxPatched = delta.MaxGzip
+	maxPatched = 64 << 20
 )
 
 // streamFile is [manifest.StreamFile] into the batcher. On a slow link it first sends a patch,

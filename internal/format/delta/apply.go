@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/format/delta/deflate"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -117,27 +116,19 @@ func (s *segment) apply(ctx context.Context, bases object.Getter, put func(objec
 }
 
 // rebuild returns the objects' bytes, end to end, given those of the bases.
-func (s *segment) rebuild(m *scratch) (output []byte, err error) {
+func (s *segment) rebuild(m *scratch) ([]byte, error) {
 	m.target = slices.Grow(m.target[:0], s.targetSize)
-	if s.gzip == nil {
+	if s.steps == nil {
 		return s.appendTarget(m.target, m.bases)
 	}
-	m.tokens = slices.Grow(m.tokens[:0], 2*len(m.bases))
-	m.tokens, err = deflate.AppendTokens(m.tokens, m.bases, s.gzip.runs, deflate.Limits{Tokens: maxTokens, Blocks: maxBlocks})
-	if err != nil {
-		return nil, malformed("in a base: " + err.Error())
-	}
-	target, err := s.appendTarget(m.target, m.tokens)
-	if err != nil {
-		return nil, err
-	}
-	m.blocks, err = deflate.Encode(m.blocks, s.gzip.firstBit, s.gzip.recipes, target)
-	if err != nil {
-		return nil, malformed(err.Error())
-	}
-	end := s.gzip.skip + s.outputSize()
-	if end > len(m.blocks) {
+	return s.steps.rebuild(s, m)
+}
+
+// outputIn cuts the objects' bytes from the blocks that hold them.
+func (s *segment) outputIn(blocks []byte, skip int) ([]byte, error) {
+	end := skip + s.outputSize()
+	if end > len(blocks) {
 		return nil, malformed("its blocks end before its objects")
 	}
-	return m.blocks[s.gzip.skip:end], nil
+	return blocks[skip:end], nil
 }

@@ -12,7 +12,7 @@ import (
 const Slack = 250 * time.Millisecond
 
 // ApplyWorkers is how many segments a receiver applies at once, at about 5 MB each.
-func ApplyWorkers() int { return min(runtime.GOMAXPROCS(0), 4) }
+func ApplyWorkers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // A Receiver chooses between patches and whole objects, by which would be sooner.
 type Receiver struct {

@@ -1,11 +1,8 @@
 package delta
 
 import (
-	"bytes"
-	"slices"
 	"sort"
 
-	"github.com/harborline/slipway/internal/format/delta/deflate"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -13,9 +10,18 @@ import (
 // It is safe for concurrent use.
 type comparison struct {
 	source
-	goal *content
-	// Both are nil unless the contents are from gzip files.
-	oldGzip, newGzip *deflate.File
+	goal  *content
+	layer layer // nil if the contents are compared by their bytes
+}
+
+// A layer is the tokens under two compressed contents. The source's parts are the
+// base's blocks. Its methods are about the blocks that hold bytes from:to of the goal.
+type layer interface {
+	// target returns their tokens, or nil if no segment can make them.
+	target(from, to int) []byte
+	// steps returns what a segment needs besides its edits. shift leads from a
+	// selected block's place in the base to that among the segment's bases.
+	steps(from, to int, sel selection, shift func(block int) int) steps
 }
 
 func compareBytes(base, goal *content) *comparison {
@@ -26,48 +32,35 @@ func compareBytes(base, goal *content) *comparison {
 	return c
 }
 
-func compareGzip(base, goal *content, oldGzip, newGzip *deflate.File) *comparison {
-	c := &comparison{source{index: newIndex(oldGzip.Tokens), base: base}, goal, oldGzip, newGzip}
-	for _, b := range oldGzip.Blocks {
-		c.parts = append(c.parts, part{b.From, b.To, base.chunkAt(b.Start / 8), base.chunkAt((b.End - 1) / 8)})
-	}
-	return c
-}
-
 func (c *content) chunkAt(offset int) int { return sort.SearchInts(c.starts, offset+1) - 1 }
 
 // A span is the chunks first:end of a content.
 type span struct{ first, end int }
 
-// segment returns a verified segment for a span of the goal, encoded, or nil if
-// it would save less than a quarter.
-func (c *comparison) segment(chunks span) ([]byte, Stats) {
+// segment makes the segment for a span of the goal, or nothing if it would save less than a quarter.
+func (c *comparison) segment(chunks span) made {
 	from := c.goal.starts[chunks.first]
 	to := c.goal.starts[chunks.end]
 	output := c.goal.bytes[from:to]
-	s := new(segment)
 	target := output
-	if c.newGzip != nil {
-		s.gzip, target = c.blocksOver(from, to)
+	if c.layer != nil {
+		target = c.layer.target(from, to)
 	}
 	sel := c.choose(target)
 	if len(sel.copies) == 0 {
-		return nil, Stats{}
+		return made{}
 	}
+	s := new(segment)
 	s.setEdits(target, sel.copies)
 
-	memory := scratches.Get().(*scratch)
-	defer scratches.Put(memory)
-	memory.bases = memory.bases[:0]
 	shift := map[int]int{} // from a chunk's place in the base to that among the segment's bases
 	for _, i := range sel.chunks {
-		shift[i] = len(memory.bases) - c.base.starts[i]
+		shift[i] = s.baseSize - c.base.starts[i]
 		s.bases = append(s.bases, c.base.chunks[i].ID)
-		memory.bases = append(memory.bases, c.base.bytes[c.base.starts[i]:c.base.starts[i+1]]...)
+		s.baseSize += int(c.base.chunks[i].Size)
 	}
-	s.baseSize = len(memory.bases)
-	if s.gzip != nil {
-		s.gzip.runs = c.runsOf(sel.parts, shift)
+	if c.layer != nil {
+		s.steps = c.layer.steps(from, to, sel, func(block int) int { return shift[c.parts[block].firstChunk] })
 	}
 	var ids []object.ID
 	stored := 0
@@ -81,48 +74,9 @@ func (c *comparison) segment(chunks span) ([]byte, Stats) {
 	encoded := s.encode()
 	// A patch is compressed like any file, so its literals shrink about as the objects did.
 	sent := len(encoded) - len(s.literals) + int(int64(len(s.literals))*int64(stored)/int64(len(output)))
-	if sent > stored-stored/4 || !rebuilds(encoded, memory, output) {
-		return nil, Stats{}
+	_, pastALimit := decodeSegment(encoded)
+	if sent > stored-stored/4 || len(encoded) > maxEncoded || pastALimit != nil {
+		return made{}
 	}
-	return encoded, Stats{Replaces: uint64(stored), Work: s.work()}
-}
-
-// rebuilds tries a segment as its receiver will.
-func rebuilds(encoded []byte, memory *scratch, want []byte) bool {
-	s, err := decodeSegment(encoded)
-	if err != nil || len(encoded) > maxEncoded {
-		return false
-	}
-	got, err := s.rebuild(memory)
-	return err == nil && bytes.Equal(got, want)
-}
-
-// blocksOver returns the recipes and tokens of the blocks that hold bytes from:to
-// of the new file, or nothing if they are too large for a segment.
-func (c *comparison) blocksOver(from, to int) (*gzipSteps, []byte) {
-	blocks := c.newGzip.Blocks
-	blocks = blocks[sort.Search(len(blocks), func(i int) bool { return blocks[i].End > 8*from }):]
-	blocks = blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Start >= 8*to })]
-	tokens := c.newGzip.Tokens[blocks[0].From:blocks[len(blocks)-1].To]
-	longHead := slices.ContainsFunc(blocks, func(b deflate.Block) bool { return b.Body-b.Start > 8*maxEncoded })
-	if len(tokens) > maxTokens || len(blocks) > maxBlocks || longHead {
-		return nil, nil
-	}
-	steps := &gzipSteps{firstBit: blocks[0].Start % 8, skip: from - blocks[0].Start/8}
-	for _, b := range blocks {
-		steps.recipes = append(steps.recipes, c.newGzip.Recipe(b))
-	}
-	return steps, tokens
-}
-
-// runsOf locates blocks of the old file among a segment's bases.
-func (c *comparison) runsOf(blocks []int, shift map[int]int) (runs []deflate.Run) {
-	for n, i := range blocks {
-		if n > 0 && blocks[n-1] == i-1 {
-			runs[len(runs)-1].Blocks++
-			continue
-		}
-		runs = append(runs, deflate.Run{Start: c.oldGzip.Blocks[i].Start + 8*shift[c.parts[i].firstChunk], Blocks: 1})
-	}
-	return runs
+	return made{encoded, Stats{Replaces: uint64(stored), Work: s.work()}, len(s.literals) > len(target)/4}
 }

@@ -3,7 +3,6 @@ package delta
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/format/delta/deflate"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -13,8 +12,8 @@ const (
 	sampleFrom = 1 << 20
 	// sampleReach is how much of the old file a sample is looked for in.
 	sampleReach = 1 << 20
-	// gzipSample is how much of the start of each gzip file is compared.
-	gzipSample = 256 << 10
+	// tokenSample is how much of the start of each compressed file is compared.
+	tokenSample = 256 << 10
 )
 
 // Estimate returns roughly how many bytes a patch would save on a pair, or 0 if
@@ -24,13 +23,13 @@ func Estimate(ctx context.Context, objects object.Getter, p Pair) (uint64, error
 	if len(dropped) == 0 || len(added) == 0 {
 		return 0, nil
 	}
-	gzip, err := p.beginsAsGzip(ctx, objects)
+	c, err := p.codingOf(ctx, objects)
 	if err != nil {
 		return 0, err
 	}
 	var share float64
-	if gzip {
-		share, err = sampleGzip(ctx, objects, p)
+	if c != nil {
+		share, err = sampleTokens(ctx, objects, p, c)
 	}
 	if err == nil && share == 0 {
 		var compression float64
@@ -55,20 +54,19 @@ func sampleBytes(ctx context.Context, objects object.Getter, p Pair, dropped, ad
 	return similarity(base.bytes, o.Plain), float64(len(o.Data)) / float64(o.Size), nil
 }
 
-// sampleGzip compares the first tokens of two files: no others can be found without reading on.
-func sampleGzip(ctx context.Context, objects object.Getter, p Pair) (float64, error) {
+// sampleTokens compares the first tokens of two files: no others can be found without reading on.
+func sampleTokens(ctx context.Context, objects object.Getter, p Pair, c coding) (float64, error) {
 	var tokens [2][]byte
 	for i, chunks := range [][]manifest.Chunk{p.Old, p.New} {
 		count := 1
-		for count < len(chunks) && chunks[count].Offset < gzipSample {
+		for count < len(chunks) && chunks[count].Offset < tokenSample {
 			count++
 		}
 		start, err := load(ctx, objects, chunks[:count])
 		if err != nil {
 			return 0, err
 		}
-		sample := start.bytes[:min(len(start.bytes), gzipSample)]
-		tokens[i] = deflate.Join(sample, deflate.ParsePiece(sample, 0, len(sample), gzipLimits(len(sample)))).Tokens
+		tokens[i] = c.firstTokens(start.bytes[:min(len(start.bytes), tokenSample)])
 	}
 	return similarity(tokens[0], tokens[1]), nil
 }

@@ -2,120 +2,141 @@ package delta
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
+	"sort"
 
 	"github.com/harborline/slipway/internal/format/delta/deflate"
-	"github.com/harborline/slipway/internal/format/manifest"
-	"github.com/harborline/slipway/internal/format/object"
 )
 
-const (
-	// MaxGzip is the largest gzip file that is compared by its tokens.
-	MaxGzip = 64 << 20
-	// maxPairTokens bounds the bytes of both files' tokens, which are held twice while they are joined.
-	maxPairTokens = 3 * MaxGzip
-	// blockMargin is how much is read on each side of a changed chunk, for the
-	// blocks that cross its ends.
-	blockMargin = 128 << 10
-	// sameBytes is the likeness above which files are better compared by their
-	// bytes, as when only a header differs.
-	sameBytes = 0.99
-	// pieceSize is how much of a file one worker parses at a time.
-	pieceSize = 1 << 20
-)
+type gzipCoding struct{}
 
-// gzipLimits is generous to real compressors, and bounds what a contrived piece can cost.
-func gzipLimits(size int) deflate.Limits {
-	return deflate.Limits{Tokens: 3*size + pieceSize, Blocks: size/128 + 64}
+func parseGzip(p unparsed) deflate.Piece {
+	size := p.to - p.from
+	return deflate.ParsePiece(p.data, p.from, p.to, deflate.Limits{Tokens: 3*size + pieceSize, Blocks: size/128 + 64})
 }
 
-// beginsAsGzip reports whether a pair may be compared by its tokens.
-func (p Pair) beginsAsGzip(ctx context.Context, objects object.Getter) (bool, error) {
-	if max(sizeOf(p.Old), sizeOf(p.New)) > MaxGzip {
-		return false, nil
-	}
-	first, err := objects.Get(ctx, p.New[0].ID)
-	return deflate.IsGzip(first.Plain), err
+func (gzipCoding) firstTokens(start []byte) []byte {
+	return deflate.Join(start, parseGzip(unparsed{data: start, to: len(start)})).Tokens
 }
 
-// patchGzip emits segments of tokens, if the pair is of gzip files. It returns the
-// added chunks that are left to be compared by their bytes.
-func (m *maker) patchGzip(ctx context.Context, p Pair, dropped, added []manifest.Chunk, emit func([]made) error) ([]manifest.Chunk, error) {
-	gzip, err := p.beginsAsGzip(ctx, m.objects)
-	if err != nil {
-		return added, err
-	}
-	if !gzip {
-		return added, nil
-	}
-	alike, _, err := sampleBytes(ctx, m.objects, p, dropped, added)
-	if err != nil {
-		return added, err
-	}
-	if alike > sameBytes {
-		return added, nil
-	}
-	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{withMargins(p.Old, dropped), withMargins(p.New, added)}, m.load)
+func (gzipCoding) compare(ctx context.Context, workers int, base, goal *content) (*comparison, error) {
+	older := piecesOf(base)
+	pieces, err := parsePieces(ctx, workers, slices.Concat(older, piecesOf(goal)), tokenLimit(len(base.bytes)+len(goal.bytes)), parseGzip)
 	if err != nil {
 		return nil, err
 	}
-	older := piecesOf(both[0])
-	pieces, err := parsePieces(ctx, m.workers, slices.Concat(older, piecesOf(both[1])), maxPairTokens)
-	if errors.Is(err, errTooManyTokens) {
-		return added, nil
+	files := gzipFiles{deflate.Join(base.bytes, pieces[:len(older)]...), deflate.Join(goal.bytes, pieces[len(older):]...)}
+	c := &comparison{source{index: newIndex(files.older.Tokens), base: base}, goal, files}
+	for _, b := range files.older.Blocks {
+		c.parts = append(c.parts, part{b.From, b.To, base.chunkAt(b.Start / 8), base.chunkAt((b.End - 1) / 8)})
 	}
-	if err != nil {
-		return nil, err
+	return c, nil
+}
+
+// gzipFiles is the [layer] of two gzip files.
+type gzipFiles struct{ older, newer *deflate.File }
+
+func (g gzipFiles) blocksOver(from, to int) []deflate.Block {
+	blocks := g.newer.Blocks
+	blocks = blocks[sort.Search(len(blocks), func(i int) bool { return blocks[i].End > 8*from }):]
+	return blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].Start >= 8*to })]
+}
+
+func (g gzipFiles) target(from, to int) []byte {
+	blocks := g.blocksOver(from, to)
+	if slices.ContainsFunc(blocks, func(b deflate.Block) bool { return b.Body-b.Start > 8*maxEncoded }) {
+		return nil
 	}
-	oldGzip := deflate.Join(both[0].bytes, pieces[:len(older)]...)
-	newGzip := deflate.Join(both[1].bytes, pieces[len(older):]...)
-	return m.emitSegments(ctx, compareGzip(both[0], both[1], oldGzip, newGzip), added, emit)
+	return g.newer.Tokens[blocks[0].From:blocks[len(blocks)-1].To]
 }
 
-var errTooManyTokens = errors.New("the files' tokens would take too much memory")
-
-func parsePieces(ctx context.Context, workers int, pieces []unparsed, limit int64) ([]deflate.Piece, error) {
-	var tokens atomic.Int64
-	return inParallel(ctx, workers, pieces, func(ctx context.Context, p unparsed) (deflate.Piece, error) {
-		piece := deflate.ParsePiece(p.data, p.from, p.to, gzipLimits(p.to-p.from))
-		if tokens.Add(int64(piece.Size())) > limit {
-			return deflate.Piece{}, errTooManyTokens
-		}
-		return piece, ctx.Err()
-	})
-}
-
-// withMargins returns the changed chunks of a file, and those within blockMargin of one.
-func withMargins(file, changed []manifest.Chunk) (near []manifest.Chunk) {
-	for _, c := range file {
-		for len(changed) > 0 && changed[0].Offset+changed[0].Size+blockMargin <= c.Offset {
-			changed = changed[1:]
-		}
-		if len(changed) > 0 && c.Offset+c.Size+blockMargin > changed[0].Offset {
-			near = append(near, c)
-		}
+func (g gzipFiles) steps(from, to int, sel selection, shift func(block int) int) steps {
+	blocks := g.blocksOver(from, to)
+	s := &gzipSteps{runs: g.runsOf(sel.parts, shift), firstBit: blocks[0].Start % 8, skip: from - blocks[0].Start/8}
+	for _, b := range blocks {
+		s.recipes = append(s.recipes, g.newer.Recipe(b))
 	}
-	return near
+	return s
 }
 
-// unparsed is the arguments of [deflate.ParsePiece].
-type unparsed struct {
-	data     []byte
-	from, to int
-}
-
-// piecesOf cuts a content so that no block is read across a gap between its chunks.
-func piecesOf(c *content) (pieces []unparsed) {
-	from := 0
-	for i, chunk := range c.chunks {
-		if i+1 < len(c.chunks) && c.chunks[i+1].Offset == chunk.Offset+chunk.Size {
+// runsOf locates blocks of the old file among a segment's bases.
+func (g gzipFiles) runsOf(blocks []int, shift func(block int) int) (runs []deflate.Run) {
+	for n, i := range blocks {
+		if n > 0 && blocks[n-1] == i-1 {
+			runs[len(runs)-1].Blocks++
 			continue
 		}
-		for end := c.starts[i+1]; from < end; from = min(from+pieceSize, end) {
-			pieces = append(pieces, unparsed{c.bytes[:end], from, min(from+pieceSize, end)})
-		}
+		runs = append(runs, deflate.Run{Start: g.older.Blocks[i].Start + 8*shift(i), Blocks: 1})
 	}
-	return pieces
+	return runs
+}
+
+// gzipSteps leads from the bases to a source of tokens, and from a target of
+// tokens to the objects.
+type gzipSteps struct {
+	runs     []deflate.Run
+	recipes  []deflate.Recipe
+	firstBit int // of the first block, within its byte
+	skip     int // the bytes of the blocks that come before the objects
+}
+
+func (*gzipSteps) kind() byte { return kindGzip }
+
+func (g *gzipSteps) work(s *segment) int {
+	const perBlock, perByte = 20_000, 4
+	blocks := len(g.recipes)
+	for _, run := range g.runs {
+		blocks += run.Blocks
+	}
+	return perBlock*blocks + perByte*(s.baseSize+s.targetSize)
+}
+
+func (g *gzipSteps) append(b []byte) []byte {
+	b = appendNumbers(b, g.firstBit, g.skip, len(g.runs))
+	for _, run := range g.runs {
+		b = appendNumbers(b, run.Start, run.Blocks)
+	}
+	b = appendNumbers(b, len(g.recipes))
+	for _, r := range g.recipes {
+		b = appendNumbers(b, int(r.Coding), r.Tokens, r.Head.Len)
+		b = append(b, r.Head.Bytes...)
+	}
+	return b
+}
+
+func decodeGzipSteps(f *fields) *gzipSteps {
+	g := new(gzipSteps)
+	g.firstBit = f.number(7)
+	g.skip = f.number(2 * maxTokens)
+	g.runs = make([]deflate.Run, f.number(maxBlocks))
+	for i := range g.runs {
+		g.runs[i].Start = f.number(8 * maxBases)
+		g.runs[i].Blocks = f.number(maxBlocks)
+	}
+	g.recipes = make([]deflate.Recipe, f.number(maxBlocks))
+	for i := range g.recipes {
+		r := &g.recipes[i]
+		r.Coding = deflate.Coding(f.number(int(deflate.ZlibCoded)))
+		r.Tokens = f.number(maxTokens)
+		r.Head.Len = f.number(8 * maxEncoded)
+		r.Head.Bytes = f.bytes((r.Head.Len + 7) / 8)
+	}
+	return g
+}
+
+func (g *gzipSteps) rebuild(s *segment, m *scratch) (_ []byte, err error) {
+	m.tokens = slices.Grow(m.tokens[:0], 2*len(m.bases))
+	m.tokens, err = deflate.AppendTokens(m.tokens, m.bases, g.runs, deflate.Limits{Tokens: maxTokens, Blocks: maxBlocks})
+	if err != nil {
+		return nil, malformed("in a base: " + err.Error())
+	}
+	target, err := s.appendTarget(m.target, m.tokens)
+	if err != nil {
+		return nil, err
+	}
+	m.blocks, err = deflate.Encode(m.blocks, g.firstBit, g.recipes, target)
+	if err != nil {
+		return nil, malformed(err.Error())
+	}
+	return s.outputIn(m.blocks, g.skip)
 }

@@ -16,9 +16,9 @@ func TestParsingStopsAtALimitOnAllTokens(t *testing.T) {
 		fmt.Fprintln(w, i)
 	}
 	w.Close()
-	piece := unparsed{file.Bytes(), 0, file.Len()}
+	piece := unparsed{data: file.Bytes(), to: file.Len()}
 	for count, want := range map[int]error{1: nil, 10: errTooManyTokens} {
-		if _, err := parsePieces(t.Context(), 1, slices.Repeat([]unparsed{piece}, count), 100_000); !errors.Is(err, want) {
+		if _, err := parsePieces(t.Context(), 1, slices.Repeat([]unparsed{piece}, count), 100_000, parseGzip); !errors.Is(err, want) {
 			t.Errorf("%d pieces gave %v", count, err)
 		}
 	}

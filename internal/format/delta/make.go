@@ -1,32 +1,35 @@
 package delta
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
+	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
 const (
-	// window is how much of a file is compared by bytes at a time, against twice
-	// as much of the old one.
-	window = 8 << 20
 	// segmentSize is the output at which a segment is closed.
 	segmentSize = 512 << 10
-	// Small files are compared side by side, in batches of this many bytes.
-	batchSize = 8 << 20
+	// batchSize is how many bytes of files are cut into windows at a time.
+	batchSize = 1 << 30
+	// maxOpen bounds the bytes in the windows that are being compared, or waiting
+	// to be written. Comparing takes about five times as much memory.
+	maxOpen = 48 << 20
 )
 
-// Make writes a patch for the pairs, and tries each segment before it does. It
-// leaves out what a patch wouldn't shrink. The same pairs give the same bytes,
-// with any number of workers.
+// Make writes a patch for the pairs. It leaves out what a patch wouldn't shrink.
+// The same pairs give the same bytes, with any number of workers.
 func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int, patch io.Writer) (Stats, error) {
-	m := &maker{objects: objects, workers: workers}
 	var total Stats
 	write := func(segments []made) error {
 		for _, s := range segments {
@@ -38,14 +41,13 @@ func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int,
 		}
 		return nil
 	}
+	m := maker{objects: objects, workers: workers, widening: new(sync.Mutex)}
 	for batch := range batches(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) }) {
-		var err error
-		if len(batch) == 1 {
-			err = m.patchFile(ctx, batch[0], write)
-		} else {
-			err = m.patchSmallFiles(ctx, batch, write)
-		}
+		windows, err := inParallel(ctx, workers, batch, m.windowsOf)
 		if err != nil {
+			return Stats{}, err
+		}
+		if err := m.compareAll(ctx, slices.Concat(windows...), write); err != nil {
 			return Stats{}, err
 		}
 	}
@@ -97,83 +99,117 @@ func inParallel[In, Out any](ctx context.Context, workers int, items []In, do fu
 type maker struct {
 	objects object.Getter
 	workers int
+	// widening lets one window at a time take more memory than it asked for.
+	widening *sync.Mutex
 }
 
 // made is an encoded segment.
 type made struct {
 	encoded []byte
 	Stats
+	// poor says that over a quarter of its target was not found.
+	poor bool
 }
 
-// patchSmallFiles gives each worker a file at a time, and emits the segments in order.
-func (m *maker) patchSmallFiles(ctx context.Context, pairs []Pair, emit func([]made) error) error {
-	alone := &maker{objects: m.objects, workers: 1}
-	results, err := inParallel(ctx, m.workers, pairs, func(ctx context.Context, p Pair) (all []made, _ error) {
-		err := alone.patchFile(ctx, p, func(segments []made) error {
-			all = append(all, segments...)
+// compareAll compares windows side by side, and emits their segments in order.
+func (m maker) compareAll(ctx context.Context, windows []window, emit func([]made) error) error {
+	total := 0
+	for _, w := range windows {
+		total = min(total+w.weight(), maxOpen)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(m.workers)
+	open := semaphore.NewWeighted(maxOpen)
+	emitted := make(chan struct{}) // all the windows so far
+	close(emitted)
+	for _, w := range windows {
+		if err := open.Acquire(ctx, int64(w.weight())); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		turn, next := emitted, make(chan struct{})
+		emitted = next
+		share := m // of the workers, which matters when they outnumber the windows
+		share.workers = int(math.Ceil(float64(m.workers) * float64(w.weight()) / float64(total)))
+		group.Go(func() error {
+			defer open.Release(int64(w.weight()))
+			segments, err := share.compare(ctx, w)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if err := emit(segments); err != nil {
+				return err
+			}
+			close(next)
 			return nil
 		})
-		return all, err
-	})
-	if err != nil {
-		return err
 	}
-	return emit(slices.Concat(results...))
+	return group.Wait()
 }
 
-func (m *maker) patchFile(ctx context.Context, p Pair, emit func([]made) error) error {
-	dropped, added := p.changed()
-	if len(dropped) == 0 || len(added) == 0 {
-		return nil
+// compare makes a window's segments.
+func (m maker) compare(ctx context.Context, w window) ([]made, error) {
+	if w.coding == nil {
+		return m.compareBytes(ctx, w.base, w.wanted)
 	}
-	if sizeOf(p.New) > sampleFrom {
-		if saving, err := Estimate(ctx, m.objects, p); saving == 0 {
-			return err
-		}
-	}
-	added, err := m.patchGzip(ctx, p, dropped, added, emit)
+	segments, left, err := m.compareTokens(ctx, w)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for goal := range batches(added, window, func(c manifest.Chunk) int { return int(c.Size) }) {
-		middle := goal[len(goal)/2]
-		both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{p.around(dropped, middle, 2*window), goal}, m.load)
-		if err != nil {
-			return err
-		}
-		if _, err := m.emitSegments(ctx, compareBytes(both[0], both[1]), goal, emit); err != nil {
-			return err
+	if len(left) == 0 && !slices.ContainsFunc(segments, func(s made) bool { return s.poor }) {
+		return segments, nil
+	}
+	// What wasn't found may have moved.
+	if wide := w.reaching(farReach); len(wide.base) > len(w.base) {
+		m.widening.Lock()
+		defer m.widening.Unlock()
+		if segments, left, err = m.compareTokens(ctx, wide); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	if len(left) == 0 {
+		return segments, nil
+	}
+	more, err := m.compareBytes(ctx, w.baseByBytes(left), left)
+	return append(segments, more...), err
 }
 
-func (m *maker) load(ctx context.Context, chunks []manifest.Chunk) (*content, error) {
+func (m maker) compareBytes(ctx context.Context, base, wanted []manifest.Chunk) ([]made, error) {
+	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{base, wanted}, m.load)
+	if err != nil {
+		return nil, err
+	}
+	segments, _, err := m.segments(ctx, compareBytes(both[0], both[1]), wanted)
+	return segments, err
+}
+
+// compareTokens also returns the chunks that it couldn't shrink.
+func (m maker) compareTokens(ctx context.Context, w window) (_ []made, left []manifest.Chunk, _ error) {
+	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{w.base, w.goal}, m.load)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := w.coding.compare(ctx, m.workers, both[0], both[1])
+	if errors.Is(err, errTooManyTokens) {
+		return nil, w.wanted, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return m.segments(ctx, c, w.wanted)
+}
+
+func (m maker) load(ctx context.Context, chunks []manifest.Chunk) (*content, error) {
 	return load(ctx, m.objects, chunks)
 }
 
-// around returns up to size bytes of the dropped chunks: those nearest to where
-// a chunk of the new file would lie in the old, if the file grew evenly.
-func (p Pair) around(dropped []manifest.Chunk, c manifest.Chunk, size int) []manifest.Chunk {
-	centre := func(c manifest.Chunk) float64 { return float64(c.Offset + c.Size/2) }
-	place := centre(c) * float64(sizeOf(p.Old)) / float64(sizeOf(p.New))
-	for excess := sizeOf(dropped) - size; excess > 0 && len(dropped) > 1; {
-		first := dropped[0]
-		last := dropped[len(dropped)-1]
-		if place-centre(first) > centre(last)-place {
-			excess -= int(first.Size)
-			dropped = dropped[1:]
-		} else {
-			excess -= int(last.Size)
-			dropped = dropped[:len(dropped)-1]
-		}
-	}
-	return dropped
-}
-
-// emitSegments covers those chunks of a comparison's goal that are wanted, which are
-// in order. It returns those that it couldn't shrink.
-func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manifest.Chunk, emit func([]made) error) (left []manifest.Chunk, _ error) {
+// segments covers those chunks of a comparison's goal that are wanted, which are
+// in order. It also returns those that it couldn't shrink.
+func (m maker) segments(ctx context.Context, c *comparison, wanted []manifest.Chunk) (_ []made, left []manifest.Chunk, _ error) {
 	var spans []span
 	starts := c.goal.starts
 	for i, chunk := range c.goal.chunks {
@@ -189,17 +225,17 @@ func (m *maker) emitSegments(ctx context.Context, c *comparison, wanted []manife
 	}
 	segments, err := inParallel(ctx, m.workers, spans, func(ctx context.Context, chunks span) (segment made, _ error) {
 		if ctx.Err() == nil {
-			segment.encoded, segment.Stats = c.segment(chunks)
+			segment = c.segment(chunks)
 		}
 		return segment, ctx.Err()
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i, s := range segments {
 		if s.encoded == nil {
 			left = append(left, c.goal.chunks[spans[i].first:spans[i].end]...)
 		}
 	}
-	return left, emit(slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }))
+	return slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }), left, nil
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/delta/deflate"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -32,19 +31,22 @@ type segment struct {
 	baseSize   int
 	outputs    []int // the objects' sizes
 	check      checksum
-	gzip       *gzipSteps // nil if the source and the target are plain bytes
+	steps      steps // nil if the source and the target are plain bytes
 	targetSize int
 	edits      []byte // for each: how many literals, how many bytes to copy, and from where
 	literals   []byte
 }
 
-// gzipSteps leads from the bases to a source of tokens, and from a target of
+// steps lead from a segment's bases to a source of tokens, and from a target of
 // tokens to the objects.
-type gzipSteps struct {
-	runs     []deflate.Run
-	recipes  []deflate.Recipe
-	firstBit int // of the first block, within its byte
-	skip     int // the bytes of the blocks that come before the objects
+type steps interface {
+	kind() byte
+	// work is what they add to the segment's.
+	work(*segment) int
+	// append adds their encoding.
+	append([]byte) []byte
+	// rebuild returns the objects' bytes, end to end, given those of the bases.
+	rebuild(*segment, *scratch) ([]byte, error)
 }
 
 // A checksum covers the IDs of a segment's objects. It detects a wrong patch. What
@@ -68,14 +70,10 @@ func (s *segment) outputSize() (size int) {
 
 // work is the segment's share of [Stats.Work].
 func (s *segment) work() uint64 {
-	const perObject, perBlock, perGzipByte = 10_000, 20_000, 4
+	const perObject = 10_000
 	work := perObject*(1+len(s.bases)+len(s.outputs)) + s.baseSize + s.outputSize()
-	if s.gzip != nil {
-		blocks := len(s.gzip.recipes)
-		for _, run := range s.gzip.runs {
-			blocks += run.Blocks
-		}
-		work += perBlock*blocks + perGzipByte*(s.baseSize+s.targetSize)
+	if s.steps != nil {
+		work += s.steps.work(s)
 	}
 	return uint64(work)
 }
@@ -125,17 +123,9 @@ func (s *segment) encode() []byte {
 	b = appendNumbers(b, s.baseSize, len(s.outputs))
 	b = appendNumbers(b, s.outputs...)
 	b = append(b, s.check[:]...)
-	if g := s.gzip; g != nil {
-		b[0] = kindGzip
-		b = appendNumbers(b, s.targetSize, g.firstBit, g.skip, len(g.runs))
-		for _, run := range g.runs {
-			b = appendNumbers(b, run.Start, run.Blocks)
-		}
-		b = appendNumbers(b, len(g.recipes))
-		for _, r := range g.recipes {
-			b = appendNumbers(b, int(r.Coding), r.Tokens, r.Head.Len)
-			b = append(b, r.Head.Bytes...)
-		}
+	if s.steps != nil {
+		b[0] = s.steps.kind()
+		b = s.steps.append(appendNumbers(b, s.targetSize))
 	}
 	b = appendNumbers(b, len(s.edits))
 	b = append(b, s.edits...)
@@ -160,7 +150,7 @@ func decodeSegment(b []byte) (*segment, error) {
 	s.targetSize = s.outputSize()
 	if kind == kindGzip {
 		s.targetSize = f.number(maxTokens)
-		s.gzip = decodeGzipSteps(f)
+		s.steps = decodeGzipSteps(f)
 	}
 	s.edits = f.bytes(f.number(maxEncoded))
 	s.literals = f.rest
@@ -168,26 +158,6 @@ func decodeSegment(b []byte) (*segment, error) {
 		return nil, malformed("a segment is cut short, or past a limit")
 	}
 	return s, nil
-}
-
-func decodeGzipSteps(f *fields) *gzipSteps {
-	g := new(gzipSteps)
-	g.firstBit = f.number(7)
-	g.skip = f.number(2 * maxTokens)
-	g.runs = make([]deflate.Run, f.number(maxBlocks))
-	for i := range g.runs {
-		g.runs[i].Start = f.number(8 * maxBases)
-		g.runs[i].Blocks = f.number(maxBlocks)
-	}
-	g.recipes = make([]deflate.Recipe, f.number(maxBlocks))
-	for i := range g.recipes {
-		r := &g.recipes[i]
-		r.Coding = deflate.Coding(f.number(int(deflate.ZlibCoded)))
-		r.Tokens = f.number(maxTokens)
-		r.Head.Len = f.number(8 * maxEncoded)
-		r.Head.Bytes = f.bytes((r.Head.Len + 7) / 8)
-	}
-	return g
 }
 
 func appendNumbers(b []byte, numbers ...int) []byte {

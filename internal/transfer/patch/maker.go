@@ -29,7 +29,7 @@ const (
 )
 
 // makerWorkers leaves a core for the publish that is being committed meanwhile.
-func makerWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 8) }
+func makerWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 16) }
 
 // A Maker makes an origin node's patches, beside publishing and never in its way.
 // Every node of one release makes the same objects, so a mirror may mix sources.

@@ -53,7 +53,10 @@ func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, e
 		return plan{}, nil
 	}
 	bySize := slices.SortedStableFunc(slices.Values(candidates), func(a, b candidate) int { return cmp.Compare(b.added, a.added) })
-	largest := bySize[:min(samples, len(bySize))]
+	largest := bySize
+	if len(bySize) > 2*samples {
+		largest = bySize[:samples]
+	}
 	rest := bySize[len(largest):]
 	var drawn []candidate
 	if totalAdded(rest) >= enough {

@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This prices a patch between each two files named: its bytes, and the time to
+// This prices a patch between each two files named: its bytes, and the CPU time to
 // estimate, make and apply it.
 //
 //	go run journal/experiments/patches/main.go OLD NEW [OLD NEW]...
@@ -13,11 +13,12 @@ import (
 	"log"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
-	"github.com/harborline/slipway/internal/delta"
-	"github.com/harborline/slipway/internal/manifest"
-	"github.com/harborline/slipway/internal/object"
+	"github.com/harborline/slipway/internal/format/delta"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // records checks each read against its hash, as a store does.
@@ -66,7 +67,7 @@ func main() {
 			options := delta.ApplyOptions{Bases: held, Put: func(object.Object) error { return nil }, MaxWork: stats.Work, Workers: workers}
 			return best(func() error { return delta.Apply(ctx, bytes.NewReader(patch.Bytes()), options) })
 		}
-		times := fmt.Sprintf("estimate %v; on 1 and 4 cores: make %v, %v; apply %v, %v", estimate, making(1), making(4), applying(1), applying(4))
+		times := fmt.Sprintf("CPU: estimate %v, make %v, apply %v", estimate, making(1), applying(1))
 		_, sent := records{}.add(patch.Bytes())
 		fmt.Printf("%s: whole %d, patched %d; work %d ms; %s\n", names[1], whole, sent+whole-int(stats.Replaces), stats.Work/1e6, times)
 	}
@@ -75,11 +76,18 @@ func main() {
 func best(do func() error) time.Duration {
 	least := time.Hour
 	for range 3 {
-		start := time.Now()
+		start := spent()
 		check(do())
-		least = min(least, time.Since(start))
+		least = min(least, spent()-start)
 	}
 	return least.Round(100 * time.Microsecond)
+}
+
+// spent is the process's CPU time, which a busy machine disturbs less than the clock's.
+func spent() time.Duration {
+	var usage syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func read(name string) []byte {

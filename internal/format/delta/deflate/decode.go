@@ -91,6 +91,9 @@ func (d *blockDecoder) appendCoded(tokens []byte) ([]byte, error) {
 		spareBits = 57 - 48
 		// A round appends no more than a literal for each spare bit, and one more token.
 		roundBytes = spareBits + 1 + escapedSize
+		// A match of 258 bytes has a symbol of its own. RFC 1951 forbids spelling it
+		// with the one before, and its token wouldn't tell that it had been.
+		longWay = (literalSymbols-2)<<8 | 255
 	)
 	data := d.data
 	bit := d.bit
@@ -123,7 +126,7 @@ func (d *blockDecoder) appendCoded(tokens []byte) ([]byte, error) {
 			length := uint32(lengths.base) + uint32(word)&(1<<(lengths.extra&15)-1)
 			word >>= lengths.extra & 15
 			entry = d.distances.decode(word)
-			if entry == 0 || entry.symbol() >= distanceSymbols {
+			if entry == 0 || entry.symbol() >= distanceSymbols || uint32(symbol)<<8|length == longWay {
 				return nil, ErrMalformed
 			}
 			word >>= entry.length()

@@ -178,10 +178,29 @@ func FuzzParse(f *testing.F) {
 		for _, b := range file.Blocks {
 			recipes = append(recipes, file.Recipe(b))
 		}
-		if _, err := Encode(nil, 0, recipes, file.Tokens); err != nil {
-			t.Fatal(err)
+		if again, err := Encode(nil, 0, recipes, file.Tokens); err != nil || !bytes.Equal(again, data) {
+			t.Fatalf("the file isn't made again: %v", err)
 		}
 	})
+}
+
+func TestAMatchSpelledTheLongWayIsMadeAgain(t *testing.T) {
+	var literals [len(fixedLengths.literals)]uint16
+	assignCodes(literals[:], fixedLengths.literals[:])
+	w := bitWriter{bytes: []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0}}
+	w.write(typeFixed<<1|1, typeBits)
+	w.write(uint64(literals['a']), 8)
+	w.write(uint64(literals[284])|31<<8, 8+5+5) // and a distance of 1
+	w.write(uint64(literals[endOfBlock]), 7)
+	data := append(w.finish().Bytes, make([]byte, 8)...)
+	file := parse(data, 500)
+	var recipes []Recipe
+	for _, b := range file.Blocks {
+		recipes = append(recipes, file.Recipe(b))
+	}
+	if again, err := Encode(nil, 0, recipes, file.Tokens); err != nil || !bytes.Equal(again, data) {
+		t.Fatalf("made %x of %x: %v", again, data, err)
+	}
 }
 
 func FuzzEncode(f *testing.F) {

@@ -47,9 +47,6 @@ func (f *File) Recipe(b Block) Recipe {
 
 // Encode makes blocks from their recipes and tokens, in dst's memory. The first
 // begins that many bits into a byte. Tokens take at most twice their bytes.
-//
-// The result is the original unless that spelled a match of 258 bytes the long
-// way, as RFC 1951 forbids. So whoever makes recipes should try them.
 func Encode(dst []byte, firstBit int, recipes []Recipe, tokens []byte) ([]byte, error) {
 	w := &bitWriter{bytes: dst[:0], count: firstBit & 7}
 	for _, r := range recipes {
