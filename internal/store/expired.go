@@ -141,7 +141,10 @@ func (e *expiredObjects) isExpiredLocked(id object.ID, checked map[object.ID]boo
 	}
 	checked[id] = true // and if it isn't expired, nothing more is asked
 	found, err := e.index.Get(id)
-	if err != nil || !found.Exists() || !e.entries.isUnneeded(found.Item) || e.refs.IsWanted(id) {
+	if err != nil || !found.Exists() || e.refs.IsWanted(id) {
+		return false
+	}
+	if !e.entries.isUnneeded(found.Item) && !e.entries.staysExpired(id) {
 		return false
 	}
 	unexplained := int(found.Refs)

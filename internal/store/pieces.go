@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"iter"
 	"slices"
 	"sync"
@@ -12,12 +11,8 @@ import (
 	"github.com/harborline/slipway/internal/store/refs"
 )
 
-const (
-	// piecesPrefix and a batch's hash are the catalog's key for a batch of short IDs.
-	piecesPrefix   = "withdrawn-pieces/"
-	piecesPerBatch = 1024
-	shortIDSize    = 8
-)
+// piecesPrefix and a batch's hash are the catalog's key for a batch of short IDs.
+const piecesPrefix = "withdrawn-pieces/"
 
 // A pieceSet remembers the objects of the files that have been taken down. An order names no chunks, and
 // their list is erased, but those that another file shares must still be known when that file goes.
@@ -25,37 +20,26 @@ const (
 // It keeps 8 bytes of each ID, for good. A false match only hastens the end of an object that nothing needs.
 type pieceSet struct {
 	catalog refs.Catalog
-	sorted  atomic.Pointer[[]uint64] // replaced under mu
+	sorted  atomic.Pointer[shortIDs] // replaced under mu
 
 	mu      sync.Mutex // never held across I/O
 	unsaved []uint64
 }
 
 func loadPieces(catalog refs.Catalog) *pieceSet {
-	var all []uint64
-	for _, batch := range catalog.Under(piecesPrefix) {
-		for ; len(batch) >= shortIDSize; batch = batch[shortIDSize:] {
-			all = append(all, binary.BigEndian.Uint64(batch))
-		}
-	}
-	slices.Sort(all)
+	all := loadShortIDs(catalog, piecesPrefix)
 	p := &pieceSet{catalog: catalog}
 	p.sorted.Store(&all)
 	return p
 }
 
-func shortID(id object.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
-
-func (p *pieceSet) has(id object.ID) bool {
-	_, found := slices.BinarySearch(*p.sorted.Load(), shortID(id))
-	return found
-}
+func (p *pieceSet) has(id object.ID) bool { return p.sorted.Load().has(id) }
 
 // add waits for no disk.
 func (p *pieceSet) add(ids iter.Seq[object.ID]) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var added []uint64
+	var added shortIDs
 	for id := range ids {
 		if !p.has(id) {
 			added = append(added, shortID(id))
@@ -78,15 +62,7 @@ func (p *pieceSet) save() error {
 	if len(unsaved) == 0 {
 		return nil
 	}
-	batches := map[string][]byte{}
-	for some := range slices.Chunk(unsaved, piecesPerBatch) {
-		var batch []byte
-		for _, short := range some {
-			batch = binary.BigEndian.AppendUint64(batch, short)
-		}
-		batches[piecesPrefix+object.Sum(batch).String()] = batch
-	}
-	if err := p.catalog.SetAll(batches); err != nil {
+	if err := p.catalog.SetAll(batchesOf(piecesPrefix, unsaved)); err != nil {
 		return err
 	}
 	p.mu.Lock()

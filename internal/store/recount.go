@@ -22,7 +22,7 @@ const leastWanted = 64
 // countHeld seals and counts the held trees that the index does not know to be
 // whole. What they lack is listed as damage, in the refs' order of priority.
 func (rc *refCounter) countHeld(ctx context.Context) error {
-	defer rc.entries.reviewKeptBack()
+	defer rc.reviewKeptBack()
 	if rc.entries.awaitsRefetch() {
 		return nil // the seals prove nothing yet
 	}
@@ -167,6 +167,9 @@ func (rc *refCounter) clearCounts(ctx context.Context) error {
 	rc.log.Info("counting the store's references again; writes wait for that")
 	if err := rc.withholder.keepBack(); err != nil {
 		return err
+	}
+	if err := rc.saveKeptBack(); err != nil { // a store that can't write must still recount
+		rc.log.Warn("could not yet save which pieces of taken-down files the store withholds", "error", err)
 	}
 	rc.entries.mu.Lock()
 	exact := !rc.entries.undercounted && len(rc.entries.overcounted) == 0 && len(rc.entries.unrecounted) == 0

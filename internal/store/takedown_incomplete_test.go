@@ -159,3 +159,67 @@ func TestAnObjectThatCanBeReadAgainIsNotGivenUp(t *testing.T) {
 	}
 	wantSound(t, s)
 }
+
+// openBeforeANodeIsLost returns a store in which only version 1, which has expired, has the piece of a file that it never had.
+// Version 2 has a node that is about to be lost with its counts, after which nothing shows what it needs.
+func openBeforeANodeIsLost(t *testing.T, options setup, hold func(*Store)) (_ *Store, kept *tree, piece object.ID) {
+	file := noise(7, 300_000)
+	s, kept := open(t, options), build(t, files{"dir/kept": noise(8, 3000)})
+	check(t, s.Lease("upload"))
+	publish(t, s, 1, build(t, files{"edition": file[:len(file)-1]}))
+	publish(t, s, 2, kept)
+	hold(s)
+	check(t, errors.Join(s.Expire(1), s.MarkDisclosed(), s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx)))
+	corrupt(t, s, kept.nodes()[0])
+	check(t, s.scrub(ctx, unthrottled))
+	s.distrustCounts()
+	return s, kept, piecesOf(t, file)[0].ID
+}
+
+func TestAnUnknownPieceStaysWithheldWhileTheStoreIsInQuarantine(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]func(*Store) error{
+		"a restart":                 func(s *Store) error { return errors.Join(s.Recheck(ctx), s.Close()) },
+		"a kill":                    func(s *Store) error { defer kill(s); return errors.Join(s.Recheck(ctx), s.checkpoint()) },
+		"a kill during the recount": func(s *Store) error { defer kill(s); return errors.Join(s.clearCounts(ctx), s.checkpoint()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := onePack()
+			options.TakesUploads = true
+			s, kept, piece := openBeforeANodeIsLost(t, options, func(*Store) {})
+			check(t, restart(s))
+			s = open(t, options)
+			defer kill(s)
+			for _, when := range []string{"before", "after"} {
+				if !s.Holds(piece) || isGivenByHash(s, piece) {
+					t.Errorf("%s a collection the piece is gone, or would be given by hash", when)
+				}
+				wantWithheld(t, s, kept.objects[0].ID, false)
+				check(t, s.Collect(ctx))
+			}
+			heal(t, s, kept)
+			check(t, s.Recheck(ctx))
+			if left := loadShortIDs(s.catalog, keptBackPrefix); len(left) > 0 {
+				t.Errorf("the catalog still lists %d objects after the repair", len(left))
+			}
+		})
+	}
+}
+
+func TestAnUnknownPieceThatAReaderHoldsIsWithheldWhileTheStoreIsInQuarantine(t *testing.T) {
+	t.Parallel()
+	options := onePack()
+	options.TakesUploads = true
+	s, _, piece := openBeforeANodeIsLost(t, options, func(s *Store) {
+		_, _, err := s.Acquire(1)
+		check(t, err)
+	})
+	defer kill(s)
+	check(t, errors.Join(s.Recheck(ctx), s.Collect(ctx)))
+	if !s.Holds(piece) || isGivenByHash(s, piece) {
+		t.Error("the piece is gone, or would be given by hash")
+	}
+	file := noise(7, 300_000)
+	publish(t, s, 3, build(t, files{"again": file[:len(file)-1]}))
+	wantWithheld(t, s, piece, false)
+}

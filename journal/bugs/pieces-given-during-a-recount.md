@@ -15,8 +15,11 @@ A node that never had the chunk list can't tell the pieces. This page once said 
 0.7.0 still gave a piece that was public there as part of an expired file, and was not yet freed. It was withheld before and after a recount, but not during one. To withhold every uncounted object would stop all reads by hash during a recount, and a damaged version's repair.
 So the old counts now stand until the recount begins, and it first lists what they withhold (`store/keptback.go`). That stays withheld until every tree has been counted. A first draft listed only objects with no count, and so missed the usual case, in which the expired version still counts the piece.
 
-The list is in memory. What remains needs a second fault: a server that has also lost a manifest node with its counts, and so quarantined its packs, gives such a piece if it restarts before that node is repaired. It also gives one that a reader's expired version holds meanwhile.
+The list was first kept in memory. So a server that had also lost a manifest node with its counts, and so quarantined its packs, gave such a piece if it restarted before the repair, or if a reader's expired version held it.
+Now the list is in the catalog before any count is cleared, and leaves it only once the repair is durable. It also tells which of a reader's counts are an expired version's.
 
-**Test.** `TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt` and `TestAnUnknownPieceThatWasPublicIsWithheldDuringARecount`, each seen to fail without its fix. `TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount` needed no new fix.
+What remains has no counts to make a list from: a mirror that loses its index and a manifest node at once, or a quarantine that began before the order. A store that can't write keeps the list in memory until it can.
+
+**Test.** `TestAPieceThatIsUploadedAgainIsWithheldWhileTheCountsAreInDoubt` and `TestAnUnknownPieceThatWasPublicIsWithheldDuringARecount`, each seen to fail without its fix. So were `TestAnUnknownPieceStaysWithheldWhileTheStoreIsInQuarantine` and `TestAnUnknownPieceThatAReaderHoldsIsWithheldWhileTheStoreIsInQuarantine`. `TestAnUnknownPieceThatIsUploadedStaysPrivateDuringARecount` needed no new fix.
 
 **Cost.** During a recount, a node gives no chunk that a mended file shares with the withdrawn one, until it has counted that file. While an order is in force, a recount reads the index once more. If over 262,144 objects are withheld, it gives nothing by hash that it has yet to count.
