@@ -287,6 +287,7 @@ func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *test
 }
 
 // The leader takes connections, as a paused one does. So it has 4 s to tell of a recovery, from when it is asked.
+// An addition to a stage always waits for that, since it couldn't come back after a recovery.
 func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
@@ -308,7 +309,7 @@ func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 		})
 		began := time.Now()
 		check(t, client.Upload(t.Context(), id, records))
-		testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
+		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: "s"}, testcluster.Sequence(changes)))
 		if took := time.Since(began); took < 4*time.Second || took > 4700*time.Millisecond {
 			t.Errorf("it took %v", took)
 		}
