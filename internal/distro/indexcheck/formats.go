@@ -99,7 +99,7 @@ func (c *checker) readPacman(index string) error {
 	info, err := c.parse(indexfile.Pacman, index, func(file *indexfile.File) {
 		want := expectationOf(path.Dir(index), file)
 		c.expect(index, want)
-		if signature := want.path + ".sig"; file.Signed && !c.needsNo(want.path) && !c.needsNo(signature) && !c.tree.has(signature) {
+		if signature := want.path + indexfile.PacmanSignature; file.Signed && !c.needsNo(want.path) && !c.needsNo(signature) && !c.tree.has(signature) {
 			c.wrong(index, signature, fs.ErrNotExist)
 		}
 	})

@@ -125,7 +125,7 @@ func SignatureOf(format Format, index string) string {
 	case format == Repomd:
 		return index + ".asc"
 	case format == Pacman:
-		return index + ".sig"
+		return index + PacmanSignature
 	}
 	return ""
 }

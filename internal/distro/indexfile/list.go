@@ -33,7 +33,22 @@ type Record struct {
 	// sum is the start of the SHA-256, or else of another hash.
 	sum  uint64
 	kind sumKind
+	// Signature is set for a pacman package's detached signature, whose Name is the package's and [PacmanSignature].
+	Signature Signing
 }
+
+// PacmanSignature ends the name of a package's or a database's detached signature.
+const PacmanSignature = ".sig"
+
+// Signing is what a pacman database says of a package's signature.
+type Signing uint8
+
+// A database need not hold its packages' signatures, so one that it lacks may still be in use.
+const (
+	NoSignature Signing = iota
+	MayBeSigned
+	Signed
+)
 
 type sumKind uint8
 
@@ -76,6 +91,18 @@ func (p *part) add(file *File) {
 			r.kind, r.sum = otherSum, maphash.Bytes(seed, text)
 		}
 	}
+	p.addRecord(r)
+}
+
+func (p *part) addSignature(of *File) {
+	r := Record{Name: string(of.Name) + PacmanSignature, Size: UnknownSize, Signature: MayBeSigned}
+	if of.Signed {
+		r.Signature = Signed
+	}
+	p.addRecord(r)
+}
+
+func (p *part) addRecord(r Record) {
 	p.addNames(r.Name)
 	p.records = append(p.records, r)
 	p.bytes += recordBytes + len(r.Name)
@@ -111,8 +138,12 @@ func ReadList(format Format, plain io.Reader, earlier *List) (*List, error) {
 		if file.Primary {
 			list.Primary = string(file.Name)
 		}
-		if all.bytes <= maxListBytes {
-			all.add(file)
+		if all.bytes > maxListBytes {
+			return
+		}
+		all.add(file)
+		if format == Pacman {
+			all.addSignature(file)
 		}
 	})
 	if all.bytes > maxListBytes {
@@ -147,7 +178,9 @@ func (l *List) Without(other *List) iter.Seq[Record] {
 	}
 }
 
-func (r Record) key() uint64 { return maphash.String(seed, r.Name) + 31*r.sum + uint64(r.Size) }
+func (r Record) key() uint64 {
+	return maphash.String(seed, r.Name) + 31*r.sum + uint64(r.Size) + uint64(r.Signature)
+}
 
 // overlap returns the parts that two lists share, and the keys of the other's remaining records.
 func (l *List) overlap(other *List) (shared map[*part]bool, known map[uint64]bool) {

@@ -1,12 +1,15 @@
 package commit
 
 import (
+	"archive/tar"
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -132,6 +135,38 @@ func TestAnIndexChangesOnlyWithItsSignature(t *testing.T) {
 		{name: "signed again", base: signed, send: release + " Release.gpg=2", want: "~Release ~Release.gpg"},
 		{name: "no longer signed", base: signed, send: release + " -Release.gpg", want: "~Release -Release.gpg"},
 		{name: "no index", base: signed, send: "a.db=2", want: "~a.db"},
+	})
+}
+
+// pacmanDatabase names a word that stands for a database of the package a.pkg, whose entry has some more fields.
+func pacmanDatabase(t *testing.T, word, fields string) string {
+	var db bytes.Buffer
+	w, desc := tar.NewWriter(&db), "%FILENAME%\na.pkg\n\n"+fields
+	err := w.WriteHeader(&tar.Header{Name: "a-1/desc", Size: int64(len(desc))})
+	_, writeErr := w.Write([]byte(desc))
+	m := newMemory(t)
+	m.check(errors.Join(err, writeErr, w.Close()))
+	entry, err := manifest.BuildFile(&db, m.Put)
+	m.check(err)
+	builtFiles.Store(word, builtFile{entry, m.objects})
+	return "os/core.db=" + word
+}
+
+func TestAPacmanPackageKeepsItsSignature(t *testing.T) {
+	const bare, both, broken = "os/a.pkg= ", "os/a.pkg= os/a.pkg.sig= ", `names "os/a.pkg.sig", which would be missing;`
+	signed, plain := pacmanDatabase(t, "signed.db", "%PGPSIG%\nAAAA\n"), pacmanDatabase(t, "plain.db", "")
+	runOnBase(t, []row{
+		{name: "deleted", base: both + signed, send: "-os/a.pkg.sig", want: broken},
+		{name: "deleted, and not in the database", base: both + plain, send: "-os/a.pkg.sig", want: broken},
+		{name: "deleted with a new database", base: both + signed, send: "-os/a.pkg.sig " + plain, want: broken},
+		{name: "deleted meanwhile", base: both, meanwhile: "-os/a.pkg.sig", send: signed, want: broken},
+		{name: "never sent", base: bare + plain, send: signed, want: broken},
+		{name: "never signed", base: bare, send: plain, want: "+os/core.db"},
+		{name: "missing already", base: bare + signed, send: pacmanDatabase(t, "other.db", "%PGPSIG%\nAAAA\n\n%X%\n"), want: "~os/core.db"},
+		{name: "signed again", base: both + signed, send: "os/a.pkg.sig=2", want: "~os/a.pkg.sig"},
+		{name: "through a symlink", base: bare + "pool/s= os/a.pkg.sig>../pool/s " + signed, send: "-pool/s", want: broken},
+		{name: "gone with its package", base: both + signed, send: "-os/a.pkg -os/a.pkg.sig -os/core.db", want: "-os/a.pkg -os/a.pkg.sig -os/core.db"},
+		{name: "its package is left out on purpose", base: "os/b.pkg= .slipwaypartial=a.pkg", send: signed, want: "+os/core.db"},
 	})
 }
 

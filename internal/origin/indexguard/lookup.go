@@ -48,12 +48,27 @@ func (l *lookup) judge(r indexfile.Record) (name, wrong string, _ error) {
 		return name, "", err
 	case file.Kind != manifest.File && l.forms != nil:
 		return l.judgeOtherForms(indexfile.Stem(r.Name))
+	case file.Kind != manifest.File && r.Signature != indexfile.NoSignature:
+		lacked, err := l.lacksSignature(name)
+		if lacked && r.Signature == indexfile.Signed {
+			wrong = missing
+		}
+		return name, wrong, err
 	case file.Kind != manifest.File:
 		return name, missing, nil
 	case r.Contradicts(file.Sum), r.Size != indexfile.UnknownSize && uint64(r.Size) != file.Size:
 		return name, otherBytes, nil
 	}
 	return name, "", nil
+}
+
+// lacksSignature reports whether a pacman package is there, and its signature isn't.
+func (l *lookup) lacksSignature(name string) (bool, error) {
+	if signature, err := l.find(name); err != nil || signature.Kind == manifest.File {
+		return false, err
+	}
+	signed, err := l.find(strings.TrimSuffix(name, indexfile.PacmanSignature))
+	return signed.Kind == manifest.File, err
 }
 
 func (l *lookup) judgeOtherForms(stem string) (name, wrong string, _ error) {

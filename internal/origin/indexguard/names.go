@@ -236,6 +236,9 @@ func (c *check) lookUp(records iter.Seq[indexfile.Record], unchanged bool) error
 		if err == nil && wrong == "" && unchanged && r.HasOtherSum() {
 			wrong, err = c.judgeReplacement(name)
 		}
+		if err == nil && r.Signature == indexfile.MayBeSigned {
+			wrong, err = c.judgeLostSignature(name)
+		}
 		if err != nil {
 			return err
 		}
@@ -260,6 +263,18 @@ func (c *check) judgeReplacement(name string) (wrong string, _ error) {
 		wrong = otherBytes
 	}
 	return wrong, cmp.Or(oldErr, newErr)
+}
+
+// judgeLostSignature takes a signature that the first tree has as one that clients ask for.
+func (c *check) judgeLostSignature(name string) (wrong string, _ error) {
+	if lacked, err := c.now.lacksSignature(name); err != nil || !lacked {
+		return "", err
+	}
+	was, err := c.previous.find(name)
+	if was.Kind == manifest.File {
+		wrong = missing
+	}
+	return wrong, err
 }
 
 // verdict leaves out the names that are broken in the first tree too.
