@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -73,7 +75,7 @@ func (m *Mirror) locate(ctx context.Context) {
 
 // poll keeps the mirror's state current until ctx ends.
 func (m *Mirror) poll(ctx context.Context) {
-	pause := leastPause
+	pause, changes := leastPause, rate.NewLimiter(rate.Every(leastPause/10), 100)
 	for ctx.Err() == nil {
 		began, last := time.Now(), m.state.Load()
 		next, err := m.ask(ctx, last)
@@ -89,8 +91,8 @@ func (m *Mirror) poll(ctx context.Context) {
 		case !changed:
 			pause = leastPause
 			delay.For(ctx, leastPause-time.Since(began))
-		default: // a server that keeps changing its story gets no busy loop
-			delay.For(ctx, leastPause/10-time.Since(began))
+		default: // a death goes unseen between polls, so only a server that keeps changing its story is kept waiting
+			_ = changes.Wait(ctx)
 		}
 	}
 }

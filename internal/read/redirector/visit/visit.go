@@ -22,6 +22,8 @@ const (
 	ShortLinger = 15 * time.Second
 	// MaxStale ends a visit whatever is asked for.
 	MaxStale = 30 * time.Minute
+	// shortestTimeout is just under pacman's. A retry comes at once, or after that.
+	shortestTimeout = 9 * time.Second
 	// longestStep is the longest silence that is likelier within a command than between two.
 	longestStep = 30 * time.Second
 	maxRound    = 128
@@ -111,8 +113,12 @@ func (v Visit) isDouble(r Request, quiet time.Duration) bool {
 	if v.Doubled || len(v.Round) == 0 || v.Round[len(v.Round)-1] != r.Entry {
 		return false
 	}
-	// With only this repository in the round, a pause more likely parts two commands.
-	return r.Doubles && quiet < Pause || r.Ordered && len(v.Round) > 1 && !v.Crowded
+	// With only this repository in the round, a repeat more likely begins another command.
+	mayRetry := r.Ordered && len(v.Round) > 1 && !v.Crowded
+	if quiet < Pause {
+		return r.Doubles || mayRetry
+	}
+	return mayRetry && (r.Doubles || quiet >= shortestTimeout)
 }
 
 // BeganWith reports whether a request, which v has taken, is the first of its round.
