@@ -52,7 +52,7 @@ linters:
           deny: *upward
           allow:
             [
-              *format, *schedule,
+              *format, *schedule, *indexfile,
               &base github.com/harborline/slipway/internal/base,
               &protocol github.com/harborline/slipway/internal/protocol,
               &pinlist github.com/harborline/slipway/internal/distro/pinlist,

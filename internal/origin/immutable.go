@@ -128,7 +128,8 @@ func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) 
 	return &state.AddImmutable{Patterns: d.patterns, Head: d.reviewed.Version, Tombstones: d.review.Tombstones(size, d.reviewed.Stamp+1)}, nil
 }
 
-// spareIndexes refuses patterns that would keep one of the newest version's repositories from ever changing again.
+// spareIndexes refuses patterns that match the newest version's indexes. They would not bind those, but may well
+// bind what else the repository rewrites, such as the file that an index's symlink leads to.
 func (d *declaration) spareIndexes(ctx context.Context) error {
 	if d.reviewed.Version == 0 {
 		return nil

@@ -38,7 +38,7 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 			if err != nil {
 				return err
 			}
-			if isLeaf(c.New) && patterns.Match(c.Path) {
+			if isLeaf(c.New) && patterns.Binds(c.Path) {
 				added = append(added, checkpoint.Tombstone{Path: checkpoint.HashPath(c.Path), Sum: c.New.Sum})
 			}
 		}

@@ -50,7 +50,7 @@ func NewLedger(patterns Patterns, past Tombstones) *Ledger {
 
 // Add takes in a change to a tree. It fails with a [RewriteError], or if the tree can't be read.
 func (l *Ledger) Add(ctx context.Context, before manifest.Tree, c manifest.Change) error {
-	matches := l.patterns.Match(c.Path)
+	matches := l.patterns.Binds(c.Path)
 	if c.Old.Kind == manifest.Symlink {
 		if err := l.addSymlink(ctx, before, c.Path, matches); err != nil {
 			return err

@@ -30,7 +30,7 @@ func NewReview(added, settled Patterns, past Tombstones) *Review {
 }
 
 func (r *Review) covers(path string) bool {
-	return r.ledger.patterns.Match(path) && !r.settled.Match(path)
+	return r.ledger.patterns.Binds(path) && !r.settled.Match(path)
 }
 
 // Recorded takes in one change of the permanent record, which outlives versions but has no hashes. These come before any tree.

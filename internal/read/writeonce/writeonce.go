@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -51,6 +52,9 @@ func InForce(declared []checkpoint.Immutable, version uint64) (Patterns, error) 
 	return Compile(patterns)
 }
 
+// Binds reports whether a file's path is write-once. An index never is, or a repository that came after the pattern could never change.
+func (p Patterns) Binds(path string) bool { return p.Match(path) && !indexfile.IsRewritten(path) }
+
 // Match reports whether a pattern matches a file's path, or a folder above it.
 func (p Patterns) Match(path string) bool {
 	if p.rules == nil {
@@ -68,7 +72,7 @@ type Tombstones interface {
 // Holds reports whether a path has never given other bytes than it does in a tree, and never will.
 // The tombstones must be no older than the tree.
 func (p Patterns) Holds(ctx context.Context, tree manifest.Tree, past Tombstones, path string) (bool, error) {
-	if !p.Match(path) {
+	if !p.Binds(path) {
 		return false, nil
 	}
 	file, err := tree.Find(ctx, path) // which follows no symlink
