@@ -75,7 +75,10 @@ func readSegment(in *bufio.Reader) (*segment, error) {
 }
 
 // scratch is the memory for a segment's steps. Fresh pages would cost as much as the steps do.
-type scratch struct{ bases, tokens, target, blocks []byte }
+type scratch struct {
+	bases, tokens, target, blocks []byte
+	zstdScratch
+}
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
@@ -119,7 +122,7 @@ func (s *segment) apply(ctx context.Context, bases object.Getter, put func(objec
 func (s *segment) rebuild(m *scratch) ([]byte, error) {
 	m.target = slices.Grow(m.target[:0], s.targetSize)
 	if s.steps == nil {
-		return s.appendTarget(m.target, m.bases)
+		return s.appendTarget(m.target, m.bases, func(match) {})
 	}
 	return s.steps.rebuild(s, m)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/format/delta/deflate"
+	"github.com/harborline/slipway/internal/format/delta/zstd"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -16,6 +17,8 @@ const pieceSize = 1 << 20
 type coding interface {
 	// firstTokens returns those of the start of a file.
 	firstTokens(start []byte) []byte
+	// open reads what compare needs to know of the whole files, and returns a coding that has that.
+	open(context.Context, maker, Pair) (coding, error)
 	// compare parses parts of the old file and the new. It may fail with errTooManyTokens.
 	compare(ctx context.Context, workers int, base, goal *content) (*comparison, error)
 }
@@ -23,10 +26,15 @@ type coding interface {
 // codingOf goes by how the new file begins, and returns nil for an unknown start.
 func (p Pair) codingOf(ctx context.Context, objects object.Getter) (coding, error) {
 	first, err := objects.Get(ctx, p.New[0].ID)
-	if err == nil && deflate.IsGzip(first.Plain) {
+	switch {
+	case err != nil:
+		return nil, err
+	case deflate.IsGzip(first.Plain):
 		return gzipCoding{}, nil
+	case zstd.IsZstd(first.Plain):
+		return zstdCoding{}, nil
 	}
-	return nil, err
+	return nil, nil
 }
 
 var errTooManyTokens = errors.New("the files' tokens would take too much memory")
@@ -38,6 +46,7 @@ func tokenLimit(size int) int { return 4*size + pieceSize }
 type unparsed struct {
 	data     []byte
 	from, to int
+	offset   uint64 // of from, in the file
 }
 
 // piecesOf cuts a content so that no block is read across a gap between its chunks.
@@ -48,7 +57,7 @@ func piecesOf(c *content) (pieces []unparsed) {
 			continue
 		}
 		for end := c.starts[i+1]; from < end; from = min(from+pieceSize, end) {
-			pieces = append(pieces, unparsed{c.bytes[:end], from, min(from+pieceSize, end)})
+			pieces = append(pieces, unparsed{c.bytes[:end], from, min(from+pieceSize, end), chunk.Offset + chunk.Size - uint64(end-from)})
 		}
 	}
 	return pieces

@@ -25,7 +25,7 @@ type layer interface {
 }
 
 func compareBytes(base, goal *content) *comparison {
-	c := &comparison{source: source{index: newIndex(base.bytes), base: base}, goal: goal}
+	c := &comparison{source: source{index: newIndex(base.bytes), base: base, limit: maxBases}, goal: goal}
 	for i := range base.chunks {
 		c.parts = append(c.parts, part{base.starts[i], base.starts[i+1], i, i})
 	}

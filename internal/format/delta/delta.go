@@ -4,8 +4,8 @@
 // A patch is a stream of segments. Each rebuilds about half a megabyte of objects
 // from a few others, its bases, and depends on no other segment. So segments are
 // made and applied side by side in bounded memory, and a missing base costs only
-// the segments that need it. Between gzip files a segment compares tokens and not
-// bytes: see package deflate.
+// the segments that need it. Between gzip or zstd files a segment compares tokens
+// and not bytes: see packages deflate and zstd.
 //
 // A patch is a shortcut. It may leave out any object, and what it rebuilds is
 // named by its own hash, so a wrong patch can't pass for a right one. It is

@@ -19,6 +19,8 @@ func (gzipCoding) firstTokens(start []byte) []byte {
 	return deflate.Join(start, parseGzip(unparsed{data: start, to: len(start)})).Tokens
 }
 
+func (g gzipCoding) open(context.Context, maker, Pair) (coding, error) { return g, nil }
+
 func (gzipCoding) compare(ctx context.Context, workers int, base, goal *content) (*comparison, error) {
 	older := piecesOf(base)
 	pieces, err := parsePieces(ctx, workers, slices.Concat(older, piecesOf(goal)), tokenLimit(len(base.bytes)+len(goal.bytes)), parseGzip)
@@ -26,7 +28,7 @@ func (gzipCoding) compare(ctx context.Context, workers int, base, goal *content)
 		return nil, err
 	}
 	files := gzipFiles{deflate.Join(base.bytes, pieces[:len(older)]...), deflate.Join(goal.bytes, pieces[len(older):]...)}
-	c := &comparison{source{index: newIndex(files.older.Tokens), base: base}, goal, files}
+	c := &comparison{source{index: newIndex(files.older.Tokens), base: base, limit: maxTokens}, goal, files}
 	for _, b := range files.older.Blocks {
 		c.parts = append(c.parts, part{b.From, b.To, base.chunkAt(b.Start / 8), base.chunkAt((b.End - 1) / 8)})
 	}
@@ -130,7 +132,7 @@ func (g *gzipSteps) rebuild(s *segment, m *scratch) (_ []byte, err error) {
 	if err != nil {
 		return nil, malformed("in a base: " + err.Error())
 	}
-	target, err := s.appendTarget(m.target, m.tokens)
+	target, err := s.appendTarget(m.target, m.tokens, func(match) {})
 	if err != nil {
 		return nil, err
 	}

@@ -43,11 +43,15 @@ func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int,
 	}
 	m := maker{objects: objects, workers: workers, widening: new(sync.Mutex)}
 	for batch := range batches(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) }) {
-		windows, err := inParallel(ctx, workers, batch, m.windowsOf)
+		byFile, err := inParallel(ctx, workers, batch, m.windowsOf)
 		if err != nil {
 			return Stats{}, err
 		}
-		if err := m.compareAll(ctx, slices.Concat(windows...), write); err != nil {
+		// zstd goes last, since a receiver that doesn't know it stops there.
+		windows := slices.Concat(byFile...)
+		rest := slices.DeleteFunc(slices.Clone(windows), window.isZstd)
+		last := slices.DeleteFunc(windows, func(w window) bool { return !w.isZstd() })
+		if err := m.compareAll(ctx, append(rest, last...), write); err != nil {
 			return Stats{}, err
 		}
 	}

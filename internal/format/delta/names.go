@@ -18,5 +18,5 @@ func WithoutHash(name string) string {
 // Opaque reports whether a file's name shows a compression that patches can't
 // see through. One edit then changes all the bytes after it.
 func Opaque(name string) bool {
-	return slices.Contains([]string{".xz", ".lzma", ".lz", ".bz2", ".zst"}, path.Ext(name))
+	return slices.Contains([]string{".xz", ".lzma", ".lz", ".bz2"}, path.Ext(name))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// The limits on a segment. Applying one takes about 3 MB, and 20 at the worst.
+// The limits on a segment. Applying one takes about 3 MB, and 20 at the worst; for zstd, 12 and 60.
 const (
 	maxEncoded = 1 << 20 // the segment itself
 	maxBases   = 2 << 20 // their bytes
@@ -22,6 +22,7 @@ const (
 const (
 	kindBytes = 1
 	kindGzip  = 2
+	kindZstd  = 3
 )
 
 // A segment rebuilds objects in three steps. Its bases, end to end, give a source.
@@ -93,8 +94,8 @@ func (s *segment) setEdits(target []byte, copies []match) {
 	s.literals = append(s.literals, target[covered:]...)
 }
 
-// appendTarget undoes setEdits.
-func (s *segment) appendTarget(target, source []byte) ([]byte, error) {
+// appendTarget undoes setEdits, and reports each copy.
+func (s *segment) appendTarget(target, source []byte, copied func(match)) ([]byte, error) {
 	edits := fields{rest: s.edits}
 	literals := fields{rest: s.literals}
 	drift := 0
@@ -106,6 +107,7 @@ func (s *segment) appendTarget(target, source []byte) ([]byte, error) {
 		if edits.bad || literals.bad || length == 0 || from < 0 || from+length > len(source) {
 			return nil, malformed("an edit is out of range")
 		}
+		copied(match{len(target), from, length})
 		target = append(target, source[from:from+length]...)
 	}
 	if len(target)+len(literals.rest) != s.targetSize {
@@ -136,7 +138,7 @@ func (s *segment) encode() []byte {
 func decodeSegment(b []byte) (*segment, error) {
 	f := &fields{rest: b}
 	s := new(segment)
-	kind := f.number(kindGzip)
+	kind := f.number(kindZstd)
 	s.bases = make([]object.ID, f.number(maxObjects))
 	for i := range s.bases {
 		copy(s.bases[i][:], f.bytes(len(object.ID{})))
@@ -148,9 +150,13 @@ func decodeSegment(b []byte) (*segment, error) {
 	}
 	copy(s.check[:], f.bytes(len(s.check)))
 	s.targetSize = s.outputSize()
-	if kind == kindGzip {
+	switch kind {
+	case kindGzip:
 		s.targetSize = f.number(maxTokens)
 		s.steps = decodeGzipSteps(f)
+	case kindZstd:
+		s.targetSize = f.number(maxZstdTokens)
+		s.steps = decodeZstdSteps(f)
 	}
 	s.edits = f.bytes(f.number(maxEncoded))
 	s.literals = f.rest
@@ -163,6 +169,14 @@ func decodeSegment(b []byte) (*segment, error) {
 func appendNumbers(b []byte, numbers ...int) []byte {
 	for _, n := range numbers {
 		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+// appendWords spells numbers that wrap around, so that those just below zero are short too.
+func appendWords(b []byte, words ...uint32) []byte {
+	for _, word := range words {
+		b = binary.AppendVarint(b, int64(int32(word)))
 	}
 	return b
 }
@@ -188,6 +202,17 @@ func (f *fields) number(limit int) int {
 func (f *fields) signed(limit int) int {
 	zigzag := f.number(2 * limit)
 	return zigzag>>1 ^ -(zigzag & 1)
+}
+
+// word reads what appendWords wrote.
+func (f *fields) word() uint32 {
+	value, size := binary.Varint(f.rest)
+	if size <= 0 {
+		f.bad = true
+		return 0
+	}
+	f.rest = f.rest[size:]
+	return uint32(value)
 }
 
 func (f *fields) bytes(count int) []byte {

@@ -12,11 +12,12 @@ import (
 const minUse = 64
 
 // A source is all that a file's segments may copy from. Each segment takes only
-// the parts that it needs: chunks, or the blocks of a gzip file.
+// the parts that it needs: chunks, or the blocks of a compressed file.
 type source struct {
 	*index
 	base  *content
 	parts []part // in order, covering the index's bytes
+	limit int    // on the bytes of one segment's parts
 }
 
 // A part is bytes from:to of a source, which come from the base's chunks
@@ -90,7 +91,7 @@ func (s *source) mostUsed(use map[int]int) (sel selection) {
 			}
 		}
 		worthwhile := use[i] >= max(minUse, moreSize/1024) || use[i] == p.to-p.from
-		fits := baseSize+moreSize <= maxBases && size+p.to-p.from <= maxTokens && len(sel.parts) < maxBlocks
+		fits := baseSize+moreSize <= maxBases && size+p.to-p.from <= s.limit && len(sel.parts) < maxBlocks
 		if !worthwhile || !fits {
 			continue
 		}

@@ -41,7 +41,31 @@ func OpenTree(ctx context.Context, objects object.Getter, tree object.ID) (io.Re
 	if err != nil {
 		return nil, err
 	}
-	return &chunkReader{ctx: ctx, objects: objects, nodes: nodes, file: file}, nil
+	// Each chunk is looked up when it is needed: a few small nodes can list billions.
+	return &chunkReader{next: func(offset uint64) ([]byte, error) {
+		for chunk, err := range manifest.Chunks(ctx, nodes, file, offset) {
+			if err != nil {
+				return nil, err
+			}
+			return manifest.ReadChunk(ctx, objects, chunk)
+		}
+		return nil, io.EOF
+	}}, nil
+}
+
+// readChunks returns a reader of chunks, end to end.
+func readChunks(ctx context.Context, objects object.Getter, chunks []manifest.Chunk) io.Reader {
+	return &chunkReader{next: func(uint64) ([]byte, error) {
+		if len(chunks) == 0 {
+			return nil, io.EOF
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		chunk := chunks[0]
+		chunks = chunks[1:]
+		return manifest.ReadChunk(ctx, objects, chunk)
+	}}
 }
 
 // ChunksOf lists all of a file's chunks, as for a [Pair].
@@ -55,19 +79,16 @@ func ChunksOf(ctx context.Context, nodes manifest.Loader, file manifest.Entry) (
 	return chunks, nil
 }
 
-// A chunkReader looks up each chunk when it needs it: a few small nodes can list billions.
+// A chunkReader holds one chunk at a time.
 type chunkReader struct {
-	ctx     context.Context
-	objects object.Getter
-	nodes   manifest.Loader
-	file    manifest.Entry
-	offset  uint64 // of the next chunk
-	unread  []byte
+	next   func(offset uint64) ([]byte, error)
+	offset uint64 // of the next chunk
+	unread []byte
 }
 
 func (r *chunkReader) Read(p []byte) (n int, err error) {
 	if len(r.unread) == 0 {
-		if r.unread, err = r.nextChunk(); err != nil {
+		if r.unread, err = r.next(r.offset); err != nil {
 			return 0, err
 		}
 		r.offset += uint64(len(r.unread))
@@ -75,14 +96,4 @@ func (r *chunkReader) Read(p []byte) (n int, err error) {
 	n = copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
-}
-
-func (r *chunkReader) nextChunk() ([]byte, error) {
-	for chunk, err := range manifest.Chunks(r.ctx, r.nodes, r.file, r.offset) {
-		if err != nil {
-			return nil, err
-		}
-		return manifest.ReadChunk(r.ctx, r.objects, chunk)
-	}
-	return nil, io.EOF
 }

@@ -44,6 +44,11 @@ type window struct {
 // weight is the window's share of maxOpen.
 func (w window) weight() int { return min(sizeOf(w.base)+sizeOf(w.goal), maxOpen) }
 
+func (w window) isZstd() bool {
+	_, is := w.coding.(zstdCoding)
+	return is
+}
+
 // windowsOf returns none for a pair that a patch wouldn't shrink.
 func (m maker) windowsOf(ctx context.Context, p Pair) (windows []window, _ error) {
 	dropped, added := p.changed()
@@ -83,7 +88,7 @@ func (m maker) chooseCoding(ctx context.Context, p Pair, dropped, added []manife
 	if err != nil || alike > sameBytes {
 		return nil, err
 	}
-	return c, nil
+	return c.open(ctx, m, p)
 }
 
 func (f *editedFile) baseByBytes(wanted []manifest.Chunk) []manifest.Chunk {
