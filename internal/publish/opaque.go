@@ -93,6 +93,7 @@ func (p *Publisher) noteOpaque(outcome control.Outcome) {
 	marker.Close()
 	const slowLink = 1e6 / 8
 	p.Logger.Warn(fmt.Sprintf("every mirror must fetch %s of %q and its like, which takes %v at 1 Mbit/s, because a small edit changes most of such a file; "+
-		"as gzip or uncompressed it would cost some tens of kB (this is said only once)",
+		"it would cost some tens of kB as gzip, zstd at level 10, or xz in blocks: "+
+		"see \"What an index costs\" in the manual, and keep every form that your clients ask for (this is said only once)",
 		humanize.Bytes(total), largest, time.Duration(total/slowLink)*time.Second))
 }

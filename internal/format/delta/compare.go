@@ -47,8 +47,9 @@ func (c *comparison) segment(chunks span) made {
 		target = c.layer.target(from, to)
 	}
 	sel := c.choose(target)
+	lost := longestGap(sel.copies, len(target)) > minLost
 	if len(sel.copies) == 0 {
-		return made{}
+		return made{lost: lost}
 	}
 	s := new(segment)
 	s.setEdits(target, sel.copies)
@@ -76,7 +77,17 @@ func (c *comparison) segment(chunks span) made {
 	sent := len(encoded) - len(s.literals) + int(int64(len(s.literals))*int64(stored)/int64(len(output)))
 	_, pastALimit := decodeSegment(encoded)
 	if sent > stored-stored/4 || len(encoded) > maxEncoded || pastALimit != nil {
-		return made{}
+		return made{lost: lost}
 	}
-	return made{encoded, Stats{Replaces: uint64(stored), Work: s.work()}, len(s.literals) > len(target)/4}
+	return made{encoded, Stats{Replaces: uint64(stored), Work: s.work()}, lost}
+}
+
+// longestGap returns the most bytes in a row, of so many, that no copy covers.
+func longestGap(copies []match, size int) (longest int) {
+	covered := 0
+	for _, c := range copies {
+		longest = max(longest, c.at-covered)
+		covered = c.at + c.length
+	}
+	return max(longest, size-covered)
 }

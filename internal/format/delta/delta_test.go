@@ -118,6 +118,8 @@ func TestPatchesFollowTheEdit(t *testing.T) {
 		"gzip":               {compressed, testindex.Gzip(edited), 30_000},
 		"gzip members":       {members(text), members(edited), 50_000},
 		"small gzip":         {testindex.Gzip(testindex.Text(1, 400)), testindex.Gzip(testindex.Text(1, 400, 390)), 800},
+		"zstd":               {testindex.Zstd(text), testindex.Zstd(edited), 10_000},
+		"small zstd":         {testindex.Zstd(testindex.Text(1, 400)), testindex.Zstd(testindex.Text(1, 400, 390)), 500},
 		"damaged gzip":       {compressed[:1<<20], testindex.Touch(compressed[:1<<20], 500_000), 200},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -176,8 +178,11 @@ func TestAnyEditRoundTripsAndNeverCostsMore(t *testing.T) {
 	})
 	file := rapid.Custom(func(t *rapid.T) []byte {
 		pieces := rapid.SliceOfN(piece, 0, 4).Draw(t, "pieces")
-		if rapid.Bool().Draw(t, "gzip") {
+		switch rapid.SampledFrom([]string{"plain", "gzip", "zstd"}).Draw(t, "coding") {
+		case "gzip":
 			return testindex.Gzip(pieces...)
+		case "zstd":
+			return testindex.Zstd(slices.Concat(pieces...))
 		}
 		return slices.Concat(pieces...)
 	})
@@ -208,6 +213,7 @@ func smallChanges(t rapid.TB) []change {
 	return []change{
 		newChange(t, noise, testindex.Touch(noise, 100, 2000)),
 		newChange(t, testindex.Gzip(testindex.Text(1, 100)), testindex.Gzip(testindex.Text(1, 100, 95))),
+		newChange(t, testindex.Zstd(testindex.Text(1, 100)), testindex.Zstd(testindex.Text(1, 100, 50))),
 	}
 }
 

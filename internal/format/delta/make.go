@@ -111,8 +111,8 @@ type maker struct {
 type made struct {
 	encoded []byte
 	Stats
-	// poor says that over a quarter of its target was not found.
-	poor bool
+	// lost says that a long stretch of its target was not found. It is set even if there is no segment.
+	lost bool
 }
 
 // compareAll compares windows side by side, and emits their segments in order.
@@ -160,26 +160,24 @@ func (m maker) compare(ctx context.Context, w window) ([]made, error) {
 	if w.coding == nil {
 		return m.compareBytes(ctx, w.base, w.wanted)
 	}
-	segments, left, err := m.compareTokens(ctx, w)
+	r, err := m.compareTokens(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	if len(left) == 0 && !slices.ContainsFunc(segments, func(s made) bool { return s.poor }) {
-		return segments, nil
-	}
-	// What wasn't found may have moved.
-	if wide := w.reaching(farReach); len(wide.base) > len(w.base) {
+	// What was lost may have moved.
+	if wide := w.reaching(farReach); r.lost && len(wide.base) > len(w.base) {
 		m.widening.Lock()
 		defer m.widening.Unlock()
-		if segments, left, err = m.compareTokens(ctx, wide); err != nil {
+		w = wide
+		if r, err = m.compareTokens(ctx, w); err != nil {
 			return nil, err
 		}
 	}
-	if len(left) == 0 {
-		return segments, nil
+	if len(r.left) == 0 {
+		return r.segments, nil
 	}
-	more, err := m.compareBytes(ctx, w.baseByBytes(left), left)
-	return append(segments, more...), err
+	more, err := m.compareBytes(ctx, w.around(w.base, r.left[len(r.left)/2], 2*byteWindow), r.left)
+	return append(r.segments, more...), err
 }
 
 func (m maker) compareBytes(ctx context.Context, base, wanted []manifest.Chunk) ([]made, error) {
@@ -187,22 +185,21 @@ func (m maker) compareBytes(ctx context.Context, base, wanted []manifest.Chunk) 
 	if err != nil {
 		return nil, err
 	}
-	segments, _, err := m.segments(ctx, compareBytes(both[0], both[1]), wanted)
-	return segments, err
+	r, err := m.segments(ctx, compareBytes(both[0], both[1]), wanted)
+	return r.segments, err
 }
 
-// compareTokens also returns the chunks that it couldn't shrink.
-func (m maker) compareTokens(ctx context.Context, w window) (_ []made, left []manifest.Chunk, _ error) {
+func (m maker) compareTokens(ctx context.Context, w window) (result, error) {
 	both, err := inParallel(ctx, m.workers, [][]manifest.Chunk{w.base, w.goal}, m.load)
 	if err != nil {
-		return nil, nil, err
+		return result{}, err
 	}
 	c, err := w.coding.compare(ctx, m.workers, both[0], both[1])
 	if errors.Is(err, errTooManyTokens) {
-		return nil, w.wanted, nil
+		return result{left: w.wanted}, nil
 	}
 	if err != nil {
-		return nil, nil, err
+		return result{}, err
 	}
 	return m.segments(ctx, c, w.wanted)
 }
@@ -211,9 +208,15 @@ func (m maker) load(ctx context.Context, chunks []manifest.Chunk) (*content, err
 	return load(ctx, m.objects, chunks)
 }
 
-// segments covers those chunks of a comparison's goal that are wanted, which are
-// in order. It also returns those that it couldn't shrink.
-func (m maker) segments(ctx context.Context, c *comparison, wanted []manifest.Chunk) (_ []made, left []manifest.Chunk, _ error) {
+// A result is what came of one comparison.
+type result struct {
+	segments []made
+	left     []manifest.Chunk // those that it couldn't shrink
+	lost     bool             // as for any of its segments
+}
+
+// segments covers those chunks of a comparison's goal that are wanted, which are in order.
+func (m maker) segments(ctx context.Context, c *comparison, wanted []manifest.Chunk) (r result, _ error) {
 	var spans []span
 	starts := c.goal.starts
 	for i, chunk := range c.goal.chunks {
@@ -234,12 +237,15 @@ func (m maker) segments(ctx context.Context, c *comparison, wanted []manifest.Ch
 		return segment, ctx.Err()
 	})
 	if err != nil {
-		return nil, nil, err
+		return result{}, err
 	}
 	for i, s := range segments {
+		r.lost = r.lost || s.lost
 		if s.encoded == nil {
-			left = append(left, c.goal.chunks[spans[i].first:spans[i].end]...)
+			r.left = append(r.left, c.goal.chunks[spans[i].first:spans[i].end]...)
+		} else {
+			r.segments = append(r.segments, s)
 		}
 	}
-	return slices.DeleteFunc(segments, func(s made) bool { return s.encoded == nil }), left, nil
+	return r, nil
 }

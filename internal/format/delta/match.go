@@ -23,6 +23,9 @@ type index struct {
 	source []byte
 	places []uint32 // by hash
 	shift  int
+	// slip is how far a match is also looked for around the end of the last, and for how long.
+	// That finds short ones, between frequent edits that change the length.
+	slip int
 }
 
 func newIndex(source []byte) *index {
@@ -48,6 +51,13 @@ func (x *index) matches(target []byte) (found []match) {
 		length := 0
 		if from >= 0 && from < len(x.source) {
 			length = commonPrefix(target[at:], x.source[from:])
+		}
+		if length < minResume && at-covered < x.slip && from >= 0 && from < len(x.source) {
+			start := max(from-x.slip, 0)
+			if i := bytes.Index(x.source[start:min(from+x.slip, len(x.source))], target[at:at+minResume]); i >= 0 {
+				from = start + i
+				length = commonPrefix(target[at:], x.source[from:])
+			}
 		}
 		if length < minResume {
 			from = int(x.places[x.hash(target[at:])])

@@ -17,6 +17,8 @@ const (
 	// the difference in size, up to maxGrowth. Failing that, they are looked for farReach further.
 	maxGrowth = 4 << 20
 	farReach  = 8 << 20
+	// minLost is how many bytes of tokens in a row must be missing for that.
+	minLost = 64 << 10
 	// blockMargin is how much is read on each side of a changed chunk, for the
 	// blocks that cross its ends.
 	blockMargin = 192 << 10
@@ -68,7 +70,7 @@ func (m maker) windowsOf(ctx context.Context, p Pair) (windows []window, _ error
 	chunkSize := func(c manifest.Chunk) int { return int(c.Size) }
 	if c == nil {
 		for wanted := range batches(added, byteWindow, chunkSize) {
-			windows = append(windows, window{f, wanted, f.baseByBytes(wanted), wanted})
+			windows = append(windows, window{f, wanted, p.around(dropped, wanted[len(wanted)/2], 2*byteWindow), wanted})
 		}
 		return windows, nil
 	}
@@ -89,10 +91,6 @@ func (m maker) chooseCoding(ctx context.Context, p Pair, dropped, added []manife
 		return nil, err
 	}
 	return c.open(ctx, m, p)
-}
-
-func (f *editedFile) baseByBytes(wanted []manifest.Chunk) []manifest.Chunk {
-	return f.around(f.dropped, wanted[len(wanted)/2], 2*byteWindow)
 }
 
 // reaching returns the window with the base that its tokens would lie in, had

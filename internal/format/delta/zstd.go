@@ -19,6 +19,9 @@ const (
 	maxZstdOutput = maxOutput + 2*blockMargin
 )
 
+// zstdSlip is the [index]'s slip. Two runs of a compressor often differ in a token here and there.
+const zstdSlip = 48
+
 // zstdCoding has the marks of the old file and the new.
 type zstdCoding struct{ older, newer []zstd.Mark }
 
@@ -46,6 +49,7 @@ func (z zstdCoding) compare(ctx context.Context, workers int, base, goal *conten
 		return nil, err
 	}
 	c := &comparison{source{index: newIndex(older.Tokens), base: base, limit: maxZstdTokens}, goal, zstdFiles{older, newer}}
+	c.slip = zstdSlip
 	for _, b := range older.Blocks {
 		c.parts = append(c.parts, part{b.From, b.To, base.chunkAt(b.Start), base.chunkAt(b.End - 1)})
 	}

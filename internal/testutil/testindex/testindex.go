@@ -6,6 +6,8 @@ import (
 	"compress/gzip"
 	"fmt"
 	"math/rand/v2"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // Text returns an index of so many packages, at about 200 bytes each. Those
@@ -51,4 +53,10 @@ func Touch(data []byte, offsets ...int) []byte {
 		}
 	}
 	return data
+}
+
+// Zstd compresses text in one frame.
+func Zstd(text []byte) []byte {
+	w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1)) // the options are valid
+	return w.EncodeAll(text, nil)
 }
