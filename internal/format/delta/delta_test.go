@@ -127,9 +127,9 @@ func TestPatchesFollowTheEdit(t *testing.T) {
 			if sent := change.sent(t); sent > c.most {
 				t.Errorf("%d bytes are sent, of %d; want at most %d", sent, change.pair.Added(), c.most)
 			}
-			saving, err := Estimate(t.Context(), change.after, change.pair)
-			if err != nil || saving < change.Replaces/2 {
-				t.Errorf("estimated a saving of %d, of %d: %v", saving, change.Replaces, err)
+			forecast, err := Estimate(t.Context(), change.after, change.pair)
+			if err != nil || forecast.Saving < change.Replaces/2 {
+				t.Errorf("estimated a saving of %d, of %d: %v", forecast.Saving, change.Replaces, err)
 			}
 		})
 	}

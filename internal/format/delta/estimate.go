@@ -2,6 +2,7 @@ package delta
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -14,20 +15,31 @@ const (
 	sampleReach = 1 << 20
 	// tokenSample is how much of the start of each compressed file is compared.
 	tokenSample = 256 << 10
+	// The time for each added byte, on a fast core.
+	makingByBytes  = 2 * time.Nanosecond
+	makingByTokens = 35 * time.Nanosecond
 )
 
-// Estimate returns roughly how many bytes a patch would save on a pair, or 0 if
-// under a quarter. It compares one sample, in about a millisecond for any file.
-func Estimate(ctx context.Context, objects object.Getter, p Pair) (uint64, error) {
+// A Forecast is roughly what a patch would save and take.
+type Forecast struct {
+	// Saving is in bytes, and 0 if it is under a quarter.
+	Saving uint64
+	// Making is the least time that one core takes to make the patch.
+	Making time.Duration
+}
+
+// Estimate compares one sample of a pair, in some milliseconds for any file.
+func Estimate(ctx context.Context, objects object.Getter, p Pair) (Forecast, error) {
 	dropped, added := p.changed()
 	if len(dropped) == 0 || len(added) == 0 {
-		return 0, nil
+		return Forecast{}, nil
 	}
 	c, err := p.codingOf(ctx, objects)
 	if err != nil {
-		return 0, err
+		return Forecast{}, err
 	}
 	var share float64
+	perByte := makingByTokens
 	if c != nil {
 		share, err = sampleTokens(ctx, objects, p, c)
 	}
@@ -35,8 +47,9 @@ func Estimate(ctx context.Context, objects object.Getter, p Pair) (uint64, error
 		var compression float64
 		share, compression, err = sampleBytes(ctx, objects, p, dropped, added)
 		share *= compression
+		perByte = makingByBytes
 	}
-	return uint64(share * float64(sizeOf(added))), err
+	return Forecast{uint64(share * float64(sizeOf(added))), perByte * time.Duration(sizeOf(added))}, err
 }
 
 // sampleBytes takes one added chunk. It returns the chunk's similarity to the

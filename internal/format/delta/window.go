@@ -58,7 +58,7 @@ func (m maker) windowsOf(ctx context.Context, p Pair) (windows []window, _ error
 		return nil, nil
 	}
 	if sizeOf(p.New) > sampleFrom {
-		if saving, err := Estimate(ctx, m.objects, p); saving == 0 {
+		if forecast, err := Estimate(ctx, m.objects, p); forecast.Saving == 0 {
 			return nil, err
 		}
 	}

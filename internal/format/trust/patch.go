@@ -35,7 +35,8 @@ type Patch struct {
 	Tree object.ID
 	// Size is the bytes that Tree takes to send.
 	Size uint64
-	// Work bounds the cost of applying the patch, in package delta's units.
+	// Work bounds the cost of applying the patch, in package delta's units. While
+	// it is pending, this is the least time that making it takes, in nanoseconds.
 	Work uint64
 }
 

@@ -28,7 +28,7 @@ const (
 // whole objects would take, and zero if the patch can't be made in that time.
 func patience(link delta.Receiver, p trust.Patch) time.Duration {
 	whole := link.TimeFor(p.Replaces) + delta.Slack
-	if p.Pending && time.Duration(p.Replaces/fastestMaking)*time.Millisecond > whole {
+	if p.Pending && max(time.Duration(p.Work), time.Duration(p.Replaces/fastestMaking)*time.Millisecond) > whole {
 		return 0
 	}
 	return min(whole, longestMaking(p.Replaces))

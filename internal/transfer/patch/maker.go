@@ -186,7 +186,7 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 		decided()
 		return nil
 	}
-	_, err := post(trust.Patch{Pending: true, Replaces: j.plan.saving})
+	_, err := post(trust.Patch{Pending: true, Replaces: j.plan.saving, Work: uint64(j.plan.making) / uint64(makerWorkers())})
 	decided()
 	if err != nil {
 		return err

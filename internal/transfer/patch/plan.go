@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,9 +37,10 @@ type candidate struct {
 
 // A plan says which files to patch. It has none if a patch wouldn't pay.
 type plan struct {
-	pairs     []delta.Pair // in tree order, which is how mirrors want the objects
-	saving    uint64       // an estimate
-	files     []object.ID  // some of the pairs' new files
+	pairs     []delta.Pair  // in tree order, which is how mirrors want the objects
+	saving    uint64        // an estimate
+	making    time.Duration // the least that one core takes
+	files     []object.ID   // some of the pairs' new files
 	allListed bool
 }
 
@@ -62,28 +64,29 @@ func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, e
 	if totalAdded(rest) >= enough {
 		drawn = drawBySize(rest)
 	}
-	savings, err := estimate(ctx, s, slices.Concat(largest, drawn))
+	forecasts, err := estimate(ctx, s, slices.Concat(largest, drawn))
 	if err != nil {
 		return plan{}, err
 	}
 
 	p := plan{allListed: true}
 	for i, c := range largest {
-		if savings[i] > 0 {
-			p.saving += savings[i]
+		if forecasts[i].Saving > 0 {
+			p.saving += forecasts[i].Saving
+			p.making += forecasts[i].Making
 			p.files = append(p.files, c.file)
 		}
 	}
 	var restSaving uint64
 	for i, c := range drawn {
-		share := float64(savings[len(largest)+i]) / float64(c.added)
+		share := float64(forecasts[len(largest)+i].Saving) / float64(c.added)
 		restSaving += uint64(share * float64(totalAdded(rest)) / float64(len(drawn)))
 	}
 	if restSaving >= minSaving {
 		p.saving += restSaving
 		p.allListed = false
 		for i, c := range drawn {
-			if savings[len(largest)+i] > 0 && !slices.Contains(p.files, c.file) {
+			if forecasts[len(largest)+i].Saving > 0 && !slices.Contains(p.files, c.file) {
 				p.files = append(p.files, c.file)
 			}
 		}
@@ -119,17 +122,17 @@ func drawBySize(candidates []candidate) (drawn []candidate) {
 	return drawn
 }
 
-func estimate(ctx context.Context, objects object.Getter, candidates []candidate) ([]uint64, error) {
-	savings := make([]uint64, len(candidates))
+func estimate(ctx context.Context, objects object.Getter, candidates []candidate) ([]delta.Forecast, error) {
+	forecasts := make([]delta.Forecast, len(candidates))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(makerWorkers())
 	for i, c := range candidates {
 		group.Go(func() (err error) {
-			savings[i], err = delta.Estimate(ctx, objects, c.Pair)
+			forecasts[i], err = delta.Estimate(ctx, objects, c.Pair)
 			return err
 		})
 	}
-	return savings, group.Wait()
+	return forecasts, group.Wait()
 }
 
 // findCandidates also returns the new bytes in all changed files, with a counterpart or without.
