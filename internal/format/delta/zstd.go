@@ -144,7 +144,7 @@ type zstdSteps struct {
 func (*zstdSteps) kind() byte { return kindZstd }
 
 func (z *zstdSteps) work(s *segment) int {
-	const perBlock, perByte = 30_000, 8
+	const perBlock, perByte = 30_000, 12
 	blocks := len(z.recipes)
 	for _, run := range z.runs {
 		blocks += run.Blocks
