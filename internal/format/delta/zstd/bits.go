@@ -30,8 +30,15 @@ func (r *backReader) reset(stream []byte) bool {
 // read takes up to 32 bits.
 func (r *backReader) read(count uint8) uint32 {
 	r.bit -= uint(count)
-	return uint32(binary.LittleEndian.Uint64(r.data[r.bit>>3:]) >> (r.bit & 7) & (1<<(count&63) - 1))
+	return low(wordAt(r.data, r.bit), count)
 }
+
+// wordAt returns at least 57 bits, from a bit offset up.
+func wordAt(data []byte, bit uint) uint64 {
+	return binary.LittleEndian.Uint64(data[bit>>3:]) >> (bit & 7)
+}
+
+func low(word uint64, count uint8) uint32 { return uint32(word & (1<<(count&63) - 1)) }
 
 func (r *backReader) overrun() bool { return r.bit < 8*padding }
 func (r *backReader) done() bool    { return r.bit == 8*padding }

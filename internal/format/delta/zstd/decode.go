@@ -80,10 +80,8 @@ func (c *coder) decode(h *head, s *Stream) (text uint32, _ error) {
 			return 0, ErrMalformed
 		}
 		tokens = binary.AppendUvarint(tokens, uint64(q.count))
-		if q.count > 0 {
-			tokens = append(tokens, literals[:q.count]...)
-			literals = literals[q.count:]
-		}
+		tokens = appendShort(tokens, literals[:q.count])
+		literals = literals[q.count:]
 		tokens = binary.AppendUvarint(tokens, uint64(q.length-lengthBias))
 		offsets = append(offsets, q.offset)
 		text += q.length
@@ -107,23 +105,34 @@ func (c *coder) decodeSequences(h *head) bool {
 	if !c.reader.reset(h.sequencesBody) {
 		return false
 	}
-	r := c.reader
+	r := &c.reader
 	counts, offsets, lengths := &c.fse[countTable], &c.fse[offsetTable], &c.fse[lengthTable]
 	countAt, offsetAt, lengthAt := r.read(counts.log), r.read(offsets.log), r.read(lengths.log)
-	for i := range c.sequences {
-		if r.overrun() {
+	// This is backReader.read on local variables, with two loads for a sequence's six numbers.
+	data, bit, sequences := r.data, r.bit, c.sequences
+	for i := range sequences {
+		if bit < 8*padding {
 			return false
 		}
 		count, offset, length := counts.states[countAt%maxStates], offsets.states[offsetAt%maxStates], lengths.states[lengthAt%maxStates]
-		q := &c.sequences[i]
-		q.offset = 1<<(offset.symbol&31) | r.read(offset.symbol)
-		q.length = lengthCode.bases[length.symbol%maxSymbols] + r.read(lengthCode.extra[length.symbol%maxSymbols])
-		q.count = countCode.bases[count.symbol%maxSymbols] + r.read(countCode.extra[count.symbol%maxSymbols])
-		if i < len(c.sequences)-1 {
-			countAt = uint32(count.base) + r.read(count.bits)
-			lengthAt = uint32(length.base) + r.read(length.bits)
-			offsetAt = uint32(offset.base) + r.read(offset.bits)
+		countBits, lengthBits := countCode.extra[count.symbol%maxSymbols], lengthCode.extra[length.symbol%maxSymbols]
+		bit -= uint(offset.symbol + lengthBits)
+		word := wordAt(data, bit)
+		q := &sequences[i]
+		q.length = lengthCode.bases[length.symbol%maxSymbols] + low(word, lengthBits)
+		q.offset = 1<<(offset.symbol&31) | low(word>>(lengthBits&63), offset.symbol)
+		q.count = countCode.bases[count.symbol%maxSymbols]
+		if i == len(sequences)-1 {
+			r.bit = bit
+			q.count += r.read(countBits)
+			break
 		}
+		bit -= uint(countBits + count.bits + length.bits + offset.bits)
+		word = wordAt(data, bit)
+		offsetAt, word = uint32(offset.base)+low(word, offset.bits), word>>(offset.bits&63)
+		lengthAt, word = uint32(length.base)+low(word, length.bits), word>>(length.bits&63)
+		countAt, word = uint32(count.base)+low(word, count.bits), word>>(count.bits&63)
+		q.count += low(word, countBits)
 	}
 	return r.done() && counts.isLast(countAt) && offsets.isLast(offsetAt) && lengths.isLast(lengthAt)
 }

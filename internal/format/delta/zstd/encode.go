@@ -58,9 +58,7 @@ func (c *coder) take(h *head, s *Stream) bool {
 		if next == 0 || len(literals)+len(some) > h.literals || (length > 0) != (len(sequences) < h.matches) {
 			return false
 		}
-		if len(some) > 0 {
-			literals = append(literals, some...)
-		}
+		literals = appendShort(literals, some)
 		if length > 0 {
 			sequences = append(sequences, sequence{uint32(len(some)), length, s.Offsets[len(sequences)]})
 		}

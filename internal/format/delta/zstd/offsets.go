@@ -55,7 +55,7 @@ type Predictor struct {
 	matches []match // the target's
 	// For each of them: its counterpart's offset, or 0 if it has none, and the old place of the text that it repeats.
 	offsets, repeats []uint32
-	votes            []uint64
+	votes            []uint64 // each an old place above a shift
 }
 
 // pair finds the counterparts of a target's matches.
@@ -111,21 +111,15 @@ func (p *Predictor) Describe(source *Source, target Stream, copies []Copy) Offse
 
 // findShifts has each match with a counterpart say how far the text that it repeats has moved.
 func (p *Predictor) findShifts(offsets []uint32) (shifts []Shift) {
-	votes, agreeing := p.votes[:0], 0
+	votes := p.votes[:0]
 	for i, offset := range offsets {
-		if offset <= recentOffsets || p.offsets[i] <= recentOffsets {
-			continue
-		}
-		by := p.matches[i].place - (offset - recentOffsets) - p.repeats[i]
-		votes = append(votes, uint64(p.repeats[i])<<32|uint64(by))
-		if by == uint32(votes[0]) {
-			agreeing++
+		if offset > recentOffsets && p.offsets[i] > recentOffsets {
+			by := p.matches[i].place - (offset - recentOffsets) - p.repeats[i]
+			votes = append(votes, uint64(p.repeats[i])<<32|uint64(by))
 		}
 	}
 	p.votes = votes
-	if dissenting := len(votes) - agreeing; len(votes) > 0 && dissenting <= len(votes)/1024 {
-		return []Shift{{By: uint32(votes[0])}} // as far from any edit, which spares the sorting
-	}
+	votes = thinOut(votes)
 	slices.Sort(votes)
 	for from, to := 0, 0; from < len(votes); from = to {
 		by := uint32(votes[from])
@@ -137,6 +131,37 @@ func (p *Predictor) findShifts(offsets []uint32) (shifts []Shift) {
 		}
 	}
 	return shifts
+}
+
+// thinOut spares the sorting of most votes. Of a page of the old text whose votes
+// all agree it keeps just enough, and moves them to the page's start.
+func thinOut(votes []uint64) []uint64 {
+	const pageBits = 12
+	var pages [4096]struct {
+		first      uint64
+		seen, kept int32
+		mixed      bool
+	}
+	atPageStart := func(vote uint64) uint64 { return vote &^ ((1<<pageBits - 1) << 32) }
+	for _, vote := range votes {
+		page := &pages[vote>>(32+pageBits)%uint64(len(pages))]
+		if page.seen++; page.seen == 1 {
+			page.first = atPageStart(vote)
+		} else if page.first != atPageStart(vote) {
+			page.mixed = true
+		}
+	}
+	kept := votes[:0]
+	for _, vote := range votes {
+		page := &pages[vote>>(32+pageBits)%uint64(len(pages))]
+		if page.mixed {
+			kept = append(kept, vote)
+		} else if page.kept < minAgreeing {
+			page.kept++
+			kept = append(kept, page.first)
+		}
+	}
+	return kept
 }
 
 // Resolve returns a target's offsets, in the predictor's memory.

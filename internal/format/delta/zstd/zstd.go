@@ -44,6 +44,11 @@ type Limits struct{ Tokens, Blocks int }
 
 // splitToken reads the token at tokens[i:]. Its length is 0 if it has no match, and next is 0 if it is malformed.
 func splitToken(tokens []byte, i int) (literals []byte, length uint32, next int) {
+	if i < len(tokens) { // most have numbers of one byte
+		if count := int(tokens[i]); count < 0x80 && i+1+count < len(tokens) && tokens[i+1+count]-1 < 0x7f {
+			return tokens[i+1 : i+1+count], uint32(tokens[i+1+count]) + lengthBias, i + count + 2
+		}
+	}
 	count, i := numberAt(tokens, i)
 	if i == 0 || count >= len(tokens)-i {
 		return nil, 0, 0
@@ -55,10 +60,17 @@ func splitToken(tokens []byte, i int) (literals []byte, length uint32, next int)
 	return tokens[i : i+count], length, next
 }
 
-func numberAt(tokens []byte, i int) (number, next int) {
-	if i < len(tokens) && tokens[i] < 0x80 {
-		return int(tokens[i]), i + 1
+// appendShort is append for what is usually a few bytes, or none. A copy of a fixed size needs no branch on that.
+func appendShort(to, from []byte) []byte {
+	const fixed = 16
+	if len(from) > fixed || cap(from) < fixed || cap(to)-len(to) < fixed {
+		return append(to, from...)
 	}
+	*(*[fixed]byte)(to[len(to):cap(to)]) = [fixed]byte(from[:fixed])
+	return to[:len(to)+len(from)]
+}
+
+func numberAt(tokens []byte, i int) (number, next int) {
 	value, size := binary.Uvarint(tokens[i:])
 	if size <= 0 || value > maxBlock {
 		return 0, 0
