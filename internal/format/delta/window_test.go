@@ -3,6 +3,7 @@ package delta
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -24,6 +25,21 @@ func TestTokensAreFoundThoughTheyMovedToAnotherWindow(t *testing.T) {
 	c := newChange(t, testindex.Gzip(slices.Concat(start, first, second)), testindex.Gzip(slices.Concat(start, second, first)))
 	if added := int(c.pair.Added()); added <= tokenWindow || c.sent(t) > added/10 {
 		t.Errorf("%d bytes are sent, of %d", c.sent(t), added)
+	}
+}
+
+func TestZstdIsPatchedAcrossWindowsAndAfterAllElse(t *testing.T) {
+	c := newChange(t, testindex.Zstd(testindex.Text(1, 80_000)), testindex.Zstd(testindex.Text(1, 80_000, 5, 40_000, 64_000)))
+	if added := int(c.pair.Added()); added <= tokenWindow || c.sent(t) > added/100 {
+		t.Errorf("%d bytes are sent, of %d", c.sent(t), added)
+	}
+	small := smallChanges(t)
+	plain, zstd := small[0], small[2]
+	maps.Copy(zstd.after, plain.after)
+	var both bytes.Buffer
+	_, err := Make(t.Context(), zstd.after, []Pair{zstd.pair, plain.pair}, 2, &both)
+	if err != nil || !bytes.Equal(both.Bytes(), slices.Concat(plain.patch, zstd.patch)) {
+		t.Errorf("a receiver that doesn't know zstd would miss the other file: %v", err)
 	}
 }
 

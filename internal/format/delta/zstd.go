@@ -170,11 +170,11 @@ func (z *zstdSteps) append(b []byte) []byte {
 		size := len(r.Head) << formBits
 		switch {
 		case r.Framing:
-			b = appendNumbers(b, size|formFraming)
+			b = appendNumbers(b, size+formFraming)
 		case r.Tables == zstd.Tables{}:
-			b = appendNumbers(b, size|formBlock)
+			b = appendNumbers(b, size+formBlock)
 		default:
-			b = appendTables(appendNumbers(b, size|formBlockWithTables), r.Tables)
+			b = appendTables(appendNumbers(b, size+formBlockWithTables), r.Tables)
 		}
 		b = append(b, r.Head...)
 	}

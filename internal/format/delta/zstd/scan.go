@@ -79,7 +79,7 @@ func Scan(file io.Reader) ([]Mark, error) {
 	in := bufio.NewReaderSize(file, 4*longest)
 	marks := []Mark{{}}
 	var m Mark
-	for blocks := uint64(0); blocks < maxBlocksIn(m.Offset); blocks++ {
+	for blocks := uint64(0); blocks <= maxBlocksIn(m.Offset); blocks++ {
 		data, err := in.Peek(longest)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
@@ -97,5 +97,5 @@ func Scan(file io.Reader) ([]Mark, error) {
 			marks = append(marks, m)
 		}
 	}
-	return marks, nil
+	return marks, nil //nolint:nilerr // a fault only ends the marks
 }
