@@ -159,7 +159,6 @@ func describeCompliance(servers []control.ServerCompliance) string {
 		control.Pending: "has not finished erasing, or has an unfinished transfer that may hold a piece",
 		control.Silent:  "is not in touch; it erases the bytes when it is back",
 		control.Misled:  "holds orders that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
-		control.TooOld:  "runs release 0.3.0 and can't comply; it is unlisted while an order is in force",
 	}
 	var complied int
 	var others strings.Builder

@@ -250,7 +250,7 @@ func (m *Mirror) report() fleet.Report {
 	report := fleet.Report{
 		URL: string(m.config.Advertise), Relay: m.config.relays(),
 		Version: state.Whole, Held: now.Sub(m.fleet.switchedAt), Root: state.Newest.Note, Stopped: status.DiskFull,
-		Mesh: true, Release: release.Version, Advised: place.advised, SparesSum: fleet.SumOf(place.Sources),
+		Release: release.Version, Advised: place.advised, SparesSum: fleet.SumOf(place.Sources),
 		Problem: cmp.Or(m.health.first(erasing, savingMissed, storing, syncing, listening, keepingUp, cleanUp, owningKey), m.server.LinkProblem()),
 	}
 	if withheld != nil {

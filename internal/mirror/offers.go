@@ -22,10 +22,9 @@ const (
 	// spoken of, before that peer is asked. Each further peer waits as long again.
 	headStart = 100 * time.Millisecond
 
-	// A source's offers and hints are read no faster than so many a second, so one that floods costs little.
-	offerRate = 1000
-	// offerCost is what an offer itself counts for.
-	offerCost = 20
+	// A source's offers are read no faster than so many a second, so one that floods costs little.
+	offerRate  = 50
+	offerBurst = 800
 
 	// A distant holder keeps mostWarm connections open to each origin node, for what a push has lost.
 	// A new one would cost a round trip. Proxies commonly close one that has been idle for a minute.
@@ -80,7 +79,7 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 	}
 
 	retry := backoff{longest: 2 * time.Second}
-	pace := rate.NewLimiter(offerRate, 2*wire.MaxHints)
+	pace := rate.NewLimiter(offerRate, offerBurst)
 	for {
 		began := time.Now()
 		recovered := sync.OnceFunc(func() { pool.Recovered(source) })
@@ -92,7 +91,7 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 				default:
 				}
 			}
-			_ = pace.WaitN(ctx, len(offer.Hints)+offerCost) // fails only once ctx has ended
+			_ = pace.Wait(ctx) // fails only once ctx has ended
 		})
 		if ctx.Err() != nil {
 			return

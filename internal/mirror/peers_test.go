@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -136,7 +136,7 @@ func TestAPeerThatFloodsOffersCostsLittle(t *testing.T) {
 				return
 			}
 			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
-			offer := wire.Offer{Hints: make([]object.Hint, wire.MaxHints)}.Append(nil)
+			offer := bytes.Repeat(wire.Offer{}.Append(nil), 10_000)
 			for sent.Add(int64(len(offer))) < 2*most {
 				if _, err := w.Write(offer); err != nil {
 					return

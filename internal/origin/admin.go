@@ -67,7 +67,7 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, need co
 	return nil
 }
 
-// addGrant serves [control.AddGrant] and [control.AddLimitedGrant].
+// addGrant serves [control.AddGrant] and [control.AddGrant2].
 func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrant); err != nil {
 		return control.None{}, err
@@ -82,13 +82,10 @@ func (s *adminService) addGrant(ctx context.Context, from control.Caller, g cont
 		return control.None{}, err
 	}
 	defer release()
-	if g.IsLimited() && s.replica.clusterVersion() < state.Version6 { // such a node would take it for a full key
-		return control.None{}, control.ErrLimitsTooEarly
-	}
 	return control.None{}, s.execute(ctx, from, control.MayGrant, state.Command{Grant: &g})
 }
 
-// revokeKey serves [control.RevokeKey]. The log's command has only the name, as in release 0.4.0.
+// revokeKey serves [control.RevokeKey]. The log's command has only the name.
 func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant control.Grant) (control.None, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err

@@ -100,16 +100,12 @@ func (a *announcer) dateList(ctx context.Context) (time.Time, error) {
 	}
 	now := a.gateway.clock.now(reading{}).Round(0).UTC()
 	date := state.NextListDate(a.replica.board.State().MirrorsAt(), now)
-	if a.replica.clusterVersion() < state.Version6 {
-		return date, nil
-	}
 	result := a.gateway.propose(state.Command{DateList: date})
 	return result.ListDate, result.Err
 }
 
 // nextList returns the mirror list as it should be but for its date, and whether to sign it in place of posted.
 func (a *announcer) nextList(posted trust.MirrorList, now time.Time) (list trust.MirrorList, due bool) {
-	a.register.SetTakedownInForce(a.replica.takedowns().InForce())
 	granted := a.replica.grantedMirrors()
 	revoked := func(m trust.Mirror) bool { return !granted[m.Name] }
 	list = trust.MirrorList{Repository: a.repository, Origins: a.originURLs()}

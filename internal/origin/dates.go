@@ -60,7 +60,7 @@ func (g *gateway) keepCorrectingDates(ctx context.Context, elected time.Time) {
 	var dates []checkpoint.Date
 	delay.Every(ctx, time.Second/4, func() {
 		now, slack := g.clock.span()
-		if slack > 0 || g.clock.isUnchecked() || !view(g.replica, (*state.State).AtVersion7) {
+		if slack > 0 || g.clock.isUnchecked() {
 			return
 		}
 		for _, c := range g.replica.commits.take() {

@@ -137,9 +137,6 @@ func (d *draft) keep(head sequencer.Head) commit.Head {
 		d.onClose(release)
 	}
 	_, _ = d.replica.store.Whole(head.Tree) // so the lease has one that is no version yet; reading it tells of any failure
-	if !d.replica.hasGroups() {
-		head.Links = commit.Links{} // release 0.5.0 refuses a shared stamp
-	}
 	return head.Head
 }
 

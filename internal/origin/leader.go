@@ -105,8 +105,9 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	defer duties.Wait()
 	elected := time.Now()
 	duties.Go(func() { l.gateway.keepCorrectingDates(ctx, elected) })
-	// Each of these three may take some round trips, and the first publish needs them all.
-	duties.Go(func() { l.push(ctx) })
+	// Each of these may take some round trips, and the first publish needs them all.
+	duties.Go(func() { l.replicator.RunBulk(ctx) })
+	duties.Go(func() { l.replicator.Pusher.Run(ctx) })
 	opening.Go(func() { l.gateway.clock.readOthers(ctx, readingLife) })
 	initialized := l.initialize(ctx)
 	opening.Wait()
@@ -142,18 +143,6 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	delay.Every(ctx, announceEvery, func() { warn(ctx, leader.announcer.announce(ctx)) })
 }
 
-// push runs the pusher, from when every member can take its call.
-func (l *leadership) push(ctx context.Context) {
-	delay.Every(ctx, succession.ReviewEvery, func() {
-		if l.replica.hasGroups() {
-			var bulk sync.WaitGroup
-			defer bulk.Wait()
-			bulk.Go(func() { l.replicator.RunBulk(ctx) })
-			l.replicator.Pusher.Run(ctx)
-		}
-	})
-}
-
 // initialize repeats tryInitialize until it succeeds, and reports false if ctx ends first.
 func (l *leadership) initialize(ctx context.Context) bool {
 	warn := warnOnce(l.replica.log, "can't take up the lead")
@@ -180,7 +169,7 @@ func (l *leadership) tryInitialize(ctx context.Context) error {
 		return err
 	}
 	if view(l.replica, (*state.State).Founded) {
-		return nil
+		return l.gateway.leaveOldVersions()
 	}
 	if l.config.OnlineKey == "" {
 		return errors.New("the log is empty and this node's config has no online_key; restore a disk, or correct the config's members")

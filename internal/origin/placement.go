@@ -94,7 +94,7 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 	leader.placement.notePresent(l.members.Status().Members)
 	name := leader.placement.due(time.Now(), leader.uploads.forwarders.byName.Len() > 0)
 	chosen := slices.DeleteFunc(slices.Clone(l.members.Status().Members), func(m consensus.MemberStatus) bool { return NodeName(m.ID) != name })
-	if len(chosen) == 0 || !l.replica.hasGroups() || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {
+	if len(chosen) == 0 || l.moves.Tokens() < 1 || l.replica.peers.RoundTrips.To(chosen[0].ID) < peer.Far {
 		return
 	}
 	if !l.succession.CouldLead(ctx, chosen[0]) {

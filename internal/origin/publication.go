@@ -147,7 +147,7 @@ func (p *publication) prepare(ctx context.Context) error {
 // followers can't store would block the log, and with it the expiry that could make some.
 // So does a damaged store: a follower may have taken the head without that object, and can seal no tree that has it.
 func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
-	if p.reusesContent() || !p.replica.hasGroups() || !p.succession.QuorumHasAmpleRoom() || p.replica.store.Stats().Damaged > 0 {
+	if p.reusesContent() || !p.succession.QuorumHasAmpleRoom() || p.replica.store.Stats().Damaged > 0 {
 		return false, nil
 	}
 	defer p.activity.begin()()

@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/peer"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -88,11 +87,7 @@ func (p *publication) readBackDraft(ctx context.Context) error {
 		return err
 	}
 	change := treeChange{From: head.Tree, To: p.draft.tree()}
-	here := func() error { return p.readBackChange(ctx, change) }
-	if !view(p.replica, (*state.State).AtVersion7) { // a follower may lack the call
-		return here()
-	}
-	return checkOnMajority(ctx, p, readBackCall, change, here)
+	return checkOnMajority(ctx, p, readBackCall, change, func() error { return p.readBackChange(ctx, change) })
 }
 
 // checkOnMajority fails unless a check of some files passes here, and its call passes on enough followers.

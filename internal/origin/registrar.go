@@ -109,6 +109,9 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 		return fleet.Advice{}, err
 	}
 	r.gateway.fence.NoteCheckIn(grant.Name, report.Leaving)
+	if err := leader.register.Admit(grant.Name, report); err != nil {
+		return fleet.Advice{}, err
+	}
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
 	advice.Heartbeat = r.replica.board.State().HeartbeatNote
 	advice.Returned = err == nil && r.returner.consider(mirrorOffer{name: grant.Name, url: report.URL, version: report.Missed})

@@ -131,9 +131,6 @@ func (r *replica) clusterVersion() state.ClusterVersion {
 	return view(r, (*state.State).ClusterVersion)
 }
 
-// hasGroups reports whether every member can follow groups, shared stamps and pushed objects.
-func (r *replica) hasGroups() bool { return r.clusterVersion() >= state.Version6 }
-
 // haltReason is empty unless publishing has halted because the origin has lost data.
 func (r *replica) haltReason() string {
 	if err := r.checkKeysNotLost(); err != nil {

@@ -27,7 +27,7 @@ type restorer struct {
 func (g *gateway) restoreRepublished(ctx context.Context) error {
 	orders := g.replica.takedowns()
 	isErased := func(o trust.Order) bool { return o.Lifted && !o.Restored() }
-	if !slices.ContainsFunc(orders.Orders, isErased) || !view(g.replica, (*state.State).AtVersion7) || !g.restorer.mu.TryLock() {
+	if !slices.ContainsFunc(orders.Orders, isErased) || !g.restorer.mu.TryLock() {
 		return nil
 	}
 	defer g.restorer.mu.Unlock()

@@ -48,7 +48,7 @@ func (n *node) routes() http.Handler {
 	control.HandleLate(mux, n.registrar.late.receive)
 
 	control.AddGrant.Handle(mux, n.admin.addGrant)
-	control.AddLimitedGrant.Handle(mux, n.admin.addGrant)
+	control.AddGrant2.Handle(mux, n.admin.addGrant)
 	control.ReadExpired.Handle(mux, n.admin.readExpired)
 	handleCommand(n.admin, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })
 	control.RevokeKey.Handle(mux, n.admin.revokeKey)

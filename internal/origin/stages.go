@@ -19,8 +19,6 @@ import (
 // This file has a publication's steps for stages, and the other calls about them. stagequeue.go
 // commits the publishes to a stage, and stagetrees.go keeps their trees on every node.
 
-var errStagesTooEarly = fail.As(fail.ErrUnavailable, "the origin has no stages until every member runs release 0.6.0 or later")
-
 func (s *publishService) stageObjects() stage.Objects {
 	return stage.Objects{Store: s.replica.store, Scratch: s.spoolDir}
 }
@@ -45,9 +43,6 @@ func checkStageRequest(r control.Request) error {
 
 // addToStage is the rest of runNew for a publish to a stage.
 func (p *publication) addToStage(ctx context.Context) state.Result {
-	if !p.replica.hasGroups() {
-		return state.Result{Err: errStagesTooEarly}
-	}
 	if p.Intent != nil && len(p.Intent.Depends) > 0 {
 		return state.Result{Err: fail.As(fail.ErrUsage, "a stage keeps no dependencies: give --depends when it lands")}
 	}
@@ -249,9 +244,6 @@ func (s *publishService) spreadStage(ctx context.Context, from control.Caller, s
 			if err := (&stageGroup{publishService: s, leader: leader, name: found.Name}).prune(); err != nil {
 				return err
 			}
-		}
-		if err := s.stageObjects().CheckSpreadable(ctx, s.replica.stages().Find(found.Name), view(s.replica, (*state.State).ClusterVersion)); err != nil {
-			return err
 		}
 		return s.gateway.propose(state.Command{By: from.Identity, Spread: &found.Landing().StageRevision}).Err
 	})

@@ -3,14 +3,10 @@ package origin
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
-
-// errTagsTooEarly holds for every copy of a call so far, since a cluster's version never falls.
-var errTagsTooEarly = control.Decided{Err: fail.As(fail.ErrUnavailable, "the origin has no tags until every member runs release 0.6.0 or later")}
 
 // tag serves [control.Tag].
 func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Tagging) (version uint64, _ error) {
@@ -19,9 +15,6 @@ func (g *gateway) tag(ctx context.Context, from control.Caller, t control.Taggin
 	}
 	if err := checkpoint.CheckTagName(t.Name); err != nil {
 		return 0, err
-	}
-	if g.replica.clusterVersion() < state.Version6 {
-		return 0, errTagsTooEarly
 	}
 	result := g.propose(state.Command{By: from.Identity, Tag: &t})
 	return result.Outcome.Version, result.Err

@@ -34,9 +34,6 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	}
 	defer s.activity.reportTo(from)()
 	defer s.activity.begin()()
-	if err := s.requireAllObey(ctx); err != nil {
-		return trust.Order{}, err
-	}
 	path, file, err := s.findNamed(ctx, request)
 	if err != nil {
 		return trust.Order{}, err
@@ -109,27 +106,10 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 	}
 }
 
-// upgrader is who the record names for what the origin changes by itself after an upgrade.
-var upgrader = credential.Identity{Role: credential.Admin, Name: "upgrade"}
-
 // keepOrdersComplete calls replaceEmptyOrders and restoreRepublished now and then, until ctx ends.
 func (g *gateway) keepOrdersComplete(ctx context.Context) {
 	warn := warnOnce(g.replica.log, "can't bring the takedown orders up to date")
 	delay.Every(ctx, time.Minute, func() { warn(ctx, errors.Join(g.replaceEmptyOrders(ctx), g.restoreRepublished(ctx))) })
-}
-
-// replaceEmptyOrders gives again, with its objects, each order in force that names none. Releases up
-// to 0.5.0 stored those for a file that another contained, and no server erases such a file.
-func (g *gateway) replaceEmptyOrders(ctx context.Context) error {
-	for _, order := range g.replica.takedowns().Orders {
-		if order.Lifted || len(order.Objects) > 0 || order.Unconfirmed() {
-			continue
-		}
-		if err := g.giveOrder(ctx, upgrader, state.Takedown{Order: order, Replaces: order.ID}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *adminService) findNamed(ctx context.Context, request control.Takedown) (path string, file manifest.Entry, err error) {
@@ -181,12 +161,10 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 	mirrors := leader.register.View(time.Now()).Mirrors
 	// The orders are read last, so that no server has had later ones from this origin.
 	orders := view(s.replica, (*state.State).TakedownsNote)
-	stateOf := func(answered, tooOld bool, erased uint64) control.ComplianceState {
+	stateOf := func(answered bool, erased uint64) control.ComplianceState {
 		switch {
 		case erased >= orders.Serial:
 			return control.Complied
-		case tooOld:
-			return control.TooOld
 		case !answered:
 			return control.Silent
 		}
@@ -199,14 +177,14 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		}
 	}
 	for _, m := range members {
-		server := control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, false, m.Erased)}
+		server := control.ServerCompliance{Name: m.address, Role: "origin", State: stateOf(m.answered, m.Erased)}
 		server.AwaitsUploads = server.State == control.Pending && m.Searched >= orders.Serial
 		report.Servers = append(report.Servers, server)
 	}
 	sum := object.Sum(orders.Note)
 	states := map[string]control.ComplianceState{}
 	for _, m := range mirrors {
-		states[m.Name] = stateOf(m.Alive, m.Alive && m.Release == "", m.Erased)
+		states[m.Name] = stateOf(m.Alive, m.Erased)
 		otherNote := m.Erased == orders.Serial && !m.ErasedNote.IsZero() && m.ErasedNote != sum
 		if m.Erased > orders.Serial || otherNote {
 			states[m.Name] = control.Misled

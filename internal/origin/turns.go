@@ -89,8 +89,8 @@ func (c *contender) submit(ctx context.Context) (<-chan state.Result, error) {
 		return nil, err
 	}
 	defer release()
-	// Release 0.5.0 can't read a group, and only the log knows which folders have ever been filled.
-	turn, err := c.gateway.sequencer.Take(ctx, c.KeepTimes || !c.replica.hasGroups())
+	// Only the log knows which folders have ever been filled.
+	turn, err := c.gateway.sequencer.Take(ctx, c.KeepTimes)
 	if err != nil {
 		return nil, err
 	}

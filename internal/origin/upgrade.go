@@ -3,7 +3,6 @@ package origin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -13,11 +12,11 @@ import (
 )
 
 // commonVersion returns the newest cluster version that all these members can follow.
-// One that is silent may start again on the release before, which gives no version either.
+// One that is silent may start again on the oldest release that can be a member.
 func commonVersion(members []memberAnswer) state.ClusterVersion {
 	common := state.NewestVersion
 	for _, m := range members {
-		common = min(common, max(m.Follows, state.Version5))
+		common = min(common, max(m.Follows, state.OldestVersion))
 	}
 	return common
 }
@@ -33,9 +32,6 @@ func (g *gateway) raiseClusterVersion(members []memberAnswer) error {
 
 // recordMembers copies the log's members to the state, and so to the checkpoint.
 func (g *gateway) recordMembers(name string) error {
-	if g.replica.clusterVersion() < state.Version6 {
-		return nil
-	}
 	status := g.raft.Status()
 	cluster := checkpoint.Cluster{Name: name, Removed: slices.Sorted(slices.Values(status.Former))}
 	for _, m := range status.Members {
@@ -61,12 +57,4 @@ func (l *leadership) updateCluster(ctx context.Context) error {
 		}
 	}
 	return l.gateway.recordMembers(l.config.Cluster)
-}
-
-// requireAllObey refuses a takedown while a member might go on giving the file.
-func (s *adminService) requireAllObey(ctx context.Context) error {
-	if view(s.replica, (*state.State).AllObeyTakedowns) || commonVersion(s.probe.askAll(ctx)) >= state.Version6 {
-		return nil
-	}
-	return errors.New("an origin node may still run release 0.3.0, which knows nothing of takedowns: start every member on this release, or remove it")
 }

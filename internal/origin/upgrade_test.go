@@ -16,8 +16,8 @@ func TestTheClusterVersionWaitsForEveryMember(t *testing.T) {
 		want  state.ClusterVersion
 	}{
 		"upgraded":           {on(state.NewestVersion), state.NewestVersion},
-		"silent":             {memberAnswer{}, state.Version5},
-		"on release 0.5.0":   {on(0), state.Version5},
+		"silent":             {memberAnswer{}, state.Version7},
+		"on release 0.7.0":   {on(state.Version7), state.Version7},
 		"on a later release": {on(state.NewestVersion + 1), state.NewestVersion},
 	} {
 		if got := commonVersion([]memberAnswer{on(state.NewestVersion), c.other}); got != c.want {

@@ -73,14 +73,7 @@ func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
 			a.noteRevoked(replaced)
 		}
 	}
-	call := control.AddGrant
-	if grant.IsLimited() {
-		call = control.AddLimitedGrant
-	}
-	_, err := call.Do(ctx, a.origin, grant)
-	if errors.Is(err, control.ErrNoSuchCall) {
-		return control.ErrLimitsTooEarly
-	}
+	_, err := control.AddGrant2.Do(ctx, a.origin, grant)
 	return err
 }
 
@@ -109,7 +102,7 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	present := grantOf(name, suspended, inForce)
 	// An expired key's staged changes would still land.
 	keys, err := control.ReadExpired.Do(ctx, a.origin, name)
-	if err != nil && !errors.Is(err, control.ErrNoSuchCall) { // release 0.5.0 has none
+	if err != nil {
 		return err
 	}
 	if present.Key != "" {

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -209,16 +208,6 @@ func readNotes(name string) (notes Notes, _ error) {
 		return notes, fmt.Errorf("unknown format %d", notes.Format)
 	}
 	return notes, nil
-}
-
-func readOldRevoked(name string) (notes Notes, _ error) {
-	text, err := os.ReadFile(name)
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 0 {
-			notes.Revoked = append(notes.Revoked, fields[0])
-		}
-	}
-	return notes, err
 }
 
 // CheckNotesReachable fails if a key file is named, and neither it nor any notes are there.

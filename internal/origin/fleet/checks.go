@@ -69,15 +69,13 @@ type checks struct {
 
 // listed reports whether m may be offered to clients.
 func (m *member) listed(now time.Time) bool {
-	return m.alive(now) && !m.barred && m.checks.passed != nil && m.checks.passed.Compared
+	return m.alive(now) && m.checks.passed != nil && m.checks.passed.Compared
 }
 
 // whyUnlisted explains what the checks hold against m, if anything.
 func (m *member) whyUnlisted() string {
 	passed := m.checks.passed
 	switch {
-	case m.barred:
-		return "a takedown is in force, and release 0.3.0 can't comply: upgrade it"
 	case passed == nil:
 		return m.checks.failure
 	case passed.Offered > 0 && !passed.Compared:

@@ -39,7 +39,7 @@ func (r *Register) Mirrors(previous []trust.Mirror, now time.Time) []trust.Mirro
 	cutOff := len(list) == 0
 	for _, old := range previous {
 		m := r.members[old.Name]
-		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful || m.barred) {
+		if r.tooOld[old.Name] || (m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful)) {
 			continue
 		}
 		undecided := !r.settled(now) && (m == nil || (m.whyUnlisted() == "" && !m.Leaving))

@@ -26,8 +26,6 @@ type member struct {
 
 	checks      checks
 	bannedUntil time.Time
-	// barred says that a takedown is in force which it can't comply with.
-	barred bool
 	// sourceRates are how fast each relay sent to it, in its last large transfer.
 	sourceRates map[*member]units.Rate
 

@@ -31,8 +31,8 @@ type Report struct {
 	// URL is where the mirror can be reached; empty behind NAT.
 	URL   string `json:"url,omitempty"`
 	Relay bool   `json:"relay,omitempty"`
-	// Mesh is always set. Only an origin on 0.5.0 reads it, and uses no relay without it.
-	Mesh bool `json:"mesh,omitempty"`
+	// Protocol is its [Protocol].
+	Protocol int `json:"protocol,omitempty"`
 	// Release is the release of Slipway that it runs.
 	Release string `json:"release,omitempty"`
 	// Advised says that it has had advice since it started, from any leader.
@@ -57,7 +57,7 @@ type Report struct {
 	Missed uint64 `json:"missed,omitempty"`
 	// Erased is the serial of the last takedown orders that it has carried out.
 	Erased uint64 `json:"erased,omitempty"`
-	// ErasedNote is the hash of their note. Release 0.4.0 gives none.
+	// ErasedNote is the hash of their note.
 	ErasedNote object.ID `json:"erased_note,omitzero"`
 	// Left is how many bytes its target still lacks.
 	Left uint64 `json:"left,omitempty"`

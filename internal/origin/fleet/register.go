@@ -28,8 +28,8 @@ type Register struct {
 	due     uint64             // the newest version that every mirror has had time to get
 
 	planner *planner
-	// takedownInForce keeps the mirrors that can't comply off the list.
-	takedownInForce bool
+	// tooOld names the mirrors that [Register.Admit] has refused.
+	tooOld map[string]bool
 	// relayDue is when every relay that has lately appeared should be in use.
 	relayDue time.Time
 	// inherited says that some mirror had advice from an earlier leader.
@@ -40,7 +40,10 @@ type Register struct {
 // is the newest version, and told and memory are what the last leader's register had.
 func NewRegister(origins []string, head trust.Root, told Told, memory Memory, now time.Time) *Register {
 	planner := newPlanner(memory, told, now)
-	return &Register{planner: planner, started: now, head: head, due: head.Version, origins: origins, members: map[string]*member{}, unheard: maps.Clone(told)}
+	return &Register{
+		planner: planner, started: now, head: head, due: head.Version, origins: origins,
+		members: map[string]*member{}, tooOld: map[string]bool{}, unheard: maps.Clone(told),
+	}
 }
 
 // SetOrigins follows a change in the origin's membership.
@@ -70,7 +73,6 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 	r.recordArrival(m.told, report, now)
 	r.recordSources(m, report)
 	m.record(report, intervalFor(r.size()), now)
-	m.barred = r.takedownInForce && m.tooOld()
 	return r.advise(m, report, now), nil
 }
 

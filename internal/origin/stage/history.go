@@ -74,21 +74,3 @@ func (s step) acceptsHead(expected manifest.Entry) bool {
 	}
 	return s.has(knewContent) && !s.published.Same(expected) // or else it may have missed a revert
 }
-
-// addUnrecorded adds a step as release 0.6.0 meant it.
-func (h *history) addUnrecorded(s step, r state.Revision, stage state.Stage) {
-	asserts := s.Old.Same(s.New)
-	if !h.held {
-		h.Path, h.Old = s.Path, s.Old
-		h.isNew = asserts && s.Old.Stamp == 0
-		if stage.Revisions[0].Number != stage.Opened { // the stamp may be a preview's
-			h.Old.Stamp = 0
-		}
-		if h.isNew && r.Number < stage.ValidFrom { // it may rest on a revision that was dropped
-			h.Old = manifest.Entry{}
-		}
-	}
-	h.last, h.New = r.Number, s.New
-	h.isNew = h.Old.Kind == manifest.Absent || (h.isNew && asserts)
-	h.held = asserts || !h.Old.Same(h.New)
-}

@@ -3,10 +3,8 @@ package stage
 import (
 	"context"
 
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
@@ -40,19 +38,6 @@ func (o Objects) Prune(ctx context.Context, stage state.Stage, put func(object.O
 		return state.StageTrees{}, err
 	}
 	return o.extend(ctx, stage, nil, spread, put)
-}
-
-// CheckSpreadable refuses a pruned stage that withholds files, while a node on release 0.6.0 may lead. That would disclose them at the next addition.
-func (o Objects) CheckSpreadable(ctx context.Context, stage state.Stage, version state.ClusterVersion) error {
-	if version >= state.Version7 || stage.Spreading {
-		return nil
-	}
-	folder, err := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}.Find(ctx, spreadDir)
-	if folder.Kind == manifest.Absent {
-		return err
-	}
-	return fail.As(fail.ErrUnavailable, "stage %q has files that were replaced or taken out, which stay private only once every origin node runs release 0.7.0; "+
-		"finish the upgrade, or drop the stage and make it again", stage.Name)
 }
 
 // Sizes returns those of the files that would land now, each under the last revision that names it.
@@ -94,17 +79,4 @@ func (o Objects) extendSpread(ctx context.Context, stage state.Stage, added []Re
 		return manifest.Entry{}, err
 	}
 	return o.extendFolder(ctx, stage, spreadDir, added, func(r Revision) manifest.Entry { return r.content }, put)
-}
-
-// WouldLoseChanges reports whether a takedown of a file would erase one of a stage's lists of changes too.
-// That is so only for a tree of release 0.6.0, until it is extended or pruned.
-func (o Objects) WouldLoseChanges(ctx context.Context, stage state.Stage, file object.ID) bool {
-	tree := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}
-	folder, _ := tree.Find(ctx, changesDir) // damage mustn't hold up a takedown
-	for list, err := range o.Files(ctx, folder.Tree) {
-		if err == nil && list.Sum == file && list.Stamp != takedown.Exempt {
-			return true
-		}
-	}
-	return false
 }

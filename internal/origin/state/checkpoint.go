@@ -48,11 +48,6 @@ type Restart struct {
 	Warrants []checkpoint.Warrant `json:"warrants,omitempty"`
 }
 
-// beforeCheckpoints is the Restart for an upgraded origin. Its recoveries may have lost ids.
-func (s *State) beforeCheckpoints() Restart {
-	return Restart{IDsFrom: s.chain.Latest().Epoch() * trust.EpochSize}
-}
-
 // restartCheckpoints begins a new series after a recovery.
 func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
@@ -74,27 +69,6 @@ func (s *State) nextCheckpoint() *checkpoint.Draft {
 		draft.GroupGrants()
 	}
 	return draft
-}
-
-// addDisplacedIDs gives an upgraded origin's checkpoint the ids that release 0.6.0 had left out.
-func (s *State) addDisplacedIDs(draft *checkpoint.Draft) error {
-	last, err := s.checkpoint.Contents()
-	if err != nil {
-		return err
-	}
-	listed := map[string]bool{}
-	for _, id := range last.IDs {
-		listed[id.Key()] = true
-	}
-	old := slices.Clone(s.Requests.Spent)
-	for _, id := range s.Requests.idsSince(0) {
-		if !listed[id.Key()] {
-			old.Add(id.Key(), id.Doubtful)
-		}
-	}
-	draft.AddOldIDs(old)
-	draft.HasIDsFrom(s.beforeCheckpoints().IDsFrom)
-	return nil
 }
 
 func (s *State) signFirst(r Restart) error {

@@ -23,6 +23,8 @@ const (
 	Version7 ClusterVersion = 5
 	// Version8 is release 0.8.0's.
 	Version8 ClusterVersion = 6
+	// OldestVersion is the lowest at which a leader serves. Earlier ones are only replayed.
+	OldestVersion = Version7
 	// NewestVersion is this release's.
 	NewestVersion = Version8
 )
@@ -50,9 +52,4 @@ func checkFormat(found ClusterVersion) error {
 		return fmt.Errorf("the origin's log has format %d; this program reads up to format %d", found, NewestVersion)
 	}
 	return nil
-}
-
-// AllObeyTakedowns is false only for a log that release 0.3.0 wrote, until its version is raised.
-func (s *State) AllObeyTakedowns() bool {
-	return s.Version >= Version6 || s.Upgraded || s.takedowns.Serial > 0
 }

@@ -213,16 +213,6 @@ func (s *State) RecordSoFar() Record {
 	return record
 }
 
-// addMissed takes the pending acts that this node missed while it ran release 0.3.0.
-func (r *Record) addMissed(acts []Entry) {
-	for _, act := range acts {
-		at, known := slices.BinarySearchFunc(r.Pending, act.Index, func(e Entry, index uint64) int { return cmp.Compare(e.Index, index) })
-		if !known && r.Segments == 0 {
-			r.Pending = slices.Insert(r.Pending, at, act)
-		}
-	}
-}
-
 func (s *State) archive(a Archive) error {
 	if err := s.Record.Archive(a); err != nil {
 		return err

@@ -39,7 +39,7 @@ type stored struct {
 	Requests requests           `json:"requests"`
 	Halt     string             `json:"halt,omitempty"` // why publishing has stopped
 	Record   Record             `json:"record,omitzero"`
-	Upgraded bool               `json:"upgraded,omitempty"` // release 0.5.0 found no member on 0.3.0
+	Upgraded bool               `json:"upgraded,omitempty"` // only kept, so that an old log gives the snapshot that it always gave
 	Version  ClusterVersion     `json:"cluster_version,omitempty"`
 	Cluster  checkpoint.Cluster `json:"cluster,omitzero"`
 	Late     late               `json:"late,omitzero"`

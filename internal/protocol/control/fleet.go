@@ -14,6 +14,7 @@ const CheckIn Call[fleet.Report, fleet.Advice] = "/v1/check-in"
 
 // CheckIn reports a mirror's state and returns the leader's advice.
 func (c *Client) CheckIn(ctx context.Context, report fleet.Report) (fleet.Advice, error) {
+	report.Protocol = fleet.Protocol
 	return CheckIn.Do(ctx, c, report)
 }
 

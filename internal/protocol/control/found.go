@@ -58,7 +58,7 @@ func findFoundingToken(keyFile string, key credential.Identity) *foundingToken {
 func (c *Client) Found(ctx context.Context) error {
 	search := c.newLeaderSearch(string(Found))
 	err := search.retry(ctx, func(try *attempt) error { return try.post(string(Found), noFields(), &None{}) })
-	if err != nil && !errors.Is(err, ErrNoSuchCall) { // a node on 0.5.0 has founded it unasked
+	if err != nil {
 		return err
 	}
 	return c.deleteFoundingToken()

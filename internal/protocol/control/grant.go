@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"strings"
 	"time"
 
@@ -9,14 +8,11 @@ import (
 )
 
 const (
-	// AddLimitedGrant is [AddGrant] for one that [Grant.IsLimited]. Release 0.5.0 would pass over the limits, and lacks this call.
-	AddLimitedGrant Call[Grant, None] = "/v1/grant2"
+	// AddGrant2 is the same as [AddGrant], but no release that has it would pass over a key's limits.
+	AddGrant2 Call[Grant, None] = "/v1/grant2"
 	// ReadExpired gives a name's keys that have expired, and have not been revoked.
 	ReadExpired Call[string, []string] = "/v1/grants/expired"
 )
-
-// ErrLimitsTooEarly refuses a grant that [Grant.IsLimited].
-var ErrLimitsTooEarly = errors.New("--ttl, --add-only, registrars and auditors need every origin node to run release 0.6.0 or later")
 
 // A Grant lets one key act in a role.
 type Grant struct {
@@ -30,11 +26,6 @@ type Grant struct {
 	Expires time.Time `json:"expires,omitzero"`
 	// Maker is the key of the publisher that granted a job's key. The origin sets it.
 	Maker string `json:"maker,omitempty"`
-}
-
-// IsLimited reports whether a grant has a limit or a role that release 0.5.0 doesn't know.
-func (g Grant) IsLimited() bool {
-	return g.AddOnly || g.TTL != 0 || (g.Role != credential.Publisher && g.Role != credential.Mirror)
 }
 
 // Lifetime is TTL as a duration.

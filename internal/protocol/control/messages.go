@@ -64,11 +64,9 @@ type Ticket struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Lanes is how many connections the request may open for [UploadPiece].
 	Lanes int `json:"lanes,omitempty"`
-	// Unfolds says that the origin takes a request's Folding.
-	Unfolds bool `json:"unfolds,omitempty"`
-	// Judges says that the origin takes a request's Intent.
-	Judges bool `json:"judges,omitempty"`
-	// KeepsEmbargo says that the origin takes an Intent's AllowStaged, and all else that release 0.7.0 has added to a request.
+	// These three are always set. A publisher on 0.7.0 leaves parts of its request out without them.
+	Unfolds      bool `json:"unfolds,omitempty"`
+	Judges       bool `json:"judges,omitempty"`
 	KeepsEmbargo bool `json:"keeps_embargo,omitempty"`
 	// NameUsed says that the opening's name has landed, so that the request will change nothing.
 	NameUsed bool `json:"name_used,omitempty"`

@@ -26,7 +26,7 @@ type Compliance struct {
 	Contained []uint64 `json:"contained,omitempty"`
 	// Unconfirmed are those that only a key from before a recovery has signed. They erase nothing.
 	Unconfirmed []uint64 `json:"unconfirmed,omitempty"`
-	// Head is the newest version. Release 0.4.0 doesn't say.
+	// Head is the newest version.
 	Head uint64 `json:"head,omitempty"`
 }
 
@@ -47,6 +47,5 @@ const (
 	Complied ComplianceState = "complied"
 	Pending  ComplianceState = "pending"
 	Silent   ComplianceState = "silent"
-	TooOld   ComplianceState = "too-old" // release 0.3.0 knows nothing of orders
-	Misled   ComplianceState = "misled"  // it holds orders that the origin never gave
+	Misled   ComplianceState = "misled" // it holds orders that the origin never gave
 )

@@ -19,7 +19,7 @@ import (
 // changingCalls change the repository, or copy it for good. Publishing, settling and tagging have methods of their own.
 var changingCalls = []string{
 	string(SpreadStage), string(DropStage), string(ResumeStage), string(OpenStage), string(ReadInventory), string(Tag), string(Settle),
-	string(AddGrant), string(AddLimitedGrant), string(Revoke), string(RevokeKey), string(Rotate),
+	string(AddGrant), string(AddGrant2), string(Revoke), string(RevokeKey), string(Rotate),
 	string(TakeDown), string(LiftTakedown), string(DeclareImmutable), string(AddMember), string(RemoveMember), string(Countersign),
 }
 

@@ -14,50 +14,30 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-const (
-	// MaxHints bounds the objects in one Offer.
-	MaxHints = 8192
-	// OfferEvery is the longest that a stream of offers stays silent.
-	OfferEvery = 20 * time.Second
-)
+// OfferEvery is the longest that a stream of offers stays silent.
+const OfferEvery = 20 * time.Second
 
 // Offer is one message of the stream in which a server tells its followers what it holds.
 type Offer struct {
 	// Newest is the newest version that the server knows of, and Whole the newest
 	// that it holds whole.
 	Newest, Whole uint64
-	// Hints are objects that it has received since the last Offer. Any may be left out,
-	// and Slipway's servers leave out all: their followers' requests wait for the objects.
-	Hints []object.Hint
 }
 
-// Append appends the offer as it is sent: three uvarints, which are its two
-// versions and its number of hints, and then the hints.
+// Append appends the offer as it is sent: its two versions as uvarints, and a zero.
 func (o Offer) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(dst, o.Newest)
-	dst = binary.AppendUvarint(dst, o.Whole)
-	dst = binary.AppendUvarint(dst, uint64(len(o.Hints)))
-	for _, hint := range o.Hints {
-		dst = append(dst, hint[:]...)
-	}
-	return dst
+	return append(binary.AppendUvarint(binary.AppendUvarint(dst, o.Newest), o.Whole), 0)
 }
 
 func readOffer(r *bufio.Reader) (o Offer, err error) {
-	var count uint64
-	for _, field := range []*uint64{&o.Newest, &o.Whole, &count} {
+	var end uint64
+	for _, field := range []*uint64{&o.Newest, &o.Whole, &end} {
 		if *field, err = binary.ReadUvarint(r); err != nil {
 			return Offer{}, err
 		}
 	}
-	if count > MaxHints {
-		return Offer{}, errors.New("an offer names too many objects")
-	}
-	o.Hints = make([]object.Hint, count)
-	for i := range o.Hints {
-		if _, err := io.ReadFull(r, o.Hints[i][:]); err != nil {
-			return Offer{}, err
-		}
+	if end != 0 {
+		return Offer{}, errors.New("an offer doesn't end with a zero")
 	}
 	return o, nil
 }

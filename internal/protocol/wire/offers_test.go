@@ -22,17 +22,16 @@ func replying(t *testing.T, body []byte) *Client {
 }
 
 func TestOffersArriveInOrderUntilTheStreamBreaks(t *testing.T) {
-	sent := []Offer{{Newest: 7, Whole: 6, Hints: []object.Hint{}}, {Newest: 300, Whole: 6, Hints: []object.Hint{{1, 2, 3, 4}, {5}}}}
+	sent := []Offer{{Newest: 7, Whole: 6}, {Newest: 300, Whole: 6}}
 	stream := sent[1].Append(sent[0].Append(nil))
-	tooMany := Offer{Hints: make([]object.Hint, MaxHints+1)}.Append(nil)
 	for name, test := range map[string]struct {
 		tail []byte
 		want error
 	}{
-		"ended":          {nil, fail.ErrUnavailable},
-		"cut short":      {sent[1].Append(nil)[:6], fail.ErrUnavailable},
-		"too many hints": {tooMany, fail.ErrCorrupt},
-		"no number":      {bytes.Repeat([]byte{0xff}, 20), fail.ErrCorrupt},
+		"ended":     {nil, fail.ErrUnavailable},
+		"cut short": {sent[1].Append(nil)[:3], fail.ErrUnavailable},
+		"no zero":   {[]byte{7, 6, 1}, fail.ErrCorrupt},
+		"no number": {bytes.Repeat([]byte{0xff}, 20), fail.ErrCorrupt},
 	} {
 		var got []Offer
 		err := replying(t, slices.Concat(stream, test.tail)).Offers(t.Context(), func(o Offer) { got = append(got, o) })
@@ -99,7 +98,7 @@ func TestAHostThatTurnsARequestAwayIsAskedAgain(t *testing.T) {
 }
 
 func FuzzOffer(f *testing.F) {
-	f.Add(Offer{Newest: 300, Whole: 299, Hints: []object.Hint{{1, 2, 3, 4}}}.Append(nil))
+	f.Add(Offer{Newest: 300, Whole: 299}.Append(nil))
 	f.Add([]byte{1, 1, 0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		o, err := readOffer(bufio.NewReader(bytes.NewReader(data)))
@@ -107,7 +106,7 @@ func FuzzOffer(f *testing.F) {
 			return
 		}
 		again, err := readOffer(bufio.NewReader(bytes.NewReader(o.Append(nil))))
-		if err != nil || !reflect.DeepEqual(o, again) || len(o.Hints) > MaxHints {
+		if err != nil || !reflect.DeepEqual(o, again) {
 			t.Errorf("%v came back as %v, %v", o, again, err)
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
@@ -32,14 +31,6 @@ type floor struct {
 }
 
 func (s *state) floor() floor { return floor{dir: s.path("roots"), single: s.path("floor")} }
-
-// lockOutOldRelease makes 0.3.0 refuse the state folder, where it would go by a floor
-// that is no longer raised. It can't open its lock once that is a folder.
-func (s *state) lockOutOldRelease() error {
-	lock := s.path("floor.lock")
-	_ = syscall.Unlink(lock) // which spares a folder; any other failure shows below
-	return durable.MkdirAll(lock, 0o700)
-}
 
 func (f floor) path(version uint64) string {
 	return filepath.Join(f.dir, strconv.FormatUint(version, 10))

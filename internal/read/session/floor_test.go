@@ -67,18 +67,3 @@ func TestServersThatAreBehindGiveWhatTheyHaveOfTheFloor(t *testing.T) {
 		wantKind(t, second(r.PinOrFloor(t.Context())), fail.ErrUnavailable)
 	})
 }
-
-// 0.3.0 reads only its own floor, under a lock that it takes as this test does.
-func TestAReleaseThatCantSeeTheFloorIsLockedOut(t *testing.T) {
-	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
-		repo.Publish(files{"f": "1"})
-		r := open(t, repo)
-		lock := flock.New(r.state.path("floor.lock"))
-		must(lock, lock.Lock())
-		must(lock, lock.Close())
-		pin(t, r, 1)
-		if err := lock.Lock(); err == nil {
-			t.Error("it can still use the folder")
-		}
-	})
-}

@@ -196,7 +196,7 @@ func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
 }
 
 func (r *Reader) saveRoot(root trust.SignedRoot) (trust.SignedRoot, error) {
-	if err := cmp.Or(r.state.saveKeys(), r.state.lockOutOldRelease()); err != nil {
+	if err := r.state.saveKeys(); err != nil {
 		return trust.SignedRoot{}, err
 	}
 	return r.floor.raise(root)

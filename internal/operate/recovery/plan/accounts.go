@@ -66,17 +66,6 @@ func (d *decision) lateNews(displaced []Account) (news []Account) {
 	return news
 }
 
-// accountOfNames reads the ids that release 0.5.0 stored with each root.
-func (d *decision) accountOfNames(root trust.SignedRoot, names trust.Names) (account Account) {
-	account.KeySeq = d.signerOf(root)
-	account.Versions = []version{versionOf(root)}
-	account.IDsFrom = names.From
-	for _, named := range names.Landed {
-		account.IDs = append(account.IDs, checkpoint.ID{Name: named.Digest, Version: named.Version, Made: named.Made})
-	}
-	return account
-}
-
 // signerOf returns the key list that added the key of a verified root.
 func (d *decision) signerOf(root trust.SignedRoot) uint64 {
 	return uint64(1 + slices.IndexFunc(d.chain.Latest().Keys, func(k trust.OnlineKey) bool { return k.First <= root.Version && root.Version <= k.Last }))

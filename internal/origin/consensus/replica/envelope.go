@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -73,8 +72,7 @@ func ParseEnvelope(b []byte) (Envelope, error) {
 	if field, _, n := protowire.ConsumeTag(b); field == sampleField {
 		sample, rest, err := cutField(b[n:])
 		if err == nil {
-			padded := slices.Concat(sample, make([]byte, binary.Size(e.Sample.Uptime)))
-			_, err = binary.Decode(padded, binary.LittleEndian, &e.Sample)
+			_, err = binary.Decode(sample, binary.LittleEndian, &e.Sample)
 		}
 		if err != nil {
 			return e, fmt.Errorf("envelope sample: %w", err)

@@ -77,7 +77,7 @@ type Sample struct {
 	Unvouchable bool
 	// Superseded says that the sender's log has left the lineage of the receiver's boot behind.
 	Superseded bool
-	// Uptime is the sender's monotonic clock. Release 0.6.0 sends none.
+	// Uptime is the sender's monotonic clock.
 	Uptime time.Duration
 }
 

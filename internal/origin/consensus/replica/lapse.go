@@ -25,7 +25,7 @@ func (r *Replica) SetUptime(uptime time.Duration) {
 
 // sleptThrough notes a peer's uptime, and reports whether it has gained more on this node's than a mark lasts.
 func (r *Replica) sleptThrough(p *peer, uptime time.Duration) bool {
-	if uptime == 0 { // it runs 0.6.0
+	if uptime == 0 { // it has yet to read its clock
 		return false
 	}
 	now := peerClock{lineageOf(p.boot).ID, uptime - r.uptime}

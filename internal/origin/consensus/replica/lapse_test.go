@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"encoding/binary"
 	"testing"
 	"time"
 )
@@ -55,13 +53,4 @@ func TestLongPausesNeedNoCommand(t *testing.T) {
 		busy = false
 		w.heal(10 * second)
 	})
-}
-
-func TestASampleFromBeforeUptimesIsRead(t *testing.T) {
-	sent := Envelope{Header: Header{From: 1}, Sample: Sample{Index: 7, Superseded: true}}
-	sample := value(binary.Append(nil, binary.LittleEndian, sent.Sample))
-	old := bytes.Replace(sent.Append(nil), appendField(nil, sample), appendField(nil, sample[:len(sample)-8]), 1)
-	if got, err := ParseEnvelope(old); err != nil || got != sent {
-		t.Errorf("got %+v, %v", got, err)
-	}
 }
