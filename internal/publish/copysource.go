@@ -14,6 +14,7 @@ type copySource struct {
 	*Publisher
 	outbox *copyOutbox
 	tree   *treeSource
+	marks  workcopy.Marks
 	// guessed says that a read has skipped the objects of a copied directory, on the guess that
 	// the origin has them. A second read means that the guess may have been wrong, so that one
 	// offers every object.
@@ -71,7 +72,7 @@ func (s *copySource) compare(ctx context.Context, d *draft, ticket control.Ticke
 		return err
 	}
 	d.forRecord = s.Request.Stage == "" || s.Request.DryRun || s.outbox.Recorded()
-	if err := s.guardStaged(ctx, staged, d, ticket.Version); err != nil {
+	if err := s.guardStaged(ctx, staged, &s.marks, d, ticket.Version); err != nil {
 		return err
 	}
 	// A recovery may have lost what the record takes as published.

@@ -50,7 +50,8 @@ func (p *Publisher) Overlay(ctx context.Context, tree string, paths iter.Seq2[st
 			}
 		}
 		if p.Request.Stage != "" {
-			box = stageOutbox{o, wc}
+			defer o.marks.Close()
+			box = stageOutbox{o, wc, &o.marks}
 		} else if wc.Recorded() {
 			o.copy = &copyOutbox{Copy: wc, publisher: p, listed: only != nil}
 		}
@@ -72,6 +73,7 @@ type overlay struct {
 	*receiptOutbox
 	tree     *treeSource
 	staged   workcopy.Staged
+	marks    workcopy.Marks
 	recorded *workcopy.Copy // nil for a tree with no record
 	// These are nil then too, and for a request to a stage.
 	copy        *copyOutbox
@@ -108,7 +110,7 @@ func (o *overlay) compare(ctx context.Context, d *draft, ticket control.Ticket) 
 	if err := o.refuseRollback(ctx, d, ticket.Version); err != nil {
 		return err
 	}
-	return o.guardStaged(ctx, o.staged, d, ticket.Version)
+	return o.guardStaged(ctx, o.staged, &o.marks, d, ticket.Version)
 }
 
 // refuseRollback keeps a working copy's outdated files from going over what others have published. That is

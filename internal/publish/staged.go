@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -15,22 +16,25 @@ import (
 
 // guardStaged refuses the paths that the tree has sent to another stage, and that this request doesn't land, until a version has
 // what it sent. Then it notes this request's own. That precedes the request, which may be saved even if this run never hears so.
-func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
+func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, marks *workcopy.Marks, d *draft, version uint64) error {
 	err := staged.Sift(ctx, []string{p.Request.Stage}, func(list workcopy.StagedList, waiting *workcopy.Edits) error {
 		landed := workcopy.NewEdits(p.StateDir)
 		defer landed.Close()
 		if err := p.sortStaged(ctx, list, version, waiting, landed); err != nil {
 			return err
 		}
+		if list.Refused && p.Request.Stage != "" {
+			return nil
+		}
 		embargoed := workcopy.NewEdits(p.StateDir)
 		defer embargoed.Close()
 		if err := p.addUnlessLanding(ctx, list, waiting, embargoed); err != nil {
 			return err
 		}
-		if err := p.refuseWaiting(ctx, disclosing(d.edits, embargoed), list.Stage, version); err != nil {
+		if err := p.refuseWaiting(ctx, disclosing(d.edits, embargoed), list, version); err != nil {
 			return err
 		}
-		if !d.forRecord || list.Prefix != string(p.Request.Scope) {
+		if !d.forRecord || list.Refused || list.Prefix != string(p.Request.Scope) {
 			return nil
 		}
 		return addAll(waiting, "", landed.Changes("")) // later runs need them, until the record has moved on
@@ -41,7 +45,7 @@ func (p *Publisher) guardStaged(ctx context.Context, staged workcopy.Staged, d *
 	if p.Request.Stage == "" || p.Request.DryRun {
 		return nil
 	}
-	return staged.Add(ctx, p.Request.Stage, d.edits, d.forRecord)
+	return marks.Add(ctx, staged, p.Request.Stage, d.edits, d.forRecord)
 }
 
 func (p *Publisher) allowsStaged(path string) bool {
@@ -64,7 +68,7 @@ func (p *Publisher) sortStaged(ctx context.Context, list workcopy.StagedList, ve
 // what was staged, the edits are made to start from that. A revert that comes meanwhile is then a conflict. A return to the record is refused.
 func (s *copySource) buildOnLanded(ctx context.Context, staged workcopy.Staged, d *draft, version uint64) error {
 	return staged.Each(ctx, func(list workcopy.StagedList) error {
-		if list.Prefix != string(s.Request.Scope) {
+		if list.Refused || list.Prefix != string(s.Request.Scope) {
 			return nil
 		}
 		sent := workcopy.NewEdits(s.StateDir)
@@ -167,7 +171,7 @@ func (s *copySource) refuseUndone(ctx context.Context, missing changes, stage st
 }
 
 // refuseWaiting names the request's changes to paths that wait in a stage, unless a version has them already.
-func (p *Publisher) refuseWaiting(ctx context.Context, shared changes, stage string, version uint64) error {
+func (p *Publisher) refuseWaiting(ctx context.Context, shared changes, list workcopy.StagedList, version uint64) error {
 	unpublished := workcopy.NewEdits(p.StateDir)
 	defer unpublished.Close()
 	err := p.withScope(ctx, version, func(scope manifest.Tree) error {
@@ -181,16 +185,22 @@ func (p *Publisher) refuseWaiting(ctx context.Context, shared changes, stage str
 	if err != nil {
 		return err
 	}
+	if list.Refused {
+		return workcopy.Refuse(unpublished.Changes(""), anyChange,
+			"nothing was published, because this tree's changes to these paths were meant for stage %s, which didn't take them; stage them again, "+
+				"or leave them out with --exclude or --paths-from, or to publish them now give --allow-staged PATH", list.Stage)
+	}
 	return workcopy.Refuse(unpublished.Changes(""), anyChange,
 		"nothing was published, because this tree has sent changes to these paths to stage %s, and the head lacks them; leave them out with --exclude or --paths-from, "+
 			"or land them with --from-stage, or to publish them as they are now give --allow-staged PATH; "+
-			"if that has landed and others have changed them since, move yours aside and run checkout", stage)
+			"if that has landed and others have changed them since, move yours aside and run checkout", list.Stage)
 }
 
 // stageOutbox keeps a tree's request to a stage. That may never land, so the tree's record stays as it is, and only its prefix is kept.
 type stageOutbox struct {
 	outbox
-	copy *workcopy.Copy
+	copy  *workcopy.Copy
+	marks *workcopy.Marks
 }
 
 func (box stageOutbox) save(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
@@ -201,10 +211,11 @@ func (box stageOutbox) save(ctx context.Context, ticket control.Ticket, d *draft
 }
 
 func (box stageOutbox) remove(edits *workcopy.Edits, applied bool) error {
-	if applied {
-		if err := box.copy.WasStaged(); err != nil {
-			return err
-		}
+	if !applied { // even if the command has been interrupted
+		return errors.Join(box.marks.Refused(context.Background(), edits), box.outbox.remove(edits, false))
+	}
+	if err := box.copy.WasStaged(); err != nil {
+		return err
 	}
 	return box.outbox.remove(edits, applied)
 }

@@ -60,7 +60,8 @@ func (p *Publisher) Tree(ctx context.Context, tree string, paths iter.Seq2[strin
 			return err
 		}
 		defer receipts.unlock()
-		return p.run(ctx, from, stageOutbox{receipts, wc})
+		defer s.marks.Close()
+		return p.run(ctx, from, stageOutbox{receipts, wc, &s.marks})
 	}
 	if wc.Recorded() {
 		err = p.overwriteSafely(ctx, from, source{s.read, s.compareToOverwrite}, box)

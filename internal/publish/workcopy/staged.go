@@ -29,7 +29,9 @@ type Staged struct {
 // A StagedList is what a tree has sent to one stage, with paths that are relative to Prefix.
 type StagedList struct {
 	Stage, Prefix string
-	Changes       iter.Seq2[manifest.Change, error]
+	// Refused says that the stage didn't take them.
+	Refused bool
+	Changes iter.Seq2[manifest.Change, error]
 }
 
 // Staged returns the tree's.
@@ -40,42 +42,38 @@ func (s Staged) folders() []string {
 	return slices.Compact([]string{s.options.stateFor("staged", s.place.Tree), s.options.stateFor("staged", s.place.name)})
 }
 
-// Add notes the files and symlinks among some edits. It forgets the earlier ones that have left the tree, unless they are kept for its record.
-func (s Staged) Add(ctx context.Context, stage string, edits *Edits, forRecord bool) error {
-	for _, folder := range s.folders() {
-		if err := durable.MkdirAll(folder, 0o700); err != nil {
-			return err
-		}
-		err := s.rewrite(ctx, s.listFile(folder, stage), func(earlier StagedList, recorded *cursor, into *Edits) error {
-			for c, err := range edits.Changes("") {
-				if err != nil {
-					return err
-				}
-				if c.New.Kind == manifest.Dir {
-					continue
-				}
-				c.Old = recorded.get(c.Path).Entry
-				if err := into.Add(c); err != nil {
-					return err
-				}
-			}
-			for c, err := range earlier.Changes {
-				if err != nil {
-					return err
-				}
-				if forRecord || c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path)) {
-					if err := into.Add(c); err != nil {
-						return err
-					}
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+// add notes the files and symlinks among some edits in a list, and copies what that had to before, unless it is nil.
+// It forgets the earlier ones that have left the tree, unless they are kept for its record.
+func (s Staged) add(ctx context.Context, path string, edits *Edits, forRecord bool, before *Edits) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
 	}
-	return nil
+	return s.rewrite(ctx, path, func(earlier StagedList, recorded *cursor, into *Edits) error {
+		for c, err := range edits.Changes("") {
+			if err != nil {
+				return err
+			}
+			if c.New.Kind == manifest.Dir {
+				continue
+			}
+			c.Old = recorded.get(c.Path).Entry
+			if err := into.Add(c); err != nil {
+				return err
+			}
+		}
+		for c, err := range earlier.Changes {
+			if err == nil && before != nil {
+				err = before.Add(c)
+			}
+			if err == nil && (forRecord || c.New.Kind == manifest.Absent || exists(filepath.Join(s.place.Tree, c.Path))) {
+				err = into.Add(c)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // Each shows every list.
@@ -134,6 +132,7 @@ func (s Staged) open(ctx context.Context, path string, use func(_ StagedList, re
 	defer lock.Close()
 	list := StagedList{Prefix: s.place.Prefix}
 	list.Stage, _, _ = strings.Cut(filepath.Base(path), "@")
+	list.Stage, list.Refused = strings.CutSuffix(list.Stage, refusedSuffix)
 	in := bufio.NewReader(strings.NewReader(""))
 	if file, err := os.Open(path); err == nil {
 		defer file.Close()
