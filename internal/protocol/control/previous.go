@@ -29,10 +29,13 @@ func (r Request) ForPreviousRelease() Request {
 	return r
 }
 
-// isFromPreviousRelease knows the refusal of a node on 0.6.0 that has taken the lead since the ticket.
+// isFromPreviousRelease knows the refusal of a leader that is too old for one of a request's fields.
 func isFromPreviousRelease(err error) bool {
 	return errors.Is(err, fail.ErrUsage) && strings.Contains(err.Error(), `malformed request: json: unknown field "`)
 }
+
+var errOlderLeader = fail.As(fail.ErrUnavailable, "nothing was changed: the origin's leader runs an earlier release, which can't do this; "+
+	"finish upgrading the origin, and run it again")
 
 func (c *Client) sendToPreviousRelease(try *attempt, request Request, changes iter.Seq2[manifest.Change, error], reply any) (whole bool, _ error) {
 	request = request.ForPreviousRelease()
@@ -41,5 +44,9 @@ func (c *Client) sendToPreviousRelease(try *attempt, request Request, changes it
 		return false, err
 	}
 	request.IntentSize = len(intent)
-	return c.sendRequest(try, request, intent, changes, reply)
+	whole, err = c.sendRequest(try, request, intent, changes, reply)
+	if isFromPreviousRelease(err) { // the request can't do without that field
+		err = errOlderLeader
+	}
+	return whole, err
 }
