@@ -289,6 +289,14 @@ func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *test
 // The leader takes connections, as a paused one does. So it has 4 s to tell of a recovery, from when it is asked.
 // An addition to a stage always waits for that, since it couldn't come back after a recovery.
 func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
+	timeChangeAtPausedLeader(t, "s", 4*time.Second, 4700*time.Millisecond)
+}
+
+func TestAPublishWhoseLeaderPausesWaitsNoLongerThanAnAddition(t *testing.T) {
+	timeChangeAtPausedLeader(t, "", 2*time.Second, 4700*time.Millisecond)
+}
+
+func timeChangeAtPausedLeader(t *testing.T, stage string, least, most time.Duration) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
 		time.Sleep(time.Second) // for all to be proven
@@ -309,8 +317,8 @@ func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 		})
 		began := time.Now()
 		check(t, client.Upload(t.Context(), id, records))
-		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: "s"}, testcluster.Sequence(changes)))
-		if took := time.Since(began); took < 4*time.Second || took > 4700*time.Millisecond {
+		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: stage}, testcluster.Sequence(changes)))
+		if took := time.Since(began); took < least || took > most {
 			t.Errorf("it took %v", took)
 		}
 	})
