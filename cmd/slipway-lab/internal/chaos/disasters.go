@@ -158,6 +158,7 @@ func (d *drill) recoverOnLaggard() error {
 	if err != nil {
 		return err
 	}
+	d.mirrorsCut = true
 	d.upsetReleases(nodes[1])
 	if err := errors.Join(d.cutPower(nodes...), heal(), healMirrors(), nodes[1].Start()); err != nil {
 		return err

@@ -44,6 +44,7 @@ type drill struct {
 	backedUp   uint64  // a version that every backup has
 	unlisted   []*node // mirrors that no list names
 	recovered  bool
+	mirrorsCut bool // the origin reaches no listed mirror while the releases have their mishaps
 
 	releases []*release
 	// upset says that they have had their mishaps, and unwitnessed that nobody who knows of those was in a recovery's reach.
@@ -276,6 +277,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 func (d *drill) mayGiveUp(refusal, flags string, kept uint64) bool {
 	onlyEarlierVersions := strings.Contains(refusal, "earlier versions") && !otherDamage.MatchString(refusal)
 	allowed := map[string]bool{"--without": true, "damaged-files": d.fromBackup && onlyEarlierVersions}
+	allowed["tagged-versions"] = kept != history.Everything // the judge still asks for each tag that had to survive
 	if missing := rootlessVersions.FindStringSubmatch(refusal); missing != nil {
 		first, _ := strconv.ParseUint(missing[1], 10, 64) // it is all digits
 		allowed["acknowledged-versions"] = first > kept

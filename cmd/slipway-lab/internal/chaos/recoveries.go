@@ -101,6 +101,7 @@ func (d *drill) recoverFromUnlisted() (err error) {
 	d.unlisted = []*node{hidden}
 	d.publishAWhile()
 	d.awaitCatchUp(hidden)
+	d.mirrorsCut = true
 	d.upsetReleases(hidden)
 	d.holdLedger(hidden)
 	d.wait(2 * judge.CatchUpLimit) // for the tagger to reach the head, and the mirror to fetch the tagged versions that it skipped

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -71,7 +72,7 @@ var mishaps = []mishap{
 		r.want([]int{exitTakenDown}, "publish", "--from-stage", r.name)
 		r.load.NoteWithdrawn(r.path(), r.content)
 	}},
-	{"lifted", (*release).stage, func(r *release) { r.must("takedown", "--lift", r.takeDown("--stage", r.name)) }, func(r *release) {
+	{"lifted", (*release).stage, func(r *release) { r.order("takedown", "--lift", r.takeDown("--stage", r.name)) }, func(r *release) {
 		r.must("stage", "resume", r.name)
 		r.want([]int{exitTakenDown}, "publish", "--from-stage", r.name)
 		r.must("stage", "drop", r.name)
@@ -82,7 +83,7 @@ var mishaps = []mishap{
 		r.must("grant", "publisher", r.name, "-o", r.key())
 		r.must(append(r.job(), "--key", r.key())...)
 		r.must("tag", r.name, r.must("pin", "--origin"), "--key", r.key())
-	}, func(r *release) { r.must("revoke", r.name) }, func(r *release) {
+	}, func(r *release) { r.order("revoke", r.name) }, func(r *release) {
 		r.must("stage", "resume", r.name)
 		r.want([]int{exitRefused}, "publish", "--from-stage", r.name)
 		r.wantEmbargo()
@@ -186,9 +187,30 @@ func (r *release) tag() {
 }
 
 func (r *release) takeDown(flags ...string) (id string) {
+	said := r.order(append([]string{"takedown", r.path(), "--reason", "a drill", "--json"}, flags...)...)
+	if found := onlyAtOrigin.FindStringSubmatch(said); found != nil {
+		return found[1]
+	}
 	var order struct{ ID json.Number }
-	_ = json.Unmarshal([]byte(r.must(append([]string{"takedown", r.path(), "--reason", "a drill", "--json"}, flags...)...)), &order) // a failure is recorded
+	_ = json.Unmarshal([]byte(said), &order) // a failure is recorded
 	return order.ID.String()
+}
+
+// onlyAtOrigin is how a takedown, a lift or a revocation says that it is in force, and that no mirror has it.
+var onlyAtOrigin = regexp.MustCompile(`(\d*) is in force on the nodes in reach|no mirror has this revocation yet`)
+
+// order is must for those commands. While the mirrors are cut off, it also returns that warning.
+func (r *release) order(args ...string) string {
+	if r.mirrorsCut {
+		output, err := r.cluster.Run(r.ctx, args...)
+		if err == nil {
+			return output
+		}
+		if cluster.ExitCode(err) == exitUnavailable && onlyAtOrigin.MatchString(err.Error()) {
+			return err.Error()
+		}
+	}
+	return r.must(args...)
 }
 
 func (r *release) wantFile(version string) {
