@@ -42,8 +42,50 @@ against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-f
 | Across regions a failover takes under 5 s, and a catch-up under 10 s | Faults with `--far`. **Not kept:** see [the third check](#the-third-check). |
 | The promises hold for mirrors behind nginx, with TLS | Outside |
 | Readers go last, and no host fills a server | **Not in the record:** `internal/serve`, `internal/origin` |
+| An update gets one version at any of three redirectors, never goes back, and can fetch its packages | Outside |
+| No version's index names a missing package, and no older `InRelease` lands | Outside, for apt |
+| A write-once path gets no other bytes, even once it is deleted, and only such a path resumes blindly | Outside |
+| No other stage or publish discloses a file under embargo; `stage remove` loses nothing else | Outside, stages |
+| `recover` refuses beside a majority that mirrors hear, and what old nodes acknowledged returns as a stage | Outside |
+| Publishing outlasts a node and all mirrors of a small fleet; a rebooted mirror gives `/latest`, and a restored one nothing older | Outside |
+| A job's key keeps to its grant, and ends with its maker's | Outside |
+| An `--id` outlasts 20,000 requests; warrants outlast their key; `setup` verifies indexes; nothing is deleted without `--prune`; a large fleet's majority stops with under a tenth of it | **Not in the record:** the packages' own tests, and `e2e` |
 
 A planted bug shows that each new check bites: `trust-the-patch`, `ignore-takedowns` and `forget-the-visit` each failed their first run.
+
+## 0.8.0
+
+By a model that wrote none of the product but the two fixes below. [A patch](experiments/promises/for-0.8.0.patch), which nobody else has read, adds to the outside recorder three redirectors and their visitors,
+racing indexers and a janitor, attempts on write-once files and on an embargo, jobs' keys, and old nodes that return. Each run then forges its record in up to 60 ways, and its checker missed none.
+Other work kept the machine's load between 37 and 250 on 32 cores, so the limits of 5 and 10 s were judged only in the lab. No seed was run twice, but for the drills.
+
+| Outside: seed | Commit | Faults | Acknowledged | Recoveries | Result |
+|---|---|---|---|---|---|
+| 8001 | `0085a543` | Lasting | 739 | 0 | Publishing stopped with a node and all mirrors dead, as in 0.7.0. The fix came next. |
+| 8002, 8003 | `0085a543` | Plain, storms; disks, power on ext4 | 1,003 | 0 | The recorder, which wasn't yet adapted |
+| 8004 | `3a5ca048` | Storms | 714 | 0 | The checker, which expected another exit code |
+| 8005, 8006 | `3a5ca048`, `e1afc974` | Recoveries; returns | 1,547 | 7 | **Six mixed updates.** The checker also took a withdrawn number for a kept one. |
+| 8007 | `d241ad20` | Plain, storms, with nodes 40 ms apart | 725 | 0 | Passed |
+| 8008 | `d241ad20` | Lasting | 1,970 | 0 | **One wrong exit code** |
+| 8009, 8011 | `187dcd29` | Recoveries, returns on ext4; redirectors, mirrors, blackouts on XFS | 1,438 | 5 | Passed |
+| 8010, 8012 | `187dcd29`, `bf356b65` | Upgrade from 0.7.0, then disks, storms | 1,732 | 0 | The recorder, which met two documented refusals. Its own error ended 8010 early. |
+| 8013 | `bf356b65` | Five nodes: recoveries, returns, storms | 645 | 3 | Passed |
+| 8014, 8015 | `6a15a059` | Recoveries; plain, storms on ext4 | 1,405 | 2 | Passed |
+
+In all, 224,893 reads and 2,783 whole updates were checked. None showed wrong bytes or a step back, and only a recovery without a majority's logs lost a publish. All seven returns brought back every file that the recorder had published for them.
+
+| Found | Cause | Fix |
+|---|---|---|
+| An update through a redirector got indexes of two versions, and no error | Any recovery ended every visit, even if it kept that version. So did an expiry. | The visit keeps its version. If that is gone, the update under way gets 410: `TestARecoveryMixesNoUpdate`. |
+| A read of a stage exited 1 | A leader that had just started was still asking a mirror for takedowns | The client tries again: `TestAReadOfAStageWaitsForALeaderThatHasJustStarted` |
+
+A recovery that loses a version or a revision also forgets what that protected. After such losses, two write-once names took other bytes, one older `InRelease` landed, and one file whose embargo was lost was spread from another stage.
+
+| Lab, with stages | Commit | Acknowledged | Result |
+|---|---|---|---|
+| Random faults, seeds 1 to 4 | `9cd5af94` | 612 | Passed on eight cores, with a longest wait of 2.9 s and no stall excused. On four busy cores these seeds had shown nine stalls. |
+| Every drill, seed 8101 | `86406bf4` | 5,170 | Ten passed. In four the lab's operator [didn't follow the manual](changed-tests-0.8.md#changed-by-the-reader). |
+| Those four, mended | `6a15a059` | 2,058 | Passed |
 
 ## 0.6.0
 

@@ -1,0 +1,59 @@
+# Are the changed tests as strict as before?
+
+A model that wrote none of the changes read every test, script and lab file that lost or changed a line between `75e567d0` and `6a15a059`. Tests that only gained lines aren't listed.
+
+## Weaker, and restored
+
+| Test | What had gone | Now |
+|---|---|---|
+| `TestTheRecordKeepsManyPathsIfDisksFillAtOnce` | Three nodes that first catch up replaced the one whose disk fills at once | The old case is back, as `TestALoneNodeKeeps…` |
+| `indexfile/lookup_test.go`, `named_superseded_primary`, `commit/named_test.go` | Every replaced package also changed its size, so nothing showed that the origin compares SHA-256 | `TestAPackageWithOtherBytesOfTheSameSizeIsFound`, for four formats |
+| `TestARedirectorRefusesAResumeWhileTheChangeIsSpreading` | With no pattern declared, every resume is refused, so it couldn't fail | It declares one, and wants the write-once file to resume |
+| `TestATakedownCountsAsSoonAsTheOriginHasIt` | Its three timings, and the limit of 2 s for other files | Both are back |
+| `TestExpiredVersionsStopNoResumeWhileTheOriginIsDown` | Deleted | Back, for a write-once path and across a restart |
+| `TestKnownAKeylessMirror…` | The mirror that had a key before its reboot | Back beside the new one |
+| `TestARunThatTrustsItsDiskTakesThePledge…` | Deleted with pledges | `TestASnapshotFromBeforeARunThatTrustedItsDiskIsCaught` |
+| The late takedowns of a staged file and of chunks | They give an order with no warrant, so the command's own order wasn't tried | Both kinds are |
+| `TestAPublishWhoseLeaderPausesAsksItWhileItWaits` | It stages, so a plain publish wasn't timed | That has the old upper limit again. A first try at 4 s failed 4 runs of 10, at 4.5 s, so it sometimes still waits; that was not traced. |
+
+All of these pass on the unchanged product.
+
+## Weaker, because the product promises less
+
+| Test | Change |
+|---|---|
+| `TestAMajorityThatMissesAVoter…`, `TestAMajorityThatIsCutOff…` | Publishing must stop only in a fleet of ten or more. In a smaller one the versions return as a stage, which `returned_test.go` and [the recorded runs](promises.md#080) check. |
+| `TestKnownASilentNodeDelaysNoPublish` | Its case, a minute's absence with no mirror, is now at the edge of a wait that the new test demands at 70 s. |
+| `TestTheIndexerFollows…` | After a deletion with `--allow-missing` in mid-run, the landing is no longer refused, and its index names the missing package. The test now wants the next run to mend that. |
+| `named_package_taken_out`, `TestIndexDatesAdvance` | A list must give a size or a hash to be held to it, and a dated file counts only where apt would read it. |
+| The three tests of refills | They are refused only without `--prune`. |
+| `TestKnownABadSector…` | The takedown finishes only with `--give-up-unreadable`. |
+| `rerun`, `TestACopysIDDoesNotStandFor…`, `TestAnInterruptedMovesID…` | Inverted: the job gets its first version. |
+| `wantResumesJudged`, the redirector's tests of remembered changes | A file resumes only if it is declared write-once. |
+| The tests of pledges | Their code went too. A restored disk is now caught only if a witness remembers. |
+
+## As strict
+
+| Tests | Change |
+|---|---|
+| Scripts, `e2e`, `publish` and the lab | They set `SLIPWAY_PRUNE`, and so reach the same guards. `prune` has the default. |
+| Take-outs in scripts, `e2e`, the stage model and the lab | `stage remove`, with the same results, seeds and judge |
+| `recover` in `e2e` and the drills | `--watch 0`, which leaves the old nodes as free as 0.7.0 did. `leaveBehind` cuts both ways for the same reason. |
+| `rescue_test.go` | Each scenario is in `returned_test.go`, and lands its stage |
+| `embargo_queue`, the `Known` tests of embargoes, indexes, dates, exports, forgeries and wget | Ordinary tests with the same steps, most with more checks |
+| Two tests of a rebooted mirror | Every witness forgets it first. The 503 is still wanted. |
+| `TestAnEmptyFolderThatIsDeletedAfterAPowerCut…` | The power cut keeps the announcement, which is now synced first |
+| `TestCarryOnFromEarlierReleases` | It removes the record of the folder's place, and skips no check |
+| Fixtures of `serve`, `mirror`, `tags`, the promotion script and apt's pins | Names that end in `.deb`, a `Size`, or `--allow-missing` |
+| The mirror that dies in `e2e` | It spares a redirector's samples. Its tests count the death, or want the resume. |
+| `TestAForgottenRequestIsRefused`, `TestKnownNoNewID…` | An old name gets its outcome, and a full filter refuses nothing |
+| Two tests of a visit whose version goes | Stricter: they want 410, where they had accepted a mixed update |
+
+## Changed by the reader
+
+Nobody else has read this change. With `--stages`, four drills failed for seed 8101 because the lab's operator didn't follow the manual. Three failed in the same way on 0.7.0, and the fourth was stopped there after ten minutes.
+
+| Drill | Refusal | Change |
+|---|---|---|
+| `backup-alone`, `left-behind` | `recover` asks for `--without tagged-versions` | The operator gives it, unless the whole log survives. The judge still asks for every tag that had to survive. |
+| `unlisted`, `survivors` | `revoke` and `takedown` exit 6 while every listed mirror is cut off | That warning is accepted there alone. The checks after the recovery are the same. |
