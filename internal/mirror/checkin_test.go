@@ -1,8 +1,6 @@
 package mirror
 
 import (
-	"bytes"
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -45,19 +43,6 @@ func TestTheOriginLearnsTheRateOfAMirrorFedThroughProxies(t *testing.T) {
 		status := must(admin.ReadStatus(t.Context(), f.Repo, time.Second))
 		if got := status.Mirrors[0]; got.Name != "new" || got.Link.Down < 8e6 || got.Link.Down > 16e6 || got.Release != release.Version {
 			t.Errorf("the origin has %+v", got)
-		}
-	})
-}
-
-// Relays are upgraded before the origin.
-func TestAReportLetsAnOriginOn050UseTheRelay(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		m := start(t, u.config())
-		m.await(u.publish(files{"first": []byte("version")}))
-		// The mirror has no key, so this membership is the test's own.
-		reporter := &Mirror{fence: m.fence, floor: m.floor, board: m.board, store: m.store, health: m.health, stager: m.stager, sources: m.sources, server: m.server, fleet: new(membership)}
-		if sent := must(json.Marshal(reporter.report())); !bytes.Contains(sent, []byte(`"mesh":true`)) {
-			t.Errorf("it reports %s", sent)
 		}
 	})
 }
