@@ -22,6 +22,8 @@ A first plan did without the set, and compared stamps. It fails after a rotation
 The admin signs an order after the origin has drawn it up, since only then are its hash and objects known. The objects are signed too, or a thief could attach another file's to a true warrant.
 A revocation is signed before it is asked for, so that a rerun, which finds no key left to revoke, has nothing to make up.
 
+An immutable pattern has one too. The week's trust in a retired key would not do for it, since all else that such a key can do is undone by the admin, and a pattern is for good. It passes the usual review before it returns.
+
 **Cost.** One more log entry for each `takedown` and `revoke`, and 130 bytes of checkpoint for each order or key. A leader reads each checkpoint that a key change displaced once, also after the first week.
 
 **What remains.** An act of which no copy survives is lost. A mirror keeps one displaced checkpoint, so it can lose a warrant if it follows two lossy recoveries without reaching the origin between them.

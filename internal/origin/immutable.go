@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/read/writeonce"
 )
 
@@ -29,7 +30,7 @@ type declaration struct {
 	releases []func()
 }
 
-// declareImmutable serves [control.DeclareImmutable]. Publishes wait only while it reviews those that came meanwhile.
+// declareImmutable serves [control.DeclareImmutable].
 func (s *adminService) declareImmutable(ctx context.Context, from control.Caller, patterns []string) (none control.None, _ error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return none, err
@@ -39,26 +40,31 @@ func (s *adminService) declareImmutable(ctx context.Context, from control.Caller
 	}
 	defer s.activity.begin()()
 	defer s.activity.reportTo(from)()
-	d := &declaration{replica: s.replica}
+	return none, s.gateway.declare(ctx, from.Identity, patterns)
+}
+
+// declare adds immutable patterns. Publishes wait only while it reviews those that came meanwhile.
+func (g *gateway) declare(ctx context.Context, by credential.Identity, patterns []string) error {
+	d := &declaration{replica: g.replica}
 	defer d.close()
 	if err := d.begin(ctx, patterns); err != nil || len(d.patterns) == 0 {
-		return none, err
+		return err
 	}
 	if _, err := d.command(ctx); err != nil {
-		return none, err
+		return err
 	}
-	resume, err := s.gateway.sequencer.Pause(ctx)
+	resume, err := g.sequencer.Pause(ctx)
 	if err != nil {
-		return none, err
+		return err
 	}
 	defer resume()
 	for {
 		added, err := d.command(ctx)
 		if err == nil {
-			err = s.gateway.propose(state.Command{By: from.Identity, Immutable: added}).Err
+			err = g.propose(state.Command{By: by, Immutable: added}).Err
 		}
 		if !errors.Is(err, state.ErrStale) {
-			return none, err
+			return err
 		}
 	}
 }

@@ -2,6 +2,8 @@ package origin
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -28,10 +30,11 @@ type lateReader struct {
 	replica *replica
 	shown   chan lateOffer
 
-	uploads  atomic.Int32
-	fetching sync.Map   // by URL or uploader, so that a mirror which stalls holds up only itself
-	done     sync.Map   // by position
-	applying sync.Mutex // one checkpoint at a time
+	uploads   atomic.Int32
+	fetching  sync.Map   // by URL or uploader, so that a mirror which stalls holds up only itself
+	done      sync.Map   // by position
+	applying  sync.Mutex // one checkpoint at a time
+	declaring sync.Mutex
 }
 
 // A lateOffer names a mirror that has such a checkpoint.
@@ -160,23 +163,50 @@ func (l *lateReader) read(ctx context.Context, offer lateOffer) error {
 }
 
 func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint.Checkpoint) error {
+	admin := credential.AdminKey(l.replica.repo.Authority)
+	if err := l.applyActs(ctx, mirror, found, admin); err != nil {
+		return err
+	}
+	if err := l.declarePatterns(ctx, mirror, found, admin); err != nil {
+		return err
+	}
+	l.done.Store(found.Position(), true)
+	return nil
+}
+
+// declarePatterns may take long, so no other checkpoint's takedowns wait for it.
+func (l *lateReader) declarePatterns(ctx context.Context, mirror string, found *checkpoint.Checkpoint, admin ed25519.PublicKey) error {
+	l.declaring.Lock()
+	defer l.declaring.Unlock()
+	for _, late := range view(l.replica, func(s *state.State) []state.LatePattern { return s.WarrantedPatterns(found, admin) }) {
+		err := l.gateway.declare(ctx, late.Settle.By, []string{late.Pattern})
+		if err == nil {
+			err = l.gateway.propose(late.Settle).Err
+		}
+		if errors.Is(err, fail.ErrUsage) {
+			l.replica.log.Error("a mirror has an immutable pattern that a recovery missed, and that no longer holds; mend that, and run slipway immutable add",
+				"mirror", mirror, "pattern", late.Pattern, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lateReader) applyActs(ctx context.Context, mirror string, found *checkpoint.Checkpoint, admin ed25519.PublicKey) error {
 	contents, err := found.Contents()
 	if err != nil {
 		return err
 	}
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	admin := credential.AdminKey(l.replica.repo.Authority)
 	if err := l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.WarrantedCommands(found, admin) }); err != nil {
 		return err
 	}
-	if l.expected() {
-		if err := l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) }); err != nil {
-			return err
-		}
+	if !l.expected() {
+		return nil
 	}
-	l.done.Store(found.Position(), true)
-	return nil
+	return l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) })
 }
 
 func (l *lateReader) executeAll(ctx context.Context, mirror string, list func(*state.State) []state.Command) error {

@@ -319,7 +319,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	return all, nil
 }
 
-// Covers reports whether c has every key, key's end and takedown in force that another has. It may have forgotten an expired key.
+// Covers reports whether c has every key, key's end, immutable pattern and takedown in force that another has. It may have forgotten an expired key.
 func (c *Checkpoint) Covers(other *Checkpoint) bool {
 	own, err := c.Contents()
 	its, itsErr := other.Contents()
@@ -332,6 +332,11 @@ func (c *Checkpoint) Covers(other *Checkpoint) bool {
 	}
 	for _, g := range its.Grants {
 		if state, known := states[g.Key]; (!known && g.State != Expired) || (known && g.State.Outlasts(state)) {
+			return false
+		}
+	}
+	for _, i := range its.Paths.Immutable {
+		if !slices.ContainsFunc(own.Paths.Immutable, func(known Immutable) bool { return known.Pattern == i.Pattern }) {
 			return false
 		}
 	}

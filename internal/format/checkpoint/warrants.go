@@ -11,10 +11,10 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
-// A Warrant is the signature of whoever gave a takedown order or revoked a key. No thief of the online key can make
-// one, so it counts in a checkpoint of any key, however long ago that was retired.
+// A Warrant is the signature of whoever gave a takedown order, revoked a key or declared an immutable pattern.
+// No thief of the online key can make one, so it counts in a checkpoint of any key, however long ago that was retired.
 type Warrant struct {
-	Subject   object.ID         `json:"subject"` // from [OrderSubject] or [RevocationSubject]
+	Subject   object.ID         `json:"subject"` // from [OrderSubject], [RevocationSubject] or [PatternSubject]
 	Signer    ed25519.PublicKey `json:"signer"`
 	Signature []byte            `json:"signature"`
 }
@@ -28,6 +28,9 @@ func OrderSubject(o trust.Order) object.ID {
 func RevocationSubject(key KeyHash) object.ID {
 	return sha256.Sum256(fmt.Appendf(nil, "revocation %x", key[:]))
 }
+
+// PatternSubject stands for the declaration of an immutable pattern.
+func PatternSubject(pattern string) object.ID { return sha256.Sum256([]byte("immutable " + pattern)) }
 
 func (w Warrant) message() []byte { return append([]byte("slipway warrant v1\n"), w.Subject[:]...) }
 

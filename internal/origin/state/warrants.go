@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
-// A rotation or a recovery may miss a takedown or a revocation, whose only copy is then in a checkpoint of a retired key.
+// A rotation or a recovery may miss a takedown, a revocation or a pattern, whose only copy is then in a checkpoint of a retired key.
 // If it has a [checkpoint.Warrant], it comes into force whenever that turns up. The warrant is kept for good, so that
 // an order comes back only once, and stays lifted.
 
@@ -24,7 +24,7 @@ const (
 
 var errNoRoomForWarrants = fail.As(fail.ErrUsage, "the checkpoint has no room for more signatures")
 
-// countersign keeps those of a caller's warrants that are for an order, or for a key that it may revoke.
+// countersign keeps those of a caller's warrants that are for an order, a pattern, or for a key that it may revoke.
 func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warrant) error {
 	if _, err := s.Authorize(by, control.MayGrantMirrors); err != nil || !s.AtVersion8() {
 		return err
@@ -36,6 +36,9 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 	allowed, crowdedOut := map[object.ID]bool{}, map[object.ID]bool{}
 	for _, order := range s.takedowns.Orders {
 		allowed[checkpoint.OrderSubject(order)] = isAdmin
+	}
+	for _, i := range s.checkpoint.Immutable() {
+		allowed[checkpoint.PatternSubject(i.Pattern)] = isAdmin
 	}
 	for _, g := range s.allGrants() {
 		subject := checkpoint.RevocationSubject(g.Key)
@@ -96,6 +99,29 @@ func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.Pu
 		commands = append(commands, Command{By: by, Takedown: &takedown})
 	}
 	return commands
+}
+
+// A LatePattern is an immutable pattern of such a checkpoint. It needs the review of any other.
+type LatePattern struct {
+	Pattern string
+	// Settle keeps its warrant, once it has been declared.
+	Settle Command
+}
+
+// WarrantedPatterns returns those of such a checkpoint that the admin has signed, and whose warrants this history lacks.
+// A pattern is for good, so a retired key's word is never enough.
+func (s *State) WarrantedPatterns(found *checkpoint.Checkpoint, admin ed25519.PublicKey) (patterns []LatePattern) {
+	if !s.Supersedes(found.Position()) {
+		return nil
+	}
+	for _, i := range found.Immutable() {
+		w, has := found.Warrant(checkpoint.PatternSubject(i.Pattern))
+		if _, known := s.checkpoint.Warrant(w.Subject); has && !known && w.IsBy(admin) {
+			by := credential.Identity{Role: credential.Admin, Name: recoverer}
+			patterns = append(patterns, LatePattern{i.Pattern, Command{By: by, Settled: &w}})
+		}
+	}
+	return patterns
 }
 
 // isByRegistrar reports whether a registrar that hasn't been revoked has signed a warrant.

@@ -106,3 +106,24 @@ func TestWhoseWarrantBringsARevocationBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheAdminsWarrantBringsAPatternBack(t *testing.T) {
+	owner, thief := newWarrantor(credential.Admin, "admin"), newWarrantor(credential.Admin, "thief")
+	lost := newFixture(t)
+	lost.must(lost.change(admin, ""))
+	f := lost.inNextEpoch(Restart{})
+	lost.must(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"forged", "real", "unsigned"}, Head: lost.Head().Version}})
+	lost.must(thief.countersign(checkpoint.PatternSubject("forged")))
+	lost.must(owner.countersign(checkpoint.PatternSubject("real")))
+	if f.Checkpoint().Covers(lost.Checkpoint()) {
+		t.Error("a mirror need not keep the checkpoint that has the patterns")
+	}
+	late := f.WarrantedPatterns(lost.Checkpoint(), owner.public)
+	if len(late) != 1 || late[0].Pattern != "real" {
+		t.Fatalf("these would come back: %+v", late)
+	}
+	f.must(late[0].Settle)
+	if again := f.WarrantedPatterns(lost.Checkpoint(), owner.public); len(again) > 0 {
+		t.Errorf("these would come back again: %+v", again)
+	}
+}
