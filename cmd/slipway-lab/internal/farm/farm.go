@@ -27,7 +27,7 @@ type Options struct {
 	Steady   int           // publishers without pause
 	For      time.Duration // and for how long
 	Burst    int           // publishers at one moment
-	Count    int           // lone publishes
+	Count    int           // lone publishes, or strikes
 	Paths    int           // in the large publish
 	Promoted int           // files in the promotion
 	Behind   int           // publishes that a follower misses
@@ -35,6 +35,7 @@ type Options struct {
 	Disk     string        // a folder for all data
 	Out      string        // a folder for logs, or ""
 
+	SideBySide  bool       // no row has any delay between the nodes
 	Afar        bool       // the publishers are at the site farthest from the leader
 	LossPercent float64    // of the packets between sites, each way
 	Uplink      units.Rate // of the publishers, or 0 for no limit
@@ -114,7 +115,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options, names []string, out i
 		if err != nil {
 			return fmt.Errorf("%s, with seed %d: %w", r.name, o.Seed, err)
 		}
-		fmt.Fprintf(out, "%-14s %s; %d publishes checked, %d run again\n", r.name, result, len(f.acked), f.reruns())
+		fmt.Fprintf(out, "%-15s %s; %d publishes checked, %d run again\n", r.name, result, len(f.acked), f.reruns())
 	}
 	return nil
 }
@@ -132,7 +133,7 @@ func (f *farm) measure(ctx context.Context, r row) (result string, err error) {
 		return "", err
 	}
 	defer f.cluster.Close()
-	if err := f.start(ctx, r.sideBySide); err != nil {
+	if err := f.start(ctx, r.sideBySide || f.SideBySide); err != nil {
 		return "", err
 	}
 	if f.Afar {
@@ -149,8 +150,7 @@ func (f *farm) measure(ctx context.Context, r row) (result string, err error) {
 
 func (n node) address() string { return n.host.Addr.String() + ":7000" }
 
-// start brings up the origin. Whichever node is elected then changes places with the first, both among the
-// sites and in repo.toml, so that all runs are alike.
+// start brings up the origin, with its leader at home.
 func (f *farm) start(ctx context.Context, sideBySide bool) error {
 	for i, server := range f.cluster.Origins {
 		f.nodes[i].Server = server
@@ -163,11 +163,16 @@ func (f *farm) start(ctx context.Context, sideBySide bool) error {
 	if err := f.settle(ctx); err != nil {
 		return err
 	}
+	return f.bringLeaderHome(ctx, sideBySide)
+}
+
+// bringLeaderHome has the leader change places with the first node, both among the sites and in repo.toml, so that all runs are alike.
+func (f *farm) bringLeaderHome(ctx context.Context, sideBySide bool) error {
 	leader, err := f.cluster.Leader(ctx)
 	if err != nil {
 		return err
 	}
-	elected := slices.Index(f.cluster.Origins, leader)
+	elected := slices.IndexFunc(f.nodes[:], func(n node) bool { return n.Server == leader })
 	f.nodes[home], f.nodes[elected] = f.nodes[elected], f.nodes[home]
 	f.place(sideBySide)
 	repo, err := os.ReadFile(f.cluster.Repo)

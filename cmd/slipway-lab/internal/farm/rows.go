@@ -33,6 +33,11 @@ var rows = []row{
 	{"routine", "the same with 10 MB", false, (*farm).routine},
 	{"everywhere", "10 MB, until every node offers it", false, (*farm).everywhere},
 	{"leader-lost", "10 MB, from when the leader is killed", false, (*farm).leaderLost},
+	{"kill-leader", "10 MB, with the leader killed at some moment of the publish", false, strike{sites: []int{home}}.measure},
+	{"freeze-leader", "the same, with the leader frozen", false, strike{sites: []int{home}, freeze: true}.measure},
+	{"kill-follower", "the same, with the nearer follower killed", false, strike{sites: []int{near}}.measure},
+	{"freeze-follower", "the same, with that follower frozen", false, strike{sites: []int{near}, freeze: true}.measure},
+	{"restart-two", "the same, with the leader and that follower killed and started at once", false, strike{sites: []int{home, near}, restart: true}.measure},
 	{"among-builders", "10 MB, while builders keep adding 3 MB to a stage", false, (*farm).amongBuilders},
 	{"release", "10 MB, while a burst of builders add 25 files each to a stage, which then lands", false, (*farm).release},
 	{"promotion", "a copy of very many files, by folder and by list, with no delay between the nodes", true, (*farm).promotion},
@@ -54,7 +59,7 @@ func Rows() (names []string) {
 // Describe gives each row a line.
 func Describe() (text string) {
 	for _, r := range rows {
-		text += fmt.Sprintf("  %-14s %s\n", r.name, r.about)
+		text += fmt.Sprintf("  %-15s %s\n", r.name, r.about)
 	}
 	return text
 }

@@ -1,0 +1,92 @@
+package farm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
+	"github.com/harborline/slipway/internal/base/delay"
+)
+
+// rest is how long the origin is left whole before a strike, so that it has forgotten the one before.
+const rest = 4 * time.Second
+
+// A strike kills or freezes the nodes at some sites while a publish is under way.
+type strike struct {
+	sites   []int
+	freeze  bool
+	restart bool // at once, and not only after the publish
+}
+
+// measure spreads its strikes evenly over the time that a publish takes with no fault.
+func (s strike) measure(f *farm, ctx context.Context) (string, error) {
+	var calm, struck []sample.Seconds
+	for i := range f.Count {
+		delay.For(ctx, rest)
+		usual, err := f.publish(ctx, "builder-0", routineFile)
+		if err != nil {
+			return "", err
+		}
+		calm = append(calm, usual)
+		share := (float64(i) + 0.5) / float64(f.Count)
+		took, err := s.during(ctx, f, time.Duration(share*float64(usual)*float64(time.Second)))
+		if err != nil {
+			return "", err
+		}
+		struck = append(struck, took)
+		if err := s.mend(ctx, f); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%v, in turn %.2f; with no fault %v", sample.Summarize(struck), struck, sample.Summarize(calm)), nil
+}
+
+// during times a publish, and strikes so long after its start.
+func (s strike) during(ctx context.Context, f *farm, after time.Duration) (sample.Seconds, error) {
+	archive, files := f.archive(routineFile, fmt.Sprintf("farm/builder-0/%d.pkg", f.serial.Add(1)))
+	var striking errgroup.Group
+	for _, site := range s.sites {
+		striking.Go(func() error {
+			delay.For(ctx, after)
+			return s.hit(f.nodes[site])
+		})
+	}
+	took, err := f.run(ctx, "builder-0", files, archive, "--tar", "-")
+	return took, errors.Join(err, striking.Wait())
+}
+
+func (s strike) hit(victim node) error {
+	if s.freeze {
+		victim.Pause()
+		return nil
+	}
+	victim.Kill()
+	if s.restart {
+		return victim.Start()
+	}
+	return nil
+}
+
+// mend returns once the origin is whole, and placed as it was.
+func (s strike) mend(ctx context.Context, f *farm) error {
+	for _, site := range s.sites {
+		f.nodes[site].Resume()
+	}
+	if err := f.cluster.StartOrigins(); err != nil {
+		return err
+	}
+	if err := f.settle(ctx); err != nil {
+		return err
+	}
+	if err := f.bringLeaderHome(ctx, f.SideBySide); err != nil {
+		return err
+	}
+	if f.Afar {
+		f.sites.Move(f.publishers, far)
+	}
+	return nil
+}
