@@ -13,12 +13,13 @@ import (
 func TestKnownAFarBuilderUploadsOverManyConnections(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "one"})
-		client := clientAt(t, c, func(string) time.Duration { return roundTrip })
+		client, dials := countingClientAt(t, c, func(string) time.Duration { return roundTrip })
 		records, _, err := change{Files: files{"g": noise(1, 6_000_000)}}.Build()
 		check(t, err)
 		id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
+		check(t, client.UploadInAnyOrder(t.Context(), id, records))
 		var fault error
-		if len(client.UploadWide(t.Context(), id, records)) == len(records) {
+		if dials.Load() < someLanes {
 			fault = errors.New("it is given no lanes")
 		}
 		testbug.Known(t, "additions-wait-for-far-followers", fault)

@@ -51,7 +51,7 @@ func timeSlowUpload(t *testing.T, c *cluster, seed byte, distance time.Duration)
 	check(t, err)
 	id := testrepo.Must(client.BeginWith(t.Context(), control.Opening{})).ID
 	began := time.Now()
-	check(t, client.Upload(t.Context(), id, client.UploadWide(t.Context(), id, records)))
+	check(t, client.UploadInAnyOrder(t.Context(), id, records))
 	return time.Since(began)
 }
 

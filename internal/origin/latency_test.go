@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -34,22 +35,33 @@ func clientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) tim
 	return client
 }
 
+// someLanes are more connections than a publish opens without lanes.
+const someLanes = 10
+
+// countingClientAt is clientAt that also counts the client's connections.
+func countingClientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration) (*control.Client, *atomic.Int64) {
+	dials := new(atomic.Int64)
+	return clientAt(t, c, func(address string) time.Duration {
+		dials.Add(1)
+		return roundTripTo(address)
+	}), dials
+}
+
 func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
 		seed := 0
 		upload := func(distance time.Duration, opening control.Opening, size int) (wide bool) {
 			seed++
-			client := clientAt(t, c, func(string) time.Duration { return distance })
+			client, dials := countingClientAt(t, c, func(string) time.Duration { return distance })
 			want := files{fmt.Sprint("g", seed): noise(byte(seed), size)}
 			records, changes, err := change{Files: want}.Build()
 			check(t, err)
 			id := testrepo.Must(client.BeginWith(t.Context(), opening)).ID
-			rest := client.UploadWide(t.Context(), id, records)
-			check(t, client.Upload(t.Context(), id, rest))
+			check(t, client.UploadInAnyOrder(t.Context(), id, records))
 			outcome := testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
 			wantFiles(t, c.Nodes[0], outcome.Version, want)
-			return len(rest) == 0
+			return dials.Load() >= someLanes
 		}
 		if !upload(roundTrip, control.Opening{}, 400_000) {
 			t.Error("a far publisher used no lanes")
@@ -74,8 +86,9 @@ func TestLanesLeaveAnyRefusalToTheUpload(t *testing.T) {
 		sound, wrong := object.New([]byte(noise(1, 100_000))).Record, object.New([]byte(noise(2, 100_000))).Record
 		wrong.Data[7]++
 		id := begin(t, client)
-		if rest := client.UploadWide(t.Context(), id, []object.Record{sound, wrong}); len(rest) != 1 || rest[0].ID != wrong.ID {
-			t.Errorf("%d records are left", len(rest))
+		// In this order, a plain upload would not get as far as the sound one.
+		if err := client.UploadInAnyOrder(t.Context(), id, []object.Record{wrong, sound}); !errors.Is(err, fail.ErrCorrupt) {
+			t.Errorf("got %v", err)
 		}
 		if missing := testrepo.Must(client.Missing(t.Context(), id, []object.ID{sound.ID, wrong.ID})); len(missing) != 1 || missing[0] != wrong.ID {
 			t.Errorf("the origin lacks %v", missing)
@@ -280,7 +293,7 @@ func TestAnUploadWhoseLanesTimeOutDoesNotWaitForTheSameLeaderAgain(t *testing.T)
 		id := begin(t, client)
 		silence(t, c.Leader())
 		began := time.Now()
-		check(t, client.Upload(t.Context(), id, client.UploadWide(t.Context(), id, records)))
+		check(t, client.UploadInAnyOrder(t.Context(), id, records))
 		if took := time.Since(began); took > 3*time.Second {
 			t.Errorf("it took %v", took)
 		}

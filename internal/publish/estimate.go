@@ -62,9 +62,8 @@ func (e *estimate) Upload(_ context.Context, _ string, records []object.Record) 
 	return nil
 }
 
-// UploadWide leaves them all to Upload.
-func (e *estimate) UploadWide(_ context.Context, _ string, records []object.Record) []object.Record {
-	return records
+func (e *estimate) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	return e.Upload(ctx, request, records)
 }
 
 // Rebuild is never called, since a [dryRunSink] makes no patches.

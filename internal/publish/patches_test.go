@@ -40,6 +40,10 @@ func (l *uplink) Upload(ctx context.Context, request string, records []object.Re
 	return l.Origin.Upload(ctx, request, records)
 }
 
+func (l *uplink) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	return l.Upload(ctx, request, records)
+}
+
 func (l *uplink) Rebuild(ctx context.Context, order control.RebuildOrder) error {
 	if l.old {
 		return errors.New("404")

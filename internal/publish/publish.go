@@ -65,7 +65,7 @@ type Origin interface {
 type Receiver interface {
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
-	UploadWide(ctx context.Context, request string, records []object.Record) (rest []object.Record)
+	UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error
 	Rebuild(ctx context.Context, order control.RebuildOrder) error
 	HintLeaves(ctx context.Context, request string, leaves []control.Leaf) error
 }

@@ -28,7 +28,7 @@ type resender struct {
 
 // keep takes a batch's records, and reports whether it holds on to their memory, which must then not be reused.
 func (r *resender) keep(records []object.Record) (inPlace bool) {
-	size := dataSize(records) + len(records)*recordOverhead
+	size := object.DataSize(records) + len(records)*recordOverhead
 	inPlace = size > maxCopied
 	if inPlace {
 		size = batchBytes
@@ -50,13 +50,6 @@ func (r *resender) keep(records []object.Record) (inPlace bool) {
 	return inPlace
 }
 
-func dataSize(records []object.Record) (size int) {
-	for _, record := range records {
-		size += len(record.Data)
-	}
-	return size
-}
-
 // resend gives the leader what it lacks of an upload that has ended. If that fails, the request's reply says so.
 func (r *resender) resend(ctx context.Context, to Receiver, request string) {
 	var sending sync.WaitGroup
@@ -64,14 +57,14 @@ func (r *resender) resend(ctx context.Context, to Receiver, request string) {
 	for _, records := range r.batches {
 		sending.Go(func() {
 			if lacking := lackingOf(ctx, to, request, records); len(lacking) > 0 {
-				_ = to.Upload(ctx, request, lacking)
+				_ = to.UploadInAnyOrder(ctx, request, lacking)
 			}
 		})
 	}
 }
 
 func lackingOf(ctx context.Context, at Receiver, request string, records []object.Record) []object.Record {
-	if dataSize(records) <= unaskedBytes {
+	if object.DataSize(records) <= unaskedBytes {
 		return records
 	}
 	var ids []object.ID

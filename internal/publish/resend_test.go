@@ -29,6 +29,10 @@ func (o *doomedOrigin) Upload(ctx context.Context, request string, records []obj
 	return o.Origin.Upload(ctx, request, records)
 }
 
+func (o *doomedOrigin) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	return o.Upload(ctx, request, records)
+}
+
 func (o *doomedOrigin) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
 	o.requests++
 	o.leader.Stop()

@@ -189,6 +189,10 @@ func (o *faultyOrigin) Upload(ctx context.Context, request string, records []obj
 	return o.Origin.Upload(ctx, request, records)
 }
 
+func (o *faultyOrigin) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	return o.Upload(ctx, request, records)
+}
+
 func (o *faultyOrigin) Publish(ctx context.Context, request control.Request, changes changes) (control.Outcome, error) {
 	if request.DryRun || o.over.Swap(true) || o.fault == loseUploads {
 		return o.Origin.Publish(ctx, request, changes)
@@ -228,6 +232,10 @@ func (m *meter) Upload(ctx context.Context, request string, records []object.Rec
 	}
 	m.mu.Unlock()
 	return m.Origin.Upload(ctx, request, records)
+}
+
+func (m *meter) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
+	return m.Upload(ctx, request, records)
 }
 
 var errInterrupted = errors.New("interrupted")

@@ -205,14 +205,7 @@ func (u *uploader) send(request string, b *batch) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return u.uploadBy(u.inAnyOrder, request, prepare(missing))
-}
-
-func (u *uploader) inAnyOrder(ctx context.Context, request string, records []object.Record) error {
-	if records = u.origin.UploadWide(ctx, request, records); len(records) == 0 {
-		return nil
-	}
-	return u.origin.Upload(ctx, request, records)
+	return u.uploadBy(u.origin.UploadInAnyOrder, request, prepare(missing))
 }
 
 // upload sends records in their order.
@@ -221,7 +214,7 @@ func (u *uploader) upload(request string, records []object.Record) error {
 }
 
 func (u *uploader) uploadBy(call func(context.Context, string, []object.Record) error, request string, records []object.Record) error {
-	size := dataSize(records)
+	size := object.DataSize(records)
 	ended := u.bases.timeUpload()
 	err := call(u.ctx, request, records)
 	ended(size)

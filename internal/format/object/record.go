@@ -158,3 +158,11 @@ func unexpected(err error) error {
 	}
 	return err
 }
+
+// DataSize returns the size of the records as stored, without their headers.
+func DataSize(records []Record) (size int) {
+	for _, record := range records {
+		size += len(record.Data)
+	}
+	return size
+}

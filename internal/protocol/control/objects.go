@@ -81,14 +81,18 @@ func lackingBits(held []bool) []byte {
 
 // Upload sends objects, at most MaxUpload bytes of them, for the request.
 func (c *Client) Upload(ctx context.Context, request string, records []object.Record) error {
-	return c.do(ctx, withRequest(uploadPath, request), func() io.Reader {
+	return c.do(ctx, withRequest(uploadPath, request), fromRecords(records), &None{})
+}
+
+func fromRecords(records []object.Record) func() io.Reader {
+	return func() io.Reader {
 		parts := make(net.Buffers, 0, 2*len(records))
 		for _, record := range records {
 			parts = append(parts, record.AppendHeader(nil), record.Data)
 		}
 		// Through their WriteTo, each part would be a TLS record and a packet of its own.
 		return struct{ io.Reader }{&parts}
-	}, &None{})
+	}
 }
 
 // HandleUpload serves [Client.Upload]. The records are not yet verified, and

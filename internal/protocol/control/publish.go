@@ -43,7 +43,7 @@ func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error)
 	c.news.keySeq.Store(ticket.KeySeq)
 	c.issuers.Store(ticket.ID, leader)
 	context.AfterFunc(ctx, func() { c.issuers.Delete(ticket.ID) })
-	c.widen(ctx, leader, ticket)
+	c.widen(ctx, ticket)
 	return ticket, nil
 }
 

@@ -198,6 +198,9 @@ func (s *leaderSearch) noteFailure(try *attempt, err error) {
 	if !try.answered {
 		s.client.forgetIssuer(try.node)
 	}
+	if !try.timedOut {
+		s.client.forgetLanes(try.node)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if try.timedOut {

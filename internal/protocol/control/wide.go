@@ -3,7 +3,7 @@ package control
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -21,52 +21,92 @@ const (
 	mostWide = 16 << 20
 )
 
-// A wideUpload is one request's lanes to a far leader.
+// A wideUpload is a request that may use lanes. They follow the lead from node to node.
 type wideUpload struct {
-	Lanes
-	node  string
-	bytes atomic.Int64 // offered so far
+	request  string
+	maxLanes int
+	during   context.Context
+
+	mu    sync.Mutex
+	node  string // that the lanes go to; "" for none
+	lanes Lanes
+	close context.CancelFunc
+	bytes int // offered to that node
 }
 
-// widen lets a request's uploads use lanes while ctx lasts, if its ticket allows some and the issuer is far.
-func (c *Client) widen(ctx context.Context, issuer string, ticket Ticket) {
-	if ticket.Lanes <= 0 || c.distances.to(issuer) < Far {
-		return
+// widen lets a request's uploads use lanes while ctx lasts, if its ticket allows some.
+func (c *Client) widen(ctx context.Context, ticket Ticket) {
+	if ticket.Lanes > 0 {
+		c.wide.Store(ticket.ID, &wideUpload{request: ticket.ID, maxLanes: ticket.Lanes, during: ctx, close: func() {}})
+		context.AfterFunc(ctx, func() { c.wide.Delete(ticket.ID) })
 	}
-	c.wide.Store(ticket.ID, &wideUpload{node: issuer, Lanes: UploadPiece.Open(ctx, c, issuer, ticket.ID, ticket.Lanes)})
-	context.AfterFunc(ctx, func() { c.wide.Delete(ticket.ID) })
 }
 
-// UploadWide sends what it can over a request's lanes, in any order, and returns the rest for [Client.Upload].
-func (c *Client) UploadWide(ctx context.Context, request string, records []object.Record) []object.Record {
+// lanesFor returns the lanes that so many bytes should take to a leader, if any.
+func (w *wideUpload) lanesFor(c *Client, to route, bytes int) (_ Lanes, usable bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.node != to.node && w.bytes <= mostWide { // or every long upload would open lanes to a new leader at once
+		w.close()
+		var ctx context.Context
+		ctx, w.close = context.WithCancel(w.during)
+		w.node, w.bytes, w.lanes = to.node, 0, UploadPiece.Open(ctx, c, to.node, w.request, w.maxLanes)
+	}
+	w.bytes += bytes
+	worthwhile := to.via == "" && c.distances.to(to.node) >= Far && w.bytes >= leastWide && w.bytes <= mostWide
+	return w.lanes, worthwhile && w.lanes.Context().Err() == nil
+}
+
+// forgetLanes lets lanes that were given up open again, since it was their node that failed and not the link.
+func (c *Client) forgetLanes(node string) {
+	for _, found := range c.wide.Range {
+		w := found.(*wideUpload)
+		w.mu.Lock()
+		if w.node == node && w.lanes.Context().Err() != nil {
+			w.node = ""
+		}
+		w.mu.Unlock()
+	}
+}
+
+// UploadInAnyOrder is [Client.Upload] that uses the request's lanes whenever the leader is far.
+func (c *Client) UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error {
 	found, widened := c.wide.Load(request)
 	if !widened {
-		return records
+		return c.Upload(ctx, request, records)
 	}
-	w := found.(*wideUpload)
-	leader := c.leader.Load()
-	if leader == nil || *leader != (route{node: w.node}) {
-		return records
+	path := withRequest(uploadPath, request)
+	for {
+		err := c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
+			return c.guard(try, path, func() error {
+				if lanes, usable := found.(*wideUpload).lanesFor(c, try.route, object.DataSize(records)); usable {
+					if records = sendOver(lanes, try, records); len(records) == 0 {
+						return nil
+					}
+					if errors.Is(context.Cause(lanes.Context()), stripe.ErrGaveUp) {
+						return stripe.ErrGaveUp
+					}
+				}
+				return try.post(path, fromRecords(records)(), &None{}) // which also tells why the lanes' records were refused
+			})
+		})
+		if !errors.Is(err, stripe.ErrGaveUp) {
+			return err
+		}
+		c.leader.Store(nil) // it may be silent, and the next call would wait as long again
 	}
-	size := 0
-	for _, record := range records {
-		size += len(record.Data)
-	}
-	if total := w.bytes.Add(int64(size)); total < leastWide || total > mostWide {
-		return records
-	}
-	quiet := time.AfterFunc(quietAfter(firstReplyTimeout), func() { c.askOthers(ctx, w.node) })
+}
+
+// sendOver returns the records that the lanes may not have stored.
+func sendOver(lanes Lanes, try *attempt, records []object.Record) (unsent []object.Record) {
+	quiet := time.AfterFunc(quietAfter(firstReplyTimeout), try.quiet)
 	defer quiet.Stop()
-	sending, sent := context.WithCancel(ctx)
+	sending, sent := context.WithCancel(try.ctx)
 	defer sent()
 	go func() {
 		for delay.For(sending, lateAfter) { // lanes have no keep-alives
-			c.news.askLate(w.node)
+			try.late()
 		}
 	}()
-	unsent := w.SendRecords(ctx, records)
-	if errors.Is(context.Cause(w.Context()), stripe.ErrGaveUp) && c.wide.CompareAndDelete(request, w) {
-		c.leader.CompareAndSwap(leader, nil) // it may be silent, and the next call would wait as long again
-	}
-	return unsent
+	return lanes.SendRecords(sending, records)
 }
