@@ -37,8 +37,8 @@ type attempt struct {
 	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
-	late         func() // called in its own goroutine when a keep-alive is overdue
-	quiet        func() // called in its own goroutine when most of replyTimeout has passed
+	late         func(context.Context) // see [whenLate]
+	tenure       context.Context       // its end ends the wait for a reply
 
 	// These tell of the last post.
 	answered, timedOut bool
@@ -53,23 +53,20 @@ var errSilent = errors.New("the node stopped answering")
 // lateAfter is when a keep-alive is overdue.
 const lateAfter = keepAliveEvery * 5 / 4
 
-// quietAfter leaves enough of a timeout to reach another node, which by then has missed a silent leader too.
-func quietAfter(timeout time.Duration) time.Duration { return timeout * 3 / 4 }
-
 func (a *attempt) post(path string, body io.Reader, out any) error {
 	a.answered, a.timedOut, a.doubt = false, false, nil
 	ctx, cancel := context.WithCancelCause(a.ctx)
 	defer cancel(nil)
 	silent := time.AfterFunc(a.replyTimeout, func() { cancel(errSilent) })
 	defer silent.Stop()
-	quiet := time.AfterFunc(quietAfter(a.replyTimeout), a.quiet)
-	defer quiet.Stop()
-	late := time.AfterFunc(lateAfter, a.late)
-	defer late.Stop()
+	waiting, replied := context.WithCancel(ctx)
+	defer replied()
+	stay := context.AfterFunc(a.tenure, func() { cancel(errReplaced) })
+	defer stay()
+	inTime := whenLate(waiting, a.late)
 	heard := func() {
-		late.Reset(lateAfter)
+		inTime()
 		silent.Reset(a.replyTimeout)
-		quiet.Reset(quietAfter(a.replyTimeout))
 	}
 	var progress string
 	var connected atomic.Bool
@@ -106,8 +103,8 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 		return unanswered(err)
 	}
 	defer response.Body.Close()
-	quiet.Stop()
-	late.Stop()
+	replied()
+	stay()
 	a.ids.Store(cmp.Or(a.via, a.node), credential.Peer(*response.TLS).Name)
 	silent.Reset(5 * a.replyTimeout)
 	if a.doubt, err = doubtOf(response); err != nil {

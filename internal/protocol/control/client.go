@@ -31,6 +31,7 @@ type Client struct {
 	ids           sync.Map              // see idOf
 	issuers       sync.Map              // the node that each open request began at or last went to, by id
 	wide          sync.Map              // of *wideUpload, likewise
+	tenures       sync.Map              // of *tenure, by node
 	distances     distances
 
 	news         inquirer
@@ -39,7 +40,6 @@ type Client struct {
 	vetted       atomic.Pointer[vetting]
 	trustJoining atomic.Bool
 	publishes    atomic.Bool // whether it has begun any
-	askingOthers atomic.Bool // see askOthers
 
 	foundingToken atomic.Pointer[foundingToken] // nil unless there is one to spend
 	repo          config.Repo                   // zero unless it came from Open

@@ -86,7 +86,7 @@ func (c *Client) confirm(try *attempt, likely string) (*vote, error) {
 		return leader, nil
 	}
 	c.turnTo(leader)
-	return nil, &RetryError{Reason: "the other origin nodes name another leader"}
+	return nil, &RetryError{Reason: errReplaced.Error()}
 }
 
 func (c *Client) unconfirmed(why error) error {

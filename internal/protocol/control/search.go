@@ -83,8 +83,12 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		}
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
-		try.late = func() { c.news.askLate(try.node) }
-		try.quiet = func() { c.askOthers(ctx, try.node) }
+		tenure := c.tenureOf(try.node)
+		try.tenure = tenure
+		try.late = func(overdue context.Context) {
+			c.news.askLate(try.node)
+			c.watch(overdue, try.node, tenure)
+		}
 		err := call(try)
 		retry, again := errors.AsType[*RetryError](err)
 		if !again || c.peer {
@@ -164,30 +168,13 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 	return leader.Load()
 }
 
-// askOthers asks the other nodes who leads, shortly before a quiet leader is given up on. The search
-// then starts with open connections, and with their doubt. Only publishers are in such a hurry.
-func (c *Client) askOthers(ctx context.Context, leader string) {
-	if !c.publishes.Load() || c.askingOthers.Swap(true) {
-		return
-	}
-	defer c.askingOthers.Store(false)
-	s := c.newLeaderSearch(string(Leads))
-	var asking sync.WaitGroup
-	for _, node := range *c.origins.Load() {
-		if node != leader {
-			asking.Go(func() { s.askWhoLeads(s.attempt(ctx, route{node: node})) })
-		}
-	}
-	asking.Wait()
-}
-
 func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
 	return &attempt{
 		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances,
-		route: to, replyTimeout: silence, advanced: func() {}, late: func() {}, quiet: func() {},
+		route: to, replyTimeout: silence, tenure: context.Background(), advanced: func() {}, late: func(context.Context) {},
 	}
 }
 

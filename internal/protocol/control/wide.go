@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/object"
@@ -83,6 +82,9 @@ func (c *Client) UploadInAnyOrder(ctx context.Context, request string, records [
 					if records = sendOver(lanes, try, records); len(records) == 0 {
 						return nil
 					}
+					if try.tenure.Err() != nil {
+						return &RetryError{Reason: errReplaced.Error()}
+					}
 					if errors.Is(context.Cause(lanes.Context()), stripe.ErrGaveUp) {
 						return stripe.ErrGaveUp
 					}
@@ -99,13 +101,12 @@ func (c *Client) UploadInAnyOrder(ctx context.Context, request string, records [
 
 // sendOver returns the records that the lanes may not have stored.
 func sendOver(lanes Lanes, try *attempt, records []object.Record) (unsent []object.Record) {
-	quiet := time.AfterFunc(quietAfter(firstReplyTimeout), try.quiet)
-	defer quiet.Stop()
 	sending, sent := context.WithCancel(try.ctx)
 	defer sent()
+	defer context.AfterFunc(try.tenure, sent)()
 	go func() {
 		for delay.For(sending, lateAfter) { // lanes have no keep-alives
-			try.late()
+			go try.late(sending)
 		}
 	}()
 	return lanes.SendRecords(sending, records)
