@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 )
 
-// rest is how long the origin is left whole before a strike, so that it has forgotten the one before.
-const rest = 4 * time.Second
+// rest is how long the origin is left whole before a strike, so that its nodes have seen how even their heartbeats are.
+const rest = 5 * time.Second
 
 // A strike kills or freezes the nodes at some sites while a publish is under way.
 type strike struct {
@@ -71,10 +71,13 @@ func (s strike) hit(victim node) error {
 	return nil
 }
 
-// mend returns once the origin is whole, and placed as it was.
+// mend returns once the origin is whole, and placed as it was. A frozen node is restarted, since
+// one that merely went on would have the others expect more such pauses.
 func (s strike) mend(ctx context.Context, f *farm) error {
 	for _, site := range s.sites {
-		f.nodes[site].Resume()
+		if s.freeze {
+			f.nodes[site].Kill()
+		}
 	}
 	if err := f.cluster.StartOrigins(); err != nil {
 		return err

@@ -100,7 +100,7 @@ func (r *Replica) tickElection() {
 	if r.proof.taint.Forked {
 		return
 	}
-	if r.now-r.election.contact >= silenceTicks {
+	if r.now-r.election.contact >= r.patienceWith(r.leader) {
 		r.loseLeader(r.leader, "it has been silent too long")
 	}
 	if r.leader == 0 && r.role != raft.StateCandidate {

@@ -22,13 +22,14 @@ type peer struct {
 	addr      string // as it gave it
 	challenge uint64
 	clock     peerClock
+	patience  patience
 
 	// The rest is about the boot that was accepted last.
 	boot         uint64 // zero until there is one
 	heard        int64  // when
 	pace         pace   // of its commit index against this node's
 	last         Header // the latest that it sent
-	disconnected bool   // its stream has closed since
+	disconnected bool   // its stream has closed or fallen silent since
 	// saysProven is its own word, and once true stays so. It counts unless this
 	// node's log shows that its mark has been superseded.
 	saysProven, superseded bool
@@ -124,6 +125,7 @@ func (r *Replica) admit(e Envelope) *peer {
 		return nil
 	}
 	p.heard = r.now
+	r.noteGap(p)
 	p.last = e.Header
 	p.pace.note(r.now, e.Commit, r.hard.Commit)
 	p.disconnected = false
@@ -148,7 +150,8 @@ func (r *Replica) admit(e Envelope) *peer {
 
 // acceptBoot forgets all that the peer's previous boot said or was owed.
 func (r *Replica) acceptBoot(p *peer, boot uint64) {
-	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1, clock: p.clock}
+	*p = peer{id: p.id, addr: p.addr, boot: boot, challenge: p.challenge + 1, clock: p.clock, patience: p.patience}
+	p.patience.greeted = 0 // a restart is no gap
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}

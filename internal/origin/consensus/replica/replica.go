@@ -13,7 +13,7 @@ import (
 // Time is counted in calls of [Replica.Tick], which are meant to be 100 ms
 // apart. A process that is paused or starved therefore suspects nobody.
 const (
-	silenceTicks  = 15  // without word from a node, before it is presumed lost
+	silenceTicks  = 15  // without word from a node, before it is presumed lost at the latest: see patience.go
 	retryTicks    = 5   // before failed local work or an unanswered read is tried again
 	hungDiskTicks = 100 // of one write, before the disk counts as failing
 )
@@ -143,6 +143,7 @@ func New(cfg Config, host Host) (*Replica, error) {
 // Tick advances the replica's time.
 func (r *Replica) Tick() {
 	r.now++
+	r.missSilentPeers()
 	if r.leaderState != nil {
 		r.tickLeader()
 	} else {

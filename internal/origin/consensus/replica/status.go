@@ -45,6 +45,8 @@ type MemberStatus struct {
 	FetchingSnapshot bool
 	// Answering says that this node leads, and that the peer replies to its heartbeats.
 	Answering bool
+	// Uneven says that heartbeats have lately had long gaps, as they do on a starved host.
+	Uneven bool
 	// Lagging says that it lacks entries that were committed some time ago.
 	Lagging bool
 	// Forked says that this peer has another history, which shows as soon as it is reachable.
@@ -87,6 +89,7 @@ func (r *Replica) memberStatus(s member) MemberStatus {
 		status.Forked = p.forked
 		status.FetchingSnapshot = status.Reachable && p.last.Snapshot != 0
 		status.Answering = status.Reachable && r.leaderState != nil && r.answers(p)
+		status.Uneven = p.patience.earned(r.now) > 2*briskTicks
 		status.Lagging = status.Reachable && p.pace.lagging
 		status.CatchingUp = status.Reachable && (!p.proven() || p.pace.lagging || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
