@@ -3,12 +3,14 @@ package succession
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -19,6 +21,9 @@ const (
 	echoCall control.Call[string, string] = "/v1/peer/echo"
 	// echoBytes fill the largest of packets.
 	echoBytes = 10_000
+	// So many echoes must fail in a row. A starved host also fails them, but its heartbeats give it away by being uneven.
+	echoTries       = 3
+	unevenEchoTries = 30
 )
 
 func serveEcho(_ context.Context, _ control.Caller, text string) (string, error) { return text, nil }
@@ -48,7 +53,7 @@ func (s *Succession) WatchLinks(ctx context.Context) {
 
 // isNarrow tries more than once, so that an outage or a busy moment doesn't pass for a black hole.
 func (s *Succession) isNarrow(ctx context.Context, member *control.Client) bool {
-	for range 3 {
+	for tries := 1; tries <= unevenEchoTries; tries++ {
 		try, cancel := context.WithTimeout(ctx, peer.Timeout)
 		_, err := echoCall.Do(try, member, strings.Repeat("x", echoBytes))
 		_, lost := errors.AsType[*control.RetryError](err)
@@ -58,6 +63,9 @@ func (s *Succession) isNarrow(ctx context.Context, member *control.Client) bool 
 		cancel()
 		if !lost || ctx.Err() != nil || !s.answersHeartbeats(member) {
 			return false
+		}
+		if tries >= echoTries && !slices.ContainsFunc(s.Members.Status().Members, func(m consensus.MemberStatus) bool { return m.Uneven }) {
+			break
 		}
 	}
 	return true
