@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 const (
@@ -52,25 +53,31 @@ func (r *resender) keep(records []object.Record) (inPlace bool) {
 
 // resend gives the leader what it lacks of an upload that has ended. If that fails, the request's reply says so.
 func (r *resender) resend(ctx context.Context, to Receiver, request string) {
+	lacks := lackedBy(ctx, to, request, slices.Concat(r.batches...))
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for _, records := range r.batches {
-		sending.Go(func() {
-			if lacking := lackingOf(ctx, to, request, records); len(lacking) > 0 {
-				_ = to.UploadInAnyOrder(ctx, request, lacking)
-			}
-		})
+		lacking := slices.DeleteFunc(slices.Clone(records), func(record object.Record) bool { return !lacks[record.ID] })
+		if len(lacking) > 0 {
+			sending.Go(func() { _ = to.UploadInAnyOrder(ctx, request, lacking) })
+		}
 	}
 }
 
-func lackingOf(ctx context.Context, at Receiver, request string, records []object.Record) []object.Record {
-	if object.DataSize(records) <= unaskedBytes {
-		return records
-	}
+// lackedBy asks about all the batches together, since each further call would need a new connection.
+func lackedBy(ctx context.Context, at Receiver, request string, records []object.Record) map[object.ID]bool {
 	var ids []object.ID
 	for _, record := range records {
 		ids = append(ids, record.ID)
 	}
-	missing, _ := at.Missing(ctx, request, ids)
-	return slices.DeleteFunc(slices.Clone(records), func(record object.Record) bool { return !slices.Contains(missing, record.ID) })
+	lacks := map[object.ID]bool{}
+	for some := range slices.Chunk(ids, control.MaxIDs) {
+		if object.DataSize(records) > unaskedBytes {
+			some, _ = at.Missing(ctx, request, some)
+		}
+		for _, id := range some {
+			lacks[id] = true
+		}
+	}
+	return lacks
 }

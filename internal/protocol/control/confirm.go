@@ -136,7 +136,7 @@ func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 				hearOther()
 			}
 			for ; ctx.Err() == nil; search.pause(ctx, shortestPause) {
-				said := search.askWhoLeads(search.attempt(ctx, route{node: node}))
+				said := search.askForVote(ctx, node)
 				note(node, said)
 				if node != likely {
 					hearOther()
@@ -151,9 +151,21 @@ func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 		return nil, parent.Err()
 	}
 	if leader == nil {
-		return nil, c.unconfirmed(search.reason)
+		return nil, c.unconfirmed(search.lastReason())
 	}
 	return leader, nil
+}
+
+// askForVote is askWhoLeads whose call runs on when ctx ends. Cancelling it would close a connection that is about to be needed.
+func (s *leaderSearch) askForVote(ctx context.Context, node string) vote {
+	said := make(chan vote, 1)
+	go func() { said <- s.askWhoLeads(s.attempt(s.client.news.running, route{node: node})) }()
+	select {
+	case v := <-said:
+		return v
+	case <-ctx.Done():
+		return vote{}
+	}
 }
 
 // askWhoLeads returns a node's vote, which is empty if it gives none.

@@ -81,6 +81,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			c.leader.CompareAndSwap(nil, s.find(ctx))
 			continue
 		}
+		c.turnLanesTo(*node)
 		try := s.attempt(ctx, *node)
 		try.advanced = func() { stalled.Reset(timeout) }
 		tenure := c.tenureOf(try.node)
@@ -198,6 +199,12 @@ func (s *leaderSearch) noteFailure(try *attempt, err error) {
 		s.reason = fmt.Errorf("%s: %w", try.node, err)
 		s.answered = try.answered
 	}
+}
+
+func (s *leaderSearch) lastReason() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reason
 }
 
 // pause waits in proportion to the time spent, so that an election is noticed

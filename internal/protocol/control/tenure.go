@@ -64,8 +64,11 @@ func (c *Client) awaitSuccessor(ctx context.Context, leader string) (next *vote)
 	note := func(node string, said vote) {
 		mu.Lock()
 		defer mu.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
 		named[node] = said
-		if most := named.count(len(origins), false); next == nil && most != nil && !most.agrees(vote{address: leader, id: c.idOf(leader)}) {
+		if most := named.count(len(origins), false); most != nil && !most.agrees(vote{address: leader, id: c.idOf(leader)}) {
 			next = most
 			found()
 		}
@@ -77,7 +80,7 @@ func (c *Client) awaitSuccessor(ctx context.Context, leader string) (next *vote)
 		}
 		asking.Go(func() {
 			for ; ctx.Err() == nil; search.pause(ctx, watchEvery) {
-				note(node, search.askWhoLeads(search.attempt(ctx, route{node: node})))
+				note(node, search.askForVote(ctx, node))
 			}
 		})
 	}

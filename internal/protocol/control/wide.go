@@ -41,31 +41,58 @@ func (c *Client) widen(ctx context.Context, ticket Ticket) {
 	}
 }
 
+// turnTo moves the lanes to a leader. If the last had been sent enough to use them, they open while this one is vetted. It needs mu.
+func (w *wideUpload) turnTo(c *Client, to route) {
+	if w.node == to.node || w.bytes > mostWide { // or every long upload would open lanes to a new leader at once
+		return
+	}
+	w.close()
+	var ctx context.Context
+	ctx, w.close = context.WithCancel(w.during)
+	w.node, w.lanes = to.node, UploadPiece.Open(ctx, c, to.node, w.request, w.maxLanes)
+	if w.worthwhile(c, to) {
+		w.lanes.OpenAll()
+	}
+	w.bytes = 0
+}
+
+// worthwhile needs mu.
+func (w *wideUpload) worthwhile(c *Client, to route) bool {
+	return to.via == "" && c.distances.to(to.node) >= Far && w.bytes >= leastWide && w.bytes <= mostWide
+}
+
 // lanesFor returns the lanes that so many bytes should take to a leader, if any.
 func (w *wideUpload) lanesFor(c *Client, to route, bytes int) (_ Lanes, usable bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.node != to.node && w.bytes <= mostWide { // or every long upload would open lanes to a new leader at once
-		w.close()
-		var ctx context.Context
-		ctx, w.close = context.WithCancel(w.during)
-		w.node, w.bytes, w.lanes = to.node, 0, UploadPiece.Open(ctx, c, to.node, w.request, w.maxLanes)
+	if w.node != to.node {
+		return Lanes{}, false
 	}
 	w.bytes += bytes
-	worthwhile := to.via == "" && c.distances.to(to.node) >= Far && w.bytes >= leastWide && w.bytes <= mostWide
-	return w.lanes, worthwhile && w.lanes.Context().Err() == nil
+	return w.lanes, w.worthwhile(c, to) && w.lanes.Context().Err() == nil
+}
+
+// turnLanesTo moves every open request's lanes to the leader of the next call.
+func (c *Client) turnLanesTo(leader route) {
+	c.eachWide(func(w *wideUpload) { w.turnTo(c, leader) })
+}
+
+func (c *Client) eachWide(do func(*wideUpload)) {
+	for _, found := range c.wide.Range {
+		w := found.(*wideUpload)
+		w.mu.Lock()
+		do(w)
+		w.mu.Unlock()
+	}
 }
 
 // forgetLanes lets lanes that were given up open again, since it was their node that failed and not the link.
 func (c *Client) forgetLanes(node string) {
-	for _, found := range c.wide.Range {
-		w := found.(*wideUpload)
-		w.mu.Lock()
+	c.eachWide(func(w *wideUpload) {
 		if w.node == node && w.lanes.Context().Err() != nil {
 			w.node = ""
 		}
-		w.mu.Unlock()
-	}
+	})
 }
 
 // UploadInAnyOrder is [Client.Upload] that uses the request's lanes whenever the leader is far.

@@ -19,6 +19,8 @@ type election struct {
 	failures  int64 // candidacies since there was last a leader
 	deferred  int64 // ticks since then for which it has let the proven stand
 	ballots   []ballot
+	// early is a request for a pre-vote that came while this node still had a leader, and since that was last heard.
+	early     *pb.Message
 	lastLoss  string // see [Status]
 	successor uint64 // see [Replica.SetSuccessor]
 	// regressed says that this node's last candidacy had every vote it needed, but
@@ -44,6 +46,7 @@ func (r *Replica) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.contact = r.now
+		r.election.early = nil
 		r.election.failures = 0
 		r.election.deferred = 0
 		r.election.regressed = false
@@ -86,6 +89,10 @@ func (r *Replica) loseLeader(id uint64, why string) {
 		r.election.due = r.now + 1 // by when the others have lost it too
 	} else if p := r.peer(r.election.successor); p != nil && r.reachable(p) && !p.disconnected && p.proven() {
 		r.election.due = r.now + successorTicks + r.random.Int64N(3)
+	}
+	if early := r.election.early; early != nil { // its sender was the first to miss the leader, and would be slow to ask again
+		r.election.early = nil
+		r.considerCandidate(early)
 	}
 }
 
@@ -177,6 +184,9 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 	repeated := m.GetType() == pb.MsgVote && m.GetTerm() == r.hard.Term && m.GetFrom() == r.hard.Vote
 	if repeated || r.diskError() != nil {
 		return
+	}
+	if m.GetType() == pb.MsgPreVote && r.leader != 0 {
+		r.election.early = m
 	}
 	end := r.endAt(r.lastIndex())
 	if r.holdsLostEntry() && !candidateEnd(m).before(r.endAt(r.hard.Commit)) {

@@ -155,6 +155,9 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 	if r.gate.held.GetFrom() == p.id {
 		r.gate.clear()
 	}
+	if r.election.early.GetFrom() == p.id {
+		r.election.early = nil
+	}
 	if r.leaderState != nil {
 		r.forgetProgress(p.id)
 	}

@@ -118,6 +118,9 @@ func (s *Sender) Send(ctx context.Context, data []byte) error {
 	return context.Cause(ctx)
 }
 
+// OpenAll opens every lane at once, for blobs that are about to come.
+func (s *Sender) OpenAll() { s.update(func() { s.open(s.maxLanes) }) }
+
 // KeepOpen opens every lane, a few at a time, and uses those that have long been idle. Call it every few seconds.
 func (s *Sender) KeepOpen() {
 	s.update(func() {
