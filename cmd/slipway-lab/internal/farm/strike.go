@@ -26,7 +26,9 @@ type strike struct {
 func (s strike) measure(f *farm, ctx context.Context) (string, error) {
 	var calm, struck []sample.Seconds
 	for i := range f.Count {
-		delay.For(ctx, rest)
+		if err := f.restAtHome(ctx); err != nil {
+			return "", err
+		}
 		usual, err := f.publish(ctx, "builder-0", routineFile)
 		if err != nil {
 			return "", err
@@ -71,7 +73,7 @@ func (s strike) hit(victim node) error {
 	return nil
 }
 
-// mend returns once the origin is whole, and placed as it was. A frozen node is restarted, since
+// mend returns once the origin is whole. A frozen node is restarted, since
 // one that merely went on would have the others expect more such pauses.
 func (s strike) mend(ctx context.Context, f *farm) error {
 	for _, site := range s.sites {
@@ -82,14 +84,21 @@ func (s strike) mend(ctx context.Context, f *farm) error {
 	if err := f.cluster.StartOrigins(); err != nil {
 		return err
 	}
-	if err := f.settle(ctx); err != nil {
-		return err
+	return f.settle(ctx)
+}
+
+// restAtHome returns once the leader has been at home for a rest. The lead may move by itself after a strike.
+func (f *farm) restAtHome(ctx context.Context) error {
+	for {
+		if err := f.bringLeaderHome(ctx, f.SideBySide); err != nil {
+			return err
+		}
+		delay.For(ctx, rest)
+		if leader, err := f.cluster.Leader(ctx); err != nil || leader == f.nodes[home].Server {
+			if f.Afar {
+				f.sites.Move(f.publishers, far)
+			}
+			return err
+		}
 	}
-	if err := f.bringLeaderHome(ctx, f.SideBySide); err != nil {
-		return err
-	}
-	if f.Afar {
-		f.sites.Move(f.publishers, far)
-	}
-	return nil
 }
