@@ -42,3 +42,27 @@ func TestLanesFollowANewLeader(t *testing.T) {
 		})
 	}
 }
+
+// Lost echoes stand for those that a starved host is too slow to answer.
+func TestALeaderWithUnevenHeartbeatsIsSlowToBlameItsLinks(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		time.Sleep(time.Second) // for all to be proven
+		leader, slow := c.Leader(), follower(c)
+		leader.LosesLargeWrites.Store(true)
+		stutter := func(times int) {
+			for range times {
+				slow.Distance(600 * time.Millisecond)
+				time.Sleep(time.Second)
+				slow.Distance(time.Microsecond)
+				time.Sleep(9 * time.Second)
+			}
+		}
+		if stutter(6); c.Leader() != leader {
+			t.Fatal("it gave way within a minute")
+		}
+		if stutter(6); c.Leader() == leader {
+			t.Error("it still leads behind a black hole")
+		}
+	})
+}
