@@ -94,12 +94,13 @@ func TestPlannedRebootsAtABareMajorityResumeAfterAVouch(t *testing.T) {
 func TestPlannedStopsKeepTheirMarks(t *testing.T) {
 	forSizes(t, func(w *world) {
 		nodes := w.found()
+		firstMarkEnds := w.now + MarkLifetime
 		for _, n := range nodes {
 			n.stop()
 			if n == nodes[0] {
 				w.commit(5 * second)
 			}
-			w.wait(w.upTo(20 * second))
+			w.wait(min(w.upTo(20*second), firstMarkEnds-w.now))
 		}
 		majority := nodes[:majorityOf(len(nodes))]
 		for range 2 { // the second stop is at a bare majority
