@@ -22,8 +22,13 @@ type strike struct {
 	restart bool // at once, and not only after the publish
 }
 
+// striking returns a row's measure.
+func striking(s strike) func(*farm, context.Context) (string, error) {
+	return func(f *farm, ctx context.Context) (string, error) { return s.measure(ctx, f) }
+}
+
 // measure spreads its strikes evenly over the time that a publish takes with no fault.
-func (s strike) measure(f *farm, ctx context.Context) (string, error) {
+func (s strike) measure(ctx context.Context, f *farm) (string, error) {
 	var calm, struck []sample.Seconds
 	for i := range f.Count {
 		if err := f.restAtHome(ctx); err != nil {
