@@ -1,6 +1,6 @@
 # Are the changed tests as strict as before?
 
-A model that wrote none of the changes read every test, script and lab file that lost or changed a line between `75e567d0` and `6a15a059`. Tests that only gained lines aren't listed.
+A model that wrote none of the changes read every test, script and lab file that lost or changed a line between `75e567d0` and `fcdbdd5c`. Tests that only gained lines aren't listed.
 
 ## Weaker, and restored
 
@@ -30,6 +30,7 @@ All of these pass on the unchanged product.
 | `TestKnownABadSector…` | The takedown finishes only with `--give-up-unreadable`. |
 | `rerun`, `TestACopysIDDoesNotStandFor…`, `TestAnInterruptedMovesID…` | Inverted: the job gets its first version. |
 | `wantResumesJudged`, the redirector's tests of remembered changes | A file resumes only if it is declared write-once. |
+| Four tests of programs before 0.7.0 | Deleted with their code |
 | The tests of pledges | Their code went too. A restored disk is now caught only if a witness remembers. |
 
 ## As strict
@@ -47,6 +48,7 @@ All of these pass on the unchanged product.
 | Fixtures of `serve`, `mirror`, `tags`, the promotion script and apt's pins | Names that end in `.deb`, a `Size`, or `--allow-missing` |
 | The mirror that dies in `e2e` | It spares a redirector's samples. Its tests count the death, or want the resume. |
 | `TestAForgottenRequestIsRefused`, `TestKnownNoNewID…` | An old name gets its outcome, and a full filter refuses nothing |
+| The tests of patches, offers and upgrades | They gain zstd, flood with offers in place of hints, and start from 0.7.0 |
 | Two tests of a visit whose version goes | Stricter: they want 410, where they had accepted a mixed update |
 
 ## Changed by the reader

@@ -71,21 +71,24 @@ Other work kept the machine's load between 37 and 250 on 32 cores, so the limits
 | 8010, 8012 | `187dcd29`, `bf356b65` | Upgrade from 0.7.0, then disks, storms | 1,732 | 0 | The recorder, which met two documented refusals. Its own error ended 8010 early. |
 | 8013 | `bf356b65` | Five nodes: recoveries, returns, storms | 645 | 3 | Passed |
 | 8014, 8015 | `6a15a059` | Recoveries; plain, storms on ext4 | 1,405 | 2 | Passed |
+| 8016 | `fcdbdd5c` | Returns, storms | 594 | 1 | Passed |
+| 8017 | `fcdbdd5c` | Upgrade from 0.7.0, then leaders' deaths | 738 | 0 | The checker, whose model lacks the refusal of a change that the same key had made and someone reverted |
 
-In all, 224,893 reads and 2,783 whole updates were checked. None showed wrong bytes or a step back, and only a recovery without a majority's logs lost a publish. All seven returns brought back every file that the recorder had published for them.
+In all, 248,746 reads and 3,019 whole updates were checked. None showed wrong bytes or a step back, and only a recovery without a majority's logs lost a publish. All eight returns brought back every file that the recorder had published for them.
 
 | Found | Cause | Fix |
 |---|---|---|
 | An update through a redirector got indexes of two versions, and no error | Any recovery ended every visit, even if it kept that version. So did an expiry. | The visit keeps its version. If that is gone, the update under way gets 410: `TestARecoveryMixesNoUpdate`. |
 | A read of a stage exited 1 | A leader that had just started was still asking a mirror for takedowns | The client tries again: `TestAReadOfAStageWaitsForALeaderThatHasJustStarted` |
 
-A recovery that loses a version or a revision also forgets what that protected. After such losses, two write-once names took other bytes, one older `InRelease` landed, and one file whose embargo was lost was spread from another stage.
+A recovery that loses a version or a revision also forgets what that protected. After such losses, four write-once names took other bytes, one older `InRelease` landed, and one file whose embargo was lost was spread from another stage.
 
 | Lab, with stages | Commit | Acknowledged | Result |
 |---|---|---|---|
 | Random faults, seeds 1 to 4 | `9cd5af94` | 612 | Passed on eight cores, with a longest wait of 2.9 s and no stall excused. On four busy cores these seeds had shown nine stalls. |
 | Every drill, seed 8101 | `86406bf4` | 5,170 | Ten passed. In four the lab's operator [didn't follow the manual](changed-tests-0.8.md#changed-by-the-reader). |
 | Those four, mended | `6a15a059` | 2,058 | Passed |
+| Random faults, seeds 8201 and 8202 | `fcdbdd5c` | 215 | Passed, with a longest wait of 3.9 s |
 
 ## 0.6.0
 
