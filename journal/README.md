@@ -45,6 +45,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [group-commit](group-commit.md) | How does an origin in three regions keep up with hundreds of builders? |
 | | [far-uploads](far-uploads.md) | Why is an upload to a far leader slow, and what would more connections gain? |
 | | [failover](failover.md) | Why did losing a far leader take 8 s, and why does a silent node cost 2? |
+| | [quick-failover](quick-failover.md) | What does losing a leader in mid-upload cost? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
 | | [slow-publish](slow-publish.md) | How does a stage keep a publish's rules while the head moves? |
@@ -52,6 +53,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |
 | | [tags](tags.md) | How is a version kept for years under one name? |
 | | [limited-keys](limited-keys.md) | Who may do what, and how does a key end for good? |
+| | [job-keys](job-keys.md) | How does an expired key leave? |
 | | [pipelines](pipelines.md) | What does a release pipeline need around a publish? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
@@ -75,6 +77,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [pacing](pacing.md) | Why was a long, fast link not full, and how fast should a mirror ask? |
 | | [deltas](deltas.md) | How does a small change move fewer bytes than rsync? |
 | | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
+| | [patch-windows](patch-windows.md) | How are ten indexes, and gzip files of any size, patched in time? |
+| | [zstd-patches](zstd-patches.md) | How do patches see through zstd? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [holders](holders.md) | What replaces the mesh, and what did each change gain? |
@@ -122,6 +126,10 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [export](export.md) | How are plain trees kept whole with no root, FUSE or store? |
 | | [cache](cache.md) | What should a small disk keep? |
 | | [redirector](redirector.md) | How does a download link last, and never splice? |
+| | [immutable](immutable.md) | Which paths may be resumed blindly? |
+| | [visits](visits.md) | Where does a visit end? |
+| | [redirector-liveness](redirector-liveness.md) | How does a redirector know which mirrors are alive? |
+| | [redirector-peers](redirector-peers.md) | How do three redirectors agree? |
 | | [cdn](cdn.md) | How is an unchanged package a hit in every version? |
 | Fixes of 0.7.0 | [bulky-publishes](bulky-publishes.md) | Bulky publishes queue |
 | | [changed-tests-0.7](changed-tests-0.7.md) | Are the changed tests as strict as before? |
@@ -147,6 +155,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [newcomer](newcomer.md) | Where does the manual lead a new reader astray? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
+| | [changed-tests-0.8](changed-tests-0.8.md) | Are 0.8.0's changed tests as strict as before? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
 | | [weakened-tests](weakened-tests.md) | What became of the tests that the audit found looser? |
 | | [less-code](less-code.md) | What was removed, split and renamed? |
