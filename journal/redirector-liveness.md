@@ -10,7 +10,7 @@ A model designed, built and measured this. [Performance](../docs/performance.md#
 | **A long poll, and probes while a mirror is in use (kept)** | An idle mirror costs a poll each 5 s. A reader waits only for the first probe, since later ones are sent before the last answer is too old. The fleet gets 2,000 a second at most, which took 7% of two busy cores. |
 
 The probe names the version that the reader will be sent to. So it also shows that the mirror didn't skip that, and extends its hold.
-No install failed at a mirror in 3,437, with 88 mirrors struck.
+No install failed at a mirror in 5,122, with a mirror struck every 10 s.
 
 ## Asking again
 
