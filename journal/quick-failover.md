@@ -24,6 +24,23 @@ The strikes are spread over a publish's usual time, so a few came just after its
 The farm has no mirrors, so a new leader's survey costs nothing here. With a silent mirror it adds up to 0.5 s. A frozen node is restarted between strikes, so the timer is at its shortest for each.
 Nothing was aimed at the last three rows. The one publish of 3.32 s was not traced.
 
+### Each step
+
+Each build adds one change to the one above. These are rougher: the worst of four strikes, in one run on four cores of a busy machine. The first and last rows are those above.
+
+| Seconds | Far, killed | Far, frozen | Side by side, frozen |
+|---|---|---|---|
+| Before | 10.55 | 10.14 | 2.51 |
+| Lanes follow the leader | 3.06 | 4.98 | 2.35 |
+| The publisher leaves at once | 3.54 | 4.94 | 1.99 |
+| The short timer | 3.34 | 3.99 | 0.91 |
+| Early lanes, kept questions, kept requests for votes, and one question before a resend | 3.27 | 4.53 | 0.90 |
+
+So lanes are most of the far gain, and the timer most of the near one. The last row's gains show in traces, but not in these worst cases, which have five times the strikes.
+
+With 100 publishers and all three nodes on two cores, neither build changed leaders, in two runs of 10 s each. The old one made 18.0 and 15.9 publishes a second, and the new one 13.8 and 15.6.
+Late publishers now ask the followers sooner, which may cost a starved origin some CPU; two runs can't tell.
+
 ## Lanes follow the leader
 
 Lanes were tied to the node that gave the ticket. After a failover the upload went over a few cold connections, where one lost packet costs a second or more.
