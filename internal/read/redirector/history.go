@@ -56,6 +56,8 @@ type retained struct {
 	lost []uint64
 	// relinked says that another symlink changed too, which can take any path away.
 	relinked bool
+	// expired says that no server has it any more, so an older version is compared with a newer one.
+	expired bool
 }
 
 func newHistory(c *cache.Cache, server *serve.Server, offer *offer) *history {
@@ -131,17 +133,23 @@ func (h *history) update(ctx context.Context, newest trust.SignedRoot, wasListed
 	versions, listed := h.list(ctx, newest, wasListed)
 	whole = listed
 	signed := h.server.Board.State().Checkpoint
+	next := &versions[0]
 	for i := 1; i < len(versions); i++ {
-		v, next := &versions[i], versions[i-1].root
+		v := &versions[i]
 		switch {
-		case isOver(v.root, next, signed):
+		case v.expired:
+		case isOver(v.root, versions[i-1].root, signed):
 			*v = retained{root: v.root}
-		case !v.compared || v.next != next.Tree:
-			if err := h.compare(ctx, s, v, next.Tree); err != nil {
-				_, err = h.offer.root(ctx, v.root.Version)
-				whole = whole && errors.Is(err, errExpired)
+		case !v.compared || v.next != next.root.Tree:
+			if err := h.compare(ctx, s, v, next.root.Tree); err != nil {
+				h.noteExpiry(ctx, v)
+				h.noteExpiry(ctx, next)
+				whole = whole && v.expired
 			}
 			h.publish(versions, h.past.Load().through)
+		}
+		if !v.expired {
+			next = v
 		}
 	}
 	through := h.past.Load().through
@@ -155,6 +163,12 @@ func (h *history) update(ctx context.Context, newest trust.SignedRoot, wasListed
 	}
 	h.publish(versions, through)
 	return listed, whole
+}
+
+func (h *history) noteExpiry(ctx context.Context, v *retained) {
+	if _, err := h.offer.root(ctx, v.root.Version); errors.Is(err, errExpired) {
+		*v = retained{root: v.root, expired: true}
+	}
 }
 
 func (h *history) publish(versions []retained, through uint64) {
