@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/distro/pinlist"
+	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
 	"github.com/harborline/slipway/internal/read/session"
 )
@@ -76,6 +77,11 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 		}
 	case flags.Changed("path") || flags.Changed("write"):
 		return fail.As(fail.ErrUsage, "--path and --write need --for")
+	}
+	if tool == pinlist.Apt {
+		if err := setup.CheckAptRecipe(cmd.Context(), o.write); err != nil {
+			return err
+		}
 	}
 	if o.write != "" {
 		o.write = config.LinkTarget(o.write)
