@@ -124,6 +124,9 @@ func TestWithTwoEntriesAnInstallOutlivesItsMirror(t *testing.T) {
 		t.Run(tool.Name, func(t *testing.T) {
 			s := newOneURL(t, *tool, 2)
 			must(s, s.client.Point(s.doors...))
+			if tool.Name == "apt" { // 2.6 can wait for ever once it has delayed a retry, whatever the server
+				s.sh(`echo 'Acquire::Retries::Delay "false";' >>client/apt.conf`)
+			}
 			s.update()
 			s.fatal.Store(&extension)
 			s.wantInstall(1)

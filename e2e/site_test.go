@@ -48,7 +48,7 @@ func must[T any](value T, err error) T { return testrepo.Must(value, err) }
 func need(t *testing.T, programs ...string) {
 	for _, program := range programs {
 		_, err := exec.LookPath(program)
-		if err != nil && (program == "dnf5" || program == "wget2") {
+		if err != nil && (program == "dnf5" || program == "wget2" || program == "micromamba") {
 			t.Skip("too new for Debian 12: ", err)
 		} else if err != nil {
 			testhost.Lacks(t, err)
