@@ -1,0 +1,95 @@
+# Pushing each change as shreds with parity
+
+**Not in the product yet.** The code and the next steps are in [experiments/unfinished](experiments/unfinished/README.md).
+
+## The problem
+
+Mirrors asked for whole objects and mended trouble by timeouts. A routine change of 10 MB took 1.5 to 1.7 s at the 99th percentile, where the floor is 1.0: 0.84 s of bytes at 100 Mbit/s, and the path.
+About 0.2 s went on asking and waiting for the first whole object, and 0.1 to 0.3 s on the connection that lost a packet last. A frozen holder made it 2.9 s.
+A prototype that pushed small pieces with parity stayed at 1.1 s, but it was told its feeders and link, and had no store, patches, TLS or liars.
+
+## What was built
+
+The fleet has the rules, and the format the bytes.
+
+| Package | Job |
+|---|---|
+| `format/shred` | Layout, parity and proofs. It takes any bytes, so they may later be encrypted. |
+| `transfer/push/bundle` | What the origin puts in a version's bundle |
+| `transfer/push/feed` | Bundles in memory, and the queue for each follower |
+| `transfer/push/demand` | Which feeder owes which shred, with no socket or clock |
+| `transfer/push/receive` | Lanes, verifying, and storing the objects |
+
+| Choice | Why | Instead of |
+|---|---|---|
+| The push comes before the sync's walk, which then finds the blobs in the store | Nothing about what a mirror serves depends on it. Whatever it fails to bring is asked for as before. | Teaching the scheduler about shreds |
+| Objects are stored as the bundle's start fills in | Hashing and writing hide behind the transfer, and mirrors that ask this one needn't wait for its end | Storing after decoding, as the prototype did |
+| Each node makes the same bundle and signs it itself | No log entry and no cluster version. If nodes differ, a holder keeps the first note, and asks for what it then lacks. | The leader alone, whose loss would stop it |
+| The note names the takedowns that it obeys | A shred doesn't say which objects it holds, so any later order voids the whole bundle | Mapping shreds to objects |
+| An origin node takes over a relay's shreds only after 0.2 s, and up to its own share | Relays are always a hop behind it. Unbounded, 48 starved holders could take a copy each. | The prototype's one rule for all |
+| Pushed bytes and times go into the pool's records | The origin rates relays by what followers report, and would otherwise learn nothing from routine changes | |
+| Manifest nodes and patches keep their own ways, beside the push | Nodes come with the announcement, before the bundle is coded. A patch may not be made yet, and nodes that waited for it differently would differ. | Putting them in the bundle, which is untried |
+
+## Measurements
+
+`tools/bench/coded-push`, on a quiet machine of 32 cores: the Internet fleet with 24 mirrors on ten cores, Reno, 4,000 sessions an hour. The two programs ran alternately, with the same seed in each pair.
+A run has 120 to 204 pairs of publish and fast mirror, so its p99 is its second or third worst. "Frozen" stops a tenth of the relays in the first 0.5 s of each publish, for 2.5 s.
+
+| s from due, for seeds 101, 102, 103 | Before | With the push |
+|---|---|---|
+| Quiet: p50 | 1.15, 1.11, 1.10 | 1.08, 1.07, 1.06 |
+| p90 | 1.47, 2.41, 1.83 | 1.19, 1.89, 1.64 |
+| p99 | 1.97, 3.59, 2.45 | 1.29, 3.00, **3.72** |
+| Frozen: p50 | 1.18, 1.13, 1.20 | 1.09, 1.08, 1.07 |
+| p90 | 2.49, 2.81, 2.31 | 1.32, 1.35, 1.33 |
+| p99 | 3.17, 3.53, 3.36 | **3.44, 4.97, 3.38** |
+| Small: p50 | 0.26, 0.21, 0.22 | 0.21, 0.14, 0.13 |
+| p90 | 0.53, 0.40, 0.45 | 0.50, 0.19, 0.38 |
+| p99 | 0.81, 0.67, 0.55 | **0.99, 0.71, 1.23** |
+
+The host was busy during the first "before" run.
+
+| Cost | Before | With the push |
+|---|---|---|
+| The origin's copies: quiet; small | 3.2 to 3.9; 4.1 to 4.3 | 4.0 to 4.6; 5.0 to 5.9 |
+| Copies that a fast mirror receives: quiet; small | 1.04 to 1.07; 1.11 to 1.17 | 1.26 to 1.27; 1.25 to 1.47 |
+| CPU a routine publish, s: gigabit relay; leaf | 0.21 to 0.29; 0.11 to 0.14 | 0.29 to 0.33; 0.17 to 0.18 |
+| A gigabit relay's peak memory, MiB | 104 to 115 | 150 to 158 |
+
+**The p50 and p90 are better in every run, and the p99 is worse in seven of nine. So it isn't ready to replace asking.** The slow pairs in these runs weren't traced. These are the likely causes:
+
+- With 24 mirrors a region often has one holder, and its followers one feeder, so parity has nothing to work with. When that freezes or is weak, the push waits 0.6 s, and the sync then takes as long to find out as it always did.
+- Small changes lost their tail gain between the two builds. Either the 40 ms wait or the seeds did it: the first build also had its duplicates to cover a lost packet, where a small bundle has only a shred or two of parity.
+
+Behind nginx with TLS, and with half of the mirrors on 0.7.0, every fast mirror got every version, in one run each on a busy machine. Those times mean nothing.
+With 30% of the lab's packets late for want of CPU, every mirror gave up a push, and about half of the fast ones then took no more. Loss, busy hosts, liars in the lab, and 600 mirrors are unmeasured.
+
+Coding 10 MB on one core, the best of seven, with the most shreds missing:
+
+| ms | GFNI | AVX2 only | No vector instructions |
+|---|---|---|---|
+| The origin encodes and hashes | 22 | 28 | 301 |
+| A leaf decodes | 20 | 24 | 236 |
+| A relay makes all the missing shreds | 26 | 31 | 284 |
+
+So GFNI isn't needed. A processor for which the library has no vector code would lose the gain when many shreds are missing.
+
+## What went wrong
+
+The first build had these p99s, in s, with a new seed for every run, so its columns don't pair up.
+
+| | Before | First build |
+|---|---|---|
+| Quiet | 2.12, 2.50, 2.82 | 1.53, **4.17**, 1.24 |
+| Frozen | 2.96, 4.18, 4.48 | 2.39, 2.73, 1.33 |
+| Small | 0.65, 0.80, 0.73 | 0.53, 0.22, 0.38 |
+
+- **It clung to a weak holder.** In a traced run on a busy machine, a relay with a 50 Mbit/s uplink was its region's only holder, and its followers took 4 to 5 s for each change. The push gave up only under 1 MB/s,
+  so they never asked a standby. It now gives up under a third of the link. The 4.17 s above wasn't traced, and may have had another cause.
+- **It could overrate its link.** The rate was the best of any 150 ms, which after a pause includes all that waited in the sockets. That may be why the weak relay stayed a holder. It is now measured from the bundle's start.
+- **Small changes came 1.6 to 1.8 times.** With few shreds every feeder is "running out of work" at once, and took over shreds that were on their way. It now waits 40 ms before it takes those.
+- **Mirrors kept taking pushes that never paid.** A 10 Mbit/s mirror whose link had been fast while it was seeded, and a holder whose fellow ran 0.7.0, gave up on one after another, and received up to two copies.
+  After two in a row a mirror now closes its lanes for a while. The lanes that it gives end too, or its followers would report it as failed.
+- **A feeder could send without end.** A request bounds its reply, and a lane didn't. Each signed note now earns its feeder three times the bundle's size.
+
+The prototype clamped each receive window to the link's rate. Without that, a 100 Mbit/s mirror took 0.87 to 0.97 s from its first shred to its last, so it was left out.
