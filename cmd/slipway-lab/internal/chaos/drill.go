@@ -293,8 +293,14 @@ func (d *drill) mayGiveUp(refusal, flags string, kept uint64) bool {
 		}
 		allowed["silent-mirrors"] = true // each of which the refusal names
 	}
+	if mirror := unwatchedMirror.FindStringSubmatch(refusal); mirror != nil {
+		allowed["silent-mirrors"] = allowed[mirror[1]]
+	}
 	return !slices.ContainsFunc(strings.Fields(flags), func(word string) bool { return !allowed[word] })
 }
+
+// unwatchedMirror matches the refusal for a single mirror that wasn't heard to the end of the watch.
+var unwatchedMirror = regexp.MustCompile(`\b1 of \d+ listed mirrors, such as (\S+), didn't answer`)
 
 // finishRecovery records a recovery that everyone can now hear of. Nodes that were
 // left behind get as long to stop as a publish may take to resume.
