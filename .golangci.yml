@@ -18,7 +18,7 @@ linters:
         - { pattern: '^synctest\.Test$', msg: "use testnet.Bubble, which doesn't crash the race detector" }
         - { pattern: '\bt\.Skip(f|Now)?$', msg: "use testhost.Lacks or testbug.Known, so that CI skips nothing unseen" }
     depguard:
-      # The layers of docs/architecture.md. A package may import its own layer and
+      # The layers of docs/internals/architecture.md. A package may import its own layer and
       # those below. One that is not listed here can be imported only by programs.
       rules:
         base:

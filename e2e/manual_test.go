@@ -60,13 +60,13 @@ func programStrings() string {
 func TestTheErrorsPageQuotesTheProgram(t *testing.T) {
 	t.Parallel()
 	program := programStrings()
-	cells := regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(string(must(os.ReadFile("../docs/errors.md"))), -1)
+	cells := regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(string(must(os.ReadFile("../docs/reference/errors.md"))), -1)
 	if len(cells) == 0 {
 		t.Fatal("the page quotes nothing")
 	}
 	for _, quote := range codeSpan.FindAllStringSubmatch(strings.Join(cells, "\n"), -1) {
 		if !regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(quote[1]), "…", `%\S+( %\S+)?`)).MatchString(program) {
-			t.Errorf("docs/errors.md quotes %s, which the program doesn't say", quote[0])
+			t.Errorf("docs/reference/errors.md quotes %s, which the program doesn't say", quote[0])
 		}
 	}
 }

@@ -172,7 +172,7 @@ By someone who wrote none of the code, nor the changes below.
 without the change there was no cycle at any step, and at the end every mirror had a live parent and none was still moving. The deepest tree went from 18 to 11. The price
 is more moves, 8,776 against 6,225, of which 1,536 against 824 were to a relay at least 600 MB behind the mirror, which must then wait or use its backups.
 
-**The fault runner** passed seeds 2001 to 2200 at the first try; [Testing](../docs/testing.md) has the counts.
+**The fault runner** passed seeds 2001 to 2200 at the first try; [Testing](../docs/internals/testing.md) has the counts.
 
 **`slow` failed twice on a fresh seed**, 2001. No limit was changed, and no answer was wrong.
 
@@ -275,7 +275,7 @@ to 2 s, and it turns to the origin after 1.5. In 7 runs of 33 a leaf was 0.6 s l
 
 **A node on 0.3.0 that was down during a takedown** comes back, stops at the order, and goes on serving the file. The manual now says so.
 
-The fault runner, the drills and the upgrades also passed on `5804b7f`, from seed 52001. [Testing](../docs/testing.md) has the counts of the run after the last fixes.
+The fault runner, the drills and the upgrades also passed on `5804b7f`, from seed 52001. [Testing](../docs/internals/testing.md) has the counts of the run after the last fixes.
 
 ## The changes for 0.6.0
 

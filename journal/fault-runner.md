@@ -1,7 +1,7 @@
 # The fault runner, and what it found
 
 The question was whether the promises hold for someone who sees only what the commands, the Go package and HTTP give back.
-[Testing](../docs/testing.md) lists the checks, and [the lab](../docs/lab.md#faults) the workload and the faults.
+[Testing](../docs/internals/testing.md) lists the checks, and [the lab](../docs/internals/lab.md#faults) the workload and the faults.
 
 ## Design
 
@@ -120,7 +120,7 @@ after the first fix in 1 of 60 and 1 of 70. Each time they had just restarted.
 For seed 53 I blamed the pardons that a starting mirror grants each second. Three mirrors in a cycle lagged by about 6 s with or without them.
 
 Seeds 1 to 200 then ran once on `345d4dd`, which lacks the last of those fixes, with no violation and no stall excused;
-[Testing](../docs/testing.md) has the counts. Seeds 1 to 60 passed on `b635774`, which has it.
+[Testing](../docs/internals/testing.md) has the counts. Seeds 1 to 60 passed on `b635774`, which has it.
 Stalls this rare can pass 200 runs, so the evidence for each fix is its own test.
 
 ## Where the runner was wrong
@@ -138,7 +138,7 @@ Stalls this rare can pass 200 runs, so the evidence for each fix is its own test
 - **A false alarm that only a starved machine raised.** Beside eight busy loops on two cores, with every process frozen for up to 3 s at a time,
   both editors' first `checkout` said that the run's folder didn't exist. A client with no floor may be given any version on offer, so a follower that
   has yet to apply the folder's version explains it; that record was not kept. Excusing the answer in the judge would have hidden real ones. Editors
-  now begin with `pin --origin`, after which it is always a fault. A later check agreed: [Trust](../docs/trust.md) lets a client with no memory accept any
+  now begin with `pin --origin`, after which it is always a fault. A later check agreed: [Trust](../docs/internals/trust.md) lets a client with no memory accept any
   genuine version, the judge is unchanged, and it judges the added pin too. The price is that no `checkout` in the runner now starts without a floor.
 
 ## Planted bugs

@@ -5,9 +5,9 @@ publish cost it 0.26 s of CPU, of which hashing and writing were a tenth. Worse,
 mirrors on 32 cores couldn't keep up with a publish every 6 s. And the far region started late, since it asked the origin and then heard offers and asked again.
 
 A model's study of 0.5.0 proposed the design, and tried it in a throwaway prototype: settle beforehand who will hold each object, and park requests there. This page is about
-moving the bytes. [The register](../docs/register.md) says who feeds whom.
+moving the bytes. [The register](../docs/internals/register.md) says who feeds whom.
 
-Unless a row says otherwise, figures are from 24 mirrors of the [Internet fleet](../docs/lab.md#the-internet-fleet) on eight cores of a busy machine, with Reno and no clients.
+Unless a row says otherwise, figures are from 24 mirrors of the [Internet fleet](../docs/internals/lab.md#the-internet-fleet) on eight cores of a busy machine, with Reno and no clients.
 Each is one run of 8 to 12 publishes, so a median moves by 0.03 s, the worst lag by 0.2 s, and CPU by a tenth. "Told" marks runs in which the register was told each relay's class,
 so that a change to the data path could be seen by itself.
 
@@ -107,7 +107,7 @@ With one of `eu`'s two holders frozen, that region's worst lag was 1.79 s (told)
 
 ## What is left
 
-[Performance](../docs/performance.md#one-machine) has the runs with the real register. These targets are missed.
+[Performance](../docs/internals/performance.md#one-machine) has the runs with the real register. These targets are missed.
 
 - **600 mirrors on 32 cores** now keep up, but with a p99 of 2.6 s at best. A publish takes them 0.09 to 0.2 s each, or about 70 core-seconds, and 32 cores need over 1.5 s for the fast mirrors' part. So CPU is still the limit.
   On six cores, 112 mirrors with no clients had a worst lag of 1.71 s (told).

@@ -4,9 +4,9 @@
 machines and a plain BitTorrent swarm's 3.8. On the 80 machines used here it was worse still, 28.5 s, all of it in `asia`: each mirror pulled
 10 MB over three connections from one parent, and one connection at 150 ms and 0.5% loss carries about 200 kB/s.
 
-Unless a table says otherwise, figures are from 80 real mirrors of the [Internet fleet](../docs/lab.md#the-internet-fleet), with a tree of 500 files and the
+Unless a table says otherwise, figures are from 80 real mirrors of the [Internet fleet](../docs/internals/lab.md#the-internet-fleet), with a tree of 500 files and the
 32 MB index, and no clients. Each is one run of 4 to 8 publishes, so a p99 moves by about 0.1 s between runs, and a median by 0.04.
-[Performance](../docs/performance.md#the-fleet) has the runs on 248.
+[Performance](../docs/internals/performance.md#the-fleet) has the runs on 248.
 
 ## The roofline
 

@@ -32,7 +32,7 @@ It answered from `docs/architecture.md`, and then read the code.
 | Prefer feeders on IPv6 | `fleet`, or perhaps `schedule` or `mirror` | `fleet/feeders.go`. The page didn't say which of the three chooses. |
 | Keep "nightly" trees for a week | `store/refs` and `retention` | Half right. A kind also needs an owner that removes its refs, and `retention` has only versions. |
 
-The page now has [a table for this](../docs/architecture.md#where-a-change-belongs), and eight packages that it lacked.
+The page now has [a table for this](../docs/internals/architecture.md#where-a-change-belongs), and eight packages that it lacked.
 
 ## A second reader
 

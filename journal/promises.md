@@ -1,7 +1,7 @@
 # What is promised, and what the record shows
 
 Listed from the design and the manual by a model that wrote none of the code. "Faults" is `slipway-lab faults`, whose judge holds what clients sent and got
-against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-from`, and "stages" its `--stages`. "Outside" is [a second recorder](#060). [Testing](../docs/testing.md) has each rule, and the tests for smaller promises.
+against each promise. "Drills" is its `--drill all`, "upgrades" its `--upgrade-from`, and "stages" its `--stages`. "Outside" is [a second recorder](#060). [Testing](../docs/internals/testing.md) has each rule, and the tests for smaller promises.
 
 | Promise | Checked by |
 |---|---|

@@ -38,7 +38,7 @@ scan's excerpts, the draft or the patches, and these runs found none either:
 
 ## One publish and one repair, from the source alone
 
-A model that had written none of this code followed both routes by reading, and rewrote what stopped it. It had seen [the architecture](../docs/architecture.md)'s
+A model that had written none of this code followed both routes by reading, and rewrote what stopped it. It had seen [the architecture](../docs/internals/architecture.md)'s
 two tables beforehand, and it read the origin while [splitting it](replication.md#splitting-the-node), so that part has had no fresh reader since.
 
 **The publish.** `cmd/slipway/publish.go` → `Publisher.Tree` → `attempt` → the uploader → `uploadService.upload` → `Forwarder.Forward` → `publishService.publish` →

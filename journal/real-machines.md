@@ -4,7 +4,7 @@ This page has 0.4.0's figures, and what happened in the two campaigns before the
 
 ## The mesh on 248 machines
 
-The [Internet fleet](../docs/lab.md#the-internet-fleet) of 248 mirrors ran `6ae42e3`, each with the whole stand-in on the disk of its own VM: two cores for a gigabit mirror, and one for the rest.
+The [Internet fleet](../docs/internals/lab.md#the-internet-fleet) of 248 mirrors ran `6ae42e3`, each with the whole stand-in on the disk of its own VM: two cores for a gigabit mirror, and one for the rest.
 Hosts ran CUBIC with 1,500-byte packets, and each origin node's public port was capped at 500 Mbit/s. Retention was two minutes, so clean-up ran throughout. Clients opened 80,000 sessions
 an hour. Lag runs from when a publish is due until a mirror on 100 Mbit/s or more serves it. The floor for a routine change is 1.35 s. Each row is one run.
 

@@ -1,6 +1,6 @@
 # Refs, clean-up beside damage, and what "complied" means
 
-A model made these changes for 0.6.0. [The store's format](../docs/formats/store.md#refs) has the result.
+A model made these changes for 0.6.0. [The store's format](../docs/reference/formats/store.md#refs) has the result.
 
 ## One list
 

@@ -8,7 +8,7 @@ took five of nine healthy relays off the list. A URL where nothing listened was 
 send about 100 requests to their own hosts.
 
 In a mesh each mirror measures its own sources, so the origin need not place anyone. It still has to choose who may fetch from it, introduce
-mirrors to each other, and sign a list for clients. [The manual](../docs/register.md) has the rules. This page has the reasons.
+mirrors to each other, and sign a list for clients. [The manual](../docs/internals/register.md) has the rules. This page has the reasons.
 
 ## Seeds and sources
 

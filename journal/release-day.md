@@ -1,7 +1,7 @@
 # Release day in the lab
 
 **The problem.** Stages, group commit and spreading by plan had each been timed alone. Release day needs them together, on lossy paths, while nodes fail.
-A model built [`slipway-lab release-day`](../docs/lab.md) from the lab's fleet, farm, load and lag.
+A model built [`slipway-lab release-day`](../docs/internals/lab.md) from the lab's fleet, farm, load and lag.
 
 **What it showed first.** The farm's benchmark has no loss, and its publishers sit beside the leader. With loss, and a leader wherever the election put it, the upload sets the time.
 These are single runs on four cores, with Reno and the publisher in `eu`:

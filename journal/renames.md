@@ -25,7 +25,7 @@ wrong one for a mirror that skipped to a later edit.
 A scan that meets a new directory counts it, and if it is large looks for the original in the record. Renaming a directory leaves its files' fingerprints alone,
 so those aren't read. A copy is read, but its objects aren't offered, which was 32 bytes a file.
 
-The request then [folds](../docs/control-api.md#folding) the changes. A true "copy this subtree" operation was the first idea, but the head's subtree may hold
+The request then [folds](../docs/reference/control-api.md#folding) the changes. A true "copy this subtree" operation was the first idea, but the head's subtree may hold
 someone else's changes, and the publisher can't know without fetching it. So the origin expands the fold from its head and compares a digest. If that differs,
 the publisher sends everything, and conflicts arise as they always did. The rules for permissions, dates and deletions see no difference.
 

@@ -3,7 +3,7 @@
 This is the scheduler of 0.5.0. Its rules for offers, probes, arcs and peers [have since gone](holders.md).
 
 Of 16 rules of the relay tree that were switched off one at a time, no test noticed 8. So each rule of package `schedule` now has a test, and
-each was switched off to prove it. A second run asked what the rule is worth to a [simulated fleet](../docs/lab.md#the-simulator).
+each was switched off to prove it. A second run asked what the rule is worth to a [simulated fleet](../docs/internals/lab.md#the-simulator).
 
     journal/experiments/scheduler-rules/switch-off tests
     journal/experiments/scheduler-rules/switch-off simulate

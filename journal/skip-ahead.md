@@ -187,7 +187,7 @@ Origin nodes that are named after every mirror are now last resorts, as they are
 The cost: if the mirrors hang, such a session waits 1.5 to 3 s for the origin, and it stays with a mirror that is slow but sends 500 kB/s.
 
 ## The slow scenarios on other seeds
-[The manual](../docs/retention.md#with-real-processes-on-shaped-links) has one run of seed 2001. Before the mesh, every scenario also ran on seeds 1, 6, 8101 and 8102, and `first-copy` and `outlast` on 8103 to 8105.
+[The manual](../docs/internals/retention.md#with-real-processes-on-shaped-links) has one run of seed 2001. Before the mesh, every scenario also ran on seeds 1, 6, 8101 and 8102, and `first-copy` and `outlast` on 8103 to 8105.
 
 - **`outlast`** failed on seeds 1 and 8102, and on earlier commits on 7101, 7108, 7110 and 7111, at up to 1.44. Its second figure was 1.06 to 1.07 on all eight seeds.
   Seed 1 [now passes, and 8102 doesn't](#the-order-that-the-mesh-lost). The others have not been run again.

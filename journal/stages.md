@@ -64,7 +64,7 @@ A build from a quarter of an hour before took 14.0, 17.3 and 18.8 s, and then 10
 
 ## Stages and tags under faults
 
-[The manual](../docs/testing.md#where-stages-and-tags-meet-other-features) has the table of pairs. The drills' stages used only to grow, so no run took a landing, a drop, a takedown or a revocation through a recovery.
+[The manual](../docs/internals/testing.md#where-stages-and-tags-meet-other-features) has the table of pairs. The drills' stages used only to grow, so no run took a landing, a drop, a takedown or a revocation through a recovery.
 A model added those, three drills, and to the random faults a backup and a stage that outruns the slow mirror. The same model wrote the recovery's handling of stages. All runs had four cores of a busy machine.
 
 | `faults --stages` | Runs | Failures |

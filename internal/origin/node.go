@@ -29,7 +29,7 @@
 //	leadership      starts and stops the leader's duties
 //	housekeeper     releases what is no longer needed
 //
-// The subpackages know nothing of these. docs/architecture.md lists them.
+// The subpackages know nothing of these. docs/internals/architecture.md lists them.
 //
 // To follow a publish, read upload.go, publication.go, turns.go, and then [replica.Apply].
 package origin

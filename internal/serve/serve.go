@@ -1,6 +1,6 @@
 // Package serve is the HTTP reader that mirrors, origin nodes and caches share: pinned
 // files and listings for stock tools, package wire's protocol for Slipway's own
-// programs, the status pages and the metrics. docs/http-api.md is the reference.
+// programs, the status pages and the metrics. docs/reference/http-api.md is the reference.
 //
 // Invariants:
 //   - No URL gives a file without naming its version or its hash, but for [Settings.Unpinned].

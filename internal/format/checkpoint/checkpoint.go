@@ -9,7 +9,7 @@
 //     sections that it doesn't know.
 //   - [Compare] alone decides how two checkpoints are related.
 //
-// docs/formats/checkpoint.md is the specification.
+// docs/reference/formats/checkpoint.md is the specification.
 package checkpoint
 
 import (

@@ -1,5 +1,5 @@
 // Package delta makes and applies patches, which rebuild the objects of new
-// files from those of similar older ones. docs/formats/patches.md has the layout.
+// files from those of similar older ones. docs/reference/formats/patches.md has the layout.
 //
 // A patch is a stream of segments. Each rebuilds about half a megabyte of objects
 // from a few others, its bases, and depends on no other segment. So segments are

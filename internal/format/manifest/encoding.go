@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// docs/formats/tree.md specifies the encoding.
+// docs/reference/formats/tree.md specifies the encoding.
 const (
 	formatVersion = 1
 	directoryNode = 'd'

@@ -13,7 +13,7 @@ import (
 )
 
 // A Patch carries objects to someone who holds similar ones, its bases. It is
-// for the wire only: a store never holds one. docs/formats/tree.md has the layout.
+// for the wire only: a store never holds one. docs/reference/formats/tree.md has the layout.
 //
 // The objects are compressed together, with all the bases as the dictionary, so
 // nobody has to work out which base goes with which object.

@@ -8,7 +8,7 @@
 //   - At most one online key may sign a given version, and no key's range grows.
 //   - Every failure to parse or verify is a [fail.ErrCorrupt].
 //
-// docs/formats/signed-notes.md is the specification.
+// docs/reference/formats/signed-notes.md is the specification.
 package trust
 
 import (

@@ -21,7 +21,7 @@ import (
 )
 
 // The log is one file of checksummed records: the format's name, the owner, a
-// whole image, and then parts to add to it. docs/consensus.md has the layout.
+// whole image, and then parts to add to it. docs/internals/consensus.md has the layout.
 const (
 	logFormat    = "slipway log 1"
 	recordHeader = 8

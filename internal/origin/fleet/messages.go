@@ -5,7 +5,7 @@
 // All of it is soft state, held by the origin's leader and rebuilt from the
 // check-ins: losing it costs time only. Mirrors are untrusted, and nothing that
 // they report can change what a client reads. The package has no socket or
-// clock; callers pass the time in. See docs/register.md.
+// clock; callers pass the time in. See docs/internals/register.md.
 package fleet
 
 import (

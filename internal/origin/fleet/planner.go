@@ -19,7 +19,7 @@ const (
 	formingTime = 700 * time.Millisecond
 )
 
-// The planner decides who feeds whom. See docs/register.md, and journal/who-feeds-whom.md for the reasons.
+// The planner decides who feeds whom. See docs/internals/register.md, and journal/who-feeds-whom.md for the reasons.
 type planner struct {
 	nodes    map[string]*node // by name
 	sorted   []*node          // the same, in order of name

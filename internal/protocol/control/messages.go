@@ -2,7 +2,7 @@
 // and origin nodes speak to the origin's leader, over TLS on PORT+1.
 //
 // Every call is safe to repeat, which is what lets [Client] follow the leader
-// through elections. docs/control-api.md gives the encoding.
+// through elections. docs/reference/control-api.md gives the encoding.
 package control
 
 import (

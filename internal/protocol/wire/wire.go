@@ -1,6 +1,6 @@
 // Package wire is the public HTTP protocol that Slipway's own programs speak
 // to mirrors and origin nodes: its paths, limits and messages, and a Client
-// for one server. docs/http-api.md is the reference.
+// for one server. docs/reference/http-api.md is the reference.
 //
 // Nothing here is trusted. The package bounds and frames what a server sends;
 // the caller checks signatures and hashes. Every reply is read in bounded

@@ -4,7 +4,7 @@
 // Every mirror runs the real [schedule.Scheduler], and the origin the real
 // [fleet.Register]. Links, TCP, and the code that joins those two to the network
 // are models. Left out are clients, disks, CPU time, manifests and the publish
-// itself, so a lag counts from the acknowledgement. See docs/lab.md.
+// itself, so a lag counts from the acknowledgement. See docs/internals/lab.md.
 package fleetsim
 
 import (
@@ -40,7 +40,7 @@ type Spec struct {
 	Start   time.Duration // when it is switched on
 }
 
-// Internet returns n mirrors in the mix of the Internet fleet (docs/lab.md).
+// Internet returns n mirrors in the mix of the Internet fleet (docs/internals/lab.md).
 func Internet(n int) []Spec {
 	specs := make([]Spec, n)
 	for i := range specs {

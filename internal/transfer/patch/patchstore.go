@@ -1,5 +1,5 @@
 // Package patch moves a version's changes as patches, where that pays.
-// docs/patches.md tells the whole story; package delta has the format.
+// docs/internals/patches.md tells the whole story; package delta has the format.
 //
 // An origin node's [Maker] pairs each new file with an older one, samples the
 // pairs, and only then says in a signed note that a patch is coming. So a change
