@@ -10,7 +10,7 @@ reprepro repository, ran a staged release, took a backup, deleted every origin d
 | The origin's page exported `admin.key`, by a relative path. A mirror with no key of its own failed on that, and with a full path joined the fleet as `admin`. Once stopped it was silent, so `status --fraction 0.9` timed out, and `revoke admin` knew no such key. | That page gives `--key`. The mirror's page says to unset `SLIPWAY_KEY`. |
 | It published reprepro's `conf` and `db`. No page showed a plain apt repository. | [An apt repository](../docs/publishing.md#an-apt-repository) |
 | apt couldn't use what `setup --root` wrote, since the files name their final paths. | The flag says so, and there is a recipe for a trial. |
-| After a stage had landed, `publish 43` put the release's files **at the top of the repository**, and exited 0. A publish to a stage doesn't record its prefix. | [From a working copy](../docs/stages.md#from-a-working-copy), and a line in Release day |
+| After a stage had landed, `publish 43` put the release's files **at the top of the repository**, and exited 0. A publish to a stage doesn't record its prefix. | [From a working copy](../docs/reference/stages.md#from-a-working-copy), and a line in Release day |
 | It edited a working copy after its stage had landed. The conflict named no cause and no way on. The manual's warning was the fourth of seven bullets. | The same, and a row in the table of failures |
 | Recovery's example used a mirror, and the backup's page had no heading for restoring. | The example restores a backup, down to the last `member add`. |
 | `member add -o origin-1.toml` refused the lost node's file name. | The example uses new names. |

@@ -23,7 +23,7 @@ var (
 )
 
 // publishMetrics count what became of the publishes that this node answered as the leader. Anyone
-// may read them, so they name no publisher, path or stage. docs/monitoring.md lists them.
+// may read them, so they name no publisher, path or stage. docs/reference/monitoring.md lists them.
 type publishMetrics struct {
 	service  *publishService
 	accepted *prometheus.CounterVec

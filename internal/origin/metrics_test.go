@@ -41,7 +41,7 @@ func TestMetricsTellOfPublishesAndStages(t *testing.T) {
 			t.Error("a stage's name is public")
 		}
 		alerts := string(testrepo.Must(os.ReadFile("../../packaging/prometheus/alerts.yml")))
-		docs := string(testrepo.Must(os.ReadFile("../../docs/monitoring.md")))
+		docs := string(testrepo.Must(os.ReadFile("../../docs/reference/monitoring.md")))
 		names := regexp.MustCompile(`slipway_origin_\w+`)
 		for _, name := range names.FindAllString(alerts+docs, -1) {
 			if !strings.Contains(page, "# TYPE "+name+" ") {
@@ -50,7 +50,7 @@ func TestMetricsTellOfPublishesAndStages(t *testing.T) {
 		}
 		for _, name := range names.FindAllString(page, -1) {
 			if !strings.Contains(docs, name) {
-				t.Errorf("docs/monitoring.md lacks %s", name)
+				t.Errorf("docs/reference/monitoring.md lacks %s", name)
 			}
 		}
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/serve/pages"
 )
 
-// metrics counts what the HTTP reader does. docs/monitoring.md lists them all.
+// metrics counts what the HTTP reader does. docs/reference/monitoring.md lists them all.
 type metrics struct {
 	requests *prometheus.CounterVec
 	delay    *prometheus.HistogramVec

@@ -114,7 +114,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	s.status.Store(&wire.Status{Name: "a:1", Members: []wire.Member{{Name: "1", Address: "a:1"}}})
 	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", KeySeq: 1, Time: time.Now()}))))
 	s.do("/status")
-	metrics, docs := s.do("/metrics").body, string(must(os.ReadFile("../../docs/monitoring.md")))
+	metrics, docs := s.do("/metrics").body, string(must(os.ReadFile("../../docs/reference/monitoring.md")))
 	for _, name := range regexp.MustCompile(`slipway_\w+`).FindAllString(docs+string(must(os.ReadFile("../../packaging/prometheus/alerts.yml"))), -1) {
 		if strings.HasPrefix(name, "slipway_origin_") {
 			continue // package origin adds to these, and checks them all on a real node
@@ -125,7 +125,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	}
 	for _, match := range regexp.MustCompile(`# TYPE (slipway_\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(docs, match[1]) {
-			t.Errorf("docs/monitoring.md lacks %s", match[1])
+			t.Errorf("docs/reference/monitoring.md lacks %s", match[1])
 		}
 	}
 }

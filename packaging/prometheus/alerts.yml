@@ -1,4 +1,4 @@
-# Example alerts. docs/monitoring.md explains the metrics and what to do.
+# Example alerts. docs/reference/monitoring.md explains the metrics and what to do.
 # They assume that the scrape job is named "slipway".
 groups:
   - name: slipway-server # for every mirror and origin node
