@@ -18,6 +18,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 	s.entryTable = &entryTable{
 		gate: s.changeGate, log: s.log, index: s.index, refs: s.refs, keepsPrivate: s.options.TakesUploads, refetches: s.options.Refetches,
 		damage: damage{changed: make(chan struct{}), supplied: s.urgent}, arrivals: map[object.ID]*arrival{},
+		shelved:  map[object.ID]bool{},
 		keptBack: keptBack{ids: loadShortIDs(s.catalog, keptBackPrefix)},
 	}
 	s.objectReader = &objectReader{

@@ -224,6 +224,9 @@ func (gc *collector) free(ctx context.Context, id object.ID, orphan bool) (prote
 	}
 	gc.entries.mu.Lock()
 	spared, protected := gc.entries.isSpared(found.Item), gc.isProtected(found.Item)
+	if spared {
+		gc.entries.shelve(found.Item)
+	}
 	gc.entries.mu.Unlock()
 	if spared {
 		return false, nil // its pack is searched again when that ends

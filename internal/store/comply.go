@@ -60,7 +60,7 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 	if !wh.entries.withdrawals().InForce() {
 		return false
 	}
-	if !wh.entries.recounting.Load() && wh.entries.Needed(id) {
+	if !wh.entries.isCounting() && wh.entries.Needed(id) {
 		return false // without the lock
 	}
 	wh.entries.mu.Lock()
@@ -69,7 +69,7 @@ func (wh *withholder) MayBeWithdrawn(id object.ID) bool {
 	if err != nil || !found.Exists() {
 		return false // it can't be read either
 	}
-	return wh.entries.isKeptBack(found.Item) || (found.Refs == 0 && wh.isLoosePiece(found.Item))
+	return wh.isKeptBack(found.Item) || (found.Refs == 0 && wh.isLoosePiece(found.Item))
 }
 
 // isLoosePiece is [withholder.MayBeWithdrawn] for a stored object that nothing counts. It needs mu.
@@ -95,7 +95,7 @@ func (wh *withholder) awaitsSuspects() bool {
 // Complied reports whether the disk is known to hold nothing of the files against which orders are
 // in force, but for what other files need.
 func (wh *withholder) Complied() bool {
-	if len(wh.currentRemnants()) > 0 {
+	if len(wh.currentRemnants()) > 0 || wh.withholdsBlindly() {
 		return false
 	}
 	wh.entries.mu.Lock()

@@ -32,6 +32,7 @@ type entryTable struct {
 	released       map[object.ID]bool // counted trees that may no longer be held
 	garbage        []object.ID        // objects that have lost their last reference
 	deferred       []object.ID        // garbage that the collector has taken, and not freed
+	shelved        map[object.ID]bool // garbage that it has spared for an incomplete tree
 	collections    int                // how many have ended
 	freedNodes     int                // how many sealed nodes have been freed
 	maybeUncounted []object.ID        // held trees that may be uncounted, after a restart or a recount
@@ -77,6 +78,9 @@ func (t *entryTable) set(old index.Item, e index.Entry) {
 	t.damage.account(old, e)
 	t.remnants.account(old, e)
 	t.accountStray(old.ID, e)
+	if e.Refs > 0 || !e.Exists() {
+		delete(t.shelved, old.ID)
+	}
 	t.spares.account(&t.packs, old, e)
 }
 

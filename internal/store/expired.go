@@ -104,7 +104,15 @@ func (e *expiredObjects) roots() (ids []object.ID, freed int) {
 	e.entries.mu.Lock()
 	defer e.entries.mu.Unlock()
 	ids = slices.Concat(e.refs.Ended(), e.entries.garbage, e.entries.deferred, e.orphans)
+	ids = slices.AppendSeq(ids, maps.Keys(e.entries.shelved))
 	return slices.AppendSeq(ids, maps.Keys(e.entries.released)), e.entries.freedNodes
+}
+
+// shelve keeps garbage among the roots when the collector takes it off its list. It needs mu.
+func (t *entryTable) shelve(item index.Item) {
+	if item.Sealed || (t.remnants.orders.InForce() && len(t.shelved) < maxSpared) {
+		t.shelved[item.ID] = true
+	}
 }
 
 // descend notes what an object points to, if it is an expired node.

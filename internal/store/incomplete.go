@@ -80,7 +80,7 @@ func (t *entryTable) isSpared(item index.Item) bool {
 // isUnneeded reports whether the counts show that no held tree needs an unreferenced object. They stand until
 // a recount begins, even if one is due, so this only tells what to withhold. The caller holds mu.
 func (t *entryTable) isUnneeded(item index.Item) bool {
-	if t.gate.rebuilding.Load() || t.recounting.Load() || len(t.unrecounted) > 0 {
+	if t.isCounting() || len(t.unrecounted) > 0 {
 		return false
 	}
 	return len(t.uncountedLocked()) == 0 || (t.spares.current && !t.isSpared(item))

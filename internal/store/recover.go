@@ -96,6 +96,7 @@ func (rv *recoverer) recover(saved []byte) error {
 			cut = append(cut, p)
 		}
 	}
+	rv.entries.recounting.Store(saved == nil) // until countHeld has ended
 	rv.gate.rebuilding.Store(false)
 	if len(cut) > 0 {
 		if _, err := rv.writer.inspect(context.Background(), cut...); err != nil {

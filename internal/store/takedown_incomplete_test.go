@@ -223,3 +223,81 @@ func TestAnUnknownPieceThatAReaderHoldsIsWithheldWhileTheStoreIsInQuarantine(t *
 	publish(t, s, 3, build(t, files{"again": file[:len(file)-1]}))
 	wantWithheld(t, s, piece, false)
 }
+
+// Version 1 has all but the end of a file that the store never had, and version 2 loses a node with its counts.
+func TestAnUnknownPieceIsWithheldWhereNoCountsShowWhoNeedsIt(t *testing.T) {
+	t.Parallel()
+	file := noise(7, 300_000)
+	piece := piecesOf(t, file)[0].ID
+	type step func(*testing.T, setup, *Store, *tree) *Store
+	do := func(act func(*Store) error) step {
+		return func(t *testing.T, _ setup, s *Store, _ *tree) *Store {
+			check(t, act(s))
+			return s
+		}
+	}
+	order := do(func(s *Store) error {
+		return errors.Join(s.Withdraw([]trust.Order{orderAgainst(t, file)}), s.Erase(ctx))
+	})
+	expire := do(func(s *Store) error { return s.Expire(1) })
+	hold := do(func(s *Store) error { _, _, err := s.Acquire(1); return err })
+	recount := do(func(s *Store) error { s.distrustCounts(); return s.Recheck(ctx) })
+	loseNode := func(t *testing.T, _ setup, s *Store, kept *tree) *Store {
+		corrupt(t, s, kept.nodes()[0])
+		check(t, s.scrub(ctx, unthrottled))
+		return s
+	}
+	restartWithout := func(lost ...string) step {
+		return func(t *testing.T, options setup, s *Store, _ *tree) *Store {
+			check(t, s.Close())
+			for _, name := range lost {
+				check(t, options.FS.Remove("/data/store/"+name))
+			}
+			return open(t, options)
+		}
+	}
+	loseIndex := restartWithout("index/checkpoint")
+	for name, steps := range map[string][]step{
+		"quarantine before the order":           {expire, loseNode, recount, order},
+		"the same, and a restart":               {expire, loseNode, recount, order, restartWithout()},
+		"the same, and another recount":         {expire, loseNode, recount, order, recount},
+		"the same, and a reader of the version": {hold, expire, loseNode, recount, order},
+		"an expiry during the quarantine":       {order, loseNode, recount, expire},
+		"a lost index and node":                 {expire, order, loseNode, loseIndex},
+		"a lost index":                          {expire, order, loseIndex},
+		"a recount":                             {expire, order, recount},
+	} {
+		for role, takesUploads := range map[string]bool{"mirror": false, "origin": true} {
+			t.Run(role+": "+name, func(t *testing.T) {
+				options := onePack()
+				options.TakesUploads = takesUploads
+				s, kept := open(t, options), build(t, files{"dir/kept": noise(8, 3000), "seen": noise(9, 3000)})
+				defer func() { kill(s) }()
+				check(t, s.Lease("upload"))
+				publish(t, s, 1, build(t, files{"edition": file[:len(file)-1]}))
+				publish(t, s, 2, kept)
+				check(t, s.MarkDisclosed())
+				for _, step := range steps {
+					s = step(t, options, s, kept)
+				}
+				for _, when := range []string{"before", "after"} {
+					if !s.Holds(piece) || isGivenByHash(s, piece) {
+						t.Errorf("%s a collection the piece is gone, or would be given by hash", when)
+					}
+					check(t, s.Collect(ctx))
+				}
+				check(t, s.Erase(ctx))
+				wantWithheld(t, s, object.Sum(noise(9, 3000)), false)
+				fetched := object.New(noise(10, 3000))
+				check(t, s.Put(fetched))
+				wantWithheld(t, s, fetched.ID, takesUploads) // a mirror goes on relaying
+				heal(t, s, kept)
+				check(t, s.Recheck(ctx))
+				wantWithheld(t, s, object.Sum(noise(8, 3000)), false)
+				if isGivenByHash(s, piece) && s.Holds(piece) {
+					t.Error("after the repair the piece would be given by hash")
+				}
+			})
+		}
+	}
+}
