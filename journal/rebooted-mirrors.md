@@ -96,5 +96,33 @@ Only the chosen one was built. The others were rejected by reasoning. What it to
 `slipway-lab fleet --seed 7 --seed-unshaped --mirrors 40 --sessions 2000 --change small --interval 6s --count 8` ran twice each way, alternately, on four cores of a busy machine.
 The median lag was 0.238 and 0.226 s without witnesses, and 0.249 and 0.224 s with them. The origin sent 4.5 copies of a 250 kB change without, and 4.6 to 4.7 with. It wasn't measured with 600 mirrors.
 
-**What remains.** `/latest` can go back on a restored disk if every witness that answers missed all switches since the backup, and the leader's record did too.
 The origin still answers `/v1/pledge`, with none, or a mirror on 0.7.0 that held a pledge at the upgrade would never be rid of it.
+
+## A witness that missed the switches
+
+Witnesses first let `/latest` go back if every one that answered had missed the mirror's later switches. 0.7.0 withheld there. The hole was wider than we had written down:
+
+- A witness that was cut off *before* the backup gave a number below the disk's, and that passed. So one forgotten firewall rule made it vouch for every later backup.
+- One that was cut off *after* the backup showed the restore, but was then believed about how far the mirror had got.
+- One blocked path, from the mirror to the origin, was enough to keep all the origin's nodes in the dark.
+
+| Option | Outcome |
+|---|---|
+| Wait for every witness after a reboot | One dead node or peer brings back the 503. |
+| Quorums that intersect | A reboot must get by on the origin alone, and in an outage on the peers alone. So each switch would need most of both, and `/latest` would freeze when two of four volunteers leave, or during an outage. |
+| Let a witness's word lapse, and hold `/latest` that long for one that is silent | A mirror that was off for longer gets the 503, and any dead witness freezes `/latest`. |
+| Keep watermarks on the witnesses' disks | It helps only after a witness restarts, and costs each a sync for every mirror and switch. |
+| **Believe only the disk's own last report** | Chosen. The watermark must be the disk's version, or the next, since a report leaves before its commit. Any other number brings back 0.7.0's rule: the origin's head. A plain reboot never sees another. |
+| **Send reports back the way that versions come** | Chosen too. A mirror that switches is in touch with a relay. That relay passes the report on to a witness that refuses it or is silent for 1 s. It costs nothing while witnesses answer. |
+
+Only the last two were built. Each has a test in `mirror/witnesses_test.go` that fails without it.
+
+**What remains, and why.** `/latest` goes back if all of these hold:
+
+1. A witness heard of the backup's version or the next, and of none after, from the mirror or its relays. So a partition began just then and lasted until the mirror stopped, or the mirror died within a second of its switch.
+2. That witness stayed up, and answers after the restore.
+3. Every server that heard more is by then down, cut off or restarted, and the leader's record of check-ins has nothing higher.
+
+To the mirror and to that witness, this is bit for bit a power cut at the time of the backup, with the other witnesses down. Any rule gives both the same answer.
+To withhold there is the 503 after an ordinary reboot. To prevent the first condition, `/latest` must stop moving whenever any witness is silent, as a dead one is.
+Either is a common cost for a hole that needs a restore and two faults on opposite sides, so it stays, in `docs/limits.md`. Slipway's own clients and pinned URLs are not affected.

@@ -23,7 +23,8 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 	if m.floor.whyInDoubt(m.version()) == nil {
 		return
 	}
-	if m.version() == 0 { // so it is no snapshot, and a new mirror needs no origin
+	held := m.version()
+	if held == 0 { // so it is no snapshot, and a new mirror needs no origin
 		m.learnBound(ctx, m.askForNewest, asked)
 		return
 	}
@@ -45,7 +46,7 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 	var highest wire.Watermark
 	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
 		highest = highest.Later(m.witnesses.ask(ctx))
-		if highest.IsFinal() && ctx.Err() == nil { // a stop may have cut off the best answer
+		if vouchesFor(highest, held) && ctx.Err() == nil { // a stop may have cut off the best answer
 			m.boundFloor(highest.Version)
 		}
 		if !inDoubt() {
@@ -55,6 +56,13 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 		asked()
 	}
 	resolved()
+}
+
+// vouchesFor reports whether a watermark is the last that a mirror sent before it stopped with that version on its disk.
+// It is one higher if the power failed during a commit. A witness with a lower one was already out of touch.
+// A higher one shows a restored disk, and then only the origin's head is believed.
+func vouchesFor(w wire.Watermark, held uint64) bool {
+	return w.IsFinal() && (w.Version == held || w.Version == held+1)
 }
 
 // learnBound asks for the newest version until someone says or ctx ends. It calls failed after each failure.

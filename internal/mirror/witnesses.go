@@ -198,17 +198,23 @@ func (w *witnesses) keepInformed(ctx context.Context, witness *wire.Client, gave
 	if w.sources.isOrigin(witness.String()) {
 		pace = rate.NewLimiter(rate.Every(burstEnds), burstReports)
 	}
-	retry := backoff{longest: burstEnds}
-	var report wire.Watermark
+	firstRetry := backoff{longest: burstEnds, last: detourAfter / 2} // a dead node costs each mirror several requests a try
+	retry := firstRetry
+	var report, delivered wire.Watermark
+	route := route{witnesses: w, witness: witness}
 	for answered := time.Now(); ctx.Err() == nil; {
 		version, raised := w.watermark()
 		if version != report.Version {
 			report = wire.Watermark{Version: version, Rising: !pace.Allow()}
 		}
-		err := w.tell(ctx, witness, report)
+		var err error
+		if report == delivered { // a witness that misses a reminder merely knows nothing
+			err = w.tell(ctx, witness, report)
+		} else {
+			err = route.deliver(ctx, report)
+		}
 		if err == nil {
-			answered = time.Now()
-			retry.reset()
+			answered, delivered, retry = time.Now(), report, firstRetry
 		}
 		switch {
 		case time.Since(answered) > replaceWitnessAfter:
@@ -220,7 +226,7 @@ func (w *witnesses) keepInformed(ctx context.Context, witness *wire.Client, gave
 		case errors.Is(err, fail.ErrNotFound), errors.Is(err, wire.ErrGetOnly): // an older release, or a strict proxy
 			delay.For(ctx, jitter(remindEvery))
 		case err != nil:
-			retry.pause(ctx)
+			awaitOrTimeout(ctx, raised, retry.next())
 		case report.Rising:
 			report = wire.Watermark{Version: w.awaitRest(ctx)}
 		default:
@@ -267,7 +273,8 @@ func (w *witnesses) tellLast(ctx context.Context) {
 	version, _ := w.watermark()
 	var reports sync.WaitGroup
 	for _, witness := range w.all() {
-		reports.Go(func() { _ = w.tell(ctx, witness, wire.Watermark{Version: version}) }) // most have it already
+		route := route{witnesses: w, witness: witness}
+		reports.Go(func() { _ = route.deliver(ctx, wire.Watermark{Version: version}) }) // most have it already
 	}
 	reports.Wait()
 }

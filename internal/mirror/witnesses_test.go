@@ -337,3 +337,107 @@ func TestAPeerThatKeepsFailingIsReplacedAsAWitness(t *testing.T) {
 		}
 	})
 }
+
+// dropDirect has the origin fail every report of a watermark while cut is set, unless it came by way of relayURL.
+func dropDirect(u *upstream, relay *running, fail http.HandlerFunc) (relayURL string, cut *atomic.Bool) {
+	cut = new(atomic.Bool)
+	var passing atomic.Int32
+	front := newServer(u.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("to") == u.URL {
+			time.Sleep(time.Millisecond)
+			passing.Add(1)
+			defer passing.Add(-1)
+		}
+		proxyTo(relay.url).ServeHTTP(w, r)
+	}))
+	u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		dropped := cut.Load() && r.URL.Path == wire.PathWatermark && passing.Load() == 0
+		if dropped {
+			fail(w, r)
+		}
+		return dropped
+	}))
+	return front.URL, cut
+}
+
+func TestARestoreIsCaughtThoughTheMirrorWasCutOffFromTheOnlyWitnessLeft(t *testing.T) {
+	for name, fail := range map[string]http.HandlerFunc{
+		"refused": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
+		"dropped": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				relay := start(t, u.config())
+				relayURL, cut := dropDirect(u, relay, fail)
+				c := u.config()
+				m := start(t, c, relayURL)
+				m.await(u.publish(files{"file": {1}}))
+				m.stop()
+				backup := copyOf(t, c)
+				m = start(t, c, relayURL)
+				time.Sleep(time.Second)
+				cut.Store(true)
+				for version, within := range []time.Duration{2 * detourAfter, detourAfter / 2} {
+					m.await(u.publish(files{"file": noise(byte(version), 1<<20)}))
+					time.Sleep(within)
+					cut.Store(false)
+					if heard := m.heardBy(u); heard.Version != m.version() {
+						t.Errorf("%v after the switch to %d, the origin has %+v", within, m.version(), heard)
+					}
+					cut.Store(true)
+				}
+				m.stop()
+				relay.stop()
+				u.refuseContent()
+				start(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+			})
+		})
+	}
+}
+
+func TestAWitnessThatWasOutOfTouchVouchesForNoBackup(t *testing.T) {
+	for name, c := range map[string]struct{ backup, lastHeard uint64 }{
+		"before the backup": {backup: 2, lastHeard: 1},
+		"after the backup":  {backup: 1, lastHeard: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				settings := u.config()
+				var backup Config
+				for version := uint64(1); version <= 4; version++ {
+					if version > c.lastHeard {
+						u.refuse(wire.PathWatermark)
+					}
+					m := start(t, settings)
+					m.await(u.publish(files{"file": noise(byte(version), 1<<20)}))
+					m.stop()
+					if version == c.backup {
+						backup = copyOf(t, settings)
+					}
+				}
+				u.refuseContent()
+				m := start(t, backup)
+				time.Sleep(time.Minute)
+				if bound := m.floor.possible.Load(); bound != 4 {
+					t.Errorf("it would give /latest at version %d, after offering 4", bound)
+				}
+				m.expect("/latest", http.StatusServiceUnavailable, nil)
+			})
+		})
+	}
+}
+
+func TestAMirrorPassesWatermarksOnlyToTheRepositorysServers(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		stranger := newServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a stranger was called") }))
+		listed, m := start(t, u.config()), start(t, u.config())
+		u.list(time.Now(), listed.url)
+		eventually(t, "the list", func() bool { return m.lists("0") })
+		for to, want := range map[string]bool{u.URL: true, listed.url: true, stranger.URL: false} {
+			err := wire.NewClient(m.url, http.DefaultClient).PassOnWatermark(t.Context(), to, []string{"id"}, wire.Watermark{Version: 1})
+			if (err == nil) != want {
+				t.Errorf("passing one to %s gave %v", to, err)
+			}
+		}
+	})
+}

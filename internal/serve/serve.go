@@ -196,7 +196,7 @@ func (s *Server) newHandlers() (h handlers) {
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,
 		port: s.port, urls: s.urls, fleet: fleet, settings: s.Settings, stopping: s.stopping,
 	}
-	h.watermarks = &watermarkHandler{byID: map[string]wire.Watermark{}}
+	h.watermarks = &watermarkHandler{node: s.Node, byID: map[string]wire.Watermark{}}
 	h.metrics = newMetrics(s.Registry, h.status)
 	return h
 }

@@ -53,7 +53,18 @@ func ParseWatermark(query url.Values) (ids []string, w Watermark, err error) {
 // ReportWatermark tells the server a mirror's watermark, and returns the highest that it has heard under any of those names.
 // The zero Watermark only asks, and is the answer of a server that has heard none.
 func (c *Client) ReportWatermark(ctx context.Context, ids []string, w Watermark) (highest Watermark, err error) {
-	query := url.Values{"id": ids, "version": {strconv.FormatUint(w.Version, 10)}}
+	return c.postWatermark(ctx, url.Values{"id": ids}, w)
+}
+
+// PassOnWatermark has a mirror report a watermark to another server, which the caller can't reach.
+// It returns once that one has it.
+func (c *Client) PassOnWatermark(ctx context.Context, to string, ids []string, w Watermark) error {
+	_, err := c.postWatermark(ctx, url.Values{"id": ids, "to": {to}}, w)
+	return err
+}
+
+func (c *Client) postWatermark(ctx context.Context, query url.Values, w Watermark) (highest Watermark, err error) {
+	query.Set("version", strconv.FormatUint(w.Version, 10))
 	if w.Rising {
 		query.Set("rising", "")
 	}
