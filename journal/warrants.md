@@ -26,5 +26,35 @@ An immutable pattern has one too. The week's trust in a retired key would not do
 
 **Cost.** One more log entry for each `takedown` and `revoke`, and 130 bytes of checkpoint for each order or key. A leader reads each checkpoint that a key change displaced once, also after the first week.
 
-**What remains.** An act of which no copy survives is lost. A mirror keeps one displaced checkpoint, so it can lose a warrant if it follows two lossy recoveries without reaching the origin between them.
+**What remains.** An act of which no copy survives is lost.
 A mirror of 0.7.0 serves the file until the origin has read its checkpoint. For a week after a recovery, the retired key can still revoke keys and withhold files with no warrant.
+
+## Several recoveries
+
+A mirror kept one displaced checkpoint. If it followed two lossy recoveries through its peers, without reaching the origin between them, the second pushed out the only copy of a takedown, and the mirror served the file again.
+
+| Option | Why not |
+|---|---|
+| Keep the last N | A thief of the online key can fork N times. |
+| Keep only the orders and their warrants | The origin reads whole, signed checkpoints. It would need a second format and a second call, and revocations and patterns their own. |
+| **Keep every checkpoint that has a warrant of the admin's which the current one lacks** | Chosen. Only the admin can make warrants, so their number bounds the list. The last four others stay too, for acts with no warrant. |
+
+The check-in still names the last one. The mirror uploads the earlier ones, as it already did from behind NAT. The list is pruned only when a checkpoint is displaced, so a publish pays nothing.
+A mirror can't tell who is a registrar, so a registrar's warrant counts among the four. `recover` reads only a mirror's last one; the others reach the origin at the mirror's next check-in.
+
+`TestATakedownOutlastsRecoveriesBetweenWhichItsMirrorReachesNoOrigin` has seven recoveries. With one checkpoint kept, it failed at the second.
+
+## What lost versions had fixed
+
+After recoveries that lost versions, a fault run saw four write-once names take other bytes, an older `InRelease` land, and a file spread whose embargo was lost.
+
+| What | Comes back from |
+|---|---|
+| The names of write-once files that lost versions added | The versions that return as a stage. Each gets a tombstone at once, so dropping the stage doesn't free it. |
+| The names that they deleted, and suites' dates | The late checkpoint of a mirror or an old node, if the recovery lacks its version. A date returns only once, so `--allow-older-index` holds. |
+| An embargo | Nothing. No mirror may know of it. Old nodes know, but only their versions return. |
+
+These have no warrant, since publishers make them by the thousand. So they count like a tag's name: for a week, and not after `--stolen` or a rotation. A thief of the retired key can use up names in that week, as with tags.
+
+Until some server returns, nothing can tell the origin that a name was used. To refuse every new write-once file meanwhile would stop publishing after each recovery.
+If a name has been used again by then, its tombstone differs from its file, and the redirector no longer resumes downloads of it.

@@ -138,11 +138,11 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		planWait = firstAdviceWait
 	}
 	defer time.AfterFunc(planWait, f.markPlanned).Stop()
-	unreached := make(chan struct{}, 1)
+	checkedIn := make(chan bool, 1)
 	var sending sync.WaitGroup
-	sending.Go(func() { m.sendDisplaced(ctx, unreached) })
+	sending.Go(func() { m.sendDisplaced(ctx, checkedIn) })
 	defer sending.Wait()
-	defer close(unreached)
+	defer close(checkedIn)
 	retry := backoff{longest: 10 * time.Second, last: time.Second / 2}
 	for timeoutFactor := 1; ; {
 		began := time.Now()
@@ -171,8 +171,8 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			m.applyPlacement(advice)
 			m.takedownsFromOrigin(ctx, advice.Takedowns)
 		}
-		if (report.URL == "" || advice.Unlisted != "") && len(unreached) == 0 {
-			unreached <- struct{}{}
+		if len(checkedIn) == 0 {
+			checkedIn <- report.URL != "" && advice.Unlisted == ""
 		}
 		f.markAdvised()
 		if hadPlan || !advice.Forming {
@@ -209,22 +209,24 @@ func (m *Mirror) awaitCheckIn(ctx context.Context, next time.Duration, withheld 
 	}
 }
 
-// sendDisplaced offers the origin a checkpoint from before a recovery, once under each of its
-// keys. It tries after each check-in from which the origin could not fetch that itself.
-func (m *Mirror) sendDisplaced(ctx context.Context, unreached <-chan struct{}) {
-	var sent checkpoint.Position
-	var sentUnder uint64
-	for range unreached {
+// sendDisplaced offers the origin each checkpoint from before a recovery, once under each of its keys.
+// It tries after each check-in, of which it is told whether the origin can reach this mirror. If so, that fetches the last one itself.
+func (m *Mirror) sendDisplaced(ctx context.Context, checkedIn <-chan bool) {
+	sentUnder := map[checkpoint.Position]uint64{}
+	for reachable := range checkedIn {
 		state := m.board.State()
-		at, keys := state.Displaced.Position(), state.Checkpoint.Position().KeySeq
-		if at.Seq == 0 || at.KeySeq >= keys || (at == sent && keys == sentUnder) {
-			continue
+		keys := state.Checkpoint.Position().KeySeq
+		for _, c := range state.Displaced {
+			at := c.Position()
+			if at.KeySeq >= keys || sentUnder[at] == keys || (reachable && c == state.Displaced.Last()) {
+				continue
+			}
+			if err := m.fleet.origin.SendLate(ctx, c); err != nil {
+				m.log.Debug("the origin didn't take a checkpoint from before its recovery", "cause", err)
+				break
+			}
+			sentUnder[at] = keys
 		}
-		if err := m.fleet.origin.SendLate(ctx, state.Displaced); err != nil {
-			m.log.Debug("the origin didn't take the checkpoint from before its recovery", "cause", err)
-			continue
-		}
-		sent, sentUnder = at, keys
 	}
 }
 
@@ -258,7 +260,7 @@ func (m *Mirror) report() fleet.Report {
 		report.Problem = cmp.Or(report.Problem, withheld.Error())
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
-	report.Displaced = state.Displaced.Signed().Note
+	report.Displaced = state.Displaced.Last().Signed().Note
 	report.Recovery, report.Missed = m.proofOfRecovery(), m.missed.version.Load()
 	report.Stages = m.stager.report()
 	report.Erased = m.complied(state)

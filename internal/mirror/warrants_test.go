@@ -111,6 +111,53 @@ func TestNoRotationOrRecoveryUndoesATakedownOrARevocation(t *testing.T) {
 	}
 }
 
+func TestATakedownOutlastsRecoveriesBetweenWhichItsMirrorReachesNoOrigin(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, origin *testcluster.Cluster) {
+		in, node := incident{origin, t}, origin.Nodes[0]
+		settings, leaked := in.loseATakedownAndARevocation()
+		in.recover(plan.Choices{})
+		var head uint64
+		for round := range 7 {
+			backup, last := t.TempDir(), round == 6
+			node.Stop()
+			check(t, os.CopyFS(backup, os.DirFS(node.Dir)))
+			node.Start()
+			if !last {
+				in.Grant(credential.Publisher, fmt.Sprint("lost-", round))
+			}
+			head = in.Publish(map[string]string{"other": fmt.Sprint(round)})
+			peer := in.follow(Config{Repo: in.RepoFile, Data: t.TempDir()}, head)
+			node.Stop()
+			away := start(t, settings, peer.url)
+			away.await(head)
+			time.Sleep(10 * time.Second)
+			away.expect(fmt.Sprintf("/v/%d/tiny", head), http.StatusUnavailableForLegalReasons, nil)
+			away.stop()
+			peer.stop()
+			if last {
+				break
+			}
+			node.Wipe()
+			check(t, os.CopyFS(node.Dir, os.DirFS(backup)))
+			check(t, os.RemoveAll(in.AdminKey+".notes"))
+			node.PassAsSnapshot()
+			node.Reboot()
+			node.Start()
+			in.recover(plan.Choices{})
+		}
+
+		node.Start()
+		in.follow(settings, head)
+		eventually(t, "the order to come back", func() bool {
+			return trust.Takedowns{Orders: must(in.Admin.Compliance(t.Context(), 0)).Orders}.InForce()
+		})
+		if _, err := leaked.Begin(t.Context()); !errors.Is(err, control.ErrDenied) {
+			t.Errorf("the revoked key got %v", err)
+		}
+	})
+}
+
 func TestATakedownThatARecoveryIsToldToDropStaysDropped(t *testing.T) {
 	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, origin *testcluster.Cluster) {

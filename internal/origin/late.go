@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -170,7 +171,56 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 	if err := l.declarePatterns(ctx, mirror, found, admin); err != nil {
 		return err
 	}
+	if err := l.restorePathsOf(ctx, found); err != nil {
+		return err
+	}
 	l.done.Store(found.Position(), true)
+	return nil
+}
+
+// restorePathsOf takes in a checkpoint's tombstones and dates, if the recovery has lost its version.
+func (l *lateReader) restorePathsOf(ctx context.Context, found *checkpoint.Checkpoint) error {
+	contents, err := found.Contents()
+	if err != nil || len(contents.Versions) == 0 {
+		return err
+	}
+	own, err := view(l.replica, (*state.State).Checkpoint).Contents()
+	if err != nil || slices.Contains(own.Versions, contents.Versions[len(contents.Versions)-1]) {
+		return err
+	}
+	if !view(l.replica, func(s *state.State) bool { return s.Heeds(found.Position()) }) {
+		return nil
+	}
+	return l.gateway.restorePaths(ctx, contents.Paths)
+}
+
+// restorePaths puts into force what lost versions had fixed about paths, while a retired key's word still counts.
+func (g *gateway) restorePaths(ctx context.Context, lost checkpoint.PathRules) error {
+	now := g.clock.now(reading{})
+	commands := view(g.replica, func(s *state.State) []state.Command {
+		if !s.AwaitsLate(now) {
+			return nil
+		}
+		return s.LatePaths(lost)
+	})
+	if len(commands) == 0 {
+		return nil
+	}
+	resume, err := g.sequencer.Pause(ctx)
+	if err != nil {
+		return err
+	}
+	defer resume()
+	for _, command := range commands {
+		err := g.propose(command).Err
+		if errors.Is(err, fail.ErrUsage) {
+			g.replica.log.Error("can't remember all the immutable paths of the versions that a recovery lost", "error", err)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

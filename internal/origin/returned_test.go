@@ -131,6 +131,34 @@ func TestAReturnedStageUndoesNothingThatWasPublishedSinceTheRecovery(t *testing.
 	})
 }
 
+func TestWhatLostVersionsHadFixedAboutPathsReturns(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		const index = "dists/stable/InRelease"
+		dated := func(day int) files { return files{index: fmt.Sprintf("Date: %02d Jan 2020 00:00:00 UTC\n", day)} }
+		recovered := c.Nodes[0]
+		c.Publish(dated(1))
+		testrepo.Must(control.DeclareImmutable.Do(t.Context(), c.Client(c.AdminKey), []string{"*.deb", "deleted"}))
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c, files{"lost.deb": "first", "reused.deb": "first"}, dated(20))
+		meet(recovered)
+		client := clientOf(c, recovered)
+		check(t, overwrite(t, client, files{"reused.deb": "second"})) // nothing that knows better is in reach
+		meet(c.Nodes[1])
+		returned := wantStages(t, client, "returned-5")[0]
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: returned.Name, Through: returned.Revision}))
+
+		wantRefusal(t, overwrite(t, client, files{"lost.deb": "second"}), "immutable")
+		wantRefusal(t, overwrite(t, client, dated(10)), "would go back")
+		check(t, overwrite(t, client, files{"lost.deb": "first"}))
+
+		// A date returns only once.
+		testrepo.Must(change{Request: request{Overwrite: true, AllowOlderIndex: true}, Files: dated(10)}.Send(t.Context(), client))
+		recovered.Stop()
+		meet(recovered)
+		check(t, overwrite(t, client, dated(11)))
+	})
+}
+
 func TestVersionsReturnToALaterLeaderUnderALaterKey(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		recovered, old := c.Nodes[0], c.Nodes[1]

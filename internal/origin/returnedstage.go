@@ -5,15 +5,18 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/read/writeonce"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
@@ -51,8 +54,18 @@ func (s *publishService) bringBack(leader *leaderState, server string, list miss
 	}
 
 	g.read()
-	back, err := g.replayAll(ctx, steps, missed.NewFetcher(s.replica.store, from, g.head.Takedowns))
+	patterns, err := writeonce.InForce(g.head.Paths.Immutable(), math.MaxUint64)
 	if err != nil {
+		return none, err
+	}
+	names := writeonce.NewLedger(patterns, g.head.Paths)
+	back, err := g.replayAll(ctx, steps, missed.NewFetcher(s.replica.store, from, g.head.Takedowns), names)
+	if err != nil {
+		return none, err
+	}
+	// Readers may have had those files, whether or not the stage ever lands.
+	tombstones := names.Tombstones(g.head.Paths.Size(), view(s.replica, (*state.State).Checkpoint).RecoveredAt(g.replica.head().Version))
+	if err := s.gateway.restorePaths(ctx, checkpoint.PathRules{Tombstones: tombstones}); err != nil {
 		return none, err
 	}
 	// Another server may have given the same meanwhile.
@@ -89,8 +102,8 @@ func (s *publishService) knownHistory() (missed.Known, error) {
 	return known, err
 }
 
-// replayAll makes a revision of each step that has any change to keep.
-func (g *stageGroup) replayAll(ctx context.Context, steps []missed.Step, fetcher *missed.Fetcher) (back state.Return, _ error) {
+// replayAll makes a revision of each step that has any change to keep, and tells names of its files.
+func (g *stageGroup) replayAll(ctx context.Context, steps []missed.Step, fetcher *missed.Fetcher, names *writeonce.Ledger) (back state.Return, _ error) {
 	pathsRoom := maxStageGroupBytes
 	for _, step := range steps {
 		back.Version, back.Tree = step.To.Number, step.To.Tree
@@ -101,6 +114,9 @@ func (g *stageGroup) replayAll(ctx context.Context, steps []missed.Step, fetcher
 		verdict := state.Addition{By: returnedBy, ID: state.ForStage(view(g.replica, (*state.State).NewRequestID)), Message: describeStep(step), Made: true}
 		err := fetcher.Fetch(ctx, step, func(changes missed.Changes) (_ object.ID, err error) {
 			if verdict.Paths, err = record.Staged(changes); err != nil {
+				return object.ID{}, err
+			}
+			if err := names.AddLost(changes); err != nil {
 				return object.ID{}, err
 			}
 			w := g.newWriter(ctx, func(object.Object) error { return nil })

@@ -14,7 +14,7 @@ func (n *noteHandler) checkpointNote(w *reply, _ *http.Request, _ string) error 
 }
 
 func (n *noteHandler) displacedNote(w *reply, _ *http.Request, _ string) error {
-	return sendCheckpointNote(w, n.board.State().Displaced)
+	return sendCheckpointNote(w, n.board.State().Displaced.Last())
 }
 
 func (n *noteHandler) checkpointAfter(w *reply, _ *http.Request, number string) error {
@@ -26,7 +26,7 @@ func (n *noteHandler) checkpointAfter(w *reply, _ *http.Request, number string) 
 }
 
 func (n *noteHandler) displaced(w *reply, _ *http.Request, _ string) error {
-	return n.sendCheckpoint(w, n.board.State().Displaced, 0)
+	return n.sendCheckpoint(w, n.board.State().Displaced.Last(), 0)
 }
 
 func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {

@@ -319,7 +319,7 @@ func (c *Checkpoint) Contents() (Contents, error) {
 	return all, nil
 }
 
-// Covers reports whether c has every key, key's end, immutable pattern and takedown in force that another has. It may have forgotten an expired key.
+// Covers reports whether c has every key, key's end, rule for paths and takedown in force that another has. It may have forgotten an expired key.
 func (c *Checkpoint) Covers(other *Checkpoint) bool {
 	own, err := c.Contents()
 	its, itsErr := other.Contents()
@@ -339,6 +339,9 @@ func (c *Checkpoint) Covers(other *Checkpoint) bool {
 		if !slices.ContainsFunc(own.Paths.Immutable, func(known Immutable) bool { return known.Pattern == i.Pattern }) {
 			return false
 		}
+	}
+	if !c.Lacking(its.Paths).IsEmpty() {
+		return false
 	}
 	return !slices.ContainsFunc(its.Takedowns.Orders, func(o trust.Order) bool { return !o.Lifted && own.Takedowns.Check(o.File) == nil })
 }

@@ -101,6 +101,24 @@ func (c *Checkpoint) NewPaths(rules PathRules) (count int) {
 	return count
 }
 
+// Lacking returns the tombstones of paths that have none in c, and the dates that are later than c's.
+func (c *Checkpoint) Lacking(rules PathRules) (lacking PathRules) {
+	for _, t := range rules.Tombstones {
+		if _, found := c.TombstoneOf(t.Path); !found {
+			lacking.Tombstones = append(lacking.Tombstones, t)
+		}
+	}
+	for _, s := range rules.SuiteDates {
+		if s.Unix > int64(asNumber(c.table().get(suiteDates.ofPath(s.Folder)))) {
+			lacking.SuiteDates = append(lacking.SuiteDates, s)
+		}
+	}
+	return lacking
+}
+
+// IsEmpty reports whether there is no rule.
+func (p PathRules) IsEmpty() bool { return len(p.Immutable)+len(p.Tombstones)+len(p.SuiteDates) == 0 }
+
 func readImmutable(in *reader) (all []Immutable) {
 	for len(in.data) > 0 {
 		if i := (Immutable{string(in.bytes()), in.number()}); in.err == nil {

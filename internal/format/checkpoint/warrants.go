@@ -79,6 +79,26 @@ func (c *Checkpoint) OrdersUnknownTo(later *Checkpoint) iter.Seq2[trust.Order, W
 	}
 }
 
+// WarrantsUnknownTo returns those for c's orders in force, revocations and patterns that a later checkpoint lacks. They are unverified.
+func (c *Checkpoint) WarrantsUnknownTo(later *Checkpoint) (unknown []Warrant) {
+	for _, w := range c.OrdersUnknownTo(later) {
+		unknown = append(unknown, w)
+	}
+	add := func(subject object.ID) {
+		if w, found := c.Warrant(subject); found && later.table().get(w.key()) != string(w.value()) {
+			unknown = append(unknown, w)
+		}
+	}
+	contents, _ := c.Contents() // or the origin couldn't read them either
+	for _, g := range contents.Grants {
+		add(RevocationSubject(g.Key))
+	}
+	for _, i := range contents.Paths.Immutable {
+		add(PatternSubject(i.Pattern))
+	}
+	return unknown
+}
+
 // Settles reports whether some orders leave nothing to do about one of another history: the file
 // is taken down, or that very order or a later one has been lifted.
 func Settles(orders trust.Takedowns, other trust.Order) bool {

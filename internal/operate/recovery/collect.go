@@ -197,7 +197,7 @@ func (r *run) addFolder(e *plan.Evidence) error {
 	if err != nil {
 		return err
 	}
-	for _, saved := range []*checkpoint.Checkpoint{held, displaced} {
+	for _, saved := range append([]*checkpoint.Checkpoint{held}, displaced...) {
 		if saved == nil {
 			continue
 		}
@@ -205,7 +205,7 @@ func (r *run) addFolder(e *plan.Evidence) error {
 		if err != nil {
 			return err
 		}
-		account.OnlyProvesLoss = saved == displaced
+		account.OnlyProvesLoss = saved != held
 		e.Accounts = append(e.Accounts, account)
 	}
 	return nil

@@ -58,10 +58,11 @@ type Command struct {
 	Redate []checkpoint.Date `json:"redate,omitempty"`
 
 	// These need [Version8].
-	OpenStage *OpenName            `json:"open_stage,omitempty"`
-	Immutable *AddImmutable        `json:"immutable,omitempty"`
-	Warrants  []checkpoint.Warrant `json:"warrants,omitempty"` // of the caller
-	Settled   *checkpoint.Warrant  `json:"settled,omitempty"`  // of another history's order, which needs no action
+	OpenStage *OpenName             `json:"open_stage,omitempty"`
+	Immutable *AddImmutable         `json:"immutable,omitempty"`
+	Warrants  []checkpoint.Warrant  `json:"warrants,omitempty"`   // of the caller
+	Settled   *checkpoint.Warrant   `json:"settled,omitempty"`    // of another history's order, which needs no action
+	LatePaths *checkpoint.PathRules `json:"late_paths,omitempty"` // see [State.LatePaths]
 
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`

@@ -17,13 +17,17 @@ import (
 //   - Its revocations, expiries and takedowns take effect. Its lifts don't.
 //   - Of keys that the origin doesn't know, a mirror's lasting one comes into force and any other is
 //     suspended. Either is of use only with a certificate that the admin or a registrar issued.
-//   - The names of its tags are taken.
+//   - The names of its tags are taken, and so are its write-once paths. Its suites' dates count if they are later.
 //
 // Whoever has the retired key could thus revoke any key and withhold any file. So this holds only
 // for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
 // for a week after the last recovery at most. What has a warrant needs none of that: see warrants.go.
 
-const lateWindow = 7 * 24 * time.Hour
+const (
+	lateWindow = 7 * 24 * time.Hour
+	// latePathsAtOnce keeps a command well within a log entry.
+	latePathsAtOnce = 10_000
+)
 
 // late is the state's part in that.
 type late struct {
@@ -35,6 +39,8 @@ type late struct {
 	Orders []LateOrder `json:"orders,omitempty"`
 	// Names are those that the admin has revoked since the recovery. No late grant revives one.
 	Names []string `json:"names,omitempty"`
+	// Dates have come back. Once --allow-older-index has lowered one, it must not again.
+	Dates []checkpoint.SuiteDate `json:"dates,omitempty"`
 }
 
 // noteRunning starts the week. The recovery's stamp may be far too early, since it follows the slowest server's clock.
@@ -105,6 +111,43 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 	return commands
 }
 
+// LatePaths returns the commands that take in the tombstones and suites' dates of versions that a recovery lost.
+// A path that has a tombstone keeps it.
+func (s *State) LatePaths(lost checkpoint.PathRules) (commands []Command) {
+	if !s.AtVersion8() {
+		return nil
+	}
+	by := credential.Identity{Role: credential.Admin, Name: recoverer}
+	lacking := s.lackingPaths(lost)
+	for some := range slices.Chunk(lacking.SuiteDates, latePathsAtOnce) {
+		commands = append(commands, Command{By: by, LatePaths: &checkpoint.PathRules{SuiteDates: some}})
+	}
+	for some := range slices.Chunk(lacking.Tombstones, latePathsAtOnce) {
+		commands = append(commands, Command{By: by, LatePaths: &checkpoint.PathRules{Tombstones: some}})
+	}
+	return commands
+}
+
+func (s *State) lackingPaths(lost checkpoint.PathRules) checkpoint.PathRules {
+	lacking := s.checkpoint.Lacking(lost)
+	taken := map[checkpoint.SuiteDate]bool{}
+	for _, date := range s.Late.Dates {
+		taken[date] = true
+	}
+	lacking.SuiteDates = slices.DeleteFunc(lacking.SuiteDates, func(date checkpoint.SuiteDate) bool { return taken[date] })
+	return lacking
+}
+
+func (s *State) takeLatePaths(lost checkpoint.PathRules) error {
+	lacking := s.lackingPaths(lost)
+	if err := s.checkRoomForPaths(lacking); err != nil {
+		return err
+	}
+	s.unsigned.paths = lacking
+	s.Late.Dates = append(s.Late.Dates, lacking.SuiteDates...)
+	return nil
+}
+
 // lateGrants puts revocations first, since they free names.
 func (t *grantTable) lateGrants(found []checkpoint.Grant) []LateGrant {
 	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
@@ -165,7 +208,7 @@ func (t *grantTable) describeLateGrant(act *control.Act, g control.Grant) {
 }
 
 func (c Command) isLate() bool {
-	return (c.LateGrant != nil && c.LateGrant.Warrant == nil) || c.LateTag != nil || (c.Takedown != nil && c.Takedown.Late != nil)
+	return (c.LateGrant != nil && c.LateGrant.Warrant == nil) || c.LateTag != nil || c.LatePaths != nil || (c.Takedown != nil && c.Takedown.Late != nil)
 }
 
 // Unconfirmed returns the IDs of the orders in force that rest only on a retired key, and so name nothing to erase.

@@ -138,6 +138,8 @@ func (s *State) execute(c Command) Result {
 		return s.tag(c.By, *c.Tag)
 	case c.LateTag != nil:
 		s.takeLateTag(*c.LateTag)
+	case c.LatePaths != nil:
+		err = s.takeLatePaths(*c.LatePaths)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Renew != "":

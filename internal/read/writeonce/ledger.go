@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -73,6 +74,19 @@ func (l *Ledger) Add(ctx context.Context, before manifest.Tree, c manifest.Chang
 	return nil
 }
 
+// AddLost takes in the changes of a version that a recovery has lost. Its files count as deleted.
+func (l *Ledger) AddLost(changes iter.Seq2[manifest.Change, error]) error {
+	for c, err := range changes {
+		if err != nil {
+			return err
+		}
+		if c.New.Kind == manifest.File && l.patterns.Binds(c.Path) {
+			l.deleted[c.Path] = c.New.Sum
+		}
+	}
+	return nil
+}
+
 // addSymlink notes a symlink through which a path that matches may have been read.
 func (l *Ledger) addSymlink(ctx context.Context, before manifest.Tree, path string, matches bool) error {
 	_, target, err := before.Resolve(ctx, path)
@@ -101,7 +115,10 @@ func (l *Ledger) Tombstones(size uint64, stamp int64) (all []checkpoint.Tombston
 	}
 	exact := fits(len(l.deleted), size, filesSize)
 	for _, path := range slices.Sorted(maps.Keys(l.deleted)) {
-		if _, known := l.past.Tombstone(path); known {
+		if sum, known := l.past.Tombstone(path); known {
+			if sum != l.deleted[path] { // the name was used again before a lost version came back
+				doubts[path] = 0
+			}
 			continue
 		}
 		if exact {

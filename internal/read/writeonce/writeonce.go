@@ -79,6 +79,9 @@ func (p Patterns) Holds(ctx context.Context, tree manifest.Tree, past Tombstones
 	if err != nil || file.Kind != manifest.File {
 		return false, err
 	}
+	if sum, found := past.Tombstone(path); found && sum != file.Sum { // as in a version that a recovery lost
+		return false, nil
+	}
 	for ; ; path = manifest.Parent(path) {
 		if since, doubted := doubtAt(past, path); doubted && file.Stamp >= since {
 			return false, nil

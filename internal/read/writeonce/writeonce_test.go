@@ -58,6 +58,17 @@ func TestNoPathThatASymlinkHasServedIsWriteOnce(t *testing.T) {
 	})
 }
 
+func TestANameThatALostVersionHadUsedIsNeverWriteOnce(t *testing.T) {
+	simulate(t, testrepo.Files{"reused.iso": "2", "same.iso": "1"}, func(a *archive) {
+		first := object.Sum([]byte("1"))
+		a.past = a.past.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("reused.iso"), Sum: first}, {Path: checkpoint.HashPath("same.iso"), Sum: first}}, nil)
+		a.wantHolding(map[string]bool{"reused.iso": false, "same.iso": true})
+		testrepo.Must(0, a.publish(testrepo.Files{"reused.iso": testrepo.Deleted}))
+		testrepo.Must(0, a.publish(testrepo.Files{"reused.iso": "1"}))
+		a.wantHolding(map[string]bool{"reused.iso": false})
+	})
+}
+
 func TestADeletionThatCannotBeRememberedCastsADoubtOnLaterFiles(t *testing.T) {
 	for size, elsewhere := range map[uint64]bool{filesSize: true, doubtsSize: false} {
 		simulate(t, testrepo.Files{"old/a.iso": "1", "old/b.iso": "b"}, func(a *archive) {

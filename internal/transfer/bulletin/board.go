@@ -63,8 +63,7 @@ type State struct {
 	Takedowns   trust.SignedTakedowns
 	// Checkpoint outlasts its key, until the next key's arrives. Takedowns are at least as new as its own.
 	Checkpoint *checkpoint.Checkpoint
-	// Displaced is the last checkpoint that gave way to one which didn't continue it.
-	Displaced *checkpoint.Checkpoint
+	Displaced  Displaced
 	// Erased is the serial of the last Takedowns whose bytes have left the disk.
 	Erased uint64
 	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.

@@ -13,8 +13,7 @@ import (
 // AdoptCheckpoint keeps a checkpoint if it is the latest so far. Its takedowns come into force
 // first. It waits for no disk. One under a retired key is ignored.
 //
-// If the Board's own did not lead to it, that becomes [State.Displaced], as it may be the only
-// record of a revocation.
+// If the Board's own did not lead to it, that joins the [Displaced].
 func (b *Board) AdoptCheckpoint(c *checkpoint.Checkpoint) error {
 	isNews := func(s *State) bool {
 		return c.Position().KeySeq == s.Chain.Seq() && checkpoint.Compare(s.Checkpoint, c.Position()) == checkpoint.Ahead
@@ -28,28 +27,19 @@ func (b *Board) AdoptCheckpoint(c *checkpoint.Checkpoint) error {
 			return fmt.Errorf("the takedowns of checkpoint %d: %w", c.Position().Seq, err)
 		}
 	}
+	b.showing.Lock()
+	admin := b.admin
+	b.showing.Unlock()
 	b.update(func(s *State) bool {
 		if !isNews(s) {
 			return false
 		}
-		if displaces(c, s) {
-			s.Displaced = s.Checkpoint
-		}
+		s.Displaced = s.Displaced.after(s.Checkpoint, c, admin)
 		s.Checkpoint = c
 		return true
 	})
 	b.dropSettledOrders()
 	return nil
-}
-
-// displaces reports whether a state's checkpoint is worth keeping beside c. One of which a
-// recovery has lost nothing doesn't push out an earlier one, which the origin may have yet to see.
-func displaces(c *checkpoint.Checkpoint, s *State) bool {
-	relation := checkpoint.Compare(c, s.Checkpoint.Position())
-	if relation == checkpoint.Superseded && s.Displaced != nil {
-		return !c.Covers(s.Checkpoint)
-	}
-	return relation != checkpoint.Behind
 }
 
 // PostCheckpointChanges adopts the checkpoint in an announcement, if it has one. base is the one that the watch named.

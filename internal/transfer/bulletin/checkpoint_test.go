@@ -2,6 +2,8 @@ package bulletin
 
 import (
 	"context"
+	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,8 +94,8 @@ func TestWhichCheckpointsABoardKeeps(t *testing.T) {
 		t.Helper()
 		check(b.Save())
 		for _, s := range []*State{b.State(), d.afterPowerCut(t, o)} {
-			if s.Checkpoint.Position() != held.Position() || s.Displaced.Position() != displaced.Position() {
-				t.Errorf("%s it has %v, and %v displaced", when, s.Checkpoint.Position(), s.Displaced.Position())
+			if s.Checkpoint.Position() != held.Position() || s.Displaced.Last().Position() != displaced.Position() {
+				t.Errorf("%s it has %v, and %v displaced", when, s.Checkpoint.Position(), s.Displaced.Last().Position())
 			}
 		}
 	}
@@ -127,6 +129,38 @@ func TestWhichCheckpointsABoardKeeps(t *testing.T) {
 	again := recoverWith("a")
 	want("after another that lost nothing", again, fork)
 	want("after one that lost a key", recoverWith("b"), again)
+}
+
+func TestNoNumberOfForksPushesOutAWarrant(t *testing.T) {
+	_, o := newBoard()
+	d := openDisk(t, vfs.NewCrashableMem())
+	b := must(Open(d, o.first))
+	admin, adminKey, _ := ed25519.GenerateKey(nil)
+	_, thiefKey, _ := ed25519.GenerateKey(nil)
+	b.KeepWarrantedOrders(admin)
+	fork := func(name string, signer ed25519.PrivateKey) *checkpoint.Checkpoint {
+		news := granting(name)
+		news.Warrants = append(news.Warrants, checkpoint.NewWarrant(checkpoint.RevocationSubject(news.Grants[0].Key), func(message []byte) (ed25519.PublicKey, []byte) {
+			return signer.Public().(ed25519.PublicKey), ed25519.Sign(signer, message)
+		}))
+		c := o.next(b, nil, news)
+		for !c.Position().After(b.State().Checkpoint.Position()) || c.Position().Seq == b.State().Checkpoint.Position().Seq {
+			c = o.next(b, c, granting(fmt.Sprint(name, c.Position().Seq)))
+		}
+		check(b.AdoptCheckpoint(c))
+		check(b.Save())
+		return c
+	}
+	fork("before", thiefKey)
+	warranted := fork("revoked", adminKey)
+	for i := range 3 * maxUnwarranted {
+		fork(fmt.Sprint("forged-", i), thiefKey)
+	}
+	for _, s := range []*State{b.State(), d.afterPowerCut(t, o)} {
+		if len(s.Displaced) != 1+maxUnwarranted || s.Displaced[0].Position() != warranted.Position() {
+			t.Errorf("it keeps %d, from %v", len(s.Displaced), s.Displaced[0].Position())
+		}
+	}
 }
 
 func TestAVersionIsNeverOnDiskWithoutItsCheckpoint(t *testing.T) {

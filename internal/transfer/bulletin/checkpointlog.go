@@ -3,6 +3,7 @@ package bulletin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
@@ -13,11 +14,8 @@ import (
 // checkpoint, and each later part has the changes since the one before.
 func checkpointKey(part int) string { return fmt.Sprintf("bulletin/checkpoint/%d", part) }
 
-const (
-	displacedKey = "bulletin/checkpoint/displaced"
-	// leastToMerge keeps a small checkpoint from being rewritten at every change.
-	leastToMerge = 16 << 10
-)
+// leastToMerge keeps a small checkpoint from being rewritten at every change.
+const leastToMerge = 16 << 10
 
 // Metadata is the part of a *store.Store that [ReadCheckpoints] needs.
 type Metadata interface {
@@ -25,20 +23,21 @@ type Metadata interface {
 }
 
 // ReadCheckpoints returns the [State.Checkpoint] and [State.Displaced] that a store has saved.
-// One that the chain can't verify is nil.
-func ReadCheckpoints(s Metadata, chain *trust.Chain) (held, displaced *checkpoint.Checkpoint, err error) {
+// One that the chain can't verify is left out.
+func ReadCheckpoints(s Metadata, chain *trust.Chain) (held *checkpoint.Checkpoint, displaced Displaced, err error) {
 	var saved checkpointLog
 	err = saved.load(s, chain)
-	return saved.held, saved.displaced, err
+	return saved.held, saved.displaced(), err
 }
 
 // A checkpointLog knows what the store has of the Board's checkpoints.
 type checkpointLog struct {
-	mu              sync.Mutex
-	held, displaced *checkpoint.Checkpoint
-	parts           int    // that make up held
-	stored          int    // parts, those left over from before a merge included
-	changeBytes     uint64 // in all parts of held but the first
+	mu          sync.Mutex
+	held        *checkpoint.Checkpoint
+	slots       []*checkpoint.Checkpoint // the displaced ones; nil if unverified
+	parts       int                      // that make up held
+	stored      int                      // parts, those left over from before a merge included
+	changeBytes uint64                   // in all parts of held but the first
 }
 
 // load stops at a part that doesn't continue the one before, as a crash during a merge leaves.
@@ -55,9 +54,37 @@ func (l *checkpointLog) load(s Metadata, chain *trust.Chain) error {
 			l.loadPart(chain, data)
 		}
 	}
-	data, err := s.Meta(displacedKey)
-	l.displaced, _ = checkpoint.Open(chain, nil, data) // there is seldom one
-	return err
+	for {
+		data, err := s.Meta(displacedKey(len(l.slots)))
+		if data == nil || err != nil {
+			return err
+		}
+		c, _ := checkpoint.Open(chain, nil, data) // or nil
+		l.slots = append(l.slots, c)
+	}
+}
+
+func (l *checkpointLog) displaced() Displaced {
+	return slices.DeleteFunc(slices.Clone(l.slots), func(c *checkpoint.Checkpoint) bool { return c == nil })
+}
+
+// writeDisplaced goes upwards. A checkpoint only ever moves down, so a crash may leave it in two slots, but not in none.
+func (l *checkpointLog) writeDisplaced(s Store, all Displaced) error {
+	for i, c := range all {
+		if i < len(l.slots) && l.slots[i] == c {
+			continue
+		}
+		if err := s.SetMeta(displacedKey(i), c.Encode(0)); err != nil {
+			return err
+		}
+		l.slots = slices.Replace(l.slots, i, min(i+1, len(l.slots)), c)
+	}
+	for ; len(l.slots) > len(all); l.slots = l.slots[:len(l.slots)-1] {
+		if err := s.SetMeta(displacedKey(len(l.slots)-1), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *checkpointLog) loadPart(chain *trust.Chain, data []byte) {
@@ -83,11 +110,8 @@ func (l *checkpointLog) write(b *Board, merge bool) error {
 	defer l.mu.Unlock()
 	s := b.State()
 	_ = b.SaveTakedowns() // the checkpoint's orders go first; Erase reports a failure
-	if s.Displaced != l.displaced {
-		if err := b.store.SetMeta(displacedKey, s.Displaced.Encode(0)); err != nil {
-			return err
-		}
-		l.displaced = s.Displaced
+	if err := l.writeDisplaced(b.store, s.Displaced); err != nil {
+		return err
 	}
 	c := s.Checkpoint
 	merge = merge && l.changeBytes > max(c.Signed().Size/2, leastToMerge)

@@ -51,7 +51,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	if err := b.saved.load(s, chain); err != nil {
 		return nil, err
 	}
-	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced, Changed: b.changed})
+	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced(), Changed: b.changed})
 	if err := b.loadTakedowns(); err != nil {
 		return nil, err
 	}

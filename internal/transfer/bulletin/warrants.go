@@ -44,6 +44,8 @@ func (b *Board) withWarranted(note trust.SignedTakedowns) trust.SignedTakedowns 
 	}
 	held := b.State()
 	add(held.Checkpoint, nil)
-	add(held.Displaced, held.Checkpoint)
+	for _, displaced := range held.Displaced {
+		add(displaced, held.Checkpoint)
+	}
 	return note
 }

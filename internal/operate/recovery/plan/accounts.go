@@ -37,8 +37,7 @@ func (d *decision) openAccounts() error {
 }
 
 // lateNews returns the revocations and takedowns that the origin would still have taken from
-// checkpoints of before its last recovery. They count like the admin's notes. A mirror keeps only one
-// displaced checkpoint, so it won't show these again.
+// checkpoints of before its last recovery. They count like the admin's notes.
 func (d *decision) lateNews(displaced []Account) (news []Account) {
 	if d.Stolen || len(d.DropOrders) > 0 {
 		return nil
