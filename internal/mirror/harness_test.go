@@ -36,6 +36,7 @@ type upstream struct {
 	retention time.Duration
 
 	store           *store.Store
+	storeDir        string
 	board           *bulletin.Board
 	offline, online trust.Signer
 	head            trust.SignedRoot
@@ -84,7 +85,8 @@ func newServer(t *testing.T, handler http.Handler) *httptest.Server {
 
 func newUpstream(t *testing.T) *upstream {
 	u := &upstream{T: t, retention: 48 * time.Hour, offline: newSigner(t, "root"), online: newSigner(t, "online")}
-	u.store = must(store.Open(t.TempDir(), store.Options{}))
+	u.storeDir = t.TempDir()
+	u.store = must(store.Open(u.storeDir, store.Options{}))
 	t.Cleanup(func() { u.store.Close() })
 	keys := must(u.offline.SignKeyList(trust.FirstKeyList("test", u.online.Public())))
 	repo := config.Repo{Name: "test", RootKey: u.offline.Public(), KeyList: string(keys)}

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/dropped"
@@ -98,11 +98,16 @@ func (m *Mirror) offerMissed(version uint64) bool {
 // awaitsSaving reports whether a version is needed for changes that have yet to be saved.
 func (m *Mirror) awaitsSaving(version uint64) bool {
 	for epoch := trust.Epoch(version); epoch < m.board.Chain().Latest().Epoch(); epoch++ {
-		if missed, found := m.unsavedOf(epoch); found && (version == missed.Head.Version || version == missed.Base.Version) {
+		if missed, found := m.unsavedOf(epoch); found && (version == missed.Base.Version || m.isPartOf(missed, version)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isPartOf reports whether a version is one of those that were missed.
+func (m *Mirror) isPartOf(missed dropped.History, version uint64) bool {
+	return m.board.Chain().Latest().Before(missed.Head.Version) < version && version <= missed.Head.Version
 }
 
 // unsavedOf returns the versions of an epoch that a recovery missed, unless they have been saved.
@@ -130,6 +135,16 @@ func (m *Mirror) unsavedOf(epoch uint64) (missed dropped.History, found bool) {
 }
 
 func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History) error {
+	from := dropped.Source{Objects: m.store, Nodes: m.store.Nodes(), TakenDown: takedown.Of(m.board.State().Takedowns.Orders).Covers, SkipDamaged: true}
+	for _, version := range slices.Backward(m.store.VersionNumbers()) {
+		if version == missed.Head.Version || !m.isPartOf(missed, version) {
+			continue
+		}
+		if root, release, err := m.store.Acquire(version); err == nil { // or it has just been freed for room
+			defer release()
+			from.Earlier = append(from.Earlier, root.Tree)
+		}
+	}
 	for _, root := range []trust.SignedRoot{missed.Base, missed.Head} {
 		_, release, err := m.store.Acquire(root.Version)
 		if err != nil {
@@ -138,36 +153,30 @@ func (m *Mirror) writeMissed(ctx context.Context, missed dropped.History) error 
 		defer release()
 	}
 	dropped.RemoveUnfinished(m.config.Data)
-	if err := m.checkRoomFor(ctx, missed); err != nil {
+	if err := m.checkRoomFor(ctx, missed, from); err != nil {
 		return err
 	}
 	file := filepath.Join(m.config.Data, missed.FileName())
 	damageList := file + dropped.DamagedSuffix
 	_, err := os.Stat(damageList)
 	triedBefore := err == nil
-	from := dropped.Source{Objects: m.store, Nodes: m.store.Nodes(), TakenDown: takedown.Of(m.board.State().Takedowns.Orders).Covers}
-	skipped, err := missed.Save(ctx, from, file, dropped.Options{SkipDamaged: true})
+	skipped, err := missed.Save(ctx, from, file)
 	if err != nil {
 		return err
 	}
 	m.log.Warn("the origin was recovered without a version that this mirror has: give its changes to the origin's admin, and then delete them",
 		"version", missed.Head.Version, "changes", file, "list", file+missed.ListSuffix(), "damaged_files", skipped)
 	if skipped > 0 && !triedBefore { // the damage may pass, or be repaired
-		return fmt.Errorf("the files in %s can't be read, and will be tried once more", damageList)
+		return fmt.Errorf("the paths in %s can't be read, and will be tried once more", damageList)
 	}
 	return nil
 }
 
 // checkRoomFor lets a tar take no more than half of the room that is left.
-func (m *Mirror) checkRoomFor(ctx context.Context, missed dropped.History) error {
-	var size int64
-	for c, err := range manifest.Diff(ctx, m.store.Nodes(), missed.Base.Tree, missed.Head.Tree) {
-		if err != nil {
-			return err
-		}
-		if size += dropped.EntryOverhead; c.New.Kind == manifest.File {
-			size += int64(c.New.Size)
-		}
+func (m *Mirror) checkRoomFor(ctx context.Context, missed dropped.History, from dropped.Source) error {
+	size, err := missed.Size(ctx, from)
+	if err != nil {
+		return err
 	}
 	if 2*size > m.store.Room() {
 		return fail.As(store.ErrFull, "that needs %v free, on the disk and under any disk limit", units.Bytes(2*size))

@@ -1,6 +1,6 @@
 # One damaged file stops a left-behind node's tar
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested this release's fixes.
 
@@ -11,7 +11,7 @@ State: partly fixed
 **Fix.** By a model. The tar leaves the file out, and a `.damaged` list names it. A damaged listing is fetched from the recovered node. A mirror skips files too, and tries once more before it frees the version.
 A node saves again at each start, so no tar replaces one that may have a file which has rotted since.
 
-**What remains.** A damaged listing that the recovery never had still stops the tar. The node then says to keep its folder, and a mirror keeps the version. `TestKnownANodeThatWasLeftBehindSavesAllButADamagedFolder` shows it.
+That left a damaged listing, which the recovery never had, still stopping the tar.
 
 **Test.** `TestANodeThatWasLeftBehindSavesAllButItsDamagedFile`, seen to fail without the fix.
 
@@ -20,4 +20,6 @@ A node saves again at each start, so no tar replaces one that may have a file wh
 ## In 0.8.0
 
 The recovered origin [fetches the versions](../recovery-watch.md#the-returning-stage), less any damaged file or listing, and takes the rest from another node (`TestAnOldNodeGivesAllButItsDamageAndAnotherTheRest`).
-A mirror with no key or no address still writes a tar. A damaged listing stops that, and the mirror then keeps the version.
+A mirror with no key or no address still writes a tar. That goes on past a damaged listing, and `.damaged` names its folder, with a slash.
+The paths that the listing hid are taken from the newest missed version that can tell what they hold, so the mirror now keeps all of those until the tar is written. None is listed as deleted for being hidden.
+Only a change whose sole record was that listing is lost: its bytes may be sound, but nothing has its name. `TestAMirrorSavesAllThatIsSoundOfWhatARecoveryMissed` fails without the fix.

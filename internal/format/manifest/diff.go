@@ -16,17 +16,22 @@ var ErrSkipNode = errors.New("the listing is skipped")
 // with everything beneath an added or removed directory. It loads only the
 // nodes that differ.
 func Diff(ctx context.Context, nodes Loader, from, to object.ID) iter.Seq2[Change, error] {
-	return diff(ctx, nodes, from, to, func(c Change) bool { return !c.Old.Same(c.New) })
+	return DiffSkipping(ctx, nodes, from, to, nil)
+}
+
+// DiffSkipping is [Diff] that tells skipped, if that is set, of the directory of each [ErrSkipNode].
+func DiffSkipping(ctx context.Context, nodes Loader, from, to object.ID, skipped func(dir string)) iter.Seq2[Change, error] {
+	return diff(ctx, nodes, from, to, func(c Change) bool { return !c.Old.Same(c.New) }, skipped)
 }
 
 // DiffStamps is [Diff] that also yields entries with only a new stamp, and every directory above a change.
 func DiffStamps(ctx context.Context, nodes Loader, from, to object.ID) iter.Seq2[Change, error] {
-	return diff(ctx, nodes, from, to, func(Change) bool { return true })
+	return diff(ctx, nodes, from, to, func(Change) bool { return true }, nil)
 }
 
-func diff(ctx context.Context, nodes Loader, from, to object.ID, wanted func(Change) bool) iter.Seq2[Change, error] {
+func diff(ctx context.Context, nodes Loader, from, to object.ID, wanted func(Change) bool, skipped func(dir string)) iter.Seq2[Change, error] {
 	return sequence(func(emit func(Change) error) error {
-		d := differ{nodes: nodes, opened: func(object.ID) error { return nil }}
+		d := differ{nodes: nodes, opened: func(object.ID) error { return nil }, skipped: skipped}
 		d.differs = func(c Change) error {
 			if wanted(c) {
 				if err := emit(c); err != nil {
@@ -63,6 +68,7 @@ type differ struct {
 	nodes   Loader
 	opened  func(object.ID) error // a node that only the newer tree has
 	differs func(Change) error    // a name whose entry is not identical
+	skipped func(dir string)      // or nil
 }
 
 // piece is an unread part of a directory: an entry, or else a node.
@@ -90,16 +96,19 @@ func (c cursor) next() *piece {
 	return &c[len(c)-1]
 }
 
-// advance takes the next piece off. An entry is returned; a node gives way to
-// its contents.
-func (c *cursor) advance(ctx context.Context, nodes Loader) (Entry, error) {
+// advance takes the next piece off a cursor in dir. An entry is returned; a node
+// gives way to its contents.
+func (d *differ) advance(ctx context.Context, c *cursor, dir string) (Entry, error) {
 	p := *c.next()
 	*c = (*c)[:len(*c)-1]
 	if p.entry != nil {
 		return *p.entry, nil
 	}
-	n, err := load(ctx, nodes, p.node, false, p.height)
+	n, err := load(ctx, d.nodes, p.node, false, p.height)
 	if errors.Is(err, ErrSkipNode) {
+		if d.skipped != nil {
+			d.skipped(dir)
+		}
 		return Entry{}, nil
 	}
 	if err != nil {
@@ -137,7 +146,7 @@ func (d *differ) compare(ctx context.Context, dir string, from, to object.ID) er
 		readOlder := a.leads(b)
 		readNewer := b.leads(a)
 		if readOlder {
-			c.Old, err = older.advance(ctx, d.nodes)
+			c.Old, err = d.advance(ctx, &older, dir)
 		}
 		if err != nil {
 			return err
@@ -148,7 +157,7 @@ func (d *differ) compare(ctx context.Context, dir string, from, to object.ID) er
 			}
 		}
 		if readNewer {
-			if c.New, err = newer.advance(ctx, d.nodes); err != nil {
+			if c.New, err = d.advance(ctx, &newer, dir); err != nil {
 				return err
 			}
 		}

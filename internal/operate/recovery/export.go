@@ -22,6 +22,6 @@ func (r *run) exportFile(export plan.Export) string {
 
 func writeExport(ctx context.Context, trees *salvage, export plan.Export, name string) error {
 	from := dropped.Source{Objects: trees.store, Nodes: trees.store.Nodes(), TakenDown: trees.takenDown}
-	_, err := dropped.History(export).Save(ctx, from, name, dropped.Options{})
+	_, err := dropped.History(export).Save(ctx, from, name)
 	return err
 }

@@ -5,13 +5,16 @@ package dropped
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,11 +33,12 @@ const (
 	AbsentSuffix  = ".absent"
 )
 
-// DamagedSuffix ends the name of a second such list, of the files that couldn't be read, if there were any.
+// DamagedSuffix ends the name of a second such list, of what couldn't be read, if there was any.
+// A path that ends in a slash is a folder that may lack some of its changes.
 const DamagedSuffix = ".damaged"
 
-// EntryOverhead is about the most that a tar adds to a file.
-const EntryOverhead = 2 << 10
+// entryOverhead is about the most that a tar adds to a file.
+const entryOverhead = 2 << 10
 
 const (
 	pattern    = "dropped-*.tar"
@@ -83,75 +87,88 @@ type Source struct {
 	Objects   object.Getter
 	Nodes     manifest.Loader
 	TakenDown func(manifest.Ref) bool
+
+	// SkipDamaged leaves out what can't be read, which is otherwise an error.
+	SkipDamaged bool
+	// Earlier are the trees of versions between the base and the head, newest first. They stand in for damaged listings.
+	Earlier []object.ID
 }
 
-// Options say what [History.Save] puts in a tar.
-type Options struct {
-	SkipDamaged bool // or else a file that can't be read is an error
+// Size returns about the most bytes that [History.Save] writes.
+func (h History) Size(ctx context.Context, from Source) (size int64, _ error) {
+	err := h.eachChange(ctx, from, func(string) {}, func(c manifest.Change) error {
+		if size += entryOverhead; c.New.Kind == manifest.File {
+			size += int64(c.New.Size)
+		}
+		return nil
+	})
+	return size, err
 }
+
+// errNoBetter abandons a tar that lacks all that the earlier one of its name does.
+var errNoBetter = errors.New("the earlier tar is as good")
 
 // Save writes what the history added or changed as a tar, less the files that are taken down, and the lists beside it.
-// It returns how many damaged files it skipped.
-func (h History) Save(ctx context.Context, from Source, name string, options Options) (skipped int, _ error) {
-	deleted, err := h.deletions(ctx, from.Nodes)
-	if err != nil {
-		return 0, err
-	}
-	var damaged []string
-	lacking, hasEarlier := earlierDamage(name)
-	err = writeTar(name, partSuffix, func(archive *tar.Writer) error {
-		for c, err := range manifest.Diff(ctx, from.Nodes, h.Base.Tree, h.Head.Tree) {
+// It returns how many files and folders were damaged.
+func (h History) Save(ctx context.Context, from Source, name string) (skipped int, _ error) {
+	var deleted []string
+	damaged := map[string]bool{}
+	err := writeTar(name, partSuffix, func(archive *tar.Writer) error {
+		err := h.eachChange(ctx, from, func(dir string) { damaged[cmp.Or(dir, ".")+"/"] = true }, func(c manifest.Change) error {
+			replacesLink := c.Old.Kind == manifest.Symlink && c.New.Count > 0 // a publish puts nothing beneath one unless it is deleted
+			if c.New.Kind == manifest.Absent || replacesLink {
+				deleted = append(deleted, c.Path)
+			}
 			ref, _ := c.New.Ref()
 			switch {
-			case err != nil:
-				return err
 			case c.New.Kind == manifest.Absent, c.New.Kind == manifest.File && from.TakenDown(ref):
-				continue
-			case options.SkipDamaged && isDamage(from.copyContent(ctx, io.Discard, c.New)):
-				if hasEarlier && !lacking[c.Path] {
-					return fmt.Errorf("%s is damaged, and %s may have it whole: move that and its lists away", c.Path, name)
-				}
-				damaged = append(damaged, c.Path)
-				continue
+				return nil
+			case from.SkipDamaged && isDamage(from.copyContent(ctx, io.Discard, c.New)):
+				damaged[c.Path] = true
+				return nil
 			}
 			if err := archive.WriteHeader(headerOf(c.Path, c.New)); err != nil {
 				return err
 			}
-			if err := from.copyContent(ctx, archive, c.New); err != nil {
-				return err
-			}
+			return from.copyContent(ctx, archive, c.New)
+		})
+		if err != nil {
+			return err
 		}
-		return h.writeLists(name, deleted, damaged) // before the tar has its name, so that none is without them
+		if err := checkReplaces(name, damaged); err != nil {
+			return err
+		}
+		return h.writeLists(name, deleted, slices.Sorted(maps.Keys(damaged))) // before the tar has its name, so that none is without them
 	})
+	if errors.Is(err, errNoBetter) {
+		err = nil
+	}
 	return len(damaged), err
 }
 
-// earlierDamage reports whether a tar exists, and the files that it skipped.
-func earlierDamage(name string) (skipped map[string]bool, exists bool) {
-	list, _ := os.ReadFile(name + DamagedSuffix) // or none
-	skipped = map[string]bool{}
-	for path := range strings.SplitSeq(string(list), "\x00") {
-		skipped[path] = true
+// checkReplaces lets a tar with damage replace only one that had more, since the damage may have spread.
+func checkReplaces(name string, damaged map[string]bool) error {
+	if _, err := os.Stat(name); len(damaged) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	_, err := os.Stat(name)
-	return skipped, err == nil
+	list, _ := os.ReadFile(name + DamagedSuffix) // or none
+	earlier := map[string]bool{}
+	for path := range strings.FieldsFuncSeq(string(list), func(r rune) bool { return r == 0 }) {
+		earlier[path] = true
+	}
+	for path := range damaged {
+		if !earlier[path] {
+			return fmt.Errorf("%s is damaged, and %s may have it whole: move that and its lists away", path, name)
+		}
+	}
+	if maps.Equal(damaged, earlier) {
+		return errNoBetter
+	}
+	return nil
 }
 
 func isDamage(err error) bool {
 	return (errors.Is(err, fail.ErrCorrupt) || errors.Is(err, fail.ErrNotFound)) && !errors.Is(err, store.ErrIndexDamaged)
-}
-
-func (h History) deletions(ctx context.Context, nodes manifest.Loader) (paths []string, _ error) {
-	for c, err := range manifest.Diff(ctx, nodes, h.Base.Tree, h.Head.Tree) {
-		if err != nil {
-			return nil, err
-		}
-		replacesLink := c.Old.Kind == manifest.Symlink && c.New.Count > 0 // a publish puts nothing beneath one unless it is deleted
-		if c.New.Kind == manifest.Absent || replacesLink {
-			paths = append(paths, c.Path)
-		}
-	}
-	return paths, nil
 }
 
 func (h History) writeLists(name string, deleted, damaged []string) error {

@@ -82,7 +82,7 @@ func (e *Eraser) eraseFrom(ctx context.Context, name string, withdrawn takedown.
 		if header.Size > 0 && withdrawn.Forbids(object.ID(sum.Sum(nil))) {
 			forbidden[header.Name] = true
 		} else {
-			rest += EntryOverhead + header.Size
+			rest += entryOverhead + header.Size
 		}
 		return nil
 	})
