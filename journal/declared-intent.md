@@ -31,4 +31,9 @@ Chosen: a step records, in one spare bit, that another embargo had its file. Onl
 It is set whatever the publisher may read, since it tells that publisher nothing. So a narrow key's stray file is caught at the landing, which 0.7.0 missed.
 
 What it leaves: a file that reaches a stage before its embargo begins, or in the same moment, is that stage's own. So are those that 0.7.0 staged. Two embargoes that each borrowed from the other need `--allow-staged`.
+
+That is a limit. Take a farm that has a file, an embargo that then takes it, and a landing of the farm. Either a builder let a secret slip, or the release simply includes a package that the farm is about to publish. The requests are the same, and the right answers opposite.
+To refuse the embargo's addition protects nothing, since the farm lands the file anyway. To refuse the landing halts the farm in the ordinary case, which 0.7.0 tried and undid. Only the embargo's owner knows which case it is, so the addition warns them, while they can still take the file out.
+The warning goes by 8 bytes of each hash, and reads no stage. So it also names files that the other stage has since lost, and is only for keys that may read every path.
+
 Opening a name needs a key for the whole tree, because the mark also counts for other people's later stages.

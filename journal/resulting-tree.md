@@ -52,6 +52,20 @@ In a turn the guard gets 20 ms, and then goes on outside it. A result is carried
 - **That `--allow-missing` should skip the parsing.** The next publish to replace any file then had to parse those lists, and waited 1.0 to 2.0 s.
 - **That a cold start could fail on a damaged folder.** That would stop every publish. The survey passes over it, and only deletions of packages wait for the repair.
 
+## An index that comes before its whole pool
+
+That first rule let a wrong publish through: a new repository's index with none of its packages. For each kind of index we asked whether a sound repository ever looks the same.
+
+| What is absent | Does a real repository do that? | Now |
+|---|---|---|
+| Every package of an rpm or conda index | Only with `xml:base` or `base_url`, which the parser reads | Refused |
+| Every list that a first `Release` names | No: apt can't update from it | Refused |
+| Some architectures or components of a first `Release` | Yes: a partial mirror keeps the signed file that it got | Passes |
+| Every package of an apt or pacman list | Yes: a web server redirects `pool/`, or pacman has a `CacheServer` | Passes, with a warning that a `.slipwaypartial` ends |
+
+The last two are limits. The sound publish and the mistaken one send the same bytes to the same head, and neither format has a field that tells them apart. Any rule refuses both or neither.
+To demand a `.slipwaypartial` would stop pipelines that work today, to catch a mistake that breaks no client: none could install those packages before, either. Once the folder is there, or the suite has a `Release`, every new name is checked.
+
 ## What is left
 
 - Only the quickest form of an index is read, and only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.

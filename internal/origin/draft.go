@@ -227,7 +227,8 @@ func (d *draft) item() sequencer.Item {
 // notes returns the result's notes for the user, or nil.
 func (d *draft) notes() *control.Notes {
 	notes := d.result.Notes
-	if notes.Absent.Total+notes.StillPublic.Total+notes.Dangling.Total == 0 && !notes.Unsearched {
+	notes.StagedBefore = d.stagedBefore
+	if notes.IsEmpty() {
 		return nil
 	}
 	return &notes

@@ -75,6 +75,29 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 		held.stage, held.orOpen(), held.list(string(p.Scope)))
 }
 
+// noteStagedBefore lists the files that an embargo can't keep private, since another stage had them first. It goes by
+// the stages' sums alone, so as to cost an addition little. Those have no paths, so a key with prefixes is told nothing.
+func (p *publication) noteStagedBefore(ctx context.Context) {
+	guard := p.embargoGuard()
+	others := guard.unspread()
+	if len(others) == 0 || len(p.grant.Prefixes) > 0 {
+		return
+	}
+	defer p.activity.begin()()
+	sums, err := guard.sums(ctx, others)
+	if err != nil { // a stage that can't be read can't land either
+		return
+	}
+	for c, err := range p.uploaded(ctx) {
+		if err != nil { // which the addition meets too
+			return
+		}
+		if c.New.Kind == manifest.File && !guard.allows(c.Path) && len(sums.holding(c.New)) > 0 && !guard.isNoSecret(ctx, c.New) {
+			p.stagedBefore.Add(c.Path)
+		}
+	}
+}
+
 // checkSpreadDiscloses is checkEmbargo for a spread.
 func (s *publishService) checkSpreadDiscloses(ctx context.Context, from control.Caller, found state.Stage) error {
 	grant, err := s.replica.authorize(from.Identity, control.MayRunStages)
@@ -105,7 +128,7 @@ func (g embargoGuard) checkBorrowed(ctx context.Context, at control.StageRevisio
 func (g *stageGroup) borrows(a *addition) func(manifest.Change) bool {
 	guard := a.embargoGuard()
 	if g.embargoes == nil && g.embargoesErr == nil {
-		g.embargoes, g.embargoesErr = guard.sums(a.ctx)
+		g.embargoes, g.embargoesErr = guard.sums(a.ctx, guard.embargoes())
 	}
 	return func(c manifest.Change) bool {
 		return !guard.allows(c.Path) && (g.embargoesErr != nil || len(g.embargoes.holding(c.New)) > 0)

@@ -59,10 +59,15 @@ func (g embargoGuard) allows(path string) bool {
 }
 
 // embargoes returns the names of those that count.
-func (g embargoGuard) embargoes() (names []string) {
+func (g embargoGuard) embargoes() []string {
 	stages := g.replica.stages()
-	for _, found := range stages.Open {
-		if isEmbargo(stages, found.Name) {
+	return slices.DeleteFunc(g.unspread(), func(name string) bool { return !isEmbargo(stages, name) })
+}
+
+// unspread returns the names of the other stages whose files are still private.
+func (g embargoGuard) unspread() (names []string) {
+	for _, found := range g.replica.stages().Open {
+		if !found.Spreading {
 			names = append(names, found.Name)
 		}
 	}
@@ -70,9 +75,9 @@ func (g embargoGuard) embargoes() (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return name == g.except })
 }
 
-func (g embargoGuard) sums(ctx context.Context) (embargoSums, error) {
+func (g embargoGuard) sums(ctx context.Context, stages []string) (embargoSums, error) {
 	all := embargoSums{}
-	for _, name := range g.embargoes() {
+	for _, name := range stages {
 		err := g.read(control.StageRevision{Name: name}, func(found state.Stage) (err error) {
 			all[name], err = g.stagedSums.of(ctx, g.stageObjects(), found)
 			return err
@@ -116,7 +121,7 @@ func (g embargoGuard) find(ctx context.Context, changes changeSeq) (*embargoed, 
 			continue
 		}
 		if sums == nil {
-			if sums, err = g.sums(ctx); err != nil {
+			if sums, err = g.sums(ctx, g.embargoes()); err != nil {
 				return nil, err
 			}
 		}

@@ -47,7 +47,8 @@ type publication struct {
 	copiedFrom object.ID          // the tree that it was expanded from
 	unproven   map[object.ID]bool // see [publication.noteUnproven]
 
-	embargoChecked bool // false while it adds to an embargo, which may take any file
+	embargoChecked bool             // false while it adds to an embargo, which may take any file
+	stagedBefore   control.PathList // see [publication.noteStagedBefore]
 
 	// These are nil unless it lands a stage.
 	landing *state.Landing

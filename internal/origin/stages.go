@@ -53,6 +53,9 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 	if (p.Sync || p.Intact || p.Expect != nil) && !p.grantCoversScope() { // a refusal could name staged paths outside it
 		return state.Result{Err: fail.As(control.ErrDenied, "to sync or check a stage, publisher %q must give a --prefix within %q", p.grant.Name, p.grant.Prefixes)}
 	}
+	if !p.embargoChecked {
+		p.noteStagedBefore(ctx)
+	}
 	if p.DryRun {
 		return p.dryRunOnStage(ctx)
 	}

@@ -144,6 +144,8 @@ func (p *Publisher) showNotes(notes *control.Notes) {
 	warn("the repository has no such path to delete", notes.Absent)
 	warn("an excluded path is still public; to remove it, run slipway publish --delete PATH --base N, with no tree", notes.StillPublic)
 	warn("a symlink leads nowhere from its new place", notes.Dangling)
+	warn("this index names packages of which the tree has none; publish them, or if another server has them list their folder in a .slipwaypartial", notes.NoPool)
+	warn("another stage got this file first, and may publish it despite this embargo; look for it with slipway stage show", notes.StagedBefore)
 	if notes.Unsearched {
 		p.Logger.Warn("excluded paths may still be public: there are too many patterns to search for them; look with slipway ls -R")
 	}

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -32,6 +33,12 @@ func indexesHold(t *transaction) rule {
 				return err
 			}
 			step.Base, step.Delayed = t.BaseTree, t.Staged != nil || t.RestoredTree != nil || t.Expansion != nil
+			var noting sync.Mutex
+			step.NoPool = func(list string) {
+				noting.Lock()
+				defer noting.Unlock()
+				t.result.Notes.NoPool.Add(list)
+			}
 			t.result.indexes = step
 			if t.result.SuiteDates, err = t.checkEntryPoints(ctx, step, t.Paths); err != nil {
 				return err

@@ -31,9 +31,10 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 	runOnBase(t, []row{
 		{name: "deleted", base: base, meanwhile: "-r/pool/a.deb", send: list, want: `names "r/pool/a.deb"`},
 		{name: "replaced", base: base, meanwhile: "r/pool/a.deb=2", send: list, want: `names "r/pool/a.deb"`},
-		{name: "no pool here", base: "r/dists/s/", send: list, want: "+r/dists/s/Packages"},
-		{name: "no pool here, as before", base: list, send: list + ",,Filename:pool/b.deb", want: "~r/dists/s/Packages"},
-		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: "+r/Packages"},
+		{name: "no pool here", base: "r/dists/s/", send: list, want: "+r/dists/s/Packages", noPool: "r/dists/s/Packages"},
+		{name: "no pool here, as declared", base: "r/dists/s/ r/.slipwaypartial=/pool/", send: list, want: "+r/dists/s/Packages"},
+		{name: "no pool here, as before", base: list, send: list + ",,Filename:pool/b.deb", want: "~r/dists/s/Packages", noPool: "r/dists/s/Packages"},
+		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: "+r/Packages", noPool: "r/Packages"},
 		{name: "other packages beside the index", base: "r/b.deb=", send: "r/Packages=Filename:./a.deb", want: `names "r/a.deb"`},
 		{name: "the pool has gone", base: pool, meanwhile: "-r/pool", send: list, want: `names "r/pool/a.deb"`},
 		{name: "the pool went long ago", base: "r/dists/s/Packages=", send: list, want: `names "r/pool/a.deb"`},
@@ -85,6 +86,9 @@ func TestAReleaseKeepsOneFormOfEachList(t *testing.T) {
 		{name: "one form", send: release + " Packages.gz=1", want: "+Packages.gz +Release"},
 		{name: "none", base: "Release=", send: release, want: `names "Packages"`},
 		{name: "a new suite leaves an architecture out", base: "Packages=1", send: release + ",_00_1_i386/Packages,_00_1_Contents-i386", want: "+Release"},
+		{name: "a new suite has no list", send: release, want: `names "Packages"`},
+		{name: "nor their folders", base: "Contents=1", send: "Release=MD5Sum:,_00_1_Contents,_00_1_arm/Packages", want: `names "arm/Packages"`},
+		{name: "as declared", base: ".slipwaypartial=Packages*", send: release, want: "+Release"},
 		{name: "and then keeps it out", base: "Packages=1 " + release + ",_00_1_i386/Packages", send: release + ",_00_2_i386/Packages", want: "~Release"},
 		{name: "a new suite lacks a list", base: "Packages=1 arm/", send: release + ",_00_1_arm/Packages", want: `names "arm/Packages"`},
 		{name: "an old one lacks an architecture", base: "Packages=1 " + release, send: release + ",_00_1_arm/Packages", want: `names "arm/Packages"`},
@@ -118,10 +122,18 @@ func TestOnlyTheCurrentPrimaryCounts(t *testing.T) {
 	first, second := "repodata/repomd.xml="+fmt.Sprintf(xml, "1"), "repodata/repomd.xml="+fmt.Sprintf(xml, "2")
 	runOnBase(t, []row{
 		{name: "current", base: lists + "a.rpm= " + first, send: "-a.rpm", want: `"repodata/1" names "a.rpm"`},
+		{name: "ahead of all its packages", base: lists, send: first, want: `"repodata/1" names "a.rpm"`},
 		{name: "retained", base: lists + "a.rpm= " + second, send: "-a.rpm", want: "-a.rpm"},
 		{name: "current again", base: lists + "a.rpm= " + second, meanwhile: "-a.rpm", send: first, want: `"repodata/1" names "a.rpm"`},
 		{name: "changed in place", base: lists + second, send: `repodata/2=<m><package><location_href="b"/></package></m>`, want: `names "b"`},
 		{name: "cut off", base: lists + second, send: "repodata/2=<m>", want: `"repodata/2" can't be read`},
+	})
+}
+
+func TestANewChannelNeedsItsPackages(t *testing.T) {
+	runOnBase(t, []row{
+		{name: "ahead of them", send: `repodata.json={"packages":{"a.conda":{}}}`, want: `names "a.conda"`},
+		{name: "with them", send: `a.conda= repodata.json={"packages":{"a.conda":{}}}`, want: "+a.conda +repodata.json"},
 	})
 }
 

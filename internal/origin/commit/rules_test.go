@@ -20,8 +20,8 @@ type row struct {
 	// want is the request's effect or, if it is refused, a part of the message.
 	want    string
 	refused error
-	// absent and public are the notes.
-	absent, public string
+	// absent, public and noPool are the notes.
+	absent, public, noPool string
 }
 
 func run(t *testing.T, rows []row) {
@@ -46,8 +46,8 @@ func run(t *testing.T, rows []row) {
 				if counted := result.Added + result.Changed + result.Deleted; effect != r.want || int(counted) != len(strings.Fields(effect)) {
 					t.Errorf("got %q, counted as %d; want %q", effect, counted, r.want)
 				}
-				notes := fmt.Sprint(result.Notes.Absent.Paths, result.Notes.StillPublic.Paths)
-				if want := "[" + r.absent + "] [" + r.public + "]"; notes != want {
+				notes := fmt.Sprint(result.Notes.Absent.Paths, result.Notes.StillPublic.Paths, result.Notes.NoPool.Paths)
+				if want := "[" + r.absent + "] [" + r.public + "] [" + r.noPool + "]"; notes != want {
 					t.Errorf("the notes are %s, not %s", notes, want)
 				}
 			})

@@ -93,6 +93,8 @@ type Step struct {
 	Base *object.ID
 	// Delayed says that its indexes were made at some earlier time, as a stage's or a revert's were, when their pool may have been there.
 	Delayed bool
+	// NoPool, unless nil, is told of each new list that passes since the tree has no folder for its packages. Calls may overlap.
+	NoPool func(list string)
 
 	before, after view
 	changes       changedNames

@@ -134,8 +134,10 @@ func (s *Step) checkFresh(ctx context.Context, index *index) error {
 		}
 		return faultf("make it again", "%q can't be read as an index: %.300v", from.readAt, list.unreadable)
 	}
-	if elsewhere, err := s.hasNoPool(ctx, index, list.List); elsewhere || err != nil {
+	if elsewhere, err := s.hasNoPool(ctx, index, list.List); err != nil {
 		return err
+	} else if elsewhere {
+		return s.noteNoPool(ctx, index, from, list.List)
 	}
 	if index.format == indexfile.Release { // whose records depend on each other
 		earlier = nil

@@ -13,8 +13,9 @@ import (
 // An index may name what its archive plainly doesn't carry, since no client could have read that here before either.
 
 // hasNoPool reports whether none of the trees has a folder of a list's packages. The list must be new, or replace one of the same kind.
+// Only apt's and pacman's lists get the benefit of that doubt. The other formats say so when their packages are elsewhere.
 func (s *Step) hasNoPool(ctx context.Context, index *index, list *indexfile.List) (bool, error) {
-	if index.format == indexfile.Release || index.format == indexfile.Repomd {
+	if index.format != indexfile.AptList && index.format != indexfile.Pacman {
 		return false, nil
 	}
 	trees := []manifest.Tree{s.after.tree(), s.before.tree()}
@@ -39,6 +40,18 @@ func (s *Step) hasNoPool(ctx context.Context, index *index, list *indexfile.List
 	}
 	known, err := s.before.summarize(ctx, earlier, nil)
 	return err == nil && len(known.names) > 0, ctx.Err()
+}
+
+// noteNoPool tells of a list that has passed for want of a pool, unless it is empty or the archive declares that.
+func (s *Step) noteNoPool(ctx context.Context, index *index, from form, list *indexfile.List) error {
+	for r := range list.Records() {
+		declared, err := s.after.newExemptions(ctx).has(path.Join(index.base, r.Name))
+		if err == nil && !declared && s.NoPool != nil {
+			s.NoPool(from.readAt)
+		}
+		return err
+	}
+	return nil
 }
 
 // poolOf returns the first folder that a name leads into, or "" if there is none.
@@ -72,23 +85,33 @@ func hasPool(ctx context.Context, tree manifest.Tree, dir, pool string) (bool, e
 	return false, nil
 }
 
-// forgiveUncarried takes a suite's first Release as saying which lists it carries. It may lack all that it names.
-// Or else it may lack any file but a list of packages whose folder is there.
+// forgiveUncarried takes a suite's first Release as saying which lists it carries. It must have some list of packages,
+// and each whose folder is there. It may lack any other file.
 func (c *check) forgiveUncarried() error {
 	folder := manifest.Parent(c.from.readAt)
 	if c.index.format != indexfile.Release || c.before.firstOf(c.ctx, folder, "InRelease", "Release").Kind == manifest.File {
 		return nil
 	}
-	lacksAll := len(c.broken) == len(c.now.forms)
+	carriesAny := c.hasAnyList()
 	for name, wrong := range c.broken {
 		dir, err := c.now.find(manifest.Parent(name))
 		if err != nil {
 			return err
 		}
-		isNeeded := indexfile.FormatOf(name) == indexfile.AptList && (dir.Kind == manifest.Dir || manifest.Parent(name) == "")
-		if wrong == missing && (lacksAll || !isNeeded) {
+		isNeeded := indexfile.FormatOf(name) == indexfile.AptList && (!carriesAny || dir.Kind == manifest.Dir || manifest.Parent(name) == "")
+		if wrong == missing && !isNeeded {
 			delete(c.broken, name)
 		}
 	}
 	return nil
+}
+
+// hasAnyList reports whether one of a Release's lists of packages is there, or is declared to be absent.
+func (c *check) hasAnyList() bool {
+	for stem := range c.now.forms {
+		if indexfile.FormatOf(stem) == indexfile.AptList && c.broken[path.Join(c.now.base, stem)] != missing {
+			return true
+		}
+	}
+	return false
 }

@@ -119,6 +119,15 @@ type Notes struct {
 	Dangling PathList `json:"dangling,omitzero"`
 	// Unsearched says that there may be more of those, since the patterns were too costly to match.
 	Unsearched bool `json:"unsearched,omitempty"`
+	// NoPool are new lists of packages that passed because the tree has no folder for any of those.
+	NoPool PathList `json:"no_pool,omitzero"`
+	// StagedBefore are files for an embargo that another stage got first, and so may publish.
+	StagedBefore PathList `json:"staged_before,omitzero"`
+}
+
+// IsEmpty reports whether there is nothing to tell.
+func (n Notes) IsEmpty() bool {
+	return n.Absent.Total+n.StillPublic.Total+n.Dangling.Total+n.NoPool.Total+n.StagedBefore.Total == 0 && !n.Unsearched
 }
 
 // maxListed keeps two lists of the longest paths within a reply.
