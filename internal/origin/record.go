@@ -199,7 +199,7 @@ func (r *replica) trackRecord(index uint64, old state.Record) {
 	}
 	r.recordAt = index
 	for _, list := range old.Lists {
-		if !slices.Contains(current.Lists, list) {
+		if !list.Tree.IsZero() && !slices.Contains(current.Trees(), list.Tree) {
 			r.recordRefs.Linger(list.Tree, lingerFor)
 			r.noteExpired(list.Index)
 		}

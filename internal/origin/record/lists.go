@@ -2,10 +2,14 @@ package record
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"iter"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -17,6 +21,8 @@ import (
 const (
 	// maxLoggedBytes bounds the paths that an act takes through the log, and that then wait in the state.
 	maxLoggedBytes = 32 << 10
+	// maxPackedBytes is for some 20,000 paths, and a twelfth of the room that the log keeps on a full disk.
+	maxPackedBytes = 128 << 10
 	// listName is that of the one file in a [state.PathList].
 	listName = "paths"
 )
@@ -37,6 +43,32 @@ func WriteList(ctx context.Context, nodes manifest.Loader, from, to object.ID, p
 		return object.ID{}, err
 	}
 	return extend(ctx, manifest.Tree{Nodes: nodes}, []manifest.Change{{Path: listName, New: file}}, put)
+}
+
+// PackList returns [state.PathList.Packed], unless even that is too long for the log.
+func PackList(ctx context.Context, nodes manifest.Loader, from, to object.ID) (packed []byte, fit bool, _ error) {
+	var out bytes.Buffer
+	packer := gzip.NewWriter(&out)
+	w := bufio.NewWriter(packer)
+	err := writePaths(w, func(yield func(control.Path, error) bool) {
+		for path, err := range diffPaths(ctx, nodes, from, to) {
+			if out.Len() > maxPackedBytes || !yield(path, err) {
+				return
+			}
+		}
+	})
+	if err := cmp.Or(err, w.Flush(), packer.Close()); err != nil || out.Len() > maxPackedBytes {
+		return nil, false, err
+	}
+	return out.Bytes(), true, nil
+}
+
+func unpack(w io.Writer, packed []byte) error {
+	list, err := gzip.NewReader(bytes.NewReader(packed))
+	if err == nil {
+		_, err = io.Copy(w, list)
+	}
+	return err
 }
 
 func writePaths(w *bufio.Writer, paths iter.Seq2[control.Path, error]) error {
@@ -71,8 +103,13 @@ func pathsOf(ctx context.Context, s *store.Store, nodes manifest.Loader, record 
 			}
 		}
 		list := record.ListOf(entry)
-		copyList := func(w io.Writer) error { return copyFile(ctx, w, s, list, listName) }
-		if list.IsZero() || copyList(io.Discard) != nil {
+		copyList := func(w io.Writer) error {
+			if len(list.Packed) > 0 {
+				return unpack(w, list.Packed)
+			}
+			return copyFile(ctx, w, s, list.Tree, listName)
+		}
+		if (list.Tree.IsZero() && len(list.Packed) == 0) || copyList(io.Discard) != nil {
 			diffPaths(ctx, nodes, entry.From, entry.To)(yield)
 			return
 		}

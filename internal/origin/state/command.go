@@ -134,10 +134,11 @@ type Draft struct {
 	Stamp     int64         `json:"stamp"`
 	Retention time.Duration `json:"retention"`
 	Message   string        `json:"message,omitempty"`
-	// Paths are those that it changes, unless they are in the tree List, as a [PathList]. From [Version8] on, it has neither
-	// only if it deletes what can't be listed.
-	Paths []control.Path `json:"paths,omitempty"`
-	List  object.ID      `json:"list,omitzero"`
+	// Paths are those that it changes, unless they are in the tree List or in Packed, as a [PathList]. From [Version8] on,
+	// it has none of them only if it deletes a damaged folder.
+	Paths  []control.Path `json:"paths,omitempty"`
+	List   object.ID      `json:"list,omitzero"`
+	Packed []byte         `json:"packed,omitempty"`
 	// These go into the checkpoint with the version, from [Version8] on.
 	Tombstones []checkpoint.Tombstone `json:"tombstones,omitempty"`
 	SuiteDates []checkpoint.SuiteDate `json:"suite_dates,omitempty"`

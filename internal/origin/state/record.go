@@ -151,8 +151,8 @@ func (r *Record) takePaths(entry *Entry, d Draft) {
 	switch {
 	case len(d.Paths) > 0:
 		entry.Paths, entry.From = d.Paths, entry.To
-	case !d.List.IsZero():
-		r.Lists = append(r.Lists, PathList{Tree: d.List, From: entry.From, To: entry.To, Index: entry.Index})
+	case !d.List.IsZero() || len(d.Packed) > 0:
+		r.Lists = append(r.Lists, PathList{Tree: d.List, Packed: d.Packed, From: entry.From, To: entry.To, Index: entry.Index})
 	}
 }
 

@@ -14,23 +14,25 @@ type Volume struct {
 	Last uint64 `json:"last"`
 }
 
-// A PathList is a tree whose one file lists the paths in which two others differ. The record keeps it until their act is archived.
+// A PathList lists the paths in which two trees differ. The record keeps it until their act is archived.
 type PathList struct {
-	Tree object.ID `json:"tree"`
-	From object.ID `json:"from,omitzero"`
-	To   object.ID `json:"to,omitzero"`
+	// Tree has the list as its one file. It is zero if the stores had no room, and Packed has that file, compressed.
+	Tree   object.ID `json:"tree,omitzero"`
+	Packed []byte    `json:"packed,omitempty"`
+	From   object.ID `json:"from,omitzero"`
+	To     object.ID `json:"to,omitzero"`
 	// Index is as in [Entry].
 	Index uint64 `json:"index"`
 }
 
-// ListOf returns the tree that lists an entry's paths, or zero.
-func (r Record) ListOf(e Entry) object.ID {
+// ListOf returns the list of an entry's paths, or an empty one.
+func (r Record) ListOf(e Entry) PathList {
 	for _, list := range r.Lists {
 		if list.From == e.From && list.To == e.To {
-			return list.Tree
+			return list
 		}
 	}
-	return object.ID{}
+	return PathList{}
 }
 
 // Trees returns all that the record needs.
@@ -47,7 +49,7 @@ func (r Record) Trees() []object.ID {
 
 // Without returns the record less its closed volumes and lists that are lost. It reports whether a volume was.
 func (r Record) Without(lost func(tree object.ID) bool) (_ Record, lostActs bool) {
-	r.Lists = slices.DeleteFunc(slices.Clone(r.Lists), func(list PathList) bool { return lost(list.Tree) })
+	r.Lists = slices.DeleteFunc(slices.Clone(r.Lists), func(list PathList) bool { return !list.Tree.IsZero() && lost(list.Tree) })
 	r.Closed = slices.Clone(r.Closed)
 	for i, volume := range r.Closed {
 		if !volume.Tree.IsZero() && lost(volume.Tree) {
