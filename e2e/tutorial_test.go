@@ -16,7 +16,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	s.write("steps", `unset SLIPWAY_PRUNE
 trap 'gpgconf --kill all; kill $(jobs -p); wait' EXIT
 `+ports.Replace(strings.Join(blocksOf("tutorial.md"), ""))+`
-until apt-get update && apt-get download demo=2; do sleep 1; done
+until apt-get update && apt-get download demo=2; do sleep 4; done # a pause ends the visit
 `)
 	out := s.sh("timeout %.0f bash -e steps", 5*testcluster.Timeout.Seconds())
 	if mirror := ports.Replace("http://127.0.0.1:8080/v/1/debian"); !strings.Contains(out, mirror) {
