@@ -328,10 +328,6 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 	return ticket, earlier, err
 }
 
-// errOldLeader may pass, since the lead moves while the origin is upgraded.
-var errOldLeader = fail.As(fail.ErrUnavailable, "nothing was published: the origin's leader runs a release before 0.6.0, which can't judge this request; "+
-	"finish upgrading the origin, or publish with its release")
-
 // begin asks for a ticket, and returns a function that waits for it while ctx lasts. The call
 // has the attempt's context, since the leader is still being confirmed when the upload ends.
 func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, error) {
@@ -350,8 +346,8 @@ func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, 
 		if err := cmp.Or(err, failure); err != nil {
 			return control.Ticket{}, err
 		}
-		if !ticket.Judges {
-			return control.Ticket{}, errOldLeader
+		if !ticket.KeepsEmbargo {
+			return control.Ticket{}, control.ErrOlderLeader
 		}
 		return ticket, nil
 	})
@@ -391,9 +387,6 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	request := d.request
 	request.ID = ticket.ID
 	request.TakesRebuilt = true
-	if !ticket.KeepsEmbargo {
-		request = request.ForPreviousRelease()
-	}
 	request.OnNewLeader = func(ctx context.Context) { p.resender.resend(ctx, p.Origin, ticket.ID) }
 	var body changes
 	request.Folding, body = d.edits.Folded(string(request.Scope))
@@ -402,7 +395,7 @@ func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (
 	}
 	outcome, err := p.Origin.Publish(ctx, request, body)
 	if errors.Is(err, control.ErrNoSuchCall) { // the leader has changed since the ticket
-		return nil, errOldLeader
+		return nil, control.ErrOlderLeader
 	}
 	if errors.Is(err, control.ErrIncomplete) {
 		// The leader before this one may have taken the request.

@@ -192,7 +192,7 @@ func TestAFoldersOwnIgnoreFileStillGuardsItsPathsOnceItIsGone(t *testing.T) {
 	}
 }
 
-// outdated is a leader of release 0.5.0. If it took over late, the ticket is still another's.
+// outdated is a leader of a release before 0.7.0. If it took over late, the ticket is still another's.
 type outdated struct {
 	Origin
 	late bool
@@ -200,7 +200,7 @@ type outdated struct {
 
 func (o outdated) BeginWith(ctx context.Context, opening control.Opening) (control.Ticket, error) {
 	ticket, err := o.Origin.BeginWith(ctx, opening)
-	ticket.Judges = o.late
+	ticket.KeepsEmbargo = o.late
 	return ticket, err
 }
 
@@ -215,7 +215,7 @@ func TestALeaderThatCannotJudgeIsRefused(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		var m meter
 		_, err := u.publish(nil, m.option, func(p *Publisher) { p.Origin = outdated{p.Origin, late} })
-		if !errors.Is(err, errOldLeader) || (m.uploaded > 0) != late {
+		if !errors.Is(err, control.ErrOlderLeader) || (m.uploaded > 0) != late {
 			t.Errorf("late %v: got %v after %d uploads", late, err, m.uploaded)
 		}
 	}

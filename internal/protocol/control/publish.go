@@ -149,7 +149,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 			outcome = Outcome{}
 			whole, err = c.sendRequest(try, request, intent, changes, reply)
 			if isFromPreviousRelease(err) {
-				whole, err = c.sendToPreviousRelease(try, request, changes, reply)
+				return ErrOlderLeader
 			}
 			return err
 		}
