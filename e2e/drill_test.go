@@ -121,7 +121,7 @@ func TestTheWholeOriginComesBackFromOneMirror(t *testing.T) {
 	d.stopMirrors[1]()
 	d.stopMirrors[2]()
 	said := d.recover("--without silent-mirrors --mirror http://" + d.mirrors[0])
-	for _, want := range []string{"holds the content of version 3", "2 in force, 1 suspended, 2 revoked", "Mirrors never have the permanent record"} {
+	for _, want := range []string{"holds the content of version 3", "2 in force, 1 suspended, 2 revoked", "Mirrors never have the audit log"} {
 		if !strings.Contains(said, want) {
 			t.Errorf("recover didn't say %q:\n%s", want, said)
 		}

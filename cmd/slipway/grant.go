@@ -27,7 +27,7 @@ func newGrantCommand() *cobra.Command {
 		Long: `Make a key, and put it into force.
 
 A registrar may only grant and revoke mirrors. An auditor may only read the
-permanent record and take backups, which have every stage. Both may list keys.
+audit log and take backups, which have every stage. Both may list keys.
 
 A publisher's key can grant a key for one job, with --ttl. That key is named
 PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,

@@ -31,7 +31,7 @@ func newLogCommand() *cobra.Command {
 	var limit uint
 	cmd := &cobra.Command{
 		Use:   "log",
-		Short: "List the retained versions, or with --all the permanent record, newest first",
+		Short: "List the retained versions, or with --all the audit log, newest first",
 		Args:  cobra.NoArgs,
 	}
 	flags := addReadFlags(cmd)
@@ -44,7 +44,7 @@ func newLogCommand() *cobra.Command {
 			return permitted(control.MayAudit, func(cmd *cobra.Command, a *admin.Admin, _ []string) error { return record.show(cmd, a, limit) })(cmd, args)
 		}
 		if record.path != "" || record.publisher != "" {
-			return fail.As(fail.ErrUsage, "--path and --publisher search the permanent record: add --all")
+			return fail.As(fail.ErrUsage, "--path and --publisher search the audit log: add --all")
 		}
 		return flags.withSession(cmd, func(ctx context.Context, s *session.Session) error {
 			return list(cmd, false, func(l *lister) error {

@@ -21,9 +21,9 @@ type recordFlags struct {
 
 func addRecordFlags(cmd *cobra.Command) *recordFlags {
 	f := new(recordFlags)
-	cmd.Flags().BoolVar(&f.all, "all", false, "read the origin's permanent record of publishes and admin acts (needs admin.key or an auditor's)")
+	cmd.Flags().BoolVar(&f.all, "all", false, "read the origin's audit log of publishes and admin commands (needs admin.key or an auditor's)")
 	cmd.Flags().StringVar(&f.path, "path", "", "with --all: only what touched this file or `folder`")
-	cmd.Flags().StringVar(&f.publisher, "publisher", "", "with --all: only the acts of the key with this `name`, and its grants")
+	cmd.Flags().StringVar(&f.publisher, "publisher", "", "with --all: only the events of the key with this `name`, and its grants")
 	refuseRepeats(cmd, "path", "publisher")
 	return f
 }

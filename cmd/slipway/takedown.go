@@ -42,7 +42,7 @@ With no arguments it lists the orders, and who has complied.`,
 	}
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "the `text` that readers are given")
 	cmd.Flags().StringVar(&version, "version", "", "look PATH up in version `N` (default: the newest)")
-	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the order with this `ID`")
+	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the takedown with this `ID`")
 	cmd.Flags().StringVar(&stage, "stage", "", "look PATH up in this `stage`, given as NAME or NAME@REVISION")
 	refuseRepeats(cmd, "lift")
 	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
@@ -158,7 +158,7 @@ func describeCompliance(servers []control.ServerCompliance) string {
 	explanations := map[control.ComplianceState]string{
 		control.Pending: "has not finished erasing, or has an unfinished transfer that may hold a piece",
 		control.Silent:  "is not in touch; it erases the bytes when it is back",
-		control.Misled:  "holds orders that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
+		control.Misled:  "holds takedowns that the origin lacks, and ignores the origin's: if an admin gave them, run slipway recover; if not, the online key may be stolen, so run slipway rotate",
 	}
 	var complied int
 	var others strings.Builder

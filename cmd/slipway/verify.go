@@ -29,7 +29,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a stopped node's data folder, or a backup",
 		Long: `Verify hashes every object in a stopped mirror's or origin node's store, and
 checks that each retained version has all that it needs. For an origin node it
-also checks the permanent record, the log, and that the store isn't older than
+also checks the audit log, the log, and that the store isn't older than
 the log. It prints a line for each problem and then exits with 7. The node
 fetches what is wrong from others when it next runs. A damaged index is rebuilt
 on the spot.

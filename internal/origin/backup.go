@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
-// backupRoutes serves slipway backup. Objects go by TLS, since those of stages and the permanent record aren't public.
+// backupRoutes serves slipway backup. Objects go by TLS, since those of stages and the audit log aren't public.
 func (n *node) backupRoutes(port, calls *http.ServeMux) {
 	control.ReadInventory.Handle(calls, n.admin.readInventory)
 	control.ReadRoots.Handle(calls, n.admin.readRoots)

@@ -73,7 +73,7 @@ func (e *expirer) tickEvery() time.Duration {
 //
 // The sleeps double from firstTick, so that most of even a short term is counted.
 func (e *expirer) run(ctx context.Context) {
-	warn := warnOnce(e.replica.log, "the permanent record can't be written")
+	warn := warnOnce(e.replica.log, "the audit log can't be written")
 	for sleep := firstTick; ; sleep *= 2 {
 		sleep = min(sleep, e.tickEvery())
 		tick := state.Tick{Since: view(e.replica, func(s *state.State) uint64 { return s.Ticks }), Elapsed: sleep}

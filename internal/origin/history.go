@@ -58,7 +58,7 @@ func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err e
 // maxFolderHistories bounds the folders of one request whose past is looked up, in about 30 MB.
 const maxFolderHistories = 1 << 19
 
-// folderHistories is what the permanent record says of a request's folders, by the
+// folderHistories is what the audit log says of a request's folders, by the
 // hash of their paths. Nothing is known of a folder that it lacks.
 type folderHistories map[object.ID]folderHistory
 

@@ -91,7 +91,7 @@ func TestASmallPublishOnAHeadThatNoFollowerHasWholeBlocksNothing(t *testing.T) {
 	})
 }
 
-// topOfRecord stops a node, and returns the top node of its permanent record.
+// topOfRecord stops a node, and returns the top node of its audit log.
 func topOfRecord(t *testing.T, n *testcluster.Node) object.Object {
 	n.Stop()
 	objects := testrepo.Must(store.Open(filepath.Join(n.Dir, store.DirName), store.Options{}))

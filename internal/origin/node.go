@@ -25,7 +25,7 @@
 //	returner        gets what a recovery missed from old nodes and mirrors, as a stage
 //	announcer       signs heartbeats and the mirror list
 //	expirer         counts the time that expires versions
-//	archiver        writes the permanent record
+//	archiver        writes the audit log
 //	leadership      starts and stops the leader's duties
 //	housekeeper     releases what is no longer needed
 //

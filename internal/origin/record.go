@@ -110,7 +110,7 @@ func archiveDue(s *state.State, pending []state.Entry, tick time.Duration) bool 
 	return slices.ContainsFunc(ledger.Due(), func(version uint64) bool { return version >= parent })
 }
 
-// The archiver moves acts from the state, which every snapshot copies, to the permanent record's tree.
+// The archiver moves acts from the state, which every snapshot copies, to the audit log's tree.
 type archiver struct {
 	replica    *replica
 	gateway    *gateway
@@ -150,7 +150,7 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	defer a.replica.leases.Use(archiving)()
 	tree, err := a.append(ctx, current, count, ids)
 	if record.IsDamage(err) && a.isDamaged(current.Tree) && a.replica.clusterVersion() >= state.Version8 {
-		a.replica.log.Warn("the permanent record is damaged, and goes on in a new volume", "error", err)
+		a.replica.log.Warn("the audit log is damaged, and goes on in a new volume", "error", err)
 		current.Tree, archive.NewVolume = object.ID{}, true
 		tree, err = a.append(ctx, current, count, ids)
 	}
@@ -212,7 +212,7 @@ func (r *replica) fetchRecord(ctx context.Context, tree object.ID, until uint64,
 	defer r.leases.Use(archiving)()
 	if whole, _ := r.store.Whole(tree); !whole { // the fetch meets the same error
 		if err := r.fetchNamed(ctx, tree, committed); err != nil {
-			return fmt.Errorf("fetch the permanent record: %w", err)
+			return fmt.Errorf("fetch the audit log: %w", err)
 		}
 	}
 	return r.recordRefs.KeepUntil(until, tree)

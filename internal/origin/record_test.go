@@ -223,7 +223,7 @@ func TestARecoveryKeepsAListOfPathsAndGivesUpADamagedVolume(t *testing.T) {
 		node.Stop()
 		recovery := recoveryOf(c, node)
 		_, err := recovery.Run(t.Context())
-		wantRefusal(t, err, "an earlier part of the permanent record")
+		wantRefusal(t, err, "an earlier part of the audit log")
 		recovery.Without = append(recovery.Without, plan.DamagedFiles)
 		testrepo.Must(recovery.Run(t.Context()))
 		node.Start()

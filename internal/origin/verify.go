@@ -45,7 +45,7 @@ func VerifyLog(data string, s *store.Store) (lacked []store.Problem, _ error) {
 		check("stage "+name, logged.stages[name].tree)
 	}
 	for _, tree := range logged.record.Trees() {
-		check("the permanent record", tree)
+		check("the audit log", tree)
 	}
 	return lacked, nil
 }

@@ -127,7 +127,7 @@ func (t Takedowns) Validate() error {
 			return fmt.Errorf("order %d is out of sequence", order.ID)
 		}
 		if order.Reason == "" {
-			return errors.New("an order needs a reason")
+			return errors.New("a takedown needs a reason")
 		}
 		if err := checkLength("the reason", order.Reason, MaxReason); err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// Record yields the acts of the permanent record that match a query, newest first.
+// Record yields the acts of the audit log that match a query, newest first.
 func (a *Admin) Record(ctx context.Context, query control.RecordQuery) iter.Seq2[control.Act, error] {
 	return func(yield func(control.Act, error) bool) {
 		for {

@@ -45,9 +45,9 @@ func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.O
 		return order, err
 	}
 	if request.Stage.Name != "" {
-		return order, fmt.Errorf("%w; the order may be in force, so to try again give --stage %s", err, request.Stage)
+		return order, fmt.Errorf("%w; the takedown may be in force, so to try again give --stage %s", err, request.Stage)
 	}
-	return order, fmt.Errorf("%w; the order may be in force, so to try again add --version %d", err, request.Version)
+	return order, fmt.Errorf("%w; the takedown may be in force, so to try again add --version %d", err, request.Version)
 }
 
 // Lift lets an order's bytes be published again.

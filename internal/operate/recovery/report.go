@@ -38,7 +38,7 @@ type Report struct {
 	Exports []string `json:"exports,omitempty"`
 	// InexactExports are those of them that were compared with another version than the last that both histories had.
 	InexactExports []string `json:"inexact_exports,omitempty"`
-	// OtherRecords are the files with the permanent records of other histories.
+	// OtherRecords are the files with the audit logs of other histories.
 	OtherRecords []string `json:"other_records,omitempty"`
 	// EarlierExports are the tars that another run has left in the data folder.
 	EarlierExports []string `json:"earlier_exports,omitempty"`
@@ -214,7 +214,7 @@ func (r Report) addLosses(text *lines) {
 			"and %[1]s%s lists paths that it may never have had. Compare them with the head, publish only what you want, and delete both.", file, absentSuffix)
 		text.addIf(!inexact, "The changes of a history that was dropped are in %s, and its deletions in %[1]s%s. Publish what you want of them, and delete both.", file, deletedSuffix)
 	}
-	text.addIf(len(r.OtherRecords) > 0, "The permanent record follows one history. That of the other is in %s.", strings.Join(r.OtherRecords, " and "))
+	text.addIf(len(r.OtherRecords) > 0, "The audit log follows one history. That of the other is in %s.", strings.Join(r.OtherRecords, " and "))
 	text.addIf(len(r.EarlierExports) > 0, "An earlier run saved the files of a dropped history in %s.", strings.Join(r.EarlierExports, " and "))
 	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
 	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")

@@ -15,7 +15,7 @@ import (
 const idsFolder = "ids/"
 
 // ErrVolumeLost means that an id may be in a closed volume that can't be read.
-var ErrVolumeLost = errors.New("a damaged part of the permanent record may have it")
+var ErrVolumeLost = errors.New("a damaged part of the audit log may have it")
 
 // FindID returns the outcome that the index has under a [state.OldID.Key], or "".
 func FindID(ctx context.Context, s *store.Store, record state.Record, key string) (outcome string, _ error) {

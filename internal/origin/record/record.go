@@ -1,4 +1,4 @@
-// Package record reads and writes the origin's permanent record.
+// Package record reads and writes the origin's audit log.
 //
 // The record is a tree of ordinary objects beside the versions, so it is copied,
 // checked and repaired as they are. Each of its files is a segment: some acts,

@@ -64,7 +64,7 @@ type Landing interface {
 	commit.Stage
 	// ReadLater takes in the revisions that follow, and reports whether one that it hadn't read takes out a file that lands.
 	ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error)
-	// ReadReverts takes in the permanent record, and reports whether a revert that it hadn't read has changed a path that lands.
+	// ReadReverts takes in the audit log, and reports whether a revert that it hadn't read has changed a path that lands.
 	ReadReverts(ctx context.Context, now state.Record) (reverted bool, _ error)
 }
 

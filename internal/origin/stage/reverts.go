@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// A file that has been published and reverted leaves no entry, and so no stamp. Only the permanent record tells of it.
+// A file that has been published and reverted leaves no entry, and so no stamp. Only the audit log tells of it.
 
 func (l *landing) RevertedSince(path string) uint64 { return l.reverted[hashOf(path)] }
 

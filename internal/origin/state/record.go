@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// A Record is the state's part of the permanent record: the latest acts, and the
+// A Record is the state's part of the audit log: the latest acts, and the
 // tree in the store to which the leader moves them. So it doesn't grow.
 type Record struct {
 	// Segments are numbered from 1. Tree holds those that follow the Closed volumes'.

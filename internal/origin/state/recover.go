@@ -58,12 +58,12 @@ type Recover struct {
 	Grants     []checkpoint.Grant
 	Resumable  []string
 	Unmirrored Unmirrored
-	// Recorded is how far the permanent record in Unmirrored has come.
+	// Recorded is how far the audit log in Unmirrored has come.
 	Recorded   Recorded
 	Checkpoint Restart
 }
 
-// Recorded is the state whose acts a permanent record has.
+// Recorded is the state whose acts an audit log has.
 type Recorded struct {
 	Head   uint64
 	Orders []trust.Order

@@ -138,7 +138,7 @@ func (q *requests) find(publisher, id, name string) (r *decision, byName bool, e
 		if r := q.byDigest[key]; r != nil {
 			return r, true, nil
 		}
-		if q.lost().Has(key, true) { // the permanent record would call it landed
+		if q.lost().Has(key, true) { // the audit log would call it landed
 			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
 		}
 		if q.lost().Has(key, false) {

@@ -98,7 +98,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	return all
 }
 
-// stageActs returns the permanent record's acts for a command that has turned the stages from before into the present ones.
+// stageActs returns the audit log's acts for a command that has turned the stages from before into the present ones.
 func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 	act := control.Act{Time: c.Time, By: c.By.Name}
 	switch {

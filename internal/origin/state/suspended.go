@@ -28,7 +28,7 @@ func (t *grantTable) restoreGrants(grants []checkpoint.Grant, resumable []string
 	t.Resumable = resumable
 }
 
-// addFoundGrants records the grants and revocations that the permanent record lacks.
+// addFoundGrants records the grants and revocations that the audit log lacks.
 func (r *Record) addFoundGrants(recorded, found []checkpoint.Grant, now time.Time) {
 	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
 	for _, g := range recorded {

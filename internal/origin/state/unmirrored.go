@@ -9,7 +9,7 @@ type Unmirrored struct {
 }
 
 // UnmirroredKinds are the kinds of its refs, as an operator knows them.
-var UnmirroredKinds = map[refs.Kind]string{refs.Record: "the permanent record", refs.Stage: "the stages"}
+var UnmirroredKinds = map[refs.Kind]string{refs.Record: "the audit log", refs.Stage: "the stages"}
 
 // Unmirrored returns that part. Later commands leave it alone.
 func (s *State) Unmirrored() Unmirrored { return Unmirrored{Record: s.RecordSoFar(), Stages: s.Staged} }

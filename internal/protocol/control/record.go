@@ -2,13 +2,13 @@ package control
 
 import "time"
 
-// The admin's calls for the permanent record and the keys in force.
+// The admin's calls for the audit log and the keys in force.
 const (
 	SearchRecord Call[RecordQuery, RecordPage] = "/v1/record"
 	ReadGrants   Call[None, []Grant]           = "/v1/grants/list"
 )
 
-// An Act is one entry of the permanent record.
+// An Act is one entry of the audit log.
 type Act struct {
 	Time   time.Time `json:"time,omitzero"`
 	By     string    `json:"by"`

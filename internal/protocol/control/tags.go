@@ -19,7 +19,7 @@ type Tagging struct {
 // Tag returns the version that the name means.
 const Tag Call[Tagging, uint64] = "/v1/tag"
 
-// What the permanent record calls those.
+// What the audit log calls those.
 const (
 	Tagged   Action = "tag"
 	Untagged Action = "untag"

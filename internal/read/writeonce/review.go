@@ -33,7 +33,7 @@ func (r *Review) covers(path string) bool {
 	return r.ledger.patterns.Binds(path) && !r.settled.Match(path)
 }
 
-// Recorded takes in one change of the permanent record, which outlives versions but has no hashes. These come before any tree.
+// Recorded takes in one change of the audit log, which outlives versions but has no hashes. These come before any tree.
 func (r *Review) Recorded(path string) {
 	if !r.covers(path) {
 		return

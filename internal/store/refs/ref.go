@@ -22,7 +22,7 @@ const (
 	// Entry is the tree of an origin's log entry, named by its hash. It is kept from before the
 	// entry is stored until it is a version, or is known never to be one.
 	Entry Kind = "entry"
-	// Record is a tree of an origin's permanent record, named by its hash.
+	// Record is a tree of an origin's audit log, named by its hash.
 	Record Kind = "record"
 	// Patch is a patch, named by the number of the version that it leads to.
 	Patch Kind = "patch"

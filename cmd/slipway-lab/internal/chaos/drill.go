@@ -68,7 +68,7 @@ var unheardServer = regexp.MustCompile(`(?:origin node|mirror) (\S+) may have la
 var rootlessVersions = regexp.MustCompile(`(?:a checkpoint names|a server has) version \d+, and no server that was found has any from (\d+)`)
 
 // otherDamage is what else "--without damaged-files" gives up, besides earlier versions.
-var otherDamage = regexp.MustCompile(`permanent record|which mirrors never have|has all of version`)
+var otherDamage = regexp.MustCompile(`audit log|which mirrors never have|has all of version`)
 
 // errAbandoned ends a drill whose record already says what went wrong.
 var errAbandoned = errors.New("the drill was abandoned")

@@ -70,7 +70,7 @@ func (d *decision) chooseTrees() error {
 		questions = append(questions, missing(DamagedFiles, "no server gave all of these earlier versions, which would expire: %v", early))
 	}
 	if d.Log.Cut && !d.Log.Elected {
-		questions = append(questions, missing(DamagedFiles, "the best log is damaged, so the permanent record would lack its later acts, and any that no checkpoint has are lost"))
+		questions = append(questions, missing(DamagedFiles, "the best log is damaged, so the audit log would lack its later events, and any that no checkpoint has are lost"))
 	}
 	return d.ask(slices.Concat(questions, d.chooseUnmirrored(), d.chooseExports())...)
 }
@@ -107,7 +107,7 @@ func (d *decision) chooseUnmirrored() []Question {
 	return slices.Concat(d.keepRecord(from), d.keepOtherRecords(from), d.mergeStages(from, newest))
 }
 
-// An OtherRecord is the permanent record of a history up to Head.
+// An OtherRecord is the audit log of a history up to Head.
 type OtherRecord struct {
 	Head version
 	state.Record
@@ -141,7 +141,7 @@ func (d *decision) keepOtherRecords(kept Account) (questions []Question) {
 	return questions
 }
 
-// keepRecord takes an account's permanent record, less the closed volumes that nobody has whole.
+// keepRecord takes an account's audit log, less the closed volumes that nobody has whole.
 func (d *decision) keepRecord(from Account) []Question {
 	p := &d.plan
 	questions := d.keepOpenVolume(from)
