@@ -50,27 +50,17 @@ func run(args []string) int {
 	}
 
 	argsValid := false
-	root := &cobra.Command{
-		Use:           "slipway",
-		Long:          overview,
-		Version:       thisBuild().Version,
-		SilenceErrors: true,
-		SilenceUsage:  true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-			if slices.Contains(servers, cmd.Name()) {
-				signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-			} else {
-				err = errors.Join(err, checkSharedFlags(cmd))
-				discardStaleToken()
-			}
-			argsValid = err == nil
-			return err
-		},
-	}
-	addSharedFlags(root)
-	for _, command := range commands {
-		root.AddCommand(command())
+	root := newRoot()
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		if slices.Contains(servers, cmd.Name()) {
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+		} else {
+			err = errors.Join(err, checkSharedFlags(cmd))
+			discardStaleToken()
+		}
+		argsValid = err == nil
+		return err
 	}
 	root.SetArgs(args)
 
@@ -84,6 +74,16 @@ func run(args []string) int {
 		err = fail.ErrUsage
 	}
 	return exitCode(err)
+}
+
+// newRoot returns the program's command, with all of its subcommands.
+func newRoot() *cobra.Command {
+	root := &cobra.Command{Use: "slipway", Long: overview, Version: thisBuild().Version, SilenceErrors: true, SilenceUsage: true}
+	addSharedFlags(root)
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	return root
 }
 
 // exitCode maps an error to an exit code. If the error has several kinds, the first in this
