@@ -60,6 +60,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.BoolVar(&o.Afar, "afar", false, "with --far, run the commands in one of those regions")
 	flags.IntVar(&o.Farm, "farm", 0, "add this many `builders` that publish at the same moments, and strike leaders while they commit")
 	flags.BoolVar(&o.Stages, "stages", false, "add users of stages, tags, cp and mv, and strike leaders while a stage lands")
+	flags.BoolVar(&o.Uploads, "uploads", false, "kill or freeze the leader or a follower during large publishes")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
 	flags.Lookup("child").Hidden = true
@@ -84,8 +85,8 @@ func newFaultsCommand() *cobra.Command {
 		if o.Afar && !o.Far {
 			return errors.New("--afar needs --far")
 		}
-		if o.Farm > 0 && o.drills[0] != "" {
-			return errors.New("--farm can't be used with --drill")
+		if (o.Farm > 0 || o.Uploads) && o.drills[0] != "" {
+			return errors.New("--farm and --uploads can't be used with --drill")
 		}
 		if o.Binary, err = findProgram(o.Binary); err != nil {
 			return err
@@ -177,7 +178,8 @@ func runOne(ctx context.Context, o chaos.Options) (*history.History, error) {
 	}
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
-			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), fmt.Sprint("--afar=", o.Afar), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages)}}
+			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), fmt.Sprint("--afar=", o.Afar), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages),
+			fmt.Sprint("--uploads=", o.Uploads)}}
 	if _, err := child.Output(ctx); err != nil {
 		return nil, err
 	}

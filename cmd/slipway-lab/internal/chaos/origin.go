@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/judge"
 )
 
 // breakOrigin runs episodes. Each starts with every member proven, which is what
@@ -24,6 +25,9 @@ func (l *lane) breakOrigin() {
 	}
 	if l.Stages { // every third
 		episodes = append(episodes, slices.Repeat([]func(){l.interruptLanding}, len(episodes)/2)...)
+	}
+	if l.Uploads { // two in three
+		episodes = append(episodes, slices.Repeat([]func(){l.interruptImport}, 2*len(episodes))...)
 	}
 	for l.awaitCatchUp(l.members...) && l.next(300*time.Millisecond) {
 		pick(l, episodes)()
@@ -73,6 +77,19 @@ func (l *lane) interruptUpload() {
 	leader := l.shuffled(true)[0]
 	l.await(3*time.Second, l.load.Uploading)
 	heal := l.strike(leader, pick(l, anyFault))
+	l.awaitPublishing()
+	heal()
+}
+
+// interruptImport kills or freezes the leader or a follower, at any moment from an import's start to its acknowledgement.
+func (l *lane) interruptImport() {
+	victim := l.shuffled(true)[l.IntN(2)]
+	share := l.Float64()
+	if !l.await(2*judge.PublishLimit, func() bool { return l.load.ImportJustPassed(share) }) {
+		return
+	}
+	heal := l.strike(victim, pick(l, []history.FaultKind{history.Kill, history.Pause}))
+	l.await(2*judge.PublishLimit, func() bool { return !l.load.Importing() })
 	l.awaitPublishing()
 	heal()
 }

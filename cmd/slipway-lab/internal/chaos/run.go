@@ -52,6 +52,8 @@ type Options struct {
 	Afar   bool   // with Far, the commands run in the last of those, and not beside all
 	Farm   int    // builders that publish at the same moments, beside the usual publishers
 	Stages bool   // others use stages, tags, cp and mv
+	// Uploads has most of the origin's faults fall inside a large publish.
+	Uploads bool
 	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
 	UpgradeFrom string
 	Scratch     string // a private tmpfs

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
@@ -60,16 +61,40 @@ func (a *actor) importBulk(ctx context.Context) {
 		archive, _ := change.tar()
 		p.Base = a.pin(ctx, history.Head, "--origin")
 		if p.Base != 0 {
-			a.importBegan.Store(int64(a.Recorder.Now()))
+			began := a.Recorder.Now()
+			a.imports.began.Store(int64(began))
 			a.insist(ctx, p, archive, "publish", "--tar", "-", "--prefix", a.Recorder.Folder, "--base", fmt.Sprint(p.Base))
+			a.imports.noteEnd(a.Recorder.Now(), a.Recorder.Now()-began)
 		}
 	}
 }
 
 // Uploading reports whether the leader should have some of an import, but not all.
 func (w *Workload) Uploading() bool {
-	since := w.Recorder.Now() - time.Duration(w.importBegan.Load())
+	since := w.Recorder.Now() - time.Duration(w.imports.began.Load())
 	return importTakes*3/4 < since && since < importTakes
+}
+
+// imports has the times of the latest, on the recorder's clock.
+type imports struct {
+	began, ended atomic.Int64
+	usual        atomic.Int64 // how long one takes: the last, but at most half as long again as the usual before
+}
+
+func (i *imports) noteEnd(now, took time.Duration) {
+	i.ended.Store(int64(now))
+	i.usual.Store(min(int64(took), max(i.usual.Load(), int64(importTakes))*3/2))
+}
+
+// Importing reports whether an import has begun, and has no outcome yet.
+func (w *Workload) Importing() bool { return w.imports.began.Load() > w.imports.ended.Load() }
+
+// ImportJustPassed reports whether an import under way has used a share of its usual time, and little more.
+func (w *Workload) ImportJustPassed(share float64) bool {
+	const justNow = 100 * time.Millisecond
+	usual := max(time.Duration(w.imports.usual.Load()), importTakes)
+	past := w.Recorder.Now() - time.Duration(w.imports.began.Load()) - time.Duration(share*float64(usual))
+	return w.Importing() && 0 <= past && past < justNow
 }
 
 func (a *actor) bulkPath() string { return []string{catalogPath, imagePath}[a.IntN(2)] }

@@ -57,10 +57,10 @@ type Workload struct {
 	listsIn   atomic.Uint64 // a version that has the last edit of the package lists
 	serial    atomic.Uint64 // numbers changes and scratch folders
 
-	importBegan atomic.Int64 // on the recorder's clock
-	farm        farm
-	staging     staging
-	tags        tags
+	imports imports
+	farm    farm
+	staging staging
+	tags    tags
 
 	mu        sync.Mutex
 	acked     uint64
