@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/load"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testhost"
@@ -148,6 +149,9 @@ func TestCommands(t *testing.T) {
 		shell(t, "slipway-lab release-day --loss 0 --seed 1 --mirrors 4 --files 50 --index 10kB --builders 3 --release-files 100 --sessions 7200 --warm-up 0 --interval 2s --fixes-after 1 --outage 1s --out day")
 		if day := report(t, "day").Release; day.Builders.Never > 0 || day.HashesRefused == 0 || day.Audited <= 100 {
 			t.Errorf("release day left something unchecked:\n%v", day)
+		}
+		if loads := report(t, "day").Loads; !slices.ContainsFunc(loads, func(l load.Report) bool { return l.Stock && l.Bytes > 0 }) {
+			t.Errorf("release day had no stock clients: %v", loads)
 		}
 
 		if exec.Command("/usr/bin/python3", "-c", "import libtorrent").Run() != nil {

@@ -29,6 +29,7 @@ func newLoadCommand() *cobra.Command {
 	cmd.Flags().Var(&o.Region, "region", "run only this region's share of the sessions: eu, us or asia")
 	addLoadFlags(cmd, &o)
 	cmd.Flags().IPSliceVar(&o.From, "from", nil, "`addresses` of this host, of which each session uses one (repeatable)")
+	cmd.Flags().StringArrayVar(&o.Redirectors, "redirector", nil, "act as stock package managers of the redirectors at these `URLs` (repeatable)")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "what the sessions follow from (default: random)")
 	cmd.Flags().DurationVar(&o.For, "for", 10*time.Minute, "how long to start sessions; 0 is until interrupted")
 	out := addOutFlag(cmd)

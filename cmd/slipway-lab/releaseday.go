@@ -31,13 +31,15 @@ The default counts follow this machine's cores. With 32, only the number of mirr
 	addDayFlags(cmd, &o.Day, scaled(release.FullBuilders), scaled(release.FullFiles))
 	flags := cmd.Flags()
 	flags.IntVar(&o.Clients.PerHour, "sessions", scaled(release.FullSessions), "client sessions an hour")
-	flags.DurationVar(&o.Outage, "outage", 20*time.Second, "how long the leader and a tenth of the relays are dead; 0 kills none")
+	flags.DurationVar(&o.Outage, "outage", 20*time.Second, "how long the leader, a redirector and a tenth of the relays are dead; 0 kills none")
 	freeze := flags.Bool("freeze", false, "stop them with SIGSTOP instead, so that their connections stay open")
 	sideBySide := flags.Bool("side-by-side", false, "keep the origin's nodes on one host, not one in each region")
+	stock := flags.Bool("stock", true, "run a redirector in each region, and have half of the sessions act as stock clients of them")
 	site := addSiteFlags(cmd, max(runtime.NumCPU(), fewestMirrors))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.Strikes = fleet.Strikes{Stall: *freeze, StallLeader: *freeze}
 		site.conditions.FarOrigin = !*sideBySide
+		site.conditions.Redirectors = *stock
 		return site.run(cmd, fleet.Options{Internet: &site.conditions}, o.Run)
 	}
 	cmd.AddCommand(newReleaseDayPublishCommand())

@@ -22,9 +22,10 @@ import (
 
 // Internet says how the Internet fleet differs from its definition, if at all.
 type Internet struct {
-	Loss       float64 // what every loss rate is multiplied by
-	Congestion string  // every host's congestion control
-	FarOrigin  bool    // the origin has a host in each region, apart from the publisher's
+	Loss        float64 // what every loss rate is multiplied by
+	Congestion  string  // every host's congestion control
+	FarOrigin   bool    // the origin has a host in each region, apart from the publisher's
+	Redirectors bool    // each region has one, on a host of its own
 }
 
 // joinInternet adds a host for each region's clients and origin node, and puts delay and loss between all hosts.
@@ -54,6 +55,13 @@ func (s *Site) joinInternet(ctx context.Context, hub *network.Hub) (err error) {
 				return err
 			}
 			s.farOrigins = append(s.farOrigins, host)
+		}
+		if s.Internet.Redirectors {
+			host, err := addHost(region)
+			if err != nil {
+				return err
+			}
+			s.redirectors = append(s.redirectors, host)
 		}
 	}
 
@@ -121,7 +129,7 @@ func (s *Site) originSent() (sent uint64, _ error) {
 	if len(s.farOrigins) == 0 {
 		return s.Origin.Sent()
 	}
-	for _, reader := range slices.AppendSeq(slices.Clone(s.Hosts), maps.Values(s.Clients)) {
+	for _, reader := range slices.AppendSeq(slices.Concat(s.Hosts, s.redirectors), maps.Values(s.Clients)) {
 		for _, node := range s.farOrigins {
 			sent += s.paths.Carried(node, reader)
 		}

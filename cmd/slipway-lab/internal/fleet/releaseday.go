@@ -7,13 +7,17 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/release"
+	"github.com/harborline/slipway/internal/base/delay"
 )
+
+// intoPublish is how long after a publish is due the strike falls, which is during a routine fix's upload.
+const intoPublish = 100 * time.Millisecond
 
 // ReleaseDay says how to play a release day on a site.
 type ReleaseDay struct {
 	Slipway
 	Day release.Options
-	// Outage is how long the leader and a tenth of the relays are dead, from a third of the way through. With 0, none dies.
+	// Outage is how long the leader, a redirector and a tenth of the relays are dead, from a third of the way through. With 0, none dies.
 	Outage time.Duration
 }
 
@@ -36,10 +40,13 @@ func (o ReleaseDay) Run(ctx context.Context, site *Site, report *Report) error {
 			sideshows = append(sideshows, func(ctx context.Context, r *lag.Record) error {
 				select {
 				case <-day.ThirdDone():
-					return d.striker.strike(ctx, r, r.Origin.Count(), o.Outage)
 				case <-ctx.Done():
 					return nil
 				}
+				if !day.AwaitPublish(ctx) || !delay.For(ctx, intoPublish) {
+					return nil
+				}
+				return d.striker.strike(ctx, r, r.Origin.Count(), o.Outage)
 			})
 		}
 		err = day.Run(ctx, d.system, sideshows...)

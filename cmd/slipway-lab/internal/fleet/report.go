@@ -55,8 +55,8 @@ func (r Report) Err() (err error) {
 	}
 	for _, sessions := range r.Loads {
 		err = errors.Join(err, sessions.Err())
-		if r.Release != nil && sessions.Took.Never > 0 {
-			err = errors.Join(err, fmt.Errorf("no session may fail on release day, and one said: %s", sessions.Example))
+		if r.Release != nil && !sessions.Stock && sessions.Took.Never > 0 {
+			err = errors.Join(err, fmt.Errorf("none of Slipway's own sessions may fail on release day, and one said: %s", sessions.Example))
 		}
 	}
 	if r.Cost != nil {

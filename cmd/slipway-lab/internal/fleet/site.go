@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,7 @@ type Site struct {
 	RoundTrips      map[roster.Region]time.Duration // from the origin, as measured
 	clientAddresses map[roster.Region][]netip.Addr
 	farOrigins      []*network.Host // if there are any, Origin has only the publisher
+	redirectors     []*network.Host
 	paths           *network.Internet
 }
 
@@ -122,7 +124,7 @@ func (s *Site) Each(ctx context.Context, do func(ctx context.Context, mirror int
 
 // Shape limits every link to its rate.
 func (s *Site) Shape(ctx context.Context) error {
-	for _, host := range s.farOrigins {
+	for _, host := range slices.Concat(s.farOrigins, s.redirectors) {
 		if err := host.Shape(ctx, originRate, originRate); err != nil {
 			return err
 		}

@@ -103,17 +103,26 @@ func (o Slipway) deploy(ctx context.Context, site *Site, report *Report, measure
 	report.Seeding = seeding
 	fmt.Fprint(site.Progress, seeding)
 
-	clients, err := newClients(site, c.Repo, o.Clients)
+	redirectors, err := startRedirectors(ctx, site, c)
+	if err != nil {
+		return err
+	}
+	clients, err := newClients(site, c.Repo, o.Clients, redirectors)
 	if err != nil {
 		return err
 	}
 	defer killAll(clients)
 	publisher := &lag.Slipway{Publisher: c.CLI, Dir: site.Scratch, Head: first, Packages: o.Packages, Poll: o.Poll}
 	d := deployment{cluster: c, publisher: publisher, system: publisher, clients: clients.sideshow(report), striker: newStriker(o.Strikes, site, c, mirrors)}
+	d.striker.redirectors = redirectors
 	if site.Internet != nil {
 		d.system = site.Beside(publisher)
 	}
-	d.roles = append(o.roles(site, c, mirrors), Role{Name: "nginx", Processes: nginxes}, Role{Name: "clients", Processes: clients})
+	doors := Role{Name: "redirectors", Hosts: site.redirectors}
+	for _, redirector := range redirectors {
+		doors.Processes = append(doors.Processes, &redirector.Process)
+	}
+	d.roles = append(o.roles(site, c, mirrors), doors, Role{Name: "nginx", Processes: nginxes}, Role{Name: "clients", Processes: clients})
 	if err := measure(d); err != nil {
 		return err
 	}

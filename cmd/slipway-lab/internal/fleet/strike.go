@@ -33,6 +33,8 @@ type striker struct {
 	mirrors []*cluster.Server
 	relays  []int // indexes of mirrors
 	random  *rand.Rand
+	// One of any redirectors shares the relays' fate.
+	redirectors []*cluster.Server
 }
 
 func newStriker(o Strikes, site *Site, c *cluster.Cluster, mirrors []*cluster.Server) *striker {
@@ -72,6 +74,9 @@ func (s *striker) strike(ctx context.Context, r *lag.Record, publish int, outage
 	victims := []*cluster.Server{leader}
 	for _, i := range chosen {
 		victims = append(victims, s.mirrors[i])
+	}
+	if len(s.redirectors) > 0 {
+		victims = append(victims, s.redirectors[s.random.IntN(len(s.redirectors))])
 	}
 	r.Strike(publish, chosen, time.Now().Add(outage))
 	var killing sync.WaitGroup

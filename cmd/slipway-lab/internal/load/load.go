@@ -48,6 +48,8 @@ type Options struct {
 	From []net.IP
 	// OwnChoice leaves the choice of mirrors to the client package.
 	OwnChoice bool
+	// Redirectors are the URLs behind one name. If there are any, the clients are stock package managers of that name.
+	Redirectors []string
 }
 
 // plan is everything that chance decides about a session.
@@ -64,6 +66,8 @@ type runner struct {
 	origins []string
 	truth   *truth
 	users   users
+	// stockUsers has the newest version that any of them was given, since no later visit may get an older one.
+	stockUsers user
 }
 
 // Run starts sessions until the schedule or ctx ends. It then waits for those under way.
@@ -93,7 +97,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 		s := r.run(context.WithoutCancel(ctx), p)
 		s.Start = sample.Of(due.Sub(start))
 		s.Took = sample.Of(time.Since(due))
-		if s.Err == nil { // off the clock, since it takes the lab a while to make an index
+		if s.Err == nil && len(o.Redirectors) == 0 { // off the clock, since it takes the lab a while to make an index
 			s.Err = r.truth.checkWhole(s.Version, s.index)
 		}
 		record.add(s)
@@ -114,6 +118,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	running.Wait()
 	report, err := record.report()
 	report.Region = o.Region
+	report.Stock = len(o.Redirectors) > 0
 	report.Began = start
 	report.PerHour = int(perHour)
 	return report, errors.Join(err, file.Close())
@@ -157,6 +162,13 @@ func chooser(mirrors []roster.Mirror) func(*rand.Rand) roster.Mirror {
 }
 
 func (r *runner) run(ctx context.Context, p plan) Session {
+	ctx, cancel := context.WithTimeout(ctx, SessionTimeout)
+	defer cancel()
+	if len(r.Redirectors) > 0 {
+		s := Session{Files: p.files}
+		s.Err = r.stockSession(ctx, p, &s)
+		return s
+	}
 	s := Session{Mirror: p.mirrors[0].Name, Files: p.files, Lost: p.loses}
 	v, err := r.users.admit(p.returning)
 	s.Returning = v.returning
@@ -165,8 +177,6 @@ func (r *runner) run(ctx context.Context, p plan) Session {
 	if err != nil {
 		return s
 	}
-	ctx, cancel := context.WithTimeout(ctx, SessionTimeout)
-	defer cancel()
 	s.Err = r.session(ctx, p, v.user, &s)
 	r.users.dismiss(v, s.Err == nil)
 	return s

@@ -30,8 +30,9 @@ type Session struct {
 // Report is the outcome of a load.
 type Report struct {
 	Region  roster.Region `json:"region,omitempty"`
-	Began   time.Time     `json:"began"`    // what the sessions' starts count from
-	PerHour int           `json:"per_hour"` // as scheduled
+	Stock   bool          `json:"stock,omitempty"` // they were package managers, sent on by redirectors
+	Began   time.Time     `json:"began"`           // what the sessions' starts count from
+	PerHour int           `json:"per_hour"`        // as scheduled
 	// Took counts a failed session as never finishing.
 	Took      sample.Spread `json:"took"`
 	Returning sample.Spread `json:"returning"` // those of Took whose client had an earlier index
@@ -112,11 +113,17 @@ func (r Report) Err() error {
 
 func (r Report) String() string {
 	label := "sessions"
+	if r.Stock {
+		label = "stock sessions"
+	}
 	if r.Region != "" {
 		label += " in " + r.Region.String()
 	}
-	text := fmt.Sprintf("%s, %d an hour: %d, of which %d failed; %v (returning clients: p99 %v); up to %d at once; %.1f MB received\n",
-		label, r.PerHour, r.Took.Count, r.Took.Never, r.Took, r.Returning.P99, r.MostOpen, float64(r.Bytes)/1e6)
+	text := fmt.Sprintf("%s, %d an hour: %d, of which %d failed; %v", label, r.PerHour, r.Took.Count, r.Took.Never, r.Took)
+	if !r.Stock {
+		text += fmt.Sprintf(" (returning clients: p99 %v); up to %d at once", r.Returning.P99, r.MostOpen)
+	}
+	text += fmt.Sprintf("; %.1f MB received\n", float64(r.Bytes)/1e6)
 	if r.Took.Never > 0 {
 		text += fmt.Sprintf("  %d mixed versions, %d went back, %d saw a staged file, and %d met the lab's own bound\n", r.Mixed, r.WentBack, r.Early, r.NotBegun)
 	}

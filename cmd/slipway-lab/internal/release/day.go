@@ -48,6 +48,7 @@ type Day struct {
 	builds    []build
 	spread    *spread
 	ripe      chan struct{} // closed once the stage may land
+	beginning chan struct{} // wakes whoever awaits a publish
 
 	hashesRefused int // during the embargo
 	audited       int // files
@@ -61,12 +62,22 @@ func NewDay(o Options, publisher *lag.Slipway, tree standin.State, mirrors []ros
 	schedule := lag.Schedule{Kind: standin.Small, Count: 1, Warmup: o.Warmup}
 	return &Day{
 		Options: o, Record: lag.NewRecord(schedule, tree, mirrors), publisher: publisher, origins: origins, progress: progress,
-		files: release.Payload, spread: newSpread(mirrors, release.Size()), ripe: make(chan struct{}),
+		files: release.Payload, spread: newSpread(mirrors, release.Size()), ripe: make(chan struct{}), beginning: make(chan struct{}),
 	}
 }
 
 // ThirdDone is closed once the fast mirrors have a third of the stage, on average.
 func (d *Day) ThirdDone() <-chan struct{} { return d.spread.thirdDone }
+
+// AwaitPublish returns as the next publish begins, or false once ctx has ended.
+func (d *Day) AwaitPublish(ctx context.Context) bool {
+	select {
+	case <-d.beginning:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // Run plays the day, and then reads the whole release back. When it fails, [Day.Report] has what was measured until then.
 func (d *Day) Run(ctx context.Context, system lag.System, sideshows ...lag.Sideshow) error {
@@ -169,6 +180,10 @@ func (d *Day) prepare(ctx context.Context, change standin.Change) error {
 
 func (d *Day) publish(ctx context.Context, p lag.Publish) error {
 	delay.For(ctx, time.Until(p.Due))
+	select {
+	case d.beginning <- struct{}{}:
+	default:
+	}
 	if err := d.Record.Publish(ctx, d.publisher, p.Number); err != nil {
 		return err
 	}

@@ -133,10 +133,22 @@ func (t *Tree) All() iter.Seq[File] {
 // Popular draws a package's file as readers would: a few packages get most reads.
 // Once there is a release, half of the reads are of its files.
 func (t *Tree) Popular(r *rand.Rand) File {
+	files := t.popular(r)
+	return files[r.IntN(len(files))]
+}
+
+// PopularArchive is [Tree.Popular] for a package manager, which reads only archives.
+func (t *Tree) PopularArchive(r *rand.Rand) File {
+	files := t.popular(r)
+	return files[len(files)-1]
+}
+
+// popular draws a package, and returns its files with the archive last.
+func (t *Tree) popular(r *rand.Rand) []File {
 	if t.Released > 0 && r.IntN(2) == 0 {
-		return t.releasedFile(t.zipf(r.Float64(), t.Released))
+		return []File{t.releasedFile(t.zipf(r.Float64(), t.Released))}
 	}
-	return t.packageFiles(t.zipf(r.Float64(), t.packages))[r.IntN(archiveSlot+1)]
+	return t.packageFiles(t.zipf(r.Float64(), t.packages))[:archiveSlot+1]
 }
 
 // Serial returns the file that holds the tree's state.
