@@ -20,10 +20,18 @@ import (
 )
 
 const (
-	// The scrub reads 400 GB in 27 hours, and rests five times as long as it worked.
-	scrubRate    = 4 << 20
+	// The scrub reads at scrubRate, which is 400 GB in 27 hours, or as much faster as a usualPass needs.
+	// It slows down on a busy disk, but only as far as a longestPass allows.
+	scrubRate   = 4 << 20
+	usualPass   = 20 * day
+	longestPass = 28 * day
+	// It then rests five times as long as it worked, if passes still begin within scrubPeriod.
 	scrubRest    = 5
 	minScrubRest = 6 * time.Hour
+	scrubPeriod  = 30 * day
+	day          = 24 * time.Hour
+	// scrubStep is how many bytes it reads between pauses, so that an idle server seldom wakes.
+	scrubStep = 4 << 20
 	// scrubStart bounds the random wait before the first pass, and before a retry.
 	scrubStart = 10 * time.Minute
 	// scrubbedKey is the catalog's key for the time at which the last pass ended.
@@ -45,18 +53,47 @@ type scrubber struct {
 	refs      *refs.List
 }
 
+// A pacer waits after some bytes have been read.
+type pacer interface {
+	WaitN(ctx context.Context, bytes int) error
+}
+
+// scrubPace leaves the disk to readers, by taking at most a fifth of its time.
+type scrubPace struct {
+	packs *packTable
+	woke  time.Time
+}
+
+func (p *scrubPace) WaitN(ctx context.Context, bytes int) error {
+	delay.For(ctx, scrubPause(int64(bytes), p.packs.bytes.Load(), time.Since(p.woke)))
+	p.woke = time.Now()
+	return ctx.Err()
+}
+
+// scrubPause follows the reading of some of a store's bytes.
+func scrubPause(bytes, stored int64, took time.Duration) time.Duration {
+	shareOf := func(pass time.Duration) time.Duration {
+		return time.Duration(float64(pass) * float64(bytes) / float64(max(stored, bytes)))
+	}
+	usual := min(time.Duration(bytes)*time.Second/scrubRate, shareOf(usualPass))
+	return min(max(usual, (layoutRest+1)*took), shareOf(longestPass)) - took
+}
+
+func restAfterScrub(took time.Duration) time.Duration {
+	return max(minScrubRest, min(scrubRest*took, scrubPeriod-took))
+}
+
 func (sc *scrubber) scrubLoop(ctx context.Context) error {
-	limiter := rate.NewLimiter(scrubRate, 2*object.MaxSize)
 	for rest := rand.N(scrubStart); ; {
 		if !delay.For(ctx, rest) {
 			return ctx.Err()
 		}
 		began := time.Now()
-		err := sc.scrub(ctx, limiter)
+		err := sc.scrub(ctx, &scrubPace{&sc.entries.packs, began})
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
-		rest = max(minScrubRest, scrubRest*time.Since(began))
+		rest = restAfterScrub(time.Since(began))
 		if err != nil {
 			rest = scrubStart
 			sc.log.Warn("store scrub failed and will be tried again", "error", err)
@@ -66,7 +103,7 @@ func (sc *scrubber) scrubLoop(ctx context.Context) error {
 
 // scrub finishes a pass over the packs, which a restart resumes, and then checks
 // the index.
-func (sc *scrubber) scrub(ctx context.Context, limiter *rate.Limiter) error {
+func (sc *scrubber) scrub(ctx context.Context, pace pacer) error {
 	if err := sc.compactor.asCollector(sc.recoverer.reread); err != nil {
 		return err
 	}
@@ -74,19 +111,17 @@ func (sc *scrubber) scrub(ctx context.Context, limiter *rate.Limiter) error {
 	done := sc.entries.damage.scrubbed
 	sc.entries.mu.Unlock()
 	var unsound []*packFile
+	unpaced := 0
 	for _, p := range sc.entries.packs.all() {
 		if p.Number <= done {
 			continue
 		}
-		unpaced := 0
 		sound := sc.isSound(p, func(item pack.Item) error {
-			// Wait for the limiter in large steps, so that an idle server seldom wakes.
-			unpaced += int(item.Length)
-			if unpaced < object.MaxSize {
-				return nil
+			if unpaced += int(item.Length); unpaced < scrubStep {
+				return ctx.Err()
 			}
 			defer func() { unpaced = 0 }()
-			return limiter.WaitN(ctx, min(unpaced, limiter.Burst()))
+			return pace.WaitN(ctx, unpaced)
 		})
 		if !sound {
 			unsound = append(unsound, p)

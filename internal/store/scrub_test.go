@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,4 +28,30 @@ func TestTheScrubFindsWrongBytesUnderARightCRC(t *testing.T) {
 	defer s.Close()
 	_, err := s.Record(wrong.ID, nil)
 	wantErr(t, err, fail.ErrCorrupt)
+}
+
+func TestTheScrubYieldsToReadersAndStillEndsWithinThirtyDays(t *testing.T) {
+	t.Parallel()
+	const terabyte = 1_000_000_000_000
+	for _, c := range []struct {
+		stored, diskSpeed int64 // what the scrub gets of the disk while it reads, in bytes a second
+		shortest, longest time.Duration
+		share             float64 // of the disk's time, at most
+	}{
+		{400 * terabyte / 1000, 150e6, 26 * time.Hour, 27 * time.Hour, 0.03},
+		{400 * terabyte / 1000, 2e6, 11 * day, 12 * day, 0.2},
+		{25 * terabyte, 150e6, 19 * day, usualPass, 0.1},
+		{25 * terabyte, 60e6, 24 * day, 25 * day, 0.2},
+		{25 * terabyte, 15e6, 27 * day, longestPass, 0.7},
+	} {
+		took := time.Duration(scrubStep * int64(time.Second) / c.diskSpeed)
+		step := took + scrubPause(scrubStep, c.stored, took)
+		pass := step * time.Duration(c.stored/scrubStep)
+		if pass < c.shortest || pass > c.longest || float64(took) > c.share*float64(step) {
+			t.Errorf("%+v: a pass takes %v, and %v of each %v", c, pass, took, step)
+		}
+		if period := pass + restAfterScrub(pass); period > 30*day {
+			t.Errorf("%+v: passes begin %v apart", c, period)
+		}
+	}
 }
