@@ -218,7 +218,7 @@ func (d *draft) item() sequencer.Item {
 	verdict.Counts = state.Counts{d.result.Added, d.result.Changed, d.result.Deleted}
 	verdict.Next = &state.Draft{
 		Tree: d.tree(), Size: d.result.Root.Size, Count: d.result.Root.Count,
-		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message, Paths: d.paths.few, List: d.paths.list,
+		Stamp: d.result.Stamp, Retention: time.Duration(d.config.Retention), Message: d.Message, Paths: d.paths.few, List: d.paths.list, Packed: d.paths.packed,
 		Tombstones: d.result.Tombstones, SuiteDates: d.result.SuiteDates,
 	}
 	return sequencer.Item{Verdict: verdict, Objects: slices.Concat(d.unsentContent, d.paths.unsent, d.unsentNodes)}

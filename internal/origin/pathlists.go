@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/record"
@@ -16,6 +17,7 @@ import (
 
 // A version's paths are saved with it, since its trees may expire before the record has room for another segment.
 // A few go through the log. More go in a tree of their own, which a node holds before it counts for the entry.
+// A deletion is what makes room, so if there is none for that tree, its list goes through the log too, compressed.
 
 // listJob begins the name of a job, in the lease table, that sends such a tree. No upload's has a space.
 const listJob = "list "
@@ -26,17 +28,18 @@ type changedPaths struct {
 	many   bool // they need a list, which has yet to be written
 	list   object.ID
 	unsent []object.ID // the first of the list's objects
+	packed []byte      // in place of the list
 }
 
 // listFewPaths lists what a draft changes, unless that needs [draft.listManyPaths]. One that has only been carried
 // over to another head keeps its long list, which may then name a folder that the head has made meanwhile.
 func (d *draft) listFewPaths(ctx context.Context) error {
-	if !d.paths.list.IsZero() || d.replica.clusterVersion() < state.Version8 {
+	if !d.paths.list.IsZero() || d.paths.packed != nil || d.replica.clusterVersion() < state.Version8 {
 		return nil
 	}
 	few, fit, err := record.FewPaths(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree())
 	d.paths = changedPaths{few: few, many: !fit}
-	return d.excuseList(err)
+	return d.doWithoutList(ctx, err)
 }
 
 // listManyPaths writes the long list, if the draft still needs one.
@@ -44,7 +47,7 @@ func (d *draft) listManyPaths(ctx context.Context) error {
 	if !d.paths.many || !d.makesVersion() {
 		return nil
 	}
-	return d.excuseList(d.writeList(ctx))
+	return d.doWithoutList(ctx, d.writeList(ctx))
 }
 
 func (d *draft) writeList(ctx context.Context) error {
@@ -76,17 +79,30 @@ func (d *draft) storeList(ctx context.Context) error {
 		err = d.replicator.NewForwarder(d.leader.ctx, sending, listJob+rand.Text()).SendTree(sending, d.paths.list, d.paths.unsent, 0)
 	}
 	d.paths.unsent = nil
-	return d.excuseList(err)
+	return d.doWithoutList(ctx, err)
 }
 
-// excuseList lets a draft do without its list if it deletes a damaged folder, or if there is no room and it brings
-// no content. The record then compares its trees, if it can before they expire.
-func (d *draft) excuseList(err error) error {
+// doWithoutList follows a failure to list the paths, or to store the list. Only a damaged folder's go unrecorded.
+func (d *draft) doWithoutList(ctx context.Context, err error) error {
 	_, refused := errors.AsType[*control.RetryError](err)
-	noRoom := refused || errors.Is(err, store.ErrFull)
-	if !record.IsDamage(err) && (!noRoom || d.result.NewBytes > 0) {
+	if noRoom := refused || errors.Is(err, store.ErrFull); noRoom && d.result.NewBytes == 0 {
+		err = d.packList(ctx, err)
+	}
+	if !record.IsDamage(err) {
 		return err
 	}
 	d.paths = changedPaths{}
+	return nil
+}
+
+func (d *draft) packList(ctx context.Context, noRoom error) error {
+	packed, fit, err := record.PackList(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree())
+	if err != nil {
+		return err
+	}
+	if !fit {
+		return fmt.Errorf("the record has no room for so many paths, so publish this in parts of 10,000 or fewer: %w", noRoom)
+	}
+	d.paths = changedPaths{packed: packed}
 	return nil
 }
