@@ -898,12 +898,12 @@ Those that had no page above.
 | [Behind a proxy, a mirror's name could lead a client to a private address](name-leads-inside-behind-a-proxy.md) | fixed, as far as a client can |
 | [Landing one stage ends another's embargo](other-stages-landing-ends-an-embargo.md) | fixed |
 | [A publish whose leader pauses waits 5.5 s](paused-leader-is-asked-late.md) | fixed |
-| [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | partly fixed |
+| [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | fixed |
 | [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
 | [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | open |
 | [A publish fails when the lead goes to a node on 0.6.0](publish-fails-when-the-lead-goes-to-an-old-node.md) | fixed |
 | [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
-| [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed (but for a large deletion that is published onto disks that are already full) |
+| [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed |
 | [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
 | [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | open |
 | [A replaced mirror stops the next leader](replaced-mirror-stops-the-next-leader.md) | fixed |

@@ -1,6 +1,6 @@
 # The record lost paths while disks were full, and a fork's other acts
 
-State: fixed (but for a large deletion that is published onto disks that are already full)
+State: fixed
 
 **Found by** a model that read the manual.
 
@@ -21,4 +21,9 @@ What remains: a version with over 128 KiB of paths, if the disks fill within one
 ## In 0.8.0
 
 A version's paths are now [saved with it](../record-with-the-version.md), and ticks carry none. `TestTheRecordKeepsManyPathsIfDisksFillAtOnce` was an expected failure.
-A deletion of over 32 KiB of paths goes ahead without its list if there is no room for that. Its paths are lost only if the disks then stay full until its parent expires.
+At first a deletion of over 32 KiB of paths went ahead without its list if there was no room for that, and lost them if the disks stayed full until its parent expired.
+
+Now that list goes through the log, compressed, up to 128 KiB. The log keeps only 2 MiB on a full disk, and expiry needs it, so it can't take a list of any size. Holding back the parent's expiry would leave the origin full for good, and keeping its manifest would keep its files.
+So a still larger deletion is refused while the stores can't take its list, and told to go in parts. It needs room for its new manifest nodes anyway.
+
+`TestTheRecordKeepsTheDeletedPathsIfTheDisksStayFull` and `TestADeletionThatCanBeRecordedNowhereLandsInParts`, both seen to fail without the fix.
