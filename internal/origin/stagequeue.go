@@ -305,10 +305,11 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
 	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts, Return: g.returned}
 	if len(g.verdicts) == 0 {
-		var err error
-		if staging.Sizes, err = g.stageObjects().Sizes(ctx, current); err != nil {
+		sizes, err := g.stageObjects().Sizes(ctx, current)
+		if err != nil {
 			return state.Result{Err: err}
 		}
+		staging.SetSizes(current, sizes, g.replica.clusterVersion())
 	}
 	if len(g.revisions) > 0 || len(g.verdicts) == 0 {
 		w := g.newWriter(ctx, func(object.Object) error { return nil })

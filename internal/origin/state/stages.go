@@ -16,7 +16,7 @@ import (
 
 const (
 	// MaxRevisions is how many all stages together may hold, at about 280 bytes each in a snapshot.
-	MaxRevisions = 50_000
+	MaxRevisions = 200_000
 	// maxEndedStages is how many names keep their last revision after their stages have ended, and how many landings are kept.
 	maxEndedStages = 1000
 )

@@ -21,8 +21,9 @@ type Staging struct {
 	// To has the new revisions too, and none that has ended. It is zero if the tree stays.
 	To        StageTrees `json:"to,omitzero"`
 	Additions []Addition `json:"additions"`
-	// Sizes are those of earlier revisions that the leader has counted again, by number.
-	Sizes map[uint64]uint64 `json:"sizes,omitempty"`
+	// Recounted has the new size of each earlier revision, oldest first. Before [Version8] they are in Sizes, by number.
+	Recounted []uint64          `json:"recounted,omitempty"`
+	Sizes     map[uint64]uint64 `json:"sizes,omitempty"`
 	// Return says that the additions, if any, are versions that a recovery lacked. It needs [Version8].
 	Return *Return `json:"return,omitempty"`
 }
@@ -44,6 +45,32 @@ type Addition struct {
 	Paths []control.Path `json:"paths,omitempty"`
 }
 
+// SetSizes gives a stage's revisions new sizes, by number, in a form that fits a log entry however many they are.
+func (g *Staging) SetSizes(stage Stage, sizes map[uint64]uint64, cluster ClusterVersion) {
+	if cluster < Version8 || len(sizes) == 0 {
+		g.Sizes = sizes
+		return
+	}
+	for _, r := range stage.Revisions {
+		g.Recounted = append(g.Recounted, sizes[r.Number])
+	}
+}
+
+func (g Staging) resized(revisions []Revision) []Revision {
+	if len(g.Sizes)+len(g.Recounted) == 0 {
+		return revisions
+	}
+	revisions = slices.Clone(revisions)
+	landed := len(g.Recounted) - len(revisions) // since the leader looked
+	for i, r := range revisions {
+		revisions[i].Size = g.Sizes[r.Number]
+		if landed >= 0 {
+			revisions[i].Size = g.Recounted[landed+i]
+		}
+	}
+	return revisions
+}
+
 // stage applies all of a group's verdicts, or none. Each was reached on the result of those before it.
 func (s *State) stage(g Staging, now time.Time) (all Result) {
 	stage := s.Staged.Find(g.Stage)
@@ -57,11 +84,8 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 	}
 
-	if len(g.Sizes) > 0 && s.AtVersion7() {
-		stage.Revisions = slices.Clone(stage.Revisions)
-		for i, r := range stage.Revisions {
-			stage.Revisions[i].Size = g.Sizes[r.Number]
-		}
+	if s.AtVersion7() {
+		stage.Revisions = g.resized(stage.Revisions)
 	}
 	stage.Revisions = slices.Clip(stage.Revisions)
 	for _, a := range g.Additions {

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
+)
+
+// stageJobs adds revisions of one byte each, whose requests are named by their numbers.
+func (f *fixture) stageJobs(name string, count int) {
+	f.t.Helper()
+	stage := f.Staged.Find(name)
+	group := Staging{Stage: name, Last: stage.Last, From: stage.Tree, To: StageTrees{Tree: object.Sum(fmt.Append(nil, stage.Last))}}
+	for i := range count {
+		job := fmt.Sprint(stage.Last + 1 + uint64(i))
+		group.Additions = append(group.Additions, Addition{By: builder, ID: f.NewRequestID(), Name: job, Made: true, Size: 1})
+	}
+	if err := f.Apply(Command{Staging: &group}).Err; err != nil {
+		f.t.Fatalf("%v", err)
+	}
+}
+
+func TestEveryJobOfAHundredThousandKeepsItsOutcome(t *testing.T) {
+	const jobs = 100_000
+	f := newFixture(t)
+	for range jobs / 10_000 {
+		if err := f.Staged.CheckRoom("rebuild", 10_000); err != nil {
+			t.Fatal(err)
+		}
+		f.stageJobs("rebuild", 10_000)
+	}
+	landing := f.change(admin, "landing")
+	landing.Publish.Landing = f.Staged.Find("rebuild").Landing()
+	version := f.must(landing).Version
+	for _, job := range []int{1, jobs / 2, jobs} {
+		if got, _ := f.Decision(builder, f.NewRequestID(), fmt.Sprint(job)); got.Err != nil || got.Outcome.LandedIn != version {
+			t.Errorf("job %d has %+v", job, got)
+		}
+	}
+}
+
+func TestNewSizesReachTheirRevisionsThoughEarlierOnesHaveLanded(t *testing.T) {
+	for _, cluster := range []ClusterVersion{Version7, Version8} {
+		f := newFixture(t)
+		f.stageJobs("rebuild", 3)
+		stage := f.Staged.Find("rebuild")
+		recount := Staging{Stage: stage.Name, Last: stage.Last, From: stage.Tree, To: stage.StageTrees}
+		recount.SetSizes(stage, map[uint64]uint64{1: 100, 3: 7}, cluster)
+		landing := f.change(admin, "landing")
+		landing.Publish.Landing = &Landing{StageRevision: control.StageRevision{Name: stage.Name, Revision: 1}, Count: 1}
+		f.must(landing)
+		f.must(Command{Staging: &recount})
+		if left := f.Staged.Find("rebuild").Revisions; len(left) != 2 || left[0].Size != 0 || left[1].Size != 7 {
+			t.Errorf("cluster version %d leaves %+v", cluster, left)
+		}
+	}
+}
