@@ -125,11 +125,6 @@ func TestWithTwoEntriesAnInstallOutlivesItsMirror(t *testing.T) {
 			s := newOneURL(t, *tool, 2)
 			must(s, s.client.Point(s.doors...))
 			s.update()
-			if tool.Name == "apt" {
-				// apt 2.6 waits for ever if a redirect joins a queue of delayed retries, so it fetches only one package here.
-				s.sh(`cd client; mkdir -p archives/partial; echo "Dir::Cache::Archives \"$PWD/archives\";" >>apt.conf
-					APT_CONFIG=$PWD/apt.conf apt-get -qy install --download-only lib steady0`)
-			}
 			s.fatal.Store(&extension)
 			s.wantInstall(1)
 			if s.deaths.Load() != 1 {

@@ -148,6 +148,12 @@ func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) 
 		}
 		download.Avoid = earlier.holder.Mirror
 	}
+	switch {
+	case download.Avoid != nil, tracked && d.retries.isNewcomer(r.key): // a mirror may just have failed it, by way of a peer
+		download.Recency = pool.AfterRequest
+	case r.isApt(): // it hangs if it is redirected to a mirror at which it has just failed
+		download.Recency = pool.WithinRoundTrip
+	}
 	holders := d.mirrors.Choose(r.Context(), download, 1)
 	if len(holders) == 0 && download.Avoid != nil {
 		download.Avoid = nil

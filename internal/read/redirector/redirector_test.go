@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -172,6 +173,83 @@ func TestNobodyIsSentToADeadOrFrozenMirror(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The mirror refuses whatever comes next, but its long polls stay open.
+func TestAClientThatAMirrorHasJustFailedIsNotSentBack(t *testing.T) {
+	for name, next := range map[string]struct{ agent, elsewhere string }{
+		"at another redirector": {"pacman/6", "pacman/6 on another machine"},
+		"apt, at the same one":  {apt, apt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *site) {
+				s.List(s.a)
+				s.start()
+				s.wantStatus(http.StatusFound, "/pool/lib_1.deb", "User-Agent", next.elsewhere)
+				time.Sleep(time.Millisecond)
+				s.a.Break(refuse)
+				s.wantBody("app 1", "/pool/app_1.deb", "User-Agent", next.agent)
+			})
+		})
+	}
+}
+
+func TestProbesCostARunOfPackagesOneWaitAndACrowdNone(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	simulate(t, func(s *site) {
+		files := testrepo.Files{}
+		for i := range 100 {
+			files[fmt.Sprintf("pool/p%d_1.deb", i)] = "package"
+		}
+		s.Publish(files, s.a)
+		s.List(s.a)
+		s.a.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(roundTrip)
+			honest.ServeHTTP(w, r)
+		})
+		s.start()
+		settle()
+		waited := func(path string, machine int) time.Duration {
+			time.Sleep(roundTrip / 800)
+			began := time.Now()
+			s.wantStatus(http.StatusFound, "/"+path, as(machine)...)
+			return time.Since(began)
+		}
+		var run time.Duration
+		for path := range files {
+			run += waited(path, 0)
+			time.Sleep(roundTrip / 10)
+		}
+		if run > 3*roundTrip {
+			t.Errorf("a hundred packages waited %v", run)
+		}
+
+		before := s.a.Requests(wire.PathRoot)
+		var crowd sync.WaitGroup
+		for machine := range 2000 {
+			crowd.Go(func() { waited("pool/lib_1.deb", machine+1) })
+			time.Sleep(roundTrip / 800)
+		}
+		crowd.Wait()
+		if probes := s.a.Requests(wire.PathRoot) - before; probes > 700 {
+			t.Errorf("2,000 clients in a fifth of a second made %d probes", probes)
+		}
+	})
+}
+
+func TestAnUpdateThatPausesAndLosesItsVersionFails(t *testing.T) {
+	simulate(t, func(s *site) {
+		kept := s.Head
+		s.release(s.a, s.b)
+		s.start()
+		s.wantBody("2", "/a/InRelease", as(1)...)
+		s.Recover(kept)
+		s.Publish(testrepo.Files{"a/InRelease": "new", "b/InRelease": "new"})
+		time.Sleep(time.Minute)
+		s.wantStatus(http.StatusGone, "/b/InRelease", as(1)...)
+		s.wantBody("new", "/a/InRelease", as(1)...)
+		s.wantBody("new", "/b/InRelease", as(1)...)
+	})
 }
 
 func TestAMirrorThatLiesOrCrawlsIsDroppedUntilItStops(t *testing.T) {

@@ -147,4 +147,6 @@ func (r *request) fromCDN() bool { return r.Header["Cdn-Loop"] != nil }
 
 func (r *request) isHead() bool { return r.Method == http.MethodHead }
 
+func (r *request) isApt() bool { return strings.HasPrefix(r.UserAgent(), "Debian APT-") }
+
 func (r *request) isWget2() bool { return strings.HasPrefix(r.UserAgent(), "Wget/2.") }

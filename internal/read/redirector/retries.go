@@ -17,7 +17,9 @@ const (
 	// Machines that share an address also ask again. So a client is taken at its word freeRetries times, and then once each retryEvery.
 	freeRetries = 8
 	retryEvery  = 10 * time.Second
-	// The tables have 80 and 24 bytes a slot. A newcomer takes the slot of whatever has the same hash.
+	// A client that has been sent nowhere for absentAfter may have been using another redirector.
+	absentAfter = time.Second
+	// The tables have 80 and 56 bytes a slot. A newcomer takes the slot of whatever has the same hash.
 	redirectSlots = 1 << 18
 	clientSlots   = 1 << 16
 )
@@ -28,8 +30,15 @@ type retries struct {
 
 	mu        sync.Mutex
 	redirects []redirectSlot
-	// paidUntil has, for each client, when all its retries will have been forgiven.
-	paidUntil []time.Time
+	clients   []clientSlot
+}
+
+type clientSlot struct {
+	// key is the client that was last redirected, at a time.
+	key peers.Key
+	at  time.Time
+	// paidUntil is when all the slot's retries will have been forgiven.
+	paidUntil time.Time
 }
 
 type redirect struct {
@@ -44,7 +53,7 @@ type redirectSlot struct {
 }
 
 func newRetries() *retries {
-	return &retries{seed: maphash.MakeSeed(), redirects: make([]redirectSlot, redirectSlots), paidUntil: make([]time.Time, clientSlots)}
+	return &retries{seed: maphash.MakeSeed(), redirects: make([]redirectSlot, redirectSlots), clients: make([]clientSlot, clientSlots)}
 }
 
 func (rs *retries) hash(client peers.Key, path string) uint64 {
@@ -56,6 +65,16 @@ func (rs *retries) note(client peers.Key, path string, r redirect) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.redirects[hash%redirectSlots] = redirectSlot{hash, r}
+	slot := &rs.clients[client%clientSlots]
+	slot.key, slot.at = client, r.at
+}
+
+// isNewcomer reports whether this is the first of a run of a client's packages here.
+func (rs *retries) isNewcomer(client peers.Key) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	slot := &rs.clients[client%clientSlots]
+	return slot.key != client || time.Since(slot.at) > absentAfter
 }
 
 // last returns where a client was lately sent for a path.
@@ -75,7 +94,7 @@ func (rs *retries) isFailure(client peers.Key, earlier redirect) bool {
 	now := time.Now()
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	paid := &rs.paidUntil[client%clientSlots]
+	paid := &rs.clients[client%clientSlots].paidUntil
 	owed := max(paid.Sub(now), 0)
 	if now.Sub(earlier.at) > quickRetry || owed >= freeRetries*retryEvery {
 		return false

@@ -101,8 +101,8 @@ func (t *treeHandler) findInVisit(ctx context.Context, r *request) (source, erro
 	}
 	// A recovery has given the version up, or the retention is of minutes. Only an update that has just begun may take another.
 	next, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit {
-		if v.Version == version && v.BeganWith(asked) {
-			return visit.Visit{}.Next(asked, newest, time.Now())
+		if v.Version == version {
+			return v.Lost(asked, newest, time.Now())
 		}
 		return v
 	})

@@ -140,6 +140,8 @@ type record struct {
 	Stale    *time.Duration `json:"stale,omitempty"`
 	Gap      time.Duration  `json:"gap,omitempty"`
 	Round    []uint32       `json:"round,omitempty"`
+	Earlier  []uint32       `json:"earlier,omitempty"`
+	Repeated bool           `json:"repeated,omitempty"`
 	Doubled  bool           `json:"doubled,omitempty"`
 	Crowded  bool           `json:"crowded,omitempty"`
 }
@@ -148,6 +150,7 @@ func recordOf(key Key, s slot) record {
 	v := s.visit
 	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers}
 	r.Version, r.Gap, r.Round, r.Doubled, r.Crowded = v.Version, v.Gap, v.Round, v.Doubled, v.Crowded
+	r.Earlier, r.Repeated = v.Earlier, v.Repeated
 	if v.Version != 0 {
 		r.Quiet = time.Since(v.Last)
 	}
@@ -160,6 +163,7 @@ func recordOf(key Key, s slot) record {
 func (r record) slot() slot {
 	now := time.Now()
 	v := visit.Visit{Version: r.Version, Last: now.Add(-r.Quiet), Gap: r.Gap, Round: r.Round, Doubled: r.Doubled, Crowded: r.Crowded}
+	v.Earlier, v.Repeated = r.Earlier, r.Repeated
 	if r.Stale != nil {
 		v.StaleSince = now.Add(-*r.Stale)
 	}

@@ -32,6 +32,8 @@ type Download struct {
 	Seed  uint64
 	HTTPS bool // only such a mirror will do
 	Avoid *Mirror
+	// Recency is how lately the mirror must have answered.
+	Recency Recency
 }
 
 // A Holder is a mirror, and a version there that has a download.
@@ -48,7 +50,8 @@ func (h Holder) Link(path string) string {
 // Choose returns up to n live holders of a download, nearest regions first, and by weight within each.
 func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder) {
 	s := search{Pool: p, Download: d, serial: p.Reader.KnownTakedowns().Serial}
-	deadline := time.Now().Add(chooseWithin)
+	requested := time.Now()
+	recency, deadline := p.budget.grant(d.Recency, requested), requested.Add(chooseWithin)
 	var tried []*Mirror
 	for m := range p.members.Load().regions.candidates(p.GeoIP.find(d.Client), d.Seed) {
 		version := s.versionOn(ctx, m)
@@ -56,7 +59,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 			continue
 		}
 		tried = append(tried, m)
-		if h := (Holder{m, version}); m.probes.alive(ctx, version) && m.samples.admit(h, d) {
+		if h := (Holder{m, version}); m.probes.alive(ctx, version, recency, requested) && m.samples.admit(h, d) {
 			holders = append(holders, h)
 		}
 		if len(holders) == n || time.Now().After(deadline) || ctx.Err() != nil {

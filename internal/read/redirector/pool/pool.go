@@ -47,6 +47,7 @@ type Config struct {
 type Pool struct {
 	Config
 	members atomic.Pointer[members]
+	budget  probeBudget
 	// news has a value after a server's state has changed, and relist after the list or a place may have.
 	news, relist chan struct{}
 	running      context.Context

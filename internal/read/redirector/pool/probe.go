@@ -26,18 +26,26 @@ const (
 type prober struct {
 	mirror *Mirror
 
-	mu        sync.Mutex
-	proofs    map[uint64]*proof // by version
-	roundTrip time.Duration
-	failed    time.Time // when a probe last did
+	mu     sync.Mutex
+	proofs map[uint64]*proof // by version
+	// roundTrip is the recent average, and quickest the least.
+	roundTrip, quickest time.Duration
+	failed              time.Time // when a probe last did
 }
 
+// A proof is what the probes have shown of one version.
 type proof struct {
-	heard        time.Time // when the last good answer came
+	// asked and heard are when the latest probe to succeed began and ended.
+	asked, heard time.Time
 	refusedUntil time.Time
-	// pending is closed when the probe under way ends, and nobody waits for that after due.
-	pending chan struct{}
-	due     time.Time
+	// pending is the latest probe, until it ends. Nobody waits for it once an earlier one is overdue.
+	pending *probe
+	overdue time.Time
+}
+
+type probe struct {
+	began, due time.Time
+	ended      chan struct{}
 }
 
 // reset forgets an earlier run of the mirror, but for the fact that it ended.
@@ -47,33 +55,65 @@ func (p *prober) reset(roundTrip time.Duration) {
 	if p.proofs != nil {
 		p.failed = time.Now()
 	}
-	p.proofs, p.roundTrip = map[uint64]*proof{}, roundTrip
+	p.proofs, p.roundTrip, p.quickest = map[uint64]*proof{}, roundTrip, roundTrip
 }
 
-// alive reports whether the mirror has just answered for a version. It waits for a probe if it must.
-func (p *prober) alive(ctx context.Context, version uint64) bool {
-	fresh, pending, due := p.check(version)
-	if fresh || pending == nil {
-		return fresh
+// alive reports whether the mirror has answered for a version lately enough for a request. It waits for a probe if it must.
+func (p *prober) alive(ctx context.Context, version uint64, want Recency, requested time.Time) bool {
+	proven, pending, overdue := p.check(version, want, requested)
+	if proven || pending == nil {
+		return proven
 	}
-	patience := time.NewTimer(time.Until(due))
+	patience := time.NewTimer(time.Until(overdue))
 	defer patience.Stop()
 	select {
-	case <-pending:
-		fresh, _, _ = p.check(version)
+	case <-pending.ended:
 	case <-patience.C:
 	case <-ctx.Done():
 	}
-	return fresh
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.proofOf(version)
+	return !known.asked.Before(pending.began) && !time.Now().Before(known.refusedUntil)
 }
 
-// check begins a probe if one is due. Unless the last answer is fresh, it returns any probe that is worth waiting for.
-func (p *prober) check(version uint64) (fresh bool, pending <-chan struct{}, due time.Time) {
-	pool := p.mirror.pool
-	gap := max(leastGap, time.Duration(len(pool.members.Load().all))*time.Second/probesASecond)
+// check begins a probe if one is due. Unless the last answer will do, it returns any probe that is worth waiting for.
+func (p *prober) check(version uint64, want Recency, requested time.Time) (proven bool, pending *probe, overdue time.Time) {
+	gap := max(leastGap, time.Duration(len(p.mirror.pool.members.Load().all))*time.Second/probesASecond)
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	known := p.proofOf(version)
+	if now.Before(known.refusedUntil) {
+		return false, nil, overdue
+	}
+	var since time.Time // no probe that began earlier will do
+	switch want {
+	case AfterRequest:
+		since = requested
+	case WithinRoundTrip:
+		since, gap = requested.Add(-2*p.quickest), max(gap, p.quickest)
+	}
+	age := now.Sub(known.heard)
+	proven = age <= 2*gap && !known.asked.Before(since)
+	switch {
+	case known.pending == nil:
+		// The next answer is asked for before this one is too old.
+		if !proven || age > gap || want == WithinRoundTrip {
+			p.begin(version, known, now)
+		}
+	case proven:
+	case now.After(known.overdue):
+		p.failed = now
+		return false, nil, overdue
+	case known.pending.began.Before(since):
+		p.begin(version, known, now)
+	}
+	return proven, known.pending, known.overdue
+}
+
+// proofOf needs the lock.
+func (p *prober) proofOf(version uint64) *proof {
 	known := p.proofs[version]
 	if known == nil {
 		if len(p.proofs) >= maxProofs {
@@ -82,44 +122,44 @@ func (p *prober) check(version uint64) (fresh bool, pending <-chan struct{}, due
 		known = &proof{}
 		p.proofs[version] = known
 	}
-	if now.Before(known.refusedUntil) {
-		return false, nil, due
-	}
-	age := now.Sub(known.heard)
-	if age > gap && known.pending == nil {
-		known.pending, known.due = make(chan struct{}), now.Add(min(4*p.roundTrip+spareWait, longestWait))
-		go p.probe(pool.running, version, known)
-	}
-	if age <= 2*gap {
-		return true, nil, due
-	}
-	if now.After(known.due) {
-		p.failed = now
-		return false, nil, due
-	}
-	return false, known.pending, known.due
+	return known
 }
 
-// probe also extends the mirror's hold on the version, as a read would.
-func (p *prober) probe(ctx context.Context, version uint64, known *proof) {
+// begin needs the lock.
+func (p *prober) begin(version uint64, known *proof, now time.Time) {
+	next := &probe{began: now, due: now.Add(min(4*p.roundTrip+spareWait, longestWait)), ended: make(chan struct{})}
+	if known.pending == nil {
+		known.overdue = next.due
+	}
+	known.pending = next
+	go p.run(p.mirror.pool.running, version, known, next)
+}
+
+// run also extends the mirror's hold on the version, as a read would.
+func (p *prober) run(ctx context.Context, version uint64, known *proof, this *probe) {
 	ctx, cancel := context.WithTimeout(ctx, pollFor)
 	defer cancel()
-	began := time.Now()
 	err := p.mirror.remote.Hold(ctx, version)
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
+	switch took := now.Sub(this.began); {
+	case this.began.Before(known.asked): // a later one has answered
 	case err == nil:
-		known.heard = now
-		p.roundTrip += (min(now.Sub(began), longestWait) - p.roundTrip) / 4
+		known.asked, known.heard = this.began, now
+		p.roundTrip += (min(took, longestWait) - p.roundTrip) / 4
+		p.quickest = min(p.quickest, took)
 	case hedge.LacksVersion(err):
 		known.refusedUntil = now.Add(absenceStands)
 	default:
 		known.refusedUntil, p.failed = now.Add(failureStands), now
 	}
-	close(known.pending)
-	known.pending = nil
+	close(this.ended)
+	if known.pending == this {
+		known.pending = nil
+	} else if known.pending != nil {
+		known.overdue = known.pending.due
+	}
 }
 
 func (p *prober) failedSince(t time.Time) bool {

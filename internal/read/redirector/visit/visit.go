@@ -49,6 +49,10 @@ type Visit struct {
 	// Round has this round's entry points, in order, and Gap is the longest silence before one of them but the first.
 	Round []uint32
 	Gap   time.Duration
+	// Earlier has the round that a long silence cut short, if that is how this one began. The two may be one update.
+	Earlier []uint32
+	// Repeated says that an entry point has come again. Until then the visit may be one long update, and [Patience] doesn't run out.
+	Repeated bool
 	// Doubled says that the last of Round has come twice.
 	Doubled bool
 	// Crowded says that a round has been ended by another entry point than its first, as when machines update at once.
@@ -70,10 +74,12 @@ func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
 	case r.Entry == 0:
 	case v.isDouble(r, quiet):
 		v.Doubled = true
-	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
-	case quiet > longestStep, len(v.Round) == 0, slices.Contains(v.Round, r.Entry):
+	case slices.Contains(v.Round, r.Entry):
 		v.Crowded = v.Crowded || r.Ordered && quiet < Pause && slices.Index(v.Round, r.Entry) > 0
-		v.Round, v.Gap, v.Doubled = []uint32{r.Entry}, 0, false
+		v.Round, v.Earlier, v.Gap, v.Doubled, v.Repeated = []uint32{r.Entry}, nil, 0, false, true
+	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
+	case quiet > longestStep, len(v.Round) == 0:
+		v.Round, v.Earlier, v.Gap, v.Doubled = []uint32{r.Entry}, v.wholeRound(), 0, false
 	case len(v.Round) < maxRound:
 		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
 	}
@@ -102,6 +108,9 @@ func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {
 	} else if v.Crowded {
 		within = Pause
 	}
+	if !v.Repeated { // dnf 5 checks every repository, and may ask for one again after minutes of another's lists
+		stale = 0
+	}
 	if quiet.Seconds() < within.Seconds()*(1-stale.Seconds()/Patience.Seconds()) {
 		return false
 	}
@@ -121,8 +130,21 @@ func (v Visit) isDouble(r Request, quiet time.Duration) bool {
 	return mayRetry && (r.Doubles || quiet >= shortestTimeout)
 }
 
-// BeganWith reports whether a request, which v has taken, is the first of its round.
-func (v Visit) BeganWith(r Request) bool { return slices.Equal(v.Round, []uint32{r.Entry}) }
+// Lost returns the visit once its version is found to be gone, after it has taken a request. Only an update that begins with
+// that request gets the newest version. Any other keeps the lost one, and so fails, until the command is run again.
+func (v Visit) Lost(r Request, newest uint64, now time.Time) Visit {
+	v.Round, v.Earlier = v.wholeRound(), nil
+	if slices.Equal(v.Round, []uint32{r.Entry}) {
+		return Visit{}.Next(r, newest, now)
+	}
+	return v
+}
+
+// wholeRound returns the entry points that the update under way may have asked for.
+func (v Visit) wholeRound() []uint32 {
+	earlier := slices.DeleteFunc(slices.Clone(v.Earlier), func(entry uint32) bool { return slices.Contains(v.Round, entry) })
+	return append(earlier[:min(len(earlier), maxRound-len(v.Round))], v.Round...)
+}
 
 // Touched returns the visit with the client heard from again, unless it is over.
 func (v Visit) Touched(now time.Time) Visit {

@@ -25,7 +25,10 @@ func repomd(after time.Duration, id uint32) step {
 const moment = 20 * time.Millisecond
 
 // A rechecker's "A B C A" can't be told from the start of its next update, so it is promised nothing unless it pauses between them.
-const rechecker = "a tool that checks all repositories, and then fetches one"
+const (
+	rechecker     = "a tool that checks all repositories, and then fetches one"
+	slowRechecker = rechecker + " after 100 s of another's lists"
+)
 
 // updates make one command's requests, as each tool sends them.
 var updates = map[string]func(*rand.Rand) []step{
@@ -44,6 +47,13 @@ var updates = map[string]func(*rand.Rand) []step{
 	rechecker: func(r *rand.Rand) []step {
 		return []step{repomd(0, 1), repomd(moment, 2), repomd(moment, 3), repomd(moment, r.Uint32N(3)+1), list(moment)}
 	},
+	slowRechecker: func(r *rand.Rand) []step {
+		steps := []step{repomd(0, 1), repomd(moment, 2), repomd(moment, 3)}
+		for range 100 {
+			steps = append(steps, list(time.Second))
+		}
+		return append(steps, repomd(moment, r.Uint32N(3)+1), list(moment))
+	},
 	"micromamba": func(r *rand.Rand) (steps []step) {
 		for _, id := range r.Perm(3) {
 			steps = append(steps, step{moment, Request{Entry: uint32(id + 1), PackageManager: true}})
@@ -58,7 +68,7 @@ func newestAt(now time.Time) uint64 { return uint64(now.Unix()) }
 func TestALoneClientsUpdateHasOneVersionThatIsNeverVeryStale(t *testing.T) {
 	for tool, update := range updates {
 		for _, gap := range []time.Duration{time.Millisecond, time.Second, 4 * time.Second, 40 * time.Second, time.Hour} {
-			if tool == rechecker && gap < Pause {
+			if (tool == rechecker || tool == slowRechecker) && gap < Pause {
 				continue
 			}
 			random, now := rand.New(rand.NewPCG(1, 1)), time.Unix(1000, 0)
