@@ -3,9 +3,14 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,18 +125,53 @@ func TestStockClientsInstallWholeVersionsFromOneURL(t *testing.T) {
 
 func TestWithTwoEntriesAnInstallOutlivesItsMirror(t *testing.T) {
 	t.Parallel()
-	for tool, extension := range map[*testdistro.Tool]string{&testdistro.Apt: ".deb", &testdistro.Dnf: ".rpm", &testdistro.Pacman: ".zst", &testdistro.Conda: ".conda"} {
-		t.Run(tool.Name, func(t *testing.T) {
-			s := newOneURL(t, *tool, 2)
+	// apt 2.6 hangs if a redirect that was already on its way joins a delayed retry, which no server can prevent. So one of its rows
+	// has no delay, and in the other its later requests come just after the death. See journal/redirector-liveness.md.
+	for name, row := range map[string]struct {
+		tool      testdistro.Tool
+		extension string
+		prepare   func(*oneURL)
+	}{
+		"apt":                      {testdistro.Apt, ".deb", (*oneURL).holdLaterDebsUntilADeath},
+		"apt that retries at once": {testdistro.Apt, ".deb", func(s *oneURL) { s.sh(`echo 'Acquire::Retries::Delay "false";' >>client/apt.conf`) }},
+		"dnf":                      {tool: testdistro.Dnf, extension: ".rpm"},
+		"pacman":                   {tool: testdistro.Pacman, extension: ".zst"},
+		"conda":                    {tool: testdistro.Conda, extension: ".conda"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOneURL(t, row.tool, 2)
 			must(s, s.client.Point(s.doors...))
+			if row.prepare != nil {
+				row.prepare(s)
+			}
 			s.update()
-			s.fatal.Store(&extension)
+			s.fatal.Store(&row.extension)
 			s.wantInstall(1)
 			if s.deaths.Load() != 1 {
 				t.Error("no mirror died during the download")
 			}
 		})
 	}
+}
+
+// holdLaterDebsUntilADeath points the client at the redirectors through proxies, which pass on only one package's request until a mirror has died.
+func (s *oneURL) holdLaterDebsUntilADeath() {
+	var asked atomic.Bool
+	var fronts []string
+	for _, door := range s.doors {
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(door)))
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, ".deb") && asked.Swap(true) {
+				for s.deaths.Load() == 0 && r.Context().Err() == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		s.t.Cleanup(front.Close)
+		fronts = append(fronts, front.URL)
+	}
+	must(s, s.client.Point(fronts...))
 }
 
 func TestATagAndADatePinThroughTheRedirector(t *testing.T) {
