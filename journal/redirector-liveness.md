@@ -37,17 +37,29 @@ Reaching 25,000 probably needs the manifest in one mapped file, and a reply that
 
 ## apt and a mirror that has just died
 
-**Open.** `TestWithTwoEntriesAnInstallOutlivesItsMirror/apt` hung on a loaded machine, with apt 2.6.2 and all its methods idle. A second model reproduced that with plain HTTP servers and three packages:
+**The problem.** A probe was trusted for 200 ms. A client that a mirror had just failed reached a second redirector within that time, and was sent back: 10 of 16 runs of the dying-mirror test failed so.
+The long poll didn't help, since that test's mirror refuses new requests and leaves old connections open, as one does behind a firewall's new rule or a late FIN.
+
+| Option | |
+|---|---|
+| The long poll alone | It stays, and costs nothing. It misses such a failure. |
+| Each redirector picks a different mirror for one client | No probe, but three redirectors spread a client over three mirrors whatever their weights and places. Not built. |
+| Peers share their redirects | A message for each package. Not built. |
+| A probe after every request | Exact, but a round trip for each package: 8 s for 100 at 80 ms, by arithmetic |
+| **A probe after the request for a client's first package, and for apt's later ones a probe that ended within a round trip (kept)** | A retry at another redirector is a first package there. A hundred packages at 80 ms wait three round trips at most in all, on a simulated clock. |
+
+Each of the two is granted 1,000 times a second, which is over four times a release day's installs. A larger crowd relies on the long poll and the 200 ms, since its probes would cost more than its redirects.
+
+### What no server can do
+
+apt 2.6 hangs when a redirect joins a host's queue that holds only delayed retries. With plain HTTP servers and three packages:
 
 | The third redirect to the mirror comes | Default settings | `Acquire::Retries::Delay "false"` |
 |---|---|---|
 | 10 to 500 ms after its death | 97 of 104 hang | 0 of 104 |
 | Before it | 0 of 16 | 0 of 16 |
 
-So a redirect that joins a queue of delayed retries stops apt. A server can only narrow that race, and ours trusts a probe for 200 ms.
+**A wrong guess** was that fresher probes would end that. With them, and 16 tests at once on three cores, 5 of 45 still hung, each after three redirects. A probe can be answered truly, and the mirror die before apt reads the redirect.
+Only a queue for each package would avoid it, and apt has one for each host name. So the window is now about a round trip, and can't be closed.
 
-**A wrong guess** was that the test needed only that setting. It then failed 10 of 16 runs, and by our fault: apt reaches the second redirector within those 200 ms, which knows nothing of the retry and picks the dead mirror again.
-With `leastGap` at 1 ms, 16 of 16 passed.
-
-**The test is weaker for now.** apt keeps its defaults, but fetches only one package when its mirror dies; the other three tools still fetch three.
-The fix to try is a fresh probe for a client's first package at each redirector, or retries that peers share. Then give the test its three packages back, with that setting.
+The test therefore has two rows for apt, each with three packages. With default settings, the later requests reach the redirectors just after the death, which is the part of the race that a server decides. With no delay between retries, nothing is ordered.

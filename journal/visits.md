@@ -24,11 +24,11 @@ Each cell has the updates that were mixed, and the longest that a version had be
 |---|---|---|---|---|
 | lone apt, 10 s apart | 0.00% (0), 3m50s | 0.06% (117), 58s | 0.00% (0), 0s | 0.00% (0), 8s |
 | lone dnf, 10 s apart | 6.67% (13336), 4m6s | 6.74% (13483), 1m0s | 8.37% (16749), 15s | 0.00% (0), 1m15s |
-| lone dnf, 1 h apart | 3.47% (6941), 32s | 3.47% (6942), 32s | 6.89% (13774), 15s | 0.00% (0), 32s |
+| lone dnf, 1 h apart | 3.47% (6941), 32s | 3.47% (6942), 32s | 6.89% (13774), 15s | 0.00% (0), 42s |
 | shared apt, every 10 s | 0.00% (0), 4m5s | 0.06% (110), 59s | 0.15% (296), 14s | 0.00% (0), 13s |
 | shared apt, every 1 s | 0.00% (0), 55h25m15s | 0.26% (518), 59s | 0.39% (781), 6s | 0.08% (162), 1m2s |
 | shared apt, every 0.1 s | 0.00% (0), 5h28m1s | 0.26% (510), 5s | 0.25% (497), 0s | 0.23% (470), 1m0s |
-| shared dnf, every 10 s | 1.14% (2270), 28m59s | 6.16% (12313), 1m0s | 7.55% (15104), 14s | 5.85% (11691), 1m19s |
+| shared dnf, every 10 s | 1.14% (2270), 28m59s | 6.16% (12313), 1m0s | 7.55% (15104), 14s | 5.85% (11694), 1m19s |
 
 Silence alone leaves a busy address stale for days, and splits a slow dnf. An age limit cuts wherever it falls. Ending at a repeat cuts between dnf's two requests for one file.
 
@@ -44,8 +44,10 @@ The pause that it needs shrinks to nothing in a minute of staleness. It mixed no
 - **A request means that its client is there.** In the lab a lone pacman was mixed twice in 302 installs. It had given up on a frozen redirector and gone to another, and on waking the first took the old request for a new update.
   An entry point now counts only if its connection is still open. And the last entry point may come once more, as after a lost answer, except from conda's tools, whose order varies.
 - **A recovery should end every visit.** That mixed the updates under way, as a model that checked the promises found. They now keep their version, or get 410.
+- **After a pause of 30 s, an update whose version has gone can start afresh.** It may be halfway. The visit now keeps the round that the pause cut short, and such a request gets 410.
+- **Any visit that has been stale for a minute is a busy address's.** A lone tool that checks A, B and C, downloads lists for 100 s and then asks for A again, as dnf 5 may, was split in a unit test's second update. The pause now shrinks only once an entry point has been repeated, which changed the table's mixed updates by 3 in 200,000.
 
 ## What no rule can do
 
-"A B C A" is one update of a tool that checks all its repositories and then fetches one, or the start of a second update. If such a tool runs for a minute with no pause of 3 s, one of its updates can be split.
+"A B C A" is one update of a tool that checks all its repositories and then fetches one, or the start of a second update. If such a tool is silent for 3 s before that last request, or its commands follow each other with no such pause for a minute, one of its updates can be split.
 And at an address that is never quiet, the updates that are under way when the visit ends are mixed. Keeping each connection on its version would spare most of apt's. That wasn't built.
