@@ -21,8 +21,8 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
 		Short: "Bring a backup of the running origin up to date",
-		Long: `Copy into DIR whatever it lacks of the origin's retained versions, permanent
-record, grants, takedowns and recent ids, and print the newest version. It needs
+		Long: `Copy into DIR whatever it lacks of the origin's retained versions, audit
+log, grants, takedowns and recent ids, and print the newest version. It needs
 admin.key or an auditor's, and writes no key. It may be killed and run again.
 
 No file in DIR changes once it is written, except backup.json, which is written
