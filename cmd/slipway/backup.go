@@ -3,13 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/progress"
-	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/operate/backup"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -50,10 +48,10 @@ func runBackup(cmd *cobra.Command, dir string, repair bool) error {
 		return err
 	}
 	defer origin.Close()
-	var fetched atomic.Uint64
-	stop := progress.Show(cmd.ErrOrStderr(), func() string { return fmt.Sprint(units.Bytes(fetched.Load()), " fetched") })
+	var done backup.Progress
+	stop := progress.Show(cmd.ErrOrStderr(), done.String)
 	version, err := backup.Update(cmd.Context(), dir, backup.Options{
-		Repo: repo, Origin: origin, Timeout: timeout(), Repair: repair, Logger: newLogger(), Fetched: &fetched,
+		Repo: repo, Origin: origin, Timeout: timeout(), Repair: repair, Logger: newLogger(), Progress: &done,
 	})
 	stop()
 	if err != nil {

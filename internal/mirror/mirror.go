@@ -276,6 +276,9 @@ func (n node) Status() wire.Status {
 		status.DiskFull = true
 		status.Problems = append(status.Problems, storing.failing(err))
 	}
+	if upkeep := n.store.Upkeep(); upkeep != "" {
+		status.Problems = append(status.Problems, upkeep)
+	}
 	status.Role = "mirror"
 	status.Name = n.name
 	status.FetchedBytes = n.sources.pool.Received()

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/consensus"
@@ -228,6 +229,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	if err := r.board.AdoptTakedowns(restored.Takedowns()); err != nil {
 		return err
 	}
+	r.firstCopySize.Store(restored.Head().Size)
 	var fetching errgroup.Group
 	fetching.Go(func() error {
 		for _, tree := range restored.Record.Trees() {
@@ -245,6 +247,15 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 		return r.fetchVersions(ctx, restored.Roots(), index)
 	})
 	return fetching.Wait()
+}
+
+// firstCopy says how far a node that has no version has come with its first. It is empty for any other.
+func (r *replica) firstCopy() string {
+	size := r.firstCopySize.Load()
+	if _, hasOne := r.store.Newest(); hasOne || size == 0 {
+		return ""
+	}
+	return fmt.Sprintf("fetching its first copy: %v stored, of a tree that has %v before compression", units.Bytes(r.store.Stats().LiveBytes), units.Bytes(size))
 }
 
 // fetchVersions makes the trees of the versions that the store lacks whole, and

@@ -75,6 +75,8 @@ type replica struct {
 	commits commitTimes // see dates.go
 	lost    lostObjects
 
+	firstCopySize atomic.Uint64 // that of the head which an empty node is fetching
+
 	lostKeys atomic.Pointer[trust.KeyList] // see lostdata.go
 
 	peerOrders       atomic.Pointer[trust.SignedTakedowns] // see lostorders.go

@@ -55,7 +55,7 @@ func (n *node) Status() wire.Status {
 	behind := n.replica.behind()
 	status := wire.Status{Role: "origin", Name: n.config.Address(), FetchedBytes: n.peers.Fetched() + n.replica.inbox.Received(), DiskFull: errors.Is(behind, store.ErrFull)}
 	status.NewestKnown = n.newestInLog()
-	for _, problem := range []string{waitingFor(*cluster), n.replica.haltReason()} {
+	for _, problem := range []string{waitingFor(*cluster), n.replica.haltReason(), n.replica.store.Upkeep(), n.replica.firstCopy()} {
 		if problem != "" {
 			status.Problems = append(status.Problems, problem)
 		}

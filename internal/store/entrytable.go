@@ -47,17 +47,18 @@ type entryTable struct {
 	aboveWithheld map[object.ID]bool
 	pieces        *pieceSet
 	// strayPieces are those that a recount or a restart has left with no reference. Their chunk list may be lost.
-	strayPieces map[object.ID]bool
-	remnants    remnants
-	erasure     erasure
-	recovering  bool
-	damage      damage
-	spares      spares
-	keptBack    keptBack
-	recounting  atomic.Bool // the counts prove nothing, and no tree can be added; may be read without mu
-	refetch     *refetch    // nil unless one is under way
-	arrivals    map[object.ID]*arrival
-	withdrawn   atomic.Pointer[takedown.Set] // may be read without mu
+	strayPieces  map[object.ID]bool
+	remnants     remnants
+	erasure      erasure
+	recovering   bool
+	bytesToIndex int64 // the size of the packs' files, when the index was last rebuilt
+	damage       damage
+	spares       spares
+	keptBack     keptBack
+	recounting   atomic.Bool // the counts prove nothing, and no tree can be added; may be read without mu
+	refetch      *refetch    // nil unless one is under way
+	arrivals     map[object.ID]*arrival
+	withdrawn    atomic.Pointer[takedown.Set] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
 }

@@ -144,6 +144,9 @@ func (rc *refCounter) recountIfNeeded(ctx context.Context) error {
 	if !rc.entries.needsRecount() {
 		return nil
 	}
+	if !rc.entries.recovering { // or else it is logged already
+		defer rc.entries.logUpkeep(rc.log)()
+	}
 	// A recount writes every entry twice. On a disk without room for that it works in memory,
 	// and then saves the entries in place of the old index.
 	const indexCopies = 4

@@ -72,6 +72,7 @@ func (rv *recoverer) recover(saved []byte) error {
 	}
 	rv.setRecovering(true)
 	defer rv.setRecovering(false)
+	defer rv.entries.logUpkeep(rv.log)()
 	rv.gate.rebuilding.Store(true)
 	rv.checkpoints.checkpointing.Lock()
 	err = rv.restore(state, withdrawn)
@@ -81,6 +82,9 @@ func (rv *recoverer) recover(saved []byte) error {
 	}
 	if err := rv.reread(); err != nil {
 		return err
+	}
+	if saved == nil {
+		rv.measurePacks()
 	}
 	var cut []*packFile
 	for _, p := range rv.entries.packs.all() {
@@ -114,6 +118,17 @@ func (rv *recoverer) recover(saved []byte) error {
 	}
 	_ = rv.eraser.purgeWithdrawn(ctx) // before the collector, which would leave the bytes in their packs
 	return rv.entries.relistDamage()
+}
+
+func (rv *recoverer) measurePacks() {
+	var total int64
+	for _, p := range rv.entries.packs.all() {
+		size, _ := p.file.Size() // its replay meets any error again
+		total += size
+	}
+	rv.entries.mu.Lock()
+	defer rv.entries.mu.Unlock()
+	rv.entries.bytesToIndex = total
 }
 
 func (rv *recoverer) setRecovering(recovering bool) {

@@ -26,6 +26,7 @@ import (
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 )
@@ -39,9 +40,26 @@ type Options struct {
 	// Repair hashes everything first, so that what is damaged is fetched again.
 	Repair bool
 	Logger *slog.Logger
-	// Fetched, unless nil, grows by the size of each file's chunk that arrives.
-	Fetched *atomic.Uint64
+	// Progress, unless nil, is kept up to date.
+	Progress *Progress
 }
+
+// Progress says how far an [Update] has come. It is safe for concurrent use.
+type Progress struct {
+	fetched atomic.Uint64 // the sizes of the files' chunks that have arrived
+	head    atomic.Uint64 // the size of the newest version, if the backup had none
+}
+
+func (p *Progress) String() string {
+	fetched := fmt.Sprint(units.Bytes(p.fetched.Load()), " fetched")
+	if head := p.head.Load(); head > 0 {
+		return fmt.Sprintf("%s; the newest version has %v", fetched, units.Bytes(head))
+	}
+	return fetched
+}
+
+// logEvery is how often a long run logs its progress.
+const logEvery = time.Minute
 
 // Update brings the backup in dir up to date, making it if need be, and returns its newest version.
 // If that version can't be had, the backup stays as it was, and the next run keeps this one's progress.
@@ -65,8 +83,7 @@ func Update(ctx context.Context, dir string, o Options) (version uint64, err err
 	if err != nil {
 		return 0, err
 	}
-	c := newCopier(s, f.contents, o)
-	next, err := c.run(ctx)
+	next, err := newCopier(s, f.contents, o).run(ctx)
 	lacks := lacking(s, next.Origin)
 	if err := errors.Join(err, s.Close()); err != nil {
 		return 0, fmt.Errorf("the backup was not updated: %w", err)

@@ -48,6 +48,7 @@ func newCopier(s *store.Store, last contents, o Options) *copier {
 	}
 	pool := fetch.NewPool(fetch.PoolOptions{})
 	pool.SetSources(sources)
+	o.Progress = cmp.Or(o.Progress, new(Progress))
 	return &copier{Options: o, store: s, pool: pool, held: last.Origin, earlier: last.Earlier}
 }
 
@@ -57,6 +58,9 @@ func (c *copier) run(ctx context.Context) (_ contents, err error) {
 	if c.tried, err = unmirroredOf(c.held); err != nil {
 		return contents{}, err
 	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	go c.logProgress(running)
 	if err := c.store.Lease(leaseName); err != nil {
 		return contents{}, err
 	}
@@ -97,6 +101,12 @@ func (c *copier) run(ctx context.Context) (_ contents, err error) {
 		}
 		delay.For(ctx, retryPause)
 		c.pool.ResetBackoffs()
+	}
+}
+
+func (c *copier) logProgress(ctx context.Context) {
+	for c.Logger != nil && delay.For(ctx, logEvery) {
+		c.Logger.Info("the backup goes on", "progress", c.Progress.String())
 	}
 }
 
@@ -147,7 +157,7 @@ func (c *copier) copy(ctx context.Context, origin inventory) (incomplete error) 
 }
 
 func (c *copier) copyRef(ctx context.Context, ref refs.Ref) error {
-	if err := transfer.Sync(ctx, c.store, c.pool, ref.Tree, transfer.SyncOptions{Fetched: c.Fetched}); err != nil {
+	if err := transfer.Sync(ctx, c.store, c.pool, ref.Tree, transfer.SyncOptions{Fetched: &c.Progress.fetched}); err != nil {
 		return err
 	}
 	return c.store.AddRefs(ref)
@@ -167,11 +177,14 @@ func (c *copier) copyVersions(ctx context.Context, chain *trust.Chain, versions 
 		}
 		trees[i] = roots[i].Tree
 	}
+	if _, hasOne := c.store.Newest(); !hasOne && len(roots) > 0 {
+		c.Progress.head.Store(roots[0].Size)
+	}
 	if len(trees) > 1 {
 		transfer.Gather(ctx, c.store, c.pool, trees)
 	}
 	for i, tree := range trees {
-		if err := transfer.Sync(ctx, c.store, c.pool, tree, transfer.SyncOptions{Fetched: c.Fetched}); err != nil {
+		if err := transfer.Sync(ctx, c.store, c.pool, tree, transfer.SyncOptions{Fetched: &c.Progress.fetched}); err != nil {
 			return cmp.Or(c.store.CommitAll(roots[:i]), err)
 		}
 	}
