@@ -23,12 +23,31 @@ import (
 
 // clientAt returns an admin's client that takes so long to connect to each node.
 func clientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration) *control.Client {
+	return clientThrough(t, c, roundTripTo, func(conn net.Conn, _ time.Duration) net.Conn { return conn })
+}
+
+// countingClientAt is clientAt whose replies take that long too, and that counts what it sends.
+func countingClientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration) (*control.Client, *traffic) {
+	sent := new(traffic)
+	return clientThrough(t, c, roundTripTo, func(conn net.Conn, roundTrip time.Duration) net.Conn {
+		counted := &countedConn{Conn: conn, roundTrip: roundTrip}
+		sent.Store(counted, true)
+		return counted
+	}), sent
+}
+
+func clientThrough(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration, wrap func(net.Conn, time.Duration) net.Conn) *control.Client {
 	secure := testrepo.Must(testrepo.Must(credential.Load(c.AdminKey)).ClientTLS(c.Repo.Authority))
 	client := control.NewClientWith(c.Repo.Origins, &http.Transport{
 		TLSClientConfig: secure,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			time.Sleep(roundTripTo(address))
-			return testcluster.Network.Dial(ctx, network, address)
+			roundTrip := roundTripTo(address)
+			time.Sleep(roundTrip)
+			conn, err := testcluster.Network.Dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return wrap(conn, roundTrip), nil
 		},
 	}, time.Minute)
 	t.Cleanup(client.Close)
@@ -38,13 +57,42 @@ func clientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) tim
 // someLanes are more connections than a publish opens without lanes.
 const someLanes = 10
 
-// countingClientAt is clientAt that also counts the client's connections.
-func countingClientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration) (*control.Client, *atomic.Int64) {
-	dials := new(atomic.Int64)
-	return clientAt(t, c, func(address string) time.Duration {
-		dials.Add(1)
-		return roundTripTo(address)
-	}), dials
+// traffic has a client's connections as its keys.
+type traffic struct{ sync.Map }
+
+type countedConn struct {
+	net.Conn
+	roundTrip time.Duration
+	written   atomic.Int64
+}
+
+func (c *countedConn) Read(b []byte) (int, error) {
+	defer time.Sleep(c.roundTrip)
+	return c.Conn.Read(b)
+}
+
+func (c *countedConn) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.written.Add(int64(n))
+	return n, err
+}
+
+// count returns the connections, their bytes, and those of the busiest.
+func (s *traffic) count() (conns, total, busiest int) {
+	for conn := range s.Range {
+		written := int(conn.(*countedConn).written.Load())
+		conns, total, busiest = conns+1, total+written, max(busiest, written)
+	}
+	return conns, total, busiest
+}
+
+// wantOnceOverLanes fails if an upload went, or went again, over one connection.
+func (s *traffic) wantOnceOverLanes(t *testing.T, size int) {
+	t.Helper()
+	const handshake = 4000
+	if conns, total, busiest := s.count(); busiest > size/2 || total > size*3/2+conns*handshake {
+		t.Errorf("for %d bytes it sent %d over %d connections, and %d over one", size, total, conns, busiest)
+	}
 }
 
 func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
@@ -53,7 +101,7 @@ func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
 		seed := 0
 		upload := func(distance time.Duration, opening control.Opening, size int) (wide bool) {
 			seed++
-			client, dials := countingClientAt(t, c, func(string) time.Duration { return distance })
+			client, sent := countingClientAt(t, c, func(string) time.Duration { return distance })
 			want := files{fmt.Sprint("g", seed): noise(byte(seed), size)}
 			records, changes, err := change{Files: want}.Build()
 			check(t, err)
@@ -61,7 +109,11 @@ func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
 			check(t, client.UploadInAnyOrder(t.Context(), id, records))
 			outcome := testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
 			wantFiles(t, c.Nodes[0], outcome.Version, want)
-			return dials.Load() >= someLanes
+			conns, _, _ := sent.count()
+			if conns >= someLanes {
+				sent.wantOnceOverLanes(t, size)
+			}
+			return conns >= someLanes
 		}
 		if !upload(roundTrip, control.Opening{}, 400_000) {
 			t.Error("a far publisher used no lanes")

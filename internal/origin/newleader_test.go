@@ -20,7 +20,7 @@ func TestLanesFollowANewLeader(t *testing.T) {
 				time.Sleep(time.Second) // for all to be proven
 				first := c.Leader()
 				var toOthers atomic.Int64
-				client := clientAt(t, c, func(address string) time.Duration {
+				client, sent := countingClientAt(t, c, func(address string) time.Duration {
 					if address == config.ControlAddr(first.Address) {
 						return firstDistance
 					}
@@ -36,6 +36,7 @@ func TestLanesFollowANewLeader(t *testing.T) {
 				if toOthers.Load() < 3*someLanes {
 					t.Errorf("it made only %d connections to the other nodes", toOthers.Load())
 				}
+				sent.wantOnceOverLanes(t, 3_000_000)
 				outcome := testrepo.Must(client.Publish(t.Context(), request{ID: id}, testcluster.Sequence(changes)))
 				wantFiles(t, c.Leader(), outcome.Version, want)
 			})
