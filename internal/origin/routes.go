@@ -96,6 +96,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))
 	n.succession.Handle(calls)
 	progressCall.Handle(calls, n.admin.probe.serveProgress)
+	fence.ContactCall.Handle(calls, n.fence.ServeContact)
 	clockCall.Handle(calls, n.gateway.clock.serve)
 	fleetCall.Handle(calls, n.registrar.serveView)
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {

@@ -292,8 +292,11 @@ func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 	timeChangeAtPausedLeader(t, "s", 4*time.Second, 4700*time.Millisecond)
 }
 
-func TestAPublishWhoseLeaderPausesWaitsNoLongerThanAnAddition(t *testing.T) {
-	timeChangeAtPausedLeader(t, "", 2*time.Second, 4700*time.Millisecond)
+// The voter that has just started may win the election, and has never been in touch with the paused node.
+func TestAPublishWhoseLeaderPausesWaitsOnlyForTheElection(t *testing.T) {
+	for round := range 8 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) { timeChangeAtPausedLeader(t, "", 2*time.Second, 3500*time.Millisecond) })
+	}
 }
 
 func timeChangeAtPausedLeader(t *testing.T, stage string, least, most time.Duration) {

@@ -146,6 +146,7 @@ func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
 	var others sync.WaitGroup
 	defer others.Wait()
 	others.Go(func() { f.trackWitnesses(ctx) })
+	others.Go(func() { f.askAboutContact(ctx) })
 	var asked time.Time
 	for delay.For(ctx, askWhileAbsent) {
 		if f.Check() == nil && (f.MissesMember() || time.Since(asked) >= askOtherwise) {

@@ -27,6 +27,7 @@ type witnesses struct {
 	mu sync.Mutex
 	// allInTouch is when no member was last seen to be absent, or zero.
 	allInTouch time.Time
+	members    []uint64 // at that time
 	// fleet doesn't follow the list down while a voter is absent, since a leader that is cut off soon lists nobody.
 	fleet     []string
 	checkedIn map[string]time.Time
@@ -98,9 +99,7 @@ func (f *Fence) trackWitnesses(ctx context.Context) {
 			continue
 		}
 		if !f.MissesMember() {
-			f.witnesses.mu.Lock()
-			f.witnesses.allInTouch = time.Now()
-			f.witnesses.mu.Unlock()
+			f.witnesses.noteContact(f.node.Members.Status().Members, time.Now())
 		}
 		f.updateFleet()
 	}
