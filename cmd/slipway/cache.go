@@ -2,15 +2,14 @@ package main
 
 import (
 	"errors"
-	"net"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/read/cache"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 func init() { register(newCacheCommand) }
@@ -20,7 +19,6 @@ const missTimeout = 10 * time.Second
 
 func newCacheCommand() *cobra.Command {
 	var c cache.Config
-	var listen mirror.Address
 	cmd := &cobra.Command{
 		Use:   "cache --data DIR --listen ADDR --size SIZE",
 		Short: "Serve the repository from a small disk, fetching what is asked for",
@@ -34,12 +32,15 @@ What it can't get within --timeout, by default 10s, is answered with 503.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&c.Data, "data", "", "the `folder` for the cache")
-	flags.Var(&listen, "listen", "where to serve, such as :8080")
 	flags.Var(&c.Size, "size", "the most disk to use, such as 50GB")
 	flags.StringArrayVar(&c.Sources, "source", nil, "fetch only from the server at this `URL`; repeat it for more, in order")
+	addHostFlags(flags)
 	addPortFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if c.Data == "" || listen == "" {
+		hangups := catchHangups()
+		var ports host.Ports
+		applyHostFlags(flags, &ports)
+		if c.Data == "" || ports.Listen+ports.TLSListen == "" {
 			return fail.As(fail.ErrUsage, "give --data DIR, --listen ADDR and --size, such as 50GB")
 		}
 		if err := applyServingFlags(flags, &c.Settings); err != nil {
@@ -57,15 +58,18 @@ What it can't get within --timeout, by default 10s, is answered with 503.`,
 		if cmd.Flags().Changed("timeout") {
 			c.Timeout = timeout()
 		}
+		h, err := host.New(host.Config{Ports: ports, Logger: c.Logger})
+		if err != nil {
+			return err
+		}
+		c.HTTPS = ports.HasTLS()
 		opened, err := cache.Open(c)
 		if err != nil {
 			return err
 		}
 		relaxTimers()
-		listener, err := net.Listen("tcp", string(listen))
-		if err == nil {
-			err = opened.Serve(cmd.Context(), listener)
-		}
+		reload := func() error { return h.Reload(ports) }
+		err = hosted{host: h, dir: c.Data, serve: opened.Serve, hangups: hangups, reload: reload}.run(cmd.Context())
 		return errors.Join(err, opened.Close())
 	}
 	return cmd

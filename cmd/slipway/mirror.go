@@ -5,13 +5,10 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"strconv"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 func init() { register(newMirrorCommand) }
@@ -44,13 +42,12 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
   slipway mirror --config /etc/slipway/mirror.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			hangups := make(chan os.Signal, 1) // keeps one that comes during the start
-			signal.Notify(hangups, syscall.SIGHUP)
+			hangups := catchHangups()
 			settings, err := mirrorSettings(configFile, cmd.Flags())
 			if err != nil {
 				return err
 			}
-			if settings.Listen == "" && !settings.Once && !dryRun {
+			if settings.Listen+settings.TLSListen == "" && !settings.Once && !dryRun {
 				return fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080, or --once to sync without serving")
 			}
 			if dryRun {
@@ -60,23 +57,18 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
 			if runtime.GOMAXPROCS(0) > settings.MostCores() {
 				runtime.GOMAXPROCS(settings.MostCores())
 			}
+			if !settings.Once {
+				return serveMirror(cmd, settings, configFile, hangups)
+			}
 			m, err := mirror.Open(settings, newLogger())
 			if err != nil {
 				return err
 			}
-			if settings.Once {
-				return errors.Join(syncOnce(cmd, m), m.Close())
-			}
-			relaxTimers()
-			go reloadOn(hangups, cmd, m, configFile)
-			listener, err := net.Listen("tcp", string(settings.Listen))
-			if err == nil {
-				err = m.Serve(cmd.Context(), listener)
-			}
-			return errors.Join(err, m.Close())
+			return errors.Join(syncOnce(cmd, m), m.Close())
 		},
 	}
 	addMirrorFlags(cmd.Flags(), new(mirror.Config))
+	addHostFlags(cmd.Flags())
 	addServingFlags(cmd.Flags())
 	cmd.Flags().StringArray("source", nil, "fetch only from the server at this `URL`, and never talk to the origin (repeatable)")
 	cmd.Flags().StringVar(&configFile, "config", "", "read settings from this TOML `file`")
@@ -87,15 +79,12 @@ Flags override it. SIGHUP rereads its limits and the certificate.`,
 // addMirrorFlags binds the flags to c, whose values become their defaults.
 func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.StringVar(&c.Data, "data", c.Data, "the `folder` for the mirror's copy")
-	flags.Var(&c.Listen, "listen", "where to serve, such as :8080")
 	flags.Var(&c.Advertise, "advertise", "the mirror's public address, path prefix included")
 	flags.BoolVar(&c.NoRelay, "no-relay", c.NoRelay, "serve clients, but don't have other mirrors sent here")
 	flags.Var(&c.DownloadLimit, "download-limit", "the most to download, such as 50Mbit")
 	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, to clients and mirrors together")
 	flags.Var(&c.DiskLimit, "disk-limit", "stop syncing, and keep serving, at this size, such as 600GB")
 	flags.Var(&c.Memory, "memory", "the memory to use, such as 4GB; the default, 200MiB, holds 2,000 downloads")
-	flags.StringVar(&c.TLSCert, "tls-cert", c.TLSCert, "serve HTTPS, with the certificate chain in this PEM `file`")
-	flags.StringVar(&c.TLSKey, "tls-key", c.TLSKey, "the PEM `file` with that certificate's key")
 	flags.Var(&c.Drain, "drain", "how long downloads may go on after SIGTERM; 5s by default")
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
 	flags.BoolVar(&c.TrustOwnDisk, "trust-own-disk", c.TrustOwnDisk, "after a reboot, give /latest and unpinned URLs without asking anyone; on a restored disk they then go back")
@@ -119,6 +108,7 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 			err = errors.Join(err, overrides.Set(flag.Name, exactValue(flag.Value)))
 		}
 	})
+	applyHostFlags(given, &c.Ports)
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
 	c.Key = cmp.Or(shared.key, c.Key)
 	if c.Key == "" {
@@ -140,16 +130,29 @@ func mirrorKeyInEnvironment(c mirror.Config) string {
 	return ""
 }
 
-// reloadOn has each signal give the mirror its settings anew.
-func reloadOn(signals <-chan os.Signal, cmd *cobra.Command, m *mirror.Mirror, configFile string) {
-	for range signals {
-		settings, err := mirrorSettings(configFile, cmd.Flags())
-		if err != nil {
-			newLogger().Warn("the settings were not reloaded", "cause", err)
-			continue
-		}
-		m.Reload(cmd.Context(), settings)
+func serveMirror(cmd *cobra.Command, settings mirror.Config, configFile string, hangups <-chan os.Signal) error {
+	h, err := host.New(host.Config{Ports: settings.Ports, Advertise: string(settings.Advertise), Logger: newLogger()})
+	if err != nil {
+		return err
 	}
+	m, err := mirror.Open(settings, newLogger())
+	if err != nil {
+		return err
+	}
+	reload := func() error {
+		next, err := mirrorSettings(configFile, cmd.Flags())
+		if err := cmp.Or(err, next.Validate()); err != nil {
+			return err
+		}
+		if err := h.Reload(next.Ports); err != nil {
+			return err
+		}
+		m.Reload(cmd.Context(), next)
+		return nil
+	}
+	relaxTimers()
+	err = hosted{host: h, dir: settings.Data, serve: m.Serve, hangups: hangups, reload: reload}.run(cmd.Context())
+	return errors.Join(err, m.Close())
 }
 
 // exactValue spells out a flag's value, where String may round it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/mirror"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 func TestMirrorFlagsOverrideTheFileAndTheFileTheEnvironment(t *testing.T) {
@@ -21,7 +22,7 @@ func TestMirrorFlagsOverrideTheFileAndTheFileTheEnvironment(t *testing.T) {
 	if err := flags.Parse([]string{"--data", "flag", "--no-relay=false", "--disk-limit", "1234567891"}); err != nil {
 		t.Fatal(err)
 	}
-	want := mirror.Config{Repo: "/file.toml", Key: "/environment.key", Data: "flag", Listen: ":1", UploadLimit: 1e6, DiskLimit: 1234567891}
+	want := mirror.Config{Repo: "/file.toml", Key: "/environment.key", Data: "flag", Ports: host.Ports{Listen: ":1"}, UploadLimit: 1e6, DiskLimit: 1234567891}
 	if got, err := mirrorSettings(file, flags); !reflect.DeepEqual(got, want) || err != nil {
 		t.Errorf("got %+v, %v", got, err)
 	}

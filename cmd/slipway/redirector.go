@@ -2,19 +2,15 @@ package main
 
 import (
 	"cmp"
-	"net"
-	"os"
-	"os/signal"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/read/redirector"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 func init() { register(newRedirectorCommand) }
@@ -38,9 +34,12 @@ SIGHUP rereads the certificate.`,
   slipway redirector --listen :80 --peer http://b.example.org --peer http://c.example.org`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			hangups := make(chan os.Signal, 1) // keeps one that comes during the start
-			signal.Notify(hangups, syscall.SIGHUP)
+			hangups := catchHangups()
 			c, err := redirectorConfig(configFile, given, cmd.Flags())
+			if err != nil {
+				return err
+			}
+			h, err := host.New(host.Config{Ports: c.Ports, Peers: c.Peers, Logger: c.Logger})
 			if err != nil {
 				return err
 			}
@@ -49,32 +48,20 @@ SIGHUP rereads the certificate.`,
 			if err != nil {
 				return err
 			}
-			go func() {
-				for range hangups {
-					if err := r.Reload(); err != nil {
-						c.Logger.Warn("the certificate was not reloaded", "cause", err)
-					}
-				}
-			}()
-			listener, err := net.Listen("tcp", c.Listen)
-			if err != nil {
-				return err
-			}
-			return r.Serve(cmd.Context(), listener)
+			reload := func() error { return h.Reload(c.Ports) }
+			return hosted{host: h, dir: r.Dir(), serve: r.Serve, hangups: hangups, reload: reload}.run(cmd.Context())
 		},
 	}
 	flags := cmd.Flags()
-	flags.Var((*mirror.Address)(&given.Listen), "listen", "where to serve, such as :8080")
 	flags.StringArrayVar(&given.Peers, "peer", nil, "the `URL` of another redirector under the same name; repeatable")
 	flags.StringArrayVar(&given.Paths, "path", nil, "answer only for the files that match this `pattern`, in gitignore's syntax; repeatable")
 	flags.StringVar(&given.Data, "data", "", "the `folder` for the cache; by default in the state folder")
 	flags.Var(&given.Size, "size", "the most disk for the cache; 2GB by default")
 	flags.StringVar(&given.GeoIP, "geoip", "", "prefer mirrors in the reader's country or continent, by this MaxMind DB `file`")
 	flags.BoolVar(&given.HTTPSOnly, "https-only", false, "send readers only to HTTPS servers")
-	flags.StringVar(&given.TLSCert, "tls-cert", "", "serve HTTPS, with the certificate chain in this PEM `file`")
-	flags.StringVar(&given.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
 	flags.StringVar(&given.AccessLog, "access-log", "", "append a line for each request to this `file`, or - for standard output")
 	flags.StringVar(&configFile, "config", "", "read settings from this TOML `file`")
+	addHostFlags(flags)
 	addProxyFlag(flags)
 	return cmd
 }
@@ -86,20 +73,18 @@ func redirectorConfig(configFile string, given redirector.Settings, flags *pflag
 			return c, err
 		}
 	}
-	override(flags, "listen", &c.Listen, given.Listen)
+	applyHostFlags(flags, &c.Ports)
 	override(flags, "peer", &c.Peers, given.Peers)
 	override(flags, "path", &c.Paths, given.Paths)
 	override(flags, "data", &c.Data, given.Data)
 	override(flags, "size", &c.Size, given.Size)
 	override(flags, "geoip", &c.GeoIP, given.GeoIP)
 	override(flags, "https-only", &c.HTTPSOnly, given.HTTPSOnly)
-	override(flags, "tls-cert", &c.TLSCert, given.TLSCert)
-	override(flags, "tls-key", &c.TLSKey, given.TLSKey)
 	override(flags, "access-log", &c.AccessLog, given.AccessLog)
 	if err := parseRepeated(flags, "trusted-proxy", &c.TrustedProxies); err != nil {
 		return c, err
 	}
-	if c.Listen == "" {
+	if c.Listen+c.TLSListen == "" {
 		return c, fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080")
 	}
 	c.State, c.Logger = cmp.Or(shared.state, c.State, stateDir()), newLogger()
@@ -110,10 +95,4 @@ func redirectorConfig(configFile string, given redirector.Settings, flags *pflag
 	}
 	c.Repository, err = config.LoadRepo(c.Repo)
 	return c, err
-}
-
-func override[T any](flags *pflag.FlagSet, name string, setting *T, value T) {
-	if flags.Changed(name) {
-		*setting = value
-	}
 }

@@ -2,10 +2,7 @@ package mirror
 
 import (
 	"cmp"
-	"fmt"
-	"net"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/harborline/slipway/internal/base/config"
@@ -13,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 // Config holds a mirror's settings. Each is also a flag of the mirror command.
@@ -20,15 +18,12 @@ type Config struct {
 	Repo          string         `toml:"repo"`
 	Key           string         `toml:"key"`
 	Data          string         `toml:"data"`
-	Listen        Address        `toml:"listen"`
 	Advertise     URL            `toml:"advertise"`
 	NoRelay       bool           `toml:"no_relay"`
 	DownloadLimit units.Rate     `toml:"download_limit"`
 	UploadLimit   units.Rate     `toml:"upload_limit"`
 	DiskLimit     units.Bytes    `toml:"disk_limit"`
 	Memory        units.Bytes    `toml:"memory"`
-	TLSCert       string         `toml:"tls_cert"`
-	TLSKey        string         `toml:"tls_key"`
 	Drain         units.Duration `toml:"drain"`
 	Seed          string         `toml:"seed"`
 	Once          bool           `toml:"once"`
@@ -40,6 +35,7 @@ type Config struct {
 	// KeepTags lets readers of tagged versions use this mirror, and a recovery find them there. It is off since
 	// tags can double the disk needed for each full rebuild. Turn it on with room to spare. See journal/tags.md.
 	KeepTags bool `toml:"keep_tags"`
+	host.Ports
 	serve.Settings
 }
 
@@ -50,12 +46,13 @@ func LoadConfig(path string) (Config, error) {
 	if err := config.Decode(path, &c); err != nil {
 		return Config{}, err
 	}
-	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed, &c.TLSCert, &c.TLSKey} {
+	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed} {
 		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(filepath.Dir(path), *setting)
 		}
 	}
 	c.ResolvePaths(path)
+	c.StartFrom(path)
 	return c, nil
 }
 
@@ -72,8 +69,6 @@ func (c Config) Validate() error {
 		return fail.As(fail.ErrUsage, "an upload limit of %v serves nobody: give 1kB/s or more, as in 200Mbit", c.UploadLimit)
 	case c.Memory > 0 && c.Memory < serve.DefaultMemory:
 		return fail.As(fail.ErrUsage, "a mirror needs more memory than %v: give --memory 200MiB or more, as in 4GB", c.Memory)
-	case (c.TLSCert == "") != (c.TLSKey == ""):
-		return fail.As(fail.ErrUsage, "give both --tls-cert and --tls-key, or neither")
 	case len(c.Source) > 0 && c.Key != "" && !c.Once:
 		return fail.As(fail.ErrUsage, "a mirror with --source stays out of the fleet: leave out --key, and unset SLIPWAY_KEY")
 	case c.Seed != "" && inside(c.Seed, c.Data):
@@ -119,19 +114,6 @@ func resolve(path string) string {
 	return path
 }
 
-// Address is a place to listen, as HOST:PORT or :PORT.
-type Address string
-
-// Set parses an address.
-func (a *Address) Set(text string) error {
-	_, port, _ := net.SplitHostPort(text)
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-		return fmt.Errorf("%q is not an address: write it like :8080, 127.0.0.1:8080 or [::1]:8080", text)
-	}
-	*a = Address(text)
-	return nil
-}
-
 // URL is a mirror's public address, path prefix included.
 type URL string
 
@@ -145,17 +127,10 @@ func (u *URL) Set(text string) error {
 	return nil
 }
 
-func (a Address) String() string { return string(a) }
-func (u URL) String() string     { return string(u) }
-
-// Type names the flag's argument in help.
-func (Address) Type() string { return "address" }
+func (u URL) String() string { return string(u) }
 
 // Type names the flag's argument in help.
 func (URL) Type() string { return "URL" }
-
-// UnmarshalText reads what Set does.
-func (a *Address) UnmarshalText(text []byte) error { return a.Set(string(text)) }
 
 // UnmarshalText reads what Set does.
 func (u *URL) UnmarshalText(text []byte) error { return u.Set(string(text)) }

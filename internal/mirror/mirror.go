@@ -56,7 +56,6 @@ type Mirror struct {
 	floor   *floor
 	fleet   *membership // nil without a key
 	server  *serve.Server
-	tuning  serve.Tuning // the server's first
 	reloads chan Config
 
 	// informed is closed once the mirror has asked what it missed while it was stopped.
@@ -83,9 +82,6 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	m.informed = make(chan struct{})
 	m.repairStarved = make(chan struct{}, 1)
 	m.reloads = make(chan Config)
-	if m.tuning, err = c.tuning(); err != nil {
-		return nil, err
-	}
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	if c.TrustOwnDisk {
 		m.floor.trustDisk()
@@ -186,7 +182,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	m.server = serve.New(serve.Config{
 		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
-		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, Tuning: m.tuning, Settings: m.config.Settings,
+		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, HTTPS: m.config.HasTLS(), Tuning: m.config.tuning(), Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
 

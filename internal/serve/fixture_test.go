@@ -26,7 +26,9 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -87,7 +89,8 @@ func newSite(t testing.TB, configure ...func(*Config)) *site {
 	s.server = New(c)
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	s.url = "http://" + ln.Addr().String()
-	if c.Certificate != nil {
+	if c.HTTPS {
+		ln = conns.WithTLS(ln, &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(testnet.Certificate("first")))}})
 		s.url = "https://" + ln.Addr().String()
 	}
 	s.client = wire.NewClient(s.url, nil)

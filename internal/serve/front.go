@@ -58,6 +58,9 @@ func (x Exchange) Reply() http.ResponseWriter { return x.reply }
 // Client returns the client's address, behind any trusted proxies.
 func (x Exchange) Client() netip.Addr { return x.reply.client }
 
+// IsSecure reports whether the request came over TLS.
+func (x Exchange) IsSecure() bool { return x.reply.conn.IsSecure() }
+
 // HungUp reports whether the client has stopped sending, as one has that gave up while this server was frozen.
 func (x Exchange) HungUp() bool { return x.reply.conn != nil && x.reply.conn.HungUp() }
 

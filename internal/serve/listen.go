@@ -3,7 +3,6 @@ package serve
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/host"
 	"github.com/harborline/slipway/internal/serve/uplink"
 )
 
@@ -21,8 +21,6 @@ const defaultDrain = 2 * time.Second
 type Tuning struct {
 	// UploadLimit caps everything that Run sends. Zero means no cap.
 	UploadLimit units.Rate
-	// Certificate, if the server starts with one, makes it speak HTTPS.
-	Certificate *tls.Certificate
 	// Drain is how long responses under way get once the server is told to stop; by default 2 s.
 	Drain time.Duration
 }
@@ -30,7 +28,6 @@ type Tuning struct {
 // Tune replaces [Config.Tuning].
 func (s *Server) Tune(t Tuning) {
 	s.port.Link.SetLimit(t.UploadLimit)
-	s.port.SetCertificate(t.Certificate)
 	s.drain.Store(int64(cmp.Or(t.Drain, defaultDrain)))
 }
 
@@ -48,6 +45,9 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return errors.Join(err, ln.Close())
 	}
 	defer closeLog()
+	if listener, ok := ln.(*host.Listener); ok {
+		s.status.host.Store(listener)
+	}
 	defer s.reader.copies.Clear()
 	s.Board.OnTakedown(s.withholdTakenDown, s.forgetTakenDown)
 	return s.port.Serve(ctx, ln, s, func() time.Duration {
@@ -55,6 +55,9 @@ func Run(ctx context.Context, ln net.Listener, s *Server) error {
 		return time.Duration(s.drain.Load())
 	})
 }
+
+// HostProblems is [host.Listener.Problems].
+func (s *Server) HostProblems() []string { return s.status.host.Load().Problems() }
 
 // admit finds room for a request, or refuses it.
 func (s *Server) admit(w *reply, r *http.Request, class uplink.Class) error {

@@ -28,7 +28,6 @@ import (
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/copies"
 	"github.com/harborline/slipway/internal/serve/uplink"
-	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // everyWay runs a test for each way in which stored bytes reach a socket.
@@ -51,7 +50,7 @@ func (s *site) exhaustMemory() {
 	}
 }
 
-func withTLS(c *Config) { c.Certificate = new(must(tls.X509KeyPair(testnet.Certificate("first")))) }
+func withTLS(c *Config) { c.HTTPS = true }
 
 // begin starts a download, and reads none of it.
 func (s *site) begin(path string) io.Reader {

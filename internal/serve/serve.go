@@ -118,6 +118,8 @@ type Config struct {
 	// Memory is what the whole process may use, of which the Server takes its part.
 	// The default is [DefaultMemory] on a mirror, and four times that on an origin node.
 	Memory units.Bytes
+	// HTTPS says that connections may use TLS, which takes more of that.
+	HTTPS bool
 	// MaxConnections defaults to what fits the memory and the limit on open files.
 	MaxConnections int
 	Tuning
@@ -155,7 +157,7 @@ func New(c Config) *Server {
 		link.Received = func() uint64 { return c.Node.Status().FetchedBytes }
 	}
 	s := &Server{Config: c, limits: newLimits(size), urls: newURLLayout(c)}
-	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Certificate: c.Certificate, Link: link, Logger: c.Logger})
+	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Link: link, Logger: c.Logger})
 	s.Tune(c.Tuning)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.gate = &objectGate{store: c.Store, board: c.Board, isPublic: c.IsPublic, whySilenced: c.Silenced, whyClosed: c.Withholds}
@@ -255,6 +257,10 @@ func mayHalfClose(r *http.Request, class uplink.Class) bool {
 }
 
 func (s *Server) dispatch(rt *route, w *reply, r *http.Request, rest string) error {
+	if challenge := s.status.host.Load().Challenge(r.URL.Path); challenge != nil {
+		challenge.ServeHTTP(w, r)
+		return nil
+	}
 	protocol := r.Header[wire.HeaderProtocol]
 	byHash := slices.Contains(pathsByHash, rt.path)
 	switch {

@@ -66,7 +66,7 @@ func sizeWithin(c Config, files int) size {
 	if c.ScratchDir != "" {
 		s.copies = max(memory, 256<<20)
 	}
-	if c.Certificate != nil {
+	if c.HTTPS {
 		s.connectionBytes = tlsBytes
 	}
 	s.connections = cmp.Or(c.MaxConnections, min(sockets, memory/2/s.connectionBytes))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/release"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/serve/host"
 	"github.com/harborline/slipway/internal/serve/pages"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
@@ -32,6 +34,7 @@ type statusHandler struct {
 	versions *versionGate
 	limits   *limits
 	port     *conns.Port
+	host     atomic.Pointer[host.Listener] // or nil
 	urls     *urlLayout
 	fleet    *fleetCache // or nil
 	settings Settings
@@ -85,7 +88,7 @@ func (s *statusHandler) status(ctx context.Context) (wire.Status, trust.SignedRo
 	if problem := s.port.Problem(); problem != "" {
 		st.Problems = append(st.Problems, problem)
 	}
-	st.Problems = plainProblems(st.Problems)
+	st.Problems = plainProblems(append(st.Problems, s.host.Load().Problems()...))
 	return st, root
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/harborline/slipway/internal/serve/conns"
 	"github.com/harborline/slipway/internal/serve/pages"
 )
 
@@ -13,14 +14,13 @@ import (
 type urlLayout struct {
 	public  string // [Config.PublicURL]
 	prefix  string // its path
-	https   bool
 	aliases []Alias
 	// onlyTree says that the top is the tree's, as on a redirector, and there are no pages about the server.
 	onlyTree bool
 }
 
 func newURLLayout(c Config) *urlLayout {
-	u := &urlLayout{public: strings.TrimRight(c.PublicURL, "/"), https: c.Certificate != nil, aliases: c.Unpinned}
+	u := &urlLayout{public: strings.TrimRight(c.PublicURL, "/"), aliases: c.Unpinned}
 	if public, err := url.Parse(u.public); err == nil {
 		u.prefix = public.Path
 	}
@@ -76,7 +76,7 @@ func (u *urlLayout) baseURL(r *http.Request) string {
 	if u.public != "" {
 		return u.public
 	}
-	if u.https {
+	if conns.Of(r.Context()).IsSecure() {
 		return "https://" + r.Host
 	}
 	return "http://" + r.Host

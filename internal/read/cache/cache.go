@@ -69,6 +69,8 @@ type Config struct {
 	MostlyLookups bool
 	// Sources, if any, are the only servers used, in this order.
 	Sources []string
+	// HTTPS is as in [serve.Config].
+	HTTPS bool
 	// Timeout is how long a miss goes on with no byte from any source.
 	Timeout    time.Duration
 	HTTPClient *http.Client
@@ -244,7 +246,7 @@ func (c *Cache) ServerConfig() serve.Config {
 	content := content{c.fetcher, c.versions}
 	return serve.Config{
 		Store: content, Fetcher: content, Board: c.board, Node: node{c},
-		Informed: c.versions.informed, Logger: c.config.Logger, Settings: c.config.Settings,
+		Informed: c.versions.informed, Logger: c.config.Logger, Settings: c.config.Settings, HTTPS: c.config.HTTPS,
 	}
 }
 

@@ -1,7 +1,6 @@
 package redirector
 
 import (
-	"crypto/tls"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/host"
 )
 
 // DefaultSize is that of the cache.
@@ -20,9 +20,9 @@ const DefaultSize units.Bytes = 2_000_000_000
 
 // Settings are what an operator chooses, in flags or in a config file. docs/redirector.md explains them.
 type Settings struct {
-	Repo   string `toml:"repo"`
-	State  string `toml:"state"`
-	Listen string `toml:"listen"`
+	Repo  string `toml:"repo"`
+	State string `toml:"state"`
+	host.Ports
 	// Paths, if any, are patterns in gitignore's syntax of the only files that it answers for.
 	Paths []string `toml:"path"`
 	Peers []string `toml:"peer"`
@@ -32,9 +32,6 @@ type Settings struct {
 	// GeoIP is a database of countries in MaxMind's format.
 	GeoIP     string `toml:"geoip"`
 	HTTPSOnly bool   `toml:"https_only"`
-	// With TLSCert and TLSKey it speaks HTTPS.
-	TLSCert string `toml:"tls_cert"`
-	TLSKey  string `toml:"tls_key"`
 
 	TrustedProxies []serve.Network `toml:"trusted_proxy"`
 	AccessLog      string          `toml:"access_log"`
@@ -54,11 +51,12 @@ func LoadSettings(file string) (s Settings, _ error) {
 	if err := config.Decode(file, &s); err != nil {
 		return s, err
 	}
-	for _, path := range []*string{&s.Repo, &s.State, &s.Data, &s.GeoIP, &s.TLSCert, &s.TLSKey, &s.AccessLog} {
+	for _, path := range []*string{&s.Repo, &s.State, &s.Data, &s.GeoIP, &s.AccessLog} {
 		if *path != "" && *path != "-" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(filepath.Dir(file), *path)
 		}
 	}
+	s.StartFrom(file)
 	return s, nil
 }
 
@@ -81,19 +79,4 @@ func (s Settings) pathRules() (*pathlist.Rules, error) {
 		return nil, fail.As(fail.ErrUsage, "%s", strings.Replace(err.Error(), "--exclude", "--path", 1))
 	}
 	return rules.CommandLine(), nil
-}
-
-// certificate returns nil if there is to be no HTTPS.
-func (s Settings) certificate() (*tls.Certificate, error) {
-	if s.TLSCert+s.TLSKey == "" {
-		return nil, nil
-	}
-	if s.TLSCert == "" || s.TLSKey == "" {
-		return nil, fail.As(fail.ErrUsage, "HTTPS needs both --tls-cert and --tls-key")
-	}
-	certificate, err := tls.LoadX509KeyPair(s.TLSCert, s.TLSKey)
-	if err != nil {
-		return nil, fail.As(fail.ErrUsage, "--tls-cert and --tls-key: %w", err)
-	}
-	return &certificate, nil
 }

@@ -131,7 +131,7 @@ func (d *deliverer) cameByHTTPS(r *request) bool {
 	if scheme := r.Header["X-Forwarded-Proto"]; scheme != nil && d.server.IsProxy(conns.AddressOf(r.RemoteAddr)) {
 		return scheme[0] == "https"
 	}
-	return d.server.Certificate != nil
+	return r.IsSecure()
 }
 
 // choose returns the mirror for a download, unless there is none, or the client's last one seems to have failed it.

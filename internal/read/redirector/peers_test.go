@@ -24,7 +24,7 @@ type betweenDoors struct {
 
 func (b betweenDoors) RoundTrip(r *http.Request) (*http.Response, error) {
 	for _, to := range b.all {
-		if r.URL.Host == to.config.Listen && to != b.from && (to.cutOff.Load() || b.from.cutOff.Load()) {
+		if r.URL.Host == string(to.config.Listen) && to != b.from && (to.cutOff.Load() || b.from.cutOff.Load()) {
 			<-r.Context().Done()
 			return nil, r.Context().Err()
 		}

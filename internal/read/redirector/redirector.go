@@ -53,6 +53,7 @@ const (
 // A Redirector has its folders open.
 type Redirector struct {
 	Config
+	dir    string
 	cache  *cache.Cache
 	server *serve.Server
 	stop   context.CancelFunc
@@ -68,8 +69,7 @@ type Redirector struct {
 func Open(c Config) (_ *Redirector, err error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	paths, errPaths := c.pathRules()
-	certificate, errTLS := c.certificate()
-	if err := cmp.Or(errPaths, errTLS, c.checkPeers()); err != nil {
+	if err := cmp.Or(errPaths, c.checkPeers()); err != nil {
 		return nil, err
 	}
 	var geo *pool.GeoIP
@@ -83,6 +83,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.dir = dir
 	seen, err := r.cache.Reader().Floor()
 	if err != nil {
 		return nil, errors.Join(err, r.cache.Close())
@@ -94,7 +95,7 @@ func Open(c Config) (_ *Redirector, err error) {
 
 	serving := r.cache.ServerConfig()
 	status := &statusHandler{Node: serving.Node}
-	serving.Node, serving.Certificate, serving.Memory = status, certificate, memory
+	serving.Node, serving.HTTPS, serving.Memory = status, c.HasTLS(), memory
 	r.server = serve.New(serving)
 
 	var running context.Context
@@ -106,7 +107,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.offer = newOffer(r.server, r.mirrors, floor, c.Logger)
 	r.history = newHistory(r.cache, r.server, r.offer)
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
-	status.offer, status.mirrors, status.group = r.offer, r.mirrors, r.group
+	status.server, status.offer, status.mirrors, status.group = r.server, r.offer, r.mirrors, r.group
 
 	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
 	tree := &treeHandler{server: r.server, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
@@ -120,7 +121,7 @@ func (r *Redirector) openCache() (dir string, err error) {
 	if err != nil {
 		return "", err
 	}
-	dir = filepath.Join(state, "redirector", object.Sum([]byte(r.Repository.RootKey + "\n" + r.Listen)).String()[:16])
+	dir = filepath.Join(state, "redirector", object.Sum([]byte(r.Repository.RootKey + "\n" + string(cmp.Or(r.Listen, r.TLSListen)))).String()[:16])
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
@@ -169,11 +170,5 @@ func (r *Redirector) warm(ctx context.Context) {
 	}
 }
 
-// Reload reads the certificate again.
-func (r *Redirector) Reload() error {
-	certificate, err := r.certificate()
-	if err == nil {
-		r.server.Tune(serve.Tuning{Certificate: certificate})
-	}
-	return err
-}
+// Dir is the redirector's own folder, within the state folder.
+func (r *Redirector) Dir() string { return r.dir }

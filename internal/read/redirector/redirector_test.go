@@ -560,7 +560,6 @@ func TestBadSettingsAreRefused(t *testing.T) {
 	for name, s := range map[string]Settings{
 		"a bad pattern":  {Paths: []string{"[a"}},
 		"a bad peer":     {Peers: []string{"b.example.org"}},
-		"half of TLS":    {TLSCert: "cert.pem"},
 		"no database":    {GeoIP: "absent.mmdb"},
 		"another format": {GeoIP: "redirector.go"},
 	} {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/serve/host"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -65,7 +66,7 @@ func simulate(t *testing.T, test func(*site)) {
 func (s *site) newDoor() *door {
 	address := s.network.NewAddress()
 	return &door{site: s, url: "http://" + address, stop: func() {}, config: Config{
-		Settings:   Settings{Listen: address, State: s.t.TempDir()},
+		Settings:   Settings{Ports: host.Ports{Listen: host.Address(address)}, State: s.t.TempDir()},
 		Repository: s.Config, HTTPClient: s.HTTPClient, Logger: slog.New(slog.DiscardHandler),
 	}}
 }
@@ -73,7 +74,7 @@ func (s *site) newDoor() *door {
 // start starts the redirector, or restarts it.
 func (d *door) start() {
 	d.stop()
-	listener := d.site.network.ListenAt(d.config.Listen)
+	listener := d.site.network.ListenAt(string(d.config.Listen))
 	r := must(Open(d.config))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)

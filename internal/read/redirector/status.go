@@ -15,6 +15,7 @@ import (
 // The statusHandler says how the redirector is. It wraps the cache's [serve.Node], so that /metrics counts the same problems.
 type statusHandler struct {
 	serve.Node
+	server  *serve.Server
 	offer   *offer
 	mirrors *pool.Pool
 	group   *peers.Group
@@ -57,7 +58,7 @@ func (s *statusHandler) report() report {
 	}
 	absent, noIndex := s.group.Health()
 	r.Healthy = r.Version != 0 && readable && noIndex == nil
-	r.Problems = slices.Concat(s.Node.Status().Problems, absent, s.mirrors.Problems())
+	r.Problems = slices.Concat(s.Node.Status().Problems, absent, s.server.HostProblems(), s.mirrors.Problems())
 	if noIndex != nil {
 		r.Problems = append(r.Problems, "No index can be given: "+noIndex.Error())
 	}

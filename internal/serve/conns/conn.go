@@ -40,10 +40,14 @@ type Conn struct {
 var connections atomic.Uint64
 
 func (p *Port) newConn(socket net.Conn) *Conn {
+	secure, isSecure := socket.(secureSocket)
+	if isSecure {
+		socket = secure.Conn
+	}
 	c := &Conn{Number: connections.Add(1), port: p, flow: p.Link.Open(socket), peer: hostOf(AddressOf(socket.RemoteAddr().String()))}
 	c.Conn = c.flow
-	if p.tls != nil {
-		c.Conn = tls.Server(underTLS{c.flow, &c.closing}, p.tls)
+	if isSecure {
+		c.Conn = tls.Server(underTLS{c.flow, &c.closing}, secure.config)
 	}
 	c.head = headReader{socket: c.Conn, memory: p.heads}
 	return c
@@ -138,7 +142,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 }
 
 // CanWriteFrom reports whether [Conn.WriteFrom] works on this connection.
-func (c *Conn) CanWriteFrom() bool { return c.port.tls == nil && c.flow.CanWriteFrom() }
+func (c *Conn) CanWriteFrom() bool { return !c.IsSecure() && c.flow.CanWriteFrom() }
 
 // AwaitRoom is [uplink.Flow.AwaitRoom].
 func (c *Conn) AwaitRoom(length int) { c.flow.AwaitRoom(length) }

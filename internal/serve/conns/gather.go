@@ -10,7 +10,7 @@ import (
 // chunk: its first 4 KiB, the rest, and the line's end. Each takes its own way through the network
 // stack and may wake the receiver, which costs more than the bytes do. Here they are made as one.
 func (c *Conn) WriteAtOnce(w http.ResponseWriter, body []byte) (int, error) {
-	if c.port.tls != nil || len(body) == 0 {
+	if c.IsSecure() || len(body) == 0 {
 		return w.Write(body)
 	}
 	g := gatherers.Get().(*gatherer)

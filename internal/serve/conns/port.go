@@ -4,13 +4,11 @@ package conns
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,8 +35,6 @@ type Options struct {
 	Connections int
 	// HeadMemory is shared by request heads that are larger than any ordinary client's.
 	HeadMemory int64
-	// Certificate, if set, makes the port speak HTTPS.
-	Certificate *tls.Certificate
 	// Link describes the uplink. The port sets its Crowded.
 	Link   uplink.Options
 	Logger *slog.Logger
@@ -48,12 +44,10 @@ type Options struct {
 type Port struct {
 	Link *uplink.Link
 
-	log         *slog.Logger
-	table       *table
-	heads       *semaphore.Weighted
-	tls         *tls.Config // nil for plain HTTP
-	certificate atomic.Pointer[tls.Certificate]
-	overload    overload
+	log      *slog.Logger
+	table    *table
+	heads    *semaphore.Weighted
+	overload overload
 }
 
 // NewPort returns a port that doesn't serve yet.
@@ -61,10 +55,6 @@ func NewPort(o Options) *Port {
 	p := &Port{log: o.Logger, table: newTable(o.Connections), heads: semaphore.NewWeighted(o.HeadMemory)}
 	o.Link.Crowded = p.table.crowded
 	p.Link = uplink.New(o.Link)
-	if o.Certificate != nil {
-		p.SetCertificate(o.Certificate)
-		p.tls = p.tlsConfig()
-	}
 	return p
 }
 

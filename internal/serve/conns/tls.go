@@ -3,6 +3,7 @@ package conns
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/serve/uplink"
@@ -10,15 +11,29 @@ import (
 
 const useHTTPS = "HTTP/1.0 400 Bad Request\r\nContent-Length: 23\r\n\r\nthis port speaks HTTPS\n"
 
-// SetCertificate replaces the certificate of a port that has one, for new connections.
-func (p *Port) SetCertificate(c *tls.Certificate) { p.certificate.Store(c) }
+// WithTLS returns a listener whose connections a [Port] speaks HTTPS on. The port adds TLS itself, above its pacing.
+func WithTLS(ln net.Listener, config *tls.Config) net.Listener { return secureListener{ln, config} }
 
-func (p *Port) tlsConfig() *tls.Config {
-	return &tls.Config{
-		NextProtos:     []string{"http/1.1", "http/1.0"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.certificate.Load(), nil },
-	}
+type secureListener struct {
+	net.Listener
+	config *tls.Config
 }
+
+type secureSocket struct {
+	net.Conn
+	config *tls.Config
+}
+
+func (l secureListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return secureSocket{socket, l.config}, nil
+}
+
+// IsSecure reports whether the connection speaks HTTPS. It may be nil.
+func (c *Conn) IsSecure() bool { return c != nil && c.Conn != net.Conn(c.flow) }
 
 // isPlainHTTP reports whether a read failed because the client doesn't speak TLS at all.
 func isPlainHTTP(err error) bool {
