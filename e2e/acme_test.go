@@ -25,7 +25,7 @@ func newAuthority(t *testing.T, validity time.Duration) *authority {
 	a.write("tree/a_1.deb", "package")
 	a.publish()
 	a.plain, a.secure = a.address(), a.address()
-	directory, management, dns := a.address(), a.address(), a.address()
+	directory, management, dns := a.address(), a.address(), testport.Addr(t, "127.0.0.2") // the UDP port is held on 127.0.0.1
 	certificate, key := testnet.Certificate("pebble")
 	a.write("pebble.pem", string(certificate))
 	a.write("pebble.key", string(key))
