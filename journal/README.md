@@ -129,6 +129,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [redirector](redirector.md) | How does a download link last, and never splice? |
 | | [immutable](immutable.md) | Which paths may be resumed blindly? |
 | | [visits](visits.md) | Where does a visit end? |
+| | [host](host.md) | Who owns the ports and certificates, and how does ACME work under a shared name? |
 | | [redirector-liveness](redirector-liveness.md) | How does a redirector know which mirrors are alive? |
 | | [redirector-peers](redirector-peers.md) | How do three redirectors agree? |
 | | [cdn](cdn.md) | How is an unchanged package a hit in every version? |
