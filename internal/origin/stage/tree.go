@@ -216,25 +216,46 @@ func (o Objects) extendFolder(ctx context.Context, stage state.Stage, name strin
 	}
 	folder.Kind = manifest.Dir
 	var edits []manifest.Change
-	live := stage.Revisions
-	for e, err := range tree.List(ctx, folder, "") {
-		if err != nil {
+	if len(added) == 0 || !isTidy(ctx, tree, stage) {
+		if edits, err = tidy(ctx, tree, stage, folder); err != nil {
 			return manifest.Entry{}, err
-		}
-		for len(live) > 0 && nameOf(live[0].Number) < e.Name {
-			live = live[1:]
-		}
-		if len(live) == 0 || e.Name != nameOf(live[0].Number) {
-			edits = append(edits, manifest.Change{Path: e.Name})
-		} else if name == changesDir && e.Stamp != takedown.Exempt { // as release 0.6.0 stored it
-			e.Stamp = takedown.Exempt
-			edits = append(edits, manifest.Change{Path: e.Name, New: e})
 		}
 	}
 	for i, r := range added {
 		edits = append(edits, manifest.Change{Path: nameOf(stage.Last + 1 + uint64(i)), New: part(r)})
 	}
 	return manifest.Tree{Nodes: tree.Nodes, Root: folder.Tree}.Place(ctx, listed(edits), 1, put)
+}
+
+// isTidy reports whether a stage's tree has no revision that has ended, and none as release 0.6.0 stored it. It reads a few nodes.
+func isTidy(ctx context.Context, tree manifest.Tree, stage state.Stage) bool {
+	changes, err := tree.Find(ctx, changesDir)
+	if err != nil || len(stage.Revisions) == 0 || changes.Count != uint64(len(stage.Revisions)) {
+		return false
+	}
+	// Each later release has marked all that it found.
+	newest, err := tree.Child(ctx, changes, nameOf(stage.Revisions[len(stage.Revisions)-1].Number))
+	return err == nil && newest.Stamp == takedown.Exempt
+}
+
+// tidy returns the edits that make one of the tree's folders so.
+func tidy(ctx context.Context, tree manifest.Tree, stage state.Stage, folder manifest.Entry) (edits []manifest.Change, _ error) {
+	live := stage.Revisions
+	for e, err := range tree.List(ctx, folder, "") {
+		if err != nil {
+			return nil, err
+		}
+		for len(live) > 0 && nameOf(live[0].Number) < e.Name {
+			live = live[1:]
+		}
+		if len(live) == 0 || e.Name != nameOf(live[0].Number) {
+			edits = append(edits, manifest.Change{Path: e.Name})
+		} else if folder.Name == changesDir && e.Stamp != takedown.Exempt {
+			e.Stamp = takedown.Exempt
+			edits = append(edits, manifest.Change{Path: e.Name, New: e})
+		}
+	}
+	return edits, nil
 }
 
 func listed(changes []manifest.Change) commit.Changes {

@@ -37,7 +37,7 @@ func (s *State) restoreStages(kept Stages) {
 	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First, OpenNames: kept.OpenNames}
 	for i := range s.Staged.Open {
 		stage := &s.Staged.Open[i]
-		stage.Last = s.Staged.Floor
+		stage.Last, stage.Revisions = s.Staged.Floor, slices.Clip(stage.Revisions)
 		stage.Suspended, stage.Spreading = true, false
 	}
 	s.Requests.undoStaged("its stage was lost when the origin was recovered", func(at control.StageRevision) bool {

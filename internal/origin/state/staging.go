@@ -87,7 +87,6 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	if s.AtVersion7() {
 		stage.Revisions = g.resized(stage.Revisions)
 	}
-	stage.Revisions = slices.Clip(stage.Revisions)
 	for _, a := range g.Additions {
 		if a.Refusal != nil {
 			s.Requests.refuse(a.By.Name, a.ID, a.Refusal.Err())
@@ -100,7 +99,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			if a.Name != "" {
 				made.Name = digest(a.By.Name, "name", a.Name)
 			}
-			stage.Revisions = append(stage.Revisions, made)
+			stage.Revisions = append(stage.Revisions, made) // in place, since a copy of the stage ends before it
 		}
 		at := &control.StageRevision{Name: stage.Name, Revision: stage.Last}
 		added := decision{Version: s.Head().Version, Made: a.Made, Counts: a.Counts, Staged: at, Digest: a.Digest}
