@@ -56,6 +56,7 @@ type leadership struct {
 	succession *succession.Succession
 	registrar  *registrar
 	returner   *returner
+	publishes  *publishService
 	expirer    *expirer
 	checker    *filecheck.Checker
 	replicator *replication.Leader
@@ -135,6 +136,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { l.returner.run(leader) })
+	duties.Go(func() { l.publishes.keepPreviewsCurrent(leader) })
 	duties.Go(func() { l.succession.WatchLinks(ctx) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })

@@ -236,7 +236,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.leadership = &leadership{
 		config: c, raft: raft, members: members, replica: r, gateway: n.gateway, probe: probe,
 		succession: n.succession, registrar: n.registrar, expirer: n.expirer, checker: checker,
-		replicator: replicator, moves: newMoveLimit(), returner: n.registrar.returner,
+		replicator: replicator, moves: newMoveLimit(), returner: n.registrar.returner, publishes: n.publishes,
 	}
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}

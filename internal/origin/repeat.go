@@ -216,8 +216,8 @@ func (p *publication) checkSameStages(earlier state.Result) error {
 
 // checkStagedAlready reports whether the request's stage or the head has its changes. It refuses one with a path that neither has.
 func (p *publication) checkStagedAlready(ctx context.Context, earlier control.StageRevision) (saved bool, _ error) {
-	g := &stageGroup{publishService: p.publishService, name: p.Stage}
-	if err := g.open(ctx); err != nil {
+	g := &stageGroup{publishService: p.publishService, leader: p.leader, name: p.Stage}
+	if err := g.look(ctx); err != nil {
 		return false, err
 	}
 	preview := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: g.preview.Root.Tree}

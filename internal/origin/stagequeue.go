@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -41,9 +40,10 @@ type stageQueues struct {
 	// changing is held for a stage from when it is read until the log has decided what follows from that.
 	changing keylock.Set[string]
 
-	mu       sync.Mutex
-	waiting  map[string][]*addition // a stage is here while a goroutine commits for it
-	previews map[string]stage.Preview
+	previews keptPreviews
+
+	mu      sync.Mutex
+	waiting map[string][]*addition // a stage is here while a goroutine commits for it
 }
 
 // add returns the outcome of a publish whose content has been checked.
@@ -52,7 +52,6 @@ func (q *stageQueues) add(ctx context.Context, p *publication) state.Result {
 	q.mu.Lock()
 	if q.waiting == nil {
 		q.waiting = map[string][]*addition{}
-		q.previews = map[string]stage.Preview{}
 	}
 	others, running := q.waiting[p.Stage]
 	q.waiting[p.Stage] = append(others, a)
@@ -66,10 +65,7 @@ func (q *stageQueues) add(ctx context.Context, p *publication) state.Result {
 func (q *stageQueues) commitWaiting(s *publishService, leader *leaderState, name string) {
 	var undecided []*addition
 	for {
-		open := s.replica.stages()
 		q.mu.Lock()
-		maps.DeleteFunc(q.previews, func(name string, p stage.Preview) bool { return open.Find(name).Tree != p.Stage })
-		g := &stageGroup{publishService: s, leader: leader, name: name, preview: q.previews[name]}
 		undecided = append(undecided, q.waiting[name]...)
 		q.waiting[name] = nil
 		if len(undecided) == 0 {
@@ -78,12 +74,7 @@ func (q *stageQueues) commitWaiting(s *publishService, leader *leaderState, name
 			return
 		}
 		q.mu.Unlock()
-
-		undecided = g.commit(undecided)
-
-		q.mu.Lock()
-		q.previews[name] = g.preview
-		q.mu.Unlock()
+		undecided = (&stageGroup{publishService: s, leader: leader, name: name}).commit(undecided)
 	}
 }
 
@@ -140,6 +131,7 @@ func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
 		return failAll(waiting, err)
 	}
 	defer unlock()
+	defer g.keepPreview(ctx)
 	if err := g.open(ctx); err != nil {
 		return failAll(waiting, err)
 	}
@@ -148,7 +140,7 @@ func (g *stageGroup) commit(waiting []*addition) (undecided []*addition) {
 	}
 	var sealing sync.WaitGroup
 	defer sealing.Wait()
-	sealing.Go(func() { _ = g.replica.store.Seal(ctx, g.preview.Root.Tree) }) // or else the next group makes it again
+	sealing.Go(func() { _ = g.replica.store.Seal(ctx, g.preview.Root.Tree) }) // a head start for keepPreview
 	if len(g.members) == 0 {
 		return waiting
 	}
@@ -185,11 +177,11 @@ func (g *stageGroup) read() {
 	}
 }
 
-// open reads the stage and the head, and makes the preview.
+// open reads the stage and the head, and makes the preview. The caller holds the stage's lock, and then calls keepPreview.
 func (g *stageGroup) open(ctx context.Context) error {
 	g.read()
 	w := g.replica.store.NewWriter()
-	preview, err := g.stageObjects().Preview(ctx, g.stages.Find(g.name), g.head, g.preview, w.Put)
+	preview, err := g.stageObjects().Preview(ctx, g.stages.Find(g.name), g.head, g.leader.stages.previews.get(g.name), w.Put)
 	if err := cmp.Or(w.Flush(), err); err != nil {
 		return err
 	}
@@ -277,7 +269,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	verdict.Size = revision.Size()
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
 	g.revisions = append(g.revisions, revision)
-	g.preview.Root, g.preview.Stage = result.Root, object.ID{} // until the log has the revision
+	g.preview.Root, g.preview.Of = result.Root, stage.Extent{} // until the log has the revision
 	return nil
 }
 
@@ -330,8 +322,7 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 	}
 	result := g.gateway.propose(state.Command{Staging: &staging})
 	if result.Err == nil {
-		g.preview.Stage = cmp.Or(staging.To.Tree, current.Tree)
-		g.preview.Revisions = len(current.Revisions) + len(g.revisions)
+		g.preview.Of = stage.ExtentOf(current, len(g.revisions))
 	}
 	return result
 }

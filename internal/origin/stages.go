@@ -131,8 +131,8 @@ func (p *publication) dryRunOnStage(ctx context.Context) state.Result {
 		return state.Result{Err: err}
 	}
 	defer p.activity.begin()()
-	g := &stageGroup{publishService: p.publishService, name: p.Stage}
-	if err := g.open(ctx); err != nil {
+	g := &stageGroup{publishService: p.publishService, leader: p.leader, name: p.Stage}
+	if err := g.look(ctx); err != nil {
 		return state.Result{Err: err}
 	}
 	if err := g.judge(&addition{publication: p, ctx: ctx}, new(state.Addition)); err != nil {

@@ -103,5 +103,15 @@ func (c reservedCatalog) SetLazily(key string, value []byte) error {
 	return wrapStep("write the catalog", c.reserve.Spend(func() error { return c.Catalog.SetLazily(key, value) }))
 }
 
+// HoldTree seals a tree, and keeps it as a reader keeps an expired version: until release, and not across a restart.
+func (s *Store) HoldTree(ctx context.Context, tree object.ID) (release func(), _ error) {
+	release = s.refs.AcquirePart(tree)
+	if err := s.change(func() error { return s.count(ctx, tree) }); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
 // AcquirePart keeps a node of an acquired version, and all beneath it, until release. The version may then be released.
 func (s *Store) AcquirePart(node object.ID) (release func()) { return s.refs.AcquirePart(node) }

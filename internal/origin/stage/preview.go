@@ -11,13 +11,12 @@ import (
 )
 
 // A Preview is a head with a stage's changes, which win any conflict. Publishes to the stage are judged on it.
-// No ref keeps it, since it can be made again.
+// No ref keeps it, since it can be made again. That reads every revision.
 type Preview struct {
 	Root manifest.Entry
 	Head object.ID
-	// Stage and Revisions say which changes it has: the stage's tree, and how many of its revisions counted.
-	Stage     object.ID
-	Revisions int
+	// Of says which revisions it has.
+	Of Extent
 	// Outdated says that a revision may have taken a path out, so that the head's should show there again.
 	Outdated bool
 
@@ -27,15 +26,26 @@ type Preview struct {
 	hidesHead bool
 }
 
+// An Extent tells a stage's set of revisions from every other that it has had.
+type Extent struct {
+	Last  uint64
+	Count int
+}
+
+// ExtentOf returns that of a stage once it has so many more revisions.
+func ExtentOf(stage state.Stage, more int) Extent {
+	return Extent{stage.Last + uint64(more), len(stage.Revisions) + more}
+}
+
 // Preview returns a stage's preview on a head, by way of the last one if that still applies.
 // The caller holds a lease.
 func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Head, last Preview, put func(object.Object) error) (Preview, error) {
-	p := Preview{Head: head.Tree, Stage: stage.Tree, Revisions: len(stage.Revisions), quiet: pathSet{}}
+	p := Preview{Head: head.Tree, Of: ExtentOf(stage, 0), quiet: pathSet{}}
 	if len(stage.Revisions) == 0 {
 		p.Root = manifest.Entry{Kind: manifest.Dir, Tree: head.Tree, Count: head.Count}
 		return p, nil
 	}
-	if last.Stage == p.Stage && last.Revisions == p.Revisions && !last.Outdated && o.carry(ctx, &last, head, put) {
+	if last.Of == p.Of && !last.Outdated && o.carry(ctx, &last, head, put) {
 		return last, nil
 	}
 	changes := func(yield func(manifest.Change, error) bool) {
