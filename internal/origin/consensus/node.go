@@ -317,8 +317,8 @@ func (n *Node) Unapplied() (entries [][]byte, err error) {
 // Compact snapshots the applied state and drops this node's entries up to index
 // through, so that it sends a laggard the snapshot instead. Every node should
 // call it when objects that those entries, or its last snapshot, name expire.
-// It returns at once, takes effect within about a second, and may be called from
-// Apply. The log stays bounded without it.
+// It returns at once, and may be called from Apply. It takes effect within about a second,
+// or if the snapshot is large, once a follower lags. The log stays bounded without it.
 func (n *Node) Compact(through uint64) {
 	n.do(func(r *replica.Replica) { r.Compact(through) })
 }

@@ -7,11 +7,15 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
 	maxLogBytes  = 32 << 20 // of applied entries
 	compactTicks = 10       // between snapshots, however often they are asked for
+	// After a snapshot, the next that no follower needs waits a tick for each restBytes of it. So their cost is
+	// a MiB a second, whatever the state's size.
+	restBytes = 1 << 20 / ticksPerSecond
 )
 
 // machine feeds the host's state machine, one task at a time.
@@ -25,6 +29,7 @@ type machine struct {
 	wantSnapshot  bool   // though the log is short
 	dropThrough   uint64 // at the next snapshot
 	nextSnapshot  int64
+	restUntil     int64
 }
 
 // A task is an entry to apply, or else a snapshot to restore.
@@ -117,7 +122,7 @@ func (r *Replica) finishEntry(e *pb.Entry, result any) {
 		r.noteMembership(r.membership)
 		if e.GetType() == pb.EntryConfChange {
 			r.reconfigureRaft()
-			m.wantSnapshot = true // raft refuses a snapshot that doesn't name its receiver
+			m.wantSnapshot, m.restUntil = true, 0 // raft refuses a snapshot that doesn't name its receiver
 		}
 	}
 	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(r.id), Entries: []*pb.Entry{e}})
@@ -133,7 +138,33 @@ func (r *Replica) snapshotDue() bool {
 	if !r.membership.founded() || m.applied < m.snapshotIndex || r.now < m.nextSnapshot {
 		return false
 	}
-	return m.wantSnapshot || m.applied-m.snapshotIndex >= r.keepEntries || m.logBytes >= maxLogBytes
+	if m.logBytes >= maxLogBytes {
+		return true
+	}
+	if r.now < m.restUntil {
+		return m.wantSnapshot && r.hasLaggard()
+	}
+	return m.wantSnapshot || m.applied-m.snapshotIndex >= r.keepEntries
+}
+
+// hasLaggard reports whether this node leads, and a follower may be sent entries or a snapshot whose objects are gone.
+func (r *Replica) hasLaggard() (found bool) {
+	if r.leaderState == nil {
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		f := r.leaderState.follower(id)
+		if id == r.id || !f.answered || r.now-f.replied > silenceTicks {
+			return
+		}
+		if progress.State == tracker.StateSnapshot {
+			isFetching := r.peer(id).last.Snapshot != 0
+			found = found || !isFetching || r.now+compactTicks > f.snapshotDue
+		} else {
+			found = found || progress.Match < r.machine.dropThrough
+		}
+	})
+	return found
 }
 
 // takeSnapshot snapshots the applied state, and drops old entries.
@@ -154,6 +185,7 @@ func (r *Replica) takeSnapshot() {
 		m.snapshotIndex = m.applied
 		m.logBytes = 0
 		m.nextSnapshot = r.now + compactTicks
+		m.restUntil = r.now + int64(len(state)/restBytes)
 		m.wantSnapshot = false
 		m.dropThrough = 0
 	})

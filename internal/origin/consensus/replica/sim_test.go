@@ -24,6 +24,7 @@ type world struct {
 	// stock takes every disk to be current, as Raft without the rule does.
 	stock    bool
 	retained int // how many entries' objects the state machine retains
+	padding  int // of each snapshot
 
 	loss, repeats float64
 	delay         time.Duration                    // the most that an ordinary envelope takes

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -294,7 +295,10 @@ func (n *node) Apply(index uint64, data []byte, done func(any, error)) {
 }
 
 func (n *node) Snapshot(done func([]byte, error)) {
-	n.soon(time.Millisecond+n.slowDisk/4, func() { done(json.Marshal(n.state)) })
+	n.soon(time.Millisecond+n.slowDisk/4, func() {
+		encoded, err := json.Marshal(n.state)
+		done(append(encoded, bytes.Repeat([]byte(" "), n.padding)...), err)
+	})
 }
 
 func (n *node) Restore(_ uint64, snapshot []byte, done func(error)) {
