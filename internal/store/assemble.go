@@ -65,7 +65,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 	s.recoverer = &recoverer{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, writer: s.packWriter, checkpoints: s.checkpointer,
 		counter: s.refCounter, compactor: s.compactor, eraser: s.eraser, log: s.log, packDir: s.packDir, index: s.index,
-		refs: s.refs,
+		refs: s.refs, summaryDir: s.dir.Sub(summaryDirName),
 	}
 	s.collector = &collector{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,
@@ -75,6 +75,9 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 	s.scrubber = &scrubber{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,
 		compactor: s.compactor, recoverer: s.recoverer, log: s.log, index: s.index, catalog: s.catalog, refs: s.refs,
+	}
+	s.summarizer = &summarizer{
+		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, log: s.log, dir: s.summaryDir,
 	}
 	s.defragmenter = &defragmenter{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,7 @@ type faultFS struct {
 	hook     func(op, name string) error
 	capacity int64
 	written  int64
+	read     atomic.Int64 // bytes
 }
 
 func newFaultFS() *faultFS {
@@ -132,6 +134,7 @@ func (f *faultFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.fs.ask("read", f.name); err != nil {
 		return 0, err
 	}
+	f.fs.read.Add(int64(len(p)))
 	return f.File.ReadAt(p, offset)
 }
 

@@ -28,6 +28,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	g.Go(func() error { return s.collectLoop(ctx) })
 	g.Go(func() error { return s.scrubLoop(ctx) })
 	g.Go(func() error { return s.layoutLoop(ctx) })
+	g.Go(func() error { return s.summaryLoop(ctx) })
 	g.Go(func() error { return s.warmer.run(ctx, s.index) })
 	if err := g.Wait(); errors.Is(err, ErrDeleted) {
 		return err

@@ -33,6 +33,7 @@ type recoverer struct {
 	eraser      *eraser
 	log         *slog.Logger
 	packDir     disk.Dir
+	summaryDir  disk.Dir
 	index       *index.Index
 	refs        *refs.List
 
@@ -256,10 +257,19 @@ func (rv *recoverer) replay(p *packFile, size int64) error {
 	p.Quarantined = p.Quarantined || len(rv.entries.spares.lost.Covered) > 0
 	rv.entries.mu.Unlock()
 	var stuck error
-	intact, err := pack.Scan(p.file, p.Number, p.Size, size, func(item pack.Item) error {
+	var summary pack.Summary
+	if p.Size == 0 {
+		summary = readSummary(rv.summaryDir, p, size)
+	}
+	intact := true
+	add := func(item pack.Item) error {
 		found, err := rv.index.Get(item.ID)
 		if err != nil {
 			return err
+		}
+		if summary != nil && found.Exists() && !item.IsIn(p.file) { // the earlier copy may be the only good one
+			intact = false
+			return nil
 		}
 		rv.entries.mu.Lock()
 		rv.entries.packs.grow(p, int64(item.Offset)+int64(item.Length))
@@ -270,7 +280,16 @@ func (rv *recoverer) replay(p *packFile, size int64) error {
 			stuck = rv.checkpoints.checkpointIfDue()
 		}
 		return nil
-	})
+	}
+	var err error
+	if summary == nil {
+		intact, err = pack.Scan(p.file, p.Number, p.Size, size, add)
+	}
+	for item := range summary.Items(p.Number) {
+		if err = add(item); err != nil {
+			break
+		}
+	}
 	unread := errors.Is(err, pack.ErrUnreadable)
 	if unread {
 		rv.log.Warn("found damage in the store", "pack", pack.Name(p.Number), "error", err)

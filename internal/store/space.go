@@ -27,6 +27,7 @@ type diskSpace struct {
 	diskLimit  atomic.Int64          // 0 for none
 	unsavedRun atomic.Int64          // the size of the index run that is being written
 	unwritten  atomic.Int64          // the size of the new objects that are on their way to packs
+	summaries  atomic.Int64          // the size of the packs' summaries
 	full       atomic.Bool           // the last new object found no room
 	refusal    atomic.Pointer[error] // the latest for want of room, which is set before full
 }
@@ -61,7 +62,9 @@ func (sp *diskSpace) makeRoomUnderLimit(size int64) error {
 	return sp.reserve.Release()
 }
 
-func (sp *diskSpace) diskBytes() int64 { return sp.entries.packs.bytes.Load() + sp.index.Size() }
+func (sp *diskSpace) diskBytes() int64 {
+	return sp.entries.packs.bytes.Load() + sp.index.Size() + sp.summaries.Load()
+}
 
 func (sp *diskSpace) unfinishedRuns() int64 { return sp.unsavedRun.Load() + sp.index.MergingSize() }
 

@@ -114,6 +114,7 @@ type Store struct {
 	*recoverer
 	*collector
 	*scrubber
+	*summarizer
 	*defragmenter
 
 	excused sync.Map // of trees: see [Store.Excuse]
@@ -133,7 +134,7 @@ type Store struct {
 }
 
 // Open opens the store in dir, creating it if need be. After a crash it redoes
-// the work since the last checkpoint; with a lost index it reads every pack.
+// the work since the last checkpoint; with a lost index it reads every pack that has no summary.
 func Open(dir string, o Options) (*Store, error) { return openSized(dir, o, minPackSize) }
 
 // openSized is Open with the size below which no pack is closed.
