@@ -20,13 +20,13 @@ const (
 
 // A Warmer fetches all the folders' nodes of one tree after another, so that no lookup waits for a source. It is for one goroutine.
 type Warmer struct {
-	fetcher *fetcher
+	*Manifests
 	// warmed has the starts of the IDs of the nodes that it has fetched, with all beneath them.
 	warmed map[uint64]struct{}
 }
 
 // NewWarmer returns a warmer that has fetched nothing.
-func (c *Cache) NewWarmer() *Warmer { return &Warmer{c.fetcher, map[uint64]struct{}{}} }
+func (m *Manifests) NewWarmer() *Warmer { return &Warmer{m, map[uint64]struct{}{}} }
 
 // Warm costs what is new in a tree. It leaves alone one whose nodes might not fit in their share of the cache.
 func (w *Warmer) Warm(ctx context.Context, root trust.Root) error {
@@ -54,7 +54,7 @@ func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
 			if err != nil {
 				return err
 			}
-			node, err := manifest.Decode(o.Plain)
+			node, err := w.keep(o)
 			if err != nil {
 				return err
 			}

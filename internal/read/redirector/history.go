@@ -32,11 +32,12 @@ var errNoHistory = errors.New("an older version may have this file, and can't be
 // A history is the retained versions, with the names that each was the last to have. So a deleted package takes one lookup to find,
 // and a name that never existed none. It costs 8 bytes for each deleted file.
 type history struct {
-	cache  *cache.Cache
-	server *serve.Server
-	offer  *offer
-	seed   maphash.Seed
-	past   atomic.Pointer[past]
+	cache     *cache.Cache
+	server    *serve.Server
+	manifests *cache.Manifests
+	offer     *offer
+	seed      maphash.Seed
+	past      atomic.Pointer[past]
 }
 
 // past never changes.
@@ -60,8 +61,8 @@ type retained struct {
 	expired bool
 }
 
-func newHistory(c *cache.Cache, server *serve.Server, offer *offer) *history {
-	h := &history{cache: c, server: server, offer: offer, seed: maphash.MakeSeed()}
+func newHistory(c *cache.Cache, server *serve.Server, manifests *cache.Manifests, offer *offer) *history {
+	h := &history{cache: c, server: server, manifests: manifests, offer: offer, seed: maphash.MakeSeed()}
 	h.past.Store(&past{replaced: make(chan struct{})})
 	return h
 }
@@ -106,7 +107,7 @@ func (h *history) find(ctx context.Context, file string) (from source, _ error) 
 			continue
 		}
 		if err == nil {
-			from.entry, err = h.server.Find(ctx, root, file)
+			from.entry, err = h.manifests.Find(ctx, root, file)
 		}
 		if from.root = root; err != nil || from.entry.Kind == manifest.File {
 			return from, err

@@ -76,7 +76,7 @@ func (p *pinnedHandler) read(x serve.Exchange, name, path string) error {
 		return err
 	}
 	release() // the cache keeps it open
-	entry, err := p.tree.server.Find(r.Context(), root, r.path)
+	entry, err := p.tree.manifests.Find(r.Context(), root, r.path)
 	if err != nil {
 		return err
 	}

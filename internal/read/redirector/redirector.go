@@ -44,6 +44,8 @@ const (
 	missTimeout = 8 * time.Second
 	// memory is what the server sizes its caches and its limit on connections by.
 	memory = 600 << 20
+	// manifestMemory holds the folders of about 2.5 million files. Those of a larger tree are read from disk.
+	manifestMemory = 224 << 20
 	// HeapLimit keeps the process within 1 GiB.
 	HeapLimit = 900 << 20
 	// idleConnections leaves room for one to each mirror of a large fleet, and a few more to most.
@@ -58,6 +60,7 @@ type Redirector struct {
 	server *serve.Server
 	stop   context.CancelFunc
 
+	manifests *cache.Manifests
 	mirrors   *pool.Pool
 	group     *peers.Group
 	offer     *offer
@@ -98,19 +101,20 @@ func Open(c Config) (_ *Redirector, err error) {
 	serving.Node, serving.HTTPS, serving.Memory = status, c.HasTLS(), memory
 	r.server = serve.New(serving)
 
+	r.manifests = r.cache.NewManifests(manifestMemory)
 	var running context.Context
 	running, r.stop = context.WithCancel(context.Background())
-	r.mirrors = pool.New(running, pool.Config{Reader: r.cache.Reader(), Manifests: r.server, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger})
+	r.mirrors = pool.New(running, pool.Config{Reader: r.cache.Reader(), Manifests: r.manifests, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger})
 	r.group = peers.New(peers.Config{
 		URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
 	r.offer = newOffer(r.server, r.mirrors, floor, c.Logger)
-	r.history = newHistory(r.cache, r.server, r.offer)
+	r.history = newHistory(r.cache, r.server, r.manifests, r.offer)
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
 	status.server, status.offer, status.mirrors, status.group = r.server, r.offer, r.mirrors, r.group
 
 	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
-	tree := &treeHandler{server: r.server, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
+	tree := &treeHandler{server: r.server, manifests: r.manifests, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
 	r.route(tree, newPinnedHandler(tree, r.cache.Reader()), status)
 	return r, nil
 }
@@ -165,7 +169,7 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 // warm keeps the whole manifest of the version on offer at hand, unless only some paths are wanted.
 func (r *Redirector) warm(ctx context.Context) {
 	if len(r.Paths) == 0 {
-		warmer := r.cache.NewWarmer()
+		warmer := r.manifests.NewWarmer()
 		r.offer.follow(ctx, func(root trust.SignedRoot) bool { return warmer.Warm(ctx, root.Root) == nil })
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/redirector/peers"
+	"github.com/harborline/slipway/internal/read/redirector/pool"
 	"github.com/harborline/slipway/internal/read/redirector/visit"
 	"github.com/harborline/slipway/internal/serve"
 )
@@ -24,12 +25,13 @@ var (
 
 // The treeHandler chooses the version for a URL that names none.
 type treeHandler struct {
-	server  *serve.Server
-	paths   *pathlist.Rules // or nil for all
-	offer   *offer
-	group   *peers.Group
-	history *history
-	files   *deliverer
+	server    *serve.Server
+	manifests pool.Manifests
+	paths     *pathlist.Rules // or nil for all
+	offer     *offer
+	group     *peers.Group
+	history   *history
+	files     *deliverer
 }
 
 // A source is a version, and what a request's path leads to there.
@@ -84,7 +86,7 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 
 func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (from source, err error) {
 	if from.root, err = t.offer.root(ctx, version); err == nil {
-		from.entry, err = t.server.Find(ctx, from.root, r.path)
+		from.entry, err = t.manifests.Find(ctx, from.root, r.path)
 	}
 	return from, err
 }
