@@ -44,7 +44,21 @@ type downloads struct {
 
 	mu sync.Mutex
 	// unsaved is what has been counted since the last save, by day.
-	unsaved map[int64]*day
+	unsaved map[int64]*unsaved
+	// counters has each mirror's metrics, which are slow to find by their labels.
+	counters map[string]counters
+}
+
+type counters struct{ files, bytes prometheus.Counter }
+
+type unsaved struct {
+	files   pathCounts
+	mirrors map[string]tally
+}
+
+func (u *unsaved) addTo(d *day) {
+	u.files.addTo(d)
+	d.add(&day{Mirrors: u.mirrors})
 }
 
 type day struct {
@@ -69,9 +83,8 @@ func (d *day) addFile(path string, count uint64) {
 	d.Files[path] += count
 }
 
-func (d *day) addMirror(name string, t tally) {
-	sum := d.Mirrors[name]
-	d.Mirrors[name] = tally{sum.Downloads + t.Downloads, sum.Bytes + t.Bytes}
+func (t tally) plus(other tally) tally {
+	return tally{t.Downloads + other.Downloads, t.Bytes + other.Bytes}
 }
 
 func (d *day) add(other *day) {
@@ -79,7 +92,7 @@ func (d *day) add(other *day) {
 		d.addFile(path, count)
 	}
 	for name, t := range other.Mirrors {
-		d.addMirror(name, t)
+		d.Mirrors[name] = d.Mirrors[name].plus(t)
 	}
 }
 
@@ -88,7 +101,7 @@ func newDownloads(dir string, registry *prometheus.Registry, logger *slog.Logger
 		return promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"mirror"})
 	}
 	return &downloads{
-		dir: dir, logger: logger, unsaved: map[int64]*day{},
+		dir: dir, logger: logger, unsaved: map[int64]*unsaved{}, counters: map[string]counters{},
 		files: counter("slipway_redirector_downloads_total", "Packages and lone files, by the mirror that they were sent to."),
 		bytes: counter("slipway_redirector_download_bytes_total", "Their sizes."),
 	}
@@ -100,16 +113,23 @@ func (ds *downloads) count(r *request, mirror string, size uint64) {
 	if r.isHead() || r.kind != packageFile && r.kind != loneFile {
 		return
 	}
-	ds.files.WithLabelValues(mirror).Inc()
-	ds.bytes.WithLabelValues(mirror).Add(float64(size))
 	today := time.Now().Unix() / secondsADay
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	if ds.unsaved[today] == nil {
-		ds.unsaved[today] = newDay()
+	metrics, known := ds.counters[mirror]
+	if !known {
+		metrics = counters{ds.files.WithLabelValues(mirror), ds.bytes.WithLabelValues(mirror)}
+		ds.counters[mirror] = metrics
 	}
-	ds.unsaved[today].addFile(r.path, 1)
-	ds.unsaved[today].addMirror(mirror, tally{1, size})
+	metrics.files.Inc()
+	metrics.bytes.Add(float64(size))
+	counted := ds.unsaved[today]
+	if counted == nil {
+		counted = &unsaved{newPathCounts(), map[string]tally{}}
+		ds.unsaved[today] = counted
+	}
+	counted.files.add(r.path)
+	counted.mirrors[mirror] = counted.mirrors[mirror].plus(tally{1, size})
 }
 
 func (ds *downloads) path(number int64) string {
@@ -142,15 +162,15 @@ func (ds *downloads) save() (err error) {
 	ds.reporting.Lock()
 	defer ds.reporting.Unlock()
 	ds.mu.Lock()
-	unsaved := ds.unsaved
-	ds.unsaved = map[int64]*day{}
+	days := ds.unsaved
+	ds.unsaved = map[int64]*unsaved{}
 	ds.mu.Unlock()
-	for number, counted := range unsaved {
+	for number, counted := range days {
 		d, loadErr := ds.load(number)
 		if loadErr != nil {
 			return loadErr
 		}
-		d.add(counted)
+		counted.addTo(d)
 		err = errors.Join(err, durable.MkdirAll(ds.dir, 0o700), durable.WriteJSON(ds.path(number), d), os.RemoveAll(ds.path(number-keptDays)))
 	}
 	return err
@@ -184,10 +204,10 @@ func (ds *downloads) summary(number int64, prefix string) (*day, error) {
 		return nil, err
 	}
 	ds.mu.Lock()
-	if unsaved := ds.unsaved[number]; unsaved != nil {
-		copied := day{Files: maps.Clone(unsaved.Files), Mirrors: maps.Clone(unsaved.Mirrors)}
+	if counted := ds.unsaved[number]; counted != nil {
+		copied := unsaved{counted.files.snapshot(), maps.Clone(counted.mirrors)}
 		ds.mu.Unlock()
-		d.add(&copied)
+		copied.addTo(d)
 	} else {
 		ds.mu.Unlock()
 	}

@@ -19,7 +19,7 @@ const (
 	retryEvery  = 10 * time.Second
 	// A client that has been sent nowhere for absentAfter may have been using another redirector.
 	absentAfter = time.Second
-	// The tables have 80 and 56 bytes a slot. A newcomer takes the slot of whatever has the same hash.
+	// The tables have 64 and 24 bytes a slot. A newcomer takes the slot of whatever has the same hash.
 	redirectSlots = 1 << 18
 	clientSlots   = 1 << 16
 )
@@ -27,18 +27,21 @@ const (
 // retries remembers recent redirects, to notice a client that comes back.
 type retries struct {
 	seed maphash.Seed
+	// The tables' times count from began, and their mirrors are kept apart, so that the garbage collector needn't read them.
+	began time.Time
 
 	mu        sync.Mutex
 	redirects []redirectSlot
+	mirrors   []*pool.Mirror // of each
 	clients   []clientSlot
 }
 
 type clientSlot struct {
 	// key is the client that was last redirected, at a time.
 	key peers.Key
-	at  time.Time
+	at  time.Duration
 	// paidUntil is when all the slot's retries will have been forgiven.
-	paidUntil time.Time
+	paidUntil time.Duration
 }
 
 type redirect struct {
@@ -48,12 +51,16 @@ type redirect struct {
 }
 
 type redirectSlot struct {
-	hash uint64
-	redirect
+	hash, version uint64
+	sum           object.ID
+	at            time.Duration
 }
 
 func newRetries() *retries {
-	return &retries{seed: maphash.MakeSeed(), redirects: make([]redirectSlot, redirectSlots), clients: make([]clientSlot, clientSlots)}
+	return &retries{
+		seed: maphash.MakeSeed(), began: time.Now(),
+		redirects: make([]redirectSlot, redirectSlots), mirrors: make([]*pool.Mirror, redirectSlots), clients: make([]clientSlot, clientSlots),
+	}
 }
 
 func (rs *retries) hash(client peers.Key, path string) uint64 {
@@ -61,12 +68,12 @@ func (rs *retries) hash(client peers.Key, path string) uint64 {
 }
 
 func (rs *retries) note(client peers.Key, path string, r redirect) {
-	hash := rs.hash(client, path)
+	hash, at := rs.hash(client, path), r.at.Sub(rs.began)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.redirects[hash%redirectSlots] = redirectSlot{hash, r}
+	rs.redirects[hash%redirectSlots], rs.mirrors[hash%redirectSlots] = redirectSlot{hash, r.holder.Version, r.sum, at}, r.holder.Mirror
 	slot := &rs.clients[client%clientSlots]
-	slot.key, slot.at = client, r.at
+	slot.key, slot.at = client, at
 }
 
 // isNewcomer reports whether this is the first of a run of a client's packages here.
@@ -74,7 +81,7 @@ func (rs *retries) isNewcomer(client peers.Key) bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	slot := &rs.clients[client%clientSlots]
-	return slot.key != client || time.Since(slot.at) > absentAfter
+	return slot.key != client || time.Since(rs.began)-slot.at > absentAfter
 }
 
 // last returns where a client was lately sent for a path.
@@ -83,7 +90,10 @@ func (rs *retries) last(client peers.Key, path string) (_ redirect, found bool) 
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	slot := rs.redirects[hash%redirectSlots]
-	return slot.redirect, slot.hash == hash && time.Since(slot.at) < retryWithin
+	if slot.hash != hash || time.Since(rs.began)-slot.at >= retryWithin {
+		return redirect{}, false
+	}
+	return redirect{pool.Holder{Mirror: rs.mirrors[hash%redirectSlots], Version: slot.version}, slot.sum, rs.began.Add(slot.at)}, true
 }
 
 // isFailure reports whether a client that has come back should be served here.
@@ -91,14 +101,14 @@ func (rs *retries) isFailure(client peers.Key, earlier redirect) bool {
 	if earlier.holder.FailedSince(earlier.at) {
 		return true
 	}
-	now := time.Now()
+	now := time.Since(rs.began)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	paid := &rs.clients[client%clientSlots].paidUntil
-	owed := max(paid.Sub(now), 0)
-	if now.Sub(earlier.at) > quickRetry || owed >= freeRetries*retryEvery {
+	owed := max(*paid-now, 0)
+	if time.Since(earlier.at) > quickRetry || owed >= freeRetries*retryEvery {
 		return false
 	}
-	*paid = now.Add(owed + retryEvery)
+	*paid = now + owed + retryEvery
 	return true
 }
