@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/oneurl"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/testutil/testdistro"
 )
 
@@ -40,7 +41,9 @@ func newOneURLCommand() *cobra.Command {
 	flags.DurationVar(&o.Wait, "wait", 150*time.Second, "how long some clients wait between the update and the install")
 	flags.BoolVar(&o.TwoEntries, "two-entries", false, "give clients a second name for the same servers")
 	flags.Uint64Var(&o.Seed, "seed", 1, "for the strikes, and the clients' rests")
-	far := flags.Duration("far", 0, "instead, time 100 packages by apt at this round trip, beside nginx")
+	far := flags.Duration("far", 0, "instead, time 100 packages by apt at this round trip, beside nginx and setup apt")
+	size := units.Bytes(100_000)
+	flags.Var(&size, "far-size", "the size of each of those packages")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.Tools = slices.DeleteFunc(slices.Clone(testdistro.Tools), func(t testdistro.Tool) bool { return !slices.Contains(*tools, t.Name) })
 		if len(o.Tools) != len(*tools) || o.Stale < 0 || o.Stale >= o.Mirrors || o.Interval <= 0 {
@@ -55,9 +58,7 @@ func newOneURLCommand() *cobra.Command {
 			}
 			defer fmt.Fprintln(cmd.ErrOrStderr(), "results are in", o.Out)
 			if *far > 0 {
-				door, plain, err := oneurl.Far(cmd.Context(), hub, o, *far, 5)
-				fmt.Fprintf(cmd.OutOrStdout(), "through a redirector: %v\nfrom nginx: %v\n", door, plain)
-				return err
+				return oneurl.Far(cmd.Context(), hub, o, *far, int(size), cmd.OutOrStdout())
 			}
 			report, err := oneurl.Run(cmd.Context(), hub, o)
 			fmt.Fprint(cmd.OutOrStdout(), report)

@@ -19,6 +19,16 @@ var Apt = Tool{
 	install: aptPrelude + "apt-get -qy install app",
 }
 
+// AptInFolders is [Apt] with a folder for each package, as in Debian's pool.
+func AptInFolders() Tool {
+	tool := Apt
+	tool.pack = func(ctx context.Context, p pkg) (string, []byte, error) {
+		file, content, err := packDeb(ctx, p)
+		return p.name + "/" + file, content, err
+	}
+	return tool
+}
+
 const aptPrelude = "export APT_CONFIG=$W/apt.conf; mkdir -p lists/partial empty root/cache root/log root/var/lib/dpkg/updates; touch root/var/lib/dpkg/status; "
 
 func debControl(p pkg) string {
