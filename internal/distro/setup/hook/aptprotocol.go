@@ -9,11 +9,15 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 const (
 	maxAptLine  = 1 << 20
 	maxAptBatch = 64
+	// apt keeps aptPipeline requests open, and sends another for each answer. The next comes within aptTurn, if there is one.
+	aptPipeline = 10
+	aptTurn     = 2 * time.Millisecond
 )
 
 // An aptMessage is a line with a code, and then fields up to an empty line.
@@ -69,11 +73,7 @@ func aptBatches(r io.Reader) iter.Seq2[[]aptMessage, error] {
 			}
 		}()
 		for first := range messages {
-			batch := []aptMessage{first}
-			for range len(messages) {
-				batch = append(batch, <-messages)
-			}
-			if !yield(batch, nil) {
+			if !yield(gather(first, messages), nil) {
 				return
 			}
 		}
@@ -81,6 +81,23 @@ func aptBatches(r io.Reader) iter.Seq2[[]aptMessage, error] {
 			yield(nil, failure)
 		}
 	}
+}
+
+// gather waits a moment for a full batch. Each costs a lookup, and apt's ten would otherwise come as one and then nine.
+func gather(first aptMessage, messages <-chan aptMessage) []aptMessage {
+	batch := []aptMessage{first}
+	for len(batch) < maxAptBatch && (len(batch) < aptPipeline || len(messages) > 0) {
+		select {
+		case message, open := <-messages:
+			if !open {
+				return batch
+			}
+			batch = append(batch, message)
+		case <-time.After(aptTurn):
+			return batch
+		}
+	}
+	return batch
 }
 
 type aptField struct{ name, value string }

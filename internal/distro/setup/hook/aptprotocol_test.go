@@ -4,10 +4,13 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 func configOf(items ...string) aptConfig {
@@ -66,6 +69,32 @@ func FuzzEachOfAptsRequestsGetsOneAnswer(f *testing.F) {
 		_ = NewRun(io.Discard, nil).Apt(t.Context(), sources, strings.NewReader(input), &out)
 		if count(out.String(), "400") != count(input, "600") {
 			t.Errorf("the answers are %q", out.String())
+		}
+	})
+}
+
+func TestRequestsThatFollowCloselyShareABatch(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		in, apt := io.Pipe()
+		go func() {
+			defer apt.Close()
+			for i := range aptPipeline + 3 {
+				if i == aptPipeline+2 {
+					time.Sleep(time.Second)
+				}
+				time.Sleep(aptTurn / 4)
+				_ = writeAptMessage(apt, "600 URI Acquire")
+			}
+		}()
+		var sizes []int
+		for batch, err := range aptBatches(in) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			sizes = append(sizes, len(batch))
+		}
+		if want := []int{aptPipeline, 2, 1}; !slices.Equal(sizes, want) {
+			t.Errorf("the batches have %v requests; want %v", sizes, want)
 		}
 	})
 }
