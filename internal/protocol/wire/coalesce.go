@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -38,6 +37,8 @@ type coalescedConn struct {
 	received atomic.Int64
 	// due is what received is certain to reach, and piece the most of that to wait for. See [promisedBody].
 	due, piece atomic.Int64
+	// expected is what received is likely to reach, during a reply that is [Unhurried].
+	expected atomic.Int64
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -73,6 +74,9 @@ func doCoalesced(client *http.Client, r *http.Request, req request) (*http.Respo
 	if !body.encrypted && (len(resp.TransferEncoding) > 0 || (req.atOnce && resp.ContentLength > 0)) {
 		body.conn.framed.Store(true)
 	}
+	if bytes, _ := r.Context().Value(unhurriedKey{}).(int); req.records {
+		body.conn.expected.Store(body.reached + int64(bytes))
+	}
 	if piece, _ := r.Context().Value(pieceKey{}).(int); piece > 0 && req.records && !resp.Uncompressed {
 		body.conn.piece.Store(int64(piece))
 		body.ReadCloser, resp.Body = resp.Body, body
@@ -107,6 +111,7 @@ func beginReply(conn net.Conn) *promisedBody {
 		return nil
 	}
 	c.framed.Store(false)
+	c.expected.Store(0)
 	c.due.Store(0) // the last reply may have broken its promise
 	return &promisedBody{conn: c, encrypted: encrypted, reached: c.received.Load()}
 }
@@ -121,6 +126,14 @@ func (b *promisedBody) Read(p []byte) (int, error) {
 }
 
 func (c *coalescedConn) Read(p []byte) (n int, err error) {
+	if expected := c.expected.Load() - c.received.Load(); expected > 0 && len(p) > 0 {
+		if n, err = c.readUnhurried(p, expected); n > 0 || err != nil {
+			return n, err
+		}
+		n, err = c.Conn.Read(p)
+		c.received.Add(int64(n))
+		return n, err
+	}
 	fills := len(p) >= bulkRead && c.framed.Load()
 	coming := func() int64 {
 		promised := min(c.due.Load()-c.received.Load(), c.piece.Load())
@@ -137,20 +150,14 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 	waited := false
 	closed := c.raw.Read(func(fd uintptr) (done bool) {
 		for n < len(p) && err == nil && (fills || n == 0) {
-			got, readErr := syscall.Read(int(fd), p[n:])
-			switch {
-			case errors.Is(readErr, syscall.EAGAIN):
+			got, readErr := readSocket(fd, p[n:])
+			if errors.Is(readErr, syscall.EAGAIN) {
 				waited = true
-				wakeAt(fd, uint64(min(coming(), coldWait+c.received.Load()/warmShare)))
+				wakeAt(fd, uint64(min(coming(), c.mostToWaitFor())))
 				return false
-			case readErr != nil:
-				err = os.NewSyscallError("read", readErr)
-			case got == 0:
-				err = io.EOF
-			default:
-				n += got
-				c.received.Add(int64(got))
 			}
+			n, err = n+got, readErr
+			c.received.Add(int64(got))
 		}
 		if waited {
 			wakeAt(fd, 1)
@@ -159,6 +166,8 @@ func (c *coalescedConn) Read(p []byte) (n int, err error) {
 	})
 	return n, cmp.Or(closed, err)
 }
+
+func (c *coalescedConn) mostToWaitFor() int64 { return coldWait + c.received.Load()/warmShare }
 
 // Arrivals returns a function that counts the bytes which reach a connection from now on, whether or not
 // a reader has been woken for them. It is safe to call beside a read, and gives 0 if reads aren't coalesced.

@@ -65,6 +65,7 @@ type Pool struct {
 	requests  map[*schedule.Request]*request
 	leftovers leftovers
 	early     earlyParts
+	replies   replySizes
 	timer     *time.Timer // nil while there is no job
 }
 

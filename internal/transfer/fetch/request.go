@@ -27,6 +27,8 @@ type request struct {
 	from   Source
 	cancel context.CancelFunc
 	to     Receiver // nil until it has brought an object
+	// unhurried is the plain bytes that it asks for, if they may wait in the socket.
+	unhurried int
 }
 
 // start makes a request. The caller holds mu.
@@ -41,6 +43,9 @@ func (p *Pool) start(planned *schedule.Request) {
 		spread.Version, spread.Place = planned.Job.Version, p.place
 	}
 	ctx = wire.InPieces(wire.Spreading(ctx, spread), planned.Piece)
+	if r.unhurried = p.scheduler.Unhurried(planned); r.unhurried > 0 {
+		ctx = wire.Unhurried(ctx, p.replies.expect(r.unhurried))
+	}
 	r.cancel = cancel
 	p.requests[planned] = r
 	r.job.requests.Go(func() {
@@ -178,6 +183,9 @@ func (r *request) end(ctx context.Context, err error, now time.Time) {
 	}
 	if outcome == schedule.Lied && !r.Source.BackedOff(now) {
 		p.log.Warn("a source sent wrong data", "source", r.Source.Name, "error", err)
+	}
+	if r.unhurried > 0 && outcome == schedule.Answered {
+		p.replies.note(r.unhurried, r.progress().Bytes)
 	}
 	p.scheduler.Progress(r.Request, r.progress(), now)
 	p.scheduler.End(r.Request, outcome, now)
