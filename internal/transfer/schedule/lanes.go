@@ -155,8 +155,12 @@ func (l *lanes) lineFor(relay *Source, job *Job) (from *Source) {
 func (l *lanes) newRequest(relay *Source, job *Job) *Request {
 	// With a part of its share each, the quicker lanes take the end of a transfer from the slower.
 	// How late a relay is plays no part, so a fleet that is short of CPU makes no more requests.
-	own, _ := l.count(relay)
-	size := min(max(l.work(relay)/(2*own), leastLaneRequest), l.most)
+	own, all := l.count(relay)
+	most := l.most
+	if l.owed >= longBytes { // near relays need few lanes, so each can ask for more
+		most = max(most, min(int(l.rate*longTrail.Seconds())/all, maxRequest))
+	}
+	size := min(max(l.work(relay)/(2*own), leastLaneRequest), most)
 	if l.now.Before(relay.singlyUntil) {
 		size = 0
 	}

@@ -11,8 +11,9 @@ const (
 	// A transfer is long while longBytes are wanted: two seconds of a fast link.
 	longBytes = 24 << 20
 	// A relay's lanes bring objects out of order, so each level trails the one above by all that those have
-	// asked for. At longRequest each, that is about a second.
+	// asked for. At longRequest each, that is about longTrail on a long path.
 	longRequest = 768 << 10
+	longTrail   = 800 * time.Millisecond
 
 	// A partner gets a partnerShare'th of the lanes that would fill the link.
 	partnerShare   = 6

@@ -348,6 +348,9 @@ func (s *Source) requestSize(w *window, sources int, now time.Time) int {
 	// More shares than connections would make the end of a copy take many flights.
 	shares := min(sources, 3) * maxLimit
 	grown := min(s.grownRequest, w.size()/16, w.backlog/shares, maxRequest)
+	if w.backlog >= longBytes { // a near source needs few connections, and each request costs as much CPU as 200 kB
+		grown = max(grown, min(s.grownRequest, int(w.rate()*slack.Seconds()), w.backlog/16, maxRequest))
+	}
 	if s.Cramped(now) { // it limits connections or requests, so each must carry more
 		grown = min(s.grownRequest, object.MaxSize)
 	}
