@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -68,8 +69,10 @@ func TestEachRecordIsDeliveredWithoutWaitingForMore(t *testing.T) {
 			} else {
 				server.Start()
 			}
-			for _, piece := range []int{0, 0, object.MaxSize, object.MaxSize} { // on one connection
-				err := patient(server.URL, hc).Objects(InPieces(t.Context(), piece), ids, 0, func(r object.Record) error {
+			inPieces := InPieces(t.Context(), object.MaxSize)
+			unhurried := Unhurried(inPieces, 1<<30)                                                                       // far more than will come
+			for _, ctx := range []context.Context{t.Context(), t.Context(), inPieces, inPieces, unhurried, t.Context()} { // on one connection
+				err := patient(server.URL, hc).Objects(ctx, ids, 0, func(r object.Record) error {
 					taken <- struct{}{}
 					_, err := r.Verify()
 					return err

@@ -76,3 +76,18 @@ func TestLanesAskForAboutASecondOfALongTransfer(t *testing.T) {
 	}
 	c.expect(asked > fastLink/2 && asked < 1.5*fastLink, "%d bytes are asked for", asked)
 }
+
+func TestOnlyWhatNobodyWaitsForIsUnhurried(t *testing.T) {
+	unhurried := func(c *cell, job *Job) bool {
+		c.play(job, 100*ms)
+		return slices.ContainsFunc(c.requests, func(r *Request) bool { return r.Job == job && c.Unhurried(r) > 0 })
+	}
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	c.expect(!unhurried(c, c.await(64, chunk)), "a routine change is unhurried")
+	c = newCell(t, 3e6, 3e6, 3e6, 3e6)
+	c.expect(unhurried(c, c.await(longCount, chunk)), "a long transfer is in a hurry")
+	c = newCell(t, 3e6, 3e6, 3e6, 3e6)
+	fix := c.items(64, chunk)
+	c.expect(unhurried(c, c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now)), "a stage is in a hurry")
+	c.expect(!unhurried(c, c.Add(Batch{Items: fix, Version: 1}, c.now)), "a fix beside a stage is unhurried")
+}
