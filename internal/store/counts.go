@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store/index"
@@ -23,7 +24,8 @@ type refCounter struct {
 	index       *index.Index
 	refs        *refs.List
 
-	helpers chan struct{} // a token for each goroutine that Seal may add
+	helpers chan struct{}                                // a token for each goroutine that Seal may add
+	warn    atomic.Pointer[func(context.Context, int64)] // see [Store.BeforeRecount]
 }
 
 // count seals a held tree and gives its root the one reference that it gets for

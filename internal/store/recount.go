@@ -125,10 +125,19 @@ func (t *entryTable) needsRecount() bool {
 	return t.miscounted
 }
 
+// BeforeRecount has warn called when a recount is about to hold up writes, which go on until it returns.
+// A recount that is part of a start or of [Store.Withdraw] comes with no warning.
+func (rc *refCounter) BeforeRecount(warn func(ctx context.Context, objects int64)) {
+	rc.warn.Store(&warn)
+}
+
 // recount is recountIfNeeded for a caller that doesn't hold the gate.
 func (rc *refCounter) recount(ctx context.Context) error {
 	if !rc.entries.needsRecount() {
 		return nil
+	}
+	if warn := rc.warn.Load(); warn != nil {
+		(*warn)(ctx, rc.entries.packs.objects.Load())
 	}
 	rc.gate.changes.Lock()
 	defer rc.gate.changes.Unlock()

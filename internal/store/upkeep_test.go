@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -45,5 +46,23 @@ func TestARebuildSaysHowFarItHasCome(t *testing.T) {
 	check(t, errors.Join(s.Sync(), s.rebuild()))
 	if seen = slices.Compact(seen); len(seen) < 4 || seen[0] != "rebuilding the store's index: 0% done" || s.Upkeep() != "" {
 		t.Errorf("it said %q, and then %q", seen, s.Upkeep())
+	}
+}
+
+func TestWritesGoOnUntilTheOwnerIsReadyForARecount(t *testing.T) {
+	t.Parallel()
+	s, tr := open(t, onePack()), packages(t, 2)
+	defer kill(s)
+	publish(t, s, 1, tr)
+	var warned []int64
+	s.BeforeRecount(func(_ context.Context, objects int64) {
+		warned = append(warned, objects)
+		publish(t, s, 2, tr)
+	})
+	check(t, s.Collect(ctx))
+	s.distrustCounts()
+	check(t, s.Collect(ctx))
+	if len(warned) != 1 || warned[0] != s.Stats().Objects || s.needsRecount() {
+		t.Errorf("the warnings were of %d objects, and a recount is still due: %v", warned, s.needsRecount())
 	}
 }

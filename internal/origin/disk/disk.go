@@ -26,6 +26,8 @@ const (
 	slowFrom     = 750 * time.Millisecond
 	fastBelow    = slowFrom / 4
 	recentProbes = 4
+	// A recount of longRecount objects takes longer than a change of leader.
+	longRecount = 50_000
 	// fetchFailureLasts is longer than the log waits to try an entry's fetch again.
 	fetchFailureLasts = 1500 * time.Millisecond
 )
@@ -61,6 +63,8 @@ type Health struct {
 	probes       atomic.Pointer[probes]
 	uploadFailed atomic.Pointer[time.Time] // when the disk last failed an upload
 	fetchFailed  atomic.Pointer[time.Time] // when it failed a log entry's fetch; nil once one succeeds
+
+	makeWay atomic.Pointer[func(context.Context)] // see [Health.BeforeLongRecount]
 }
 
 // probes are the results of those that have ended.
@@ -141,8 +145,18 @@ func (h *Health) Problem() error {
 // a wait for the reads under way. A large sync shows no sign of life until it is over, but a
 // probe beside it does.
 func (h *Health) Watch(ctx context.Context, s *store.Store) {
+	s.BeforeRecount(h.beforeRecount)
 	for delay.For(ctx, probeEvery) {
 		h.probe(s)
+	}
+}
+
+// BeforeLongRecount has makeWay called before one holds up the store's writes.
+func (h *Health) BeforeLongRecount(makeWay func(context.Context)) { h.makeWay.Store(&makeWay) }
+
+func (h *Health) beforeRecount(ctx context.Context, objects int64) {
+	if makeWay := h.makeWay.Load(); makeWay != nil && objects >= longRecount {
+		(*makeWay)(ctx)
 	}
 }
 

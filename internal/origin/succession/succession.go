@@ -71,6 +71,11 @@ type Succession struct {
 // WatchDisk steps down while the disk is hung, failing or slow, until ctx ends. It runs on
 // every node, since one whose store hangs can be elected and never take up the leader's duties.
 func (s *Succession) WatchDisk(ctx context.Context) {
+	s.Disk.BeforeLongRecount(func(ctx context.Context) {
+		if s.Raft.Status().Leading && s.stepDown(ctx, disk.ErrRecounting, roomFor(0)) {
+			delay.For(ctx, ReviewEvery) // for the calls under way to leave the store
+		}
+	})
 	delay.Every(ctx, ReviewEvery, func() {
 		switch problem := s.Disk.Problem(); {
 		case errors.Is(problem, disk.ErrSlow):

@@ -1,5 +1,5 @@
 #!/bin/bash
-# upkeep.sh SLIPWAY FILES BYTES: on three origin nodes with so many random files, times a first backup, a replaced follower and a lost index,
+# upkeep.sh SLIPWAY FILES BYTES: on three origin nodes with so many random files, times a first backup, a replaced follower, a lost index, and a recount on the leader,
 # each from a cold cache and beside five fixes a second. Run it in a network namespace of its own.
 S=$1; dir=$(mktemp -d); cd "$dir" || exit; ip link set lo up
 export SLIPWAY_REPO=$dir/conf/repo.toml SLIPWAY_KEY=$dir/conf/admin.key SLIPWAY_STATE=$dir/state SLIPWAY_MARK_DIR=$dir/marks
@@ -23,7 +23,7 @@ import io, os, sys, tarfile
 with tarfile.open(fileobj=sys.stdout.buffer, mode='w|', bufsize=1 << 16) as tar:
     for i in range($2):
         info = tarfile.TarInfo(f'pool/{i // 4000}/{i // 4}/{i}.bin'); info.size = $3
-        tar.addfile(info, io.BytesIO(os.urandom($3)))" | $S publish --tar -) || exit
+        tar.addfile(info, io.BytesIO(os.urandom(16).hex().encode() + os.urandom($3 - 32)))" | $S publish --tar -) || exit
 for i in 0 1 2; do await $i "$version"; done
 follower=$(status 0 | python3 -c "import json, sys; print(next(m['address'][-2] for m in json.load(sys.stdin)['members'] if not m.get('leader')))")
 copy() { cat o0/store/packs/* | dd of=copy bs=1M iflag=fullblock conv=fsync status=none; }
@@ -33,3 +33,12 @@ restart() { start "$follower"; await "$follower" "$version"; }
 stop "$follower"; rm -r "o$follower"; timed "replaced node" restart
 stop "$follower"; start "$follower"; sleep "${SETTLE:-0}"; stop "$follower"
 rm -r "o$follower/store/index"; timed "lost index" restart
+leader=$(status 0 | python3 -c "import json, sys; print(next(m['address'][-2] for m in json.load(sys.stdin)['members'] if m.get('leader')))")
+recount() { # a read finds that the packs with the first file are cut short
+	truncate -s 16 $packs
+	curl -s --noproxy '*' "127.0.0.1:70${leader}0/v/$version/pool/0/0/0.bin"
+	until grep -q "counting the store" "o$leader.log"; do sleep .02; done
+	sleep .2; while status "$leader" | grep -q "recount\|damaged or missing"; do sleep .05; done
+}
+mark=$(curl -s --noproxy '*' "127.0.0.1:70${leader}0/v/$version/pool/0/0/0.bin" | head -c 32)
+packs=$(grep -laF "$mark" "o$leader"/store/packs/*); : > "o$leader.log"; timed "recount" recount
