@@ -37,8 +37,8 @@ leader=$(status 0 | python3 -c "import json, sys; print(next(m['address'][-2] fo
 recount() { # a read finds that the packs with the first file are cut short
 	truncate -s 16 $packs
 	curl -s --noproxy '*' "127.0.0.1:70${leader}0/v/$version/pool/0/0/0.bin"
-	until grep -q "counting the store" "o$leader.log"; do sleep .02; done
+	for _ in {1..500}; do grep -q "counting the store" "o$leader.log" && break; sleep .02; done; grep -q "counting the store" "o$leader.log" || echo "no recount" >&2
 	sleep .2; while status "$leader" | grep -q "recount\|damaged or missing"; do sleep .05; done
 }
-mark=$(curl -s --noproxy '*' "127.0.0.1:70${leader}0/v/$version/pool/0/0/0.bin" | head -c 32)
+mark=$(curl -s --noproxy '*' "127.0.0.1:70$(((leader + 1) % 3))0/v/$version/pool/0/0/0.bin" | head -c 32)
 packs=$(grep -laF "$mark" "o$leader"/store/packs/*); : > "o$leader.log"; timed "recount" recount
