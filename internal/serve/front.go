@@ -36,6 +36,7 @@ func (s *Server) Reroute(routes []Route, tree Handler) {
 			return handle(Exchange{Request: r, reply: w, files: s.files}, rest)
 		}
 	}
+	s.port.AnswerDirectly()
 	s.urls.aliases, s.urls.onlyTree = []Alias{{urlPath: "/"}}, true
 	s.router.alias = route{name: "tree", method: http.MethodGet, handle: adapt(tree)}
 	metrics, _ := findRoute(s.router.api, "/metrics")

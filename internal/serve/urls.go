@@ -30,7 +30,7 @@ func newURLLayout(c Config) *urlLayout {
 // findAlias returns the longest alias that a URL's path begins with.
 func (u *urlLayout) findAlias(urlPath string) (best Alias, ok bool) {
 	for _, a := range u.aliases {
-		if strings.HasPrefix(urlPath+"/", a.urlPath) && len(a.urlPath) > len(best.urlPath) {
+		if (strings.HasPrefix(urlPath, a.urlPath) || urlPath == a.urlPath[:len(a.urlPath)-1]) && len(a.urlPath) > len(best.urlPath) {
 			best = a
 		}
 	}

@@ -35,6 +35,12 @@ type Conn struct {
 
 	permits permits
 	closing atomic.Bool
+
+	// active is set from the first bytes of a request that net/http gets, until its response has ended.
+	active atomic.Bool
+	direct atomic.Int32 // a directState
+	// blank is what each direct request starts as.
+	blank *http.Request
 }
 
 var connections atomic.Uint64
@@ -88,6 +94,9 @@ func (c *Conn) Admit(r *http.Request, client netip.Addr, class uplink.Class, pro
 // UntilGone gives a request a context that lasts while its client may read. That of
 // net/http ends as soon as the client has closed its sending half.
 func (c *Conn) UntilGone(r *http.Request) *http.Request {
+	if c.direct.Load() != notAnswering {
+		return r
+	}
 	return r.WithContext(context.WithValue(c.flow.Context(), connKey{}, c))
 }
 
@@ -107,12 +116,24 @@ func (c *Conn) SendWhile(permitted func() bool) { c.permits.set(permitted) }
 // endResponse is called once net/http has sent a response's last byte, or given up.
 func (c *Conn) endResponse() {
 	c.host = nil
+	c.active.Store(false)
 	c.flow.End()
 	c.head.release()
 	c.port.table.end(c, time.Now())
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if !c.port.direct || c.active.Load() {
+		return c.read(p)
+	}
+	defer c.active.Store(true)
+	if c.head.anyText { // net/http took a byte of this request while it answered the last
+		return c.read(p)
+	}
+	return c.readDirectly(p)
+}
+
+func (c *Conn) read(p []byte) (int, error) {
 	n, err := c.head.Read(p)
 	if c.closing.Load() {
 		return 0, net.ErrClosed
@@ -180,7 +201,7 @@ func (c *Conn) CloseWrite() error {
 // Close ends the connection in good order. It stays open until its last bytes have arrived,
 // so that a stop waits for those, and a takedown can cut them.
 func (c *Conn) Close() error {
-	if c.closing.Swap(true) {
+	if c.direct.CompareAndSwap(answering, closeAfterAnswer) || c.direct.Load() == closeAfterAnswer || c.closing.Swap(true) {
 		return nil
 	}
 	if c.flow.Undelivered() {

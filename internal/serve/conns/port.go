@@ -48,6 +48,9 @@ type Port struct {
 	table    *table
 	heads    *semaphore.Weighted
 	overload overload
+	// With direct, connections give some requests to handler themselves.
+	direct  bool
+	handler http.Handler
 }
 
 // NewPort returns a port that doesn't serve yet.
@@ -76,6 +79,7 @@ func (p *Port) CutForbidden() {
 // Serve answers on ln until ctx ends. It then calls stopping, and gives the responses under way
 // as long as that says. When it returns, no handler is running.
 func (p *Port) Serve(ctx context.Context, ln net.Listener, handler http.Handler, stopping func() time.Duration) error {
+	p.handler = handler
 	var open sync.WaitGroup
 	server := &http.Server{
 		Handler:        handler,

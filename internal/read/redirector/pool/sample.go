@@ -52,10 +52,12 @@ func (s *sampler) admit(h Holder, d Download) bool {
 	defer s.mu.Unlock()
 	if !s.running && d.File.Size > 0 && !time.Now().Before(s.due) {
 		s.running = true
-		go func() { s.record(s.take(s.mirror.pool.running, h, d)) }()
+		go s.run(h, d)
 	}
 	return !s.failing()
 }
+
+func (s *sampler) run(h Holder, d Download) { s.record(s.take(s.mirror.pool.running, h, d)) }
 
 // Complain samples a download that a reader seems to have failed to get.
 func (h Holder) Complain(d Download) {
