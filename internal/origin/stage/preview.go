@@ -3,6 +3,7 @@ package stage
 import (
 	"context"
 	"hash/maphash"
+	"slices"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -74,21 +75,63 @@ func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Hea
 	return p, err
 }
 
-// carry moves a preview to another head, unless that differs at a path which the stage names. The work follows
-// the difference. It gives up at any error, which making the preview again will meet if it matters.
+// maxOverruled bounds the changes that carry holds in memory.
+const maxOverruled = 10_000
+
+// carry moves a preview to another head, with work that follows the difference. It gives up if that has a quiet path, or a
+// folder which the stage names, and at any error, which making the preview again will meet if it matters.
 func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put func(object.Object) error) bool {
 	if kept, _ := o.Store.Whole(p.Root.Tree); !kept || p.Head == head.Tree {
 		return kept
 	}
 	nodes := o.Store.Nodes()
+	base, preview := manifest.Tree{Nodes: nodes, Root: p.Head}, manifest.Tree{Nodes: nodes, Root: p.Root.Tree}
+	var overruled []manifest.Change
+	var nowQuiet []string
 	for c, err := range manifest.Diff(ctx, nodes, p.Head, head.Tree) {
-		if err != nil || p.quiet.covers(c.Path) {
+		if err != nil || p.quiet.covers(c.Path) || len(overruled) > maxOverruled {
 			return false
 		}
+		own, err := preview.Find(ctx, c.Path)
+		if err != nil {
+			return false
+		}
+		if own.Same(c.Old) || !areFiles(own, c.Old, c.New) || !allHaveFolder(ctx, nodes, manifest.Parent(c.Path), p.Head, p.Root.Tree, head.Tree) {
+			continue
+		}
+		overruled = append(overruled, c)
+		if own.Same(c.New) {
+			nowQuiet = append(nowQuiet, c.Path)
+		}
 	}
-	root, madeByBoth, err := manifest.Tree{Nodes: nodes, Root: p.Root.Tree}.Graft(ctx, p.Head, head.Tree, head.Stamp, put)
+	if len(overruled) > 0 { // the stage wins there, so the graft is not told that those paths have changed
+		placed, err := base.Place(ctx, listed(overruled), head.Stamp, put)
+		if err != nil {
+			return false
+		}
+		base.Root = placed.Tree
+	}
+	root, madeByBoth, err := preview.Graft(ctx, base.Root, head.Tree, head.Stamp, put)
+	if err != nil || madeByBoth > 0 { // such folders belong among the quiet paths
+		return false
+	}
 	p.Root, p.Head = root, head.Tree
-	return err == nil && madeByBoth == 0 // such folders belong among the quiet paths
+	for _, path := range nowQuiet {
+		p.quiet.add(path)
+	}
+	return true
+}
+
+// areFiles counts symlinks and absent entries as files.
+func areFiles(entries ...manifest.Entry) bool {
+	return !slices.ContainsFunc(entries, func(e manifest.Entry) bool { return e.Kind == manifest.Dir })
+}
+
+func allHaveFolder(ctx context.Context, nodes manifest.Loader, path string, trees ...object.ID) bool {
+	return !slices.ContainsFunc(trees, func(tree object.ID) bool {
+		found, err := manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, path)
+		return err != nil || found.Kind != manifest.Dir
+	})
 }
 
 // A pathSet takes about 20 bytes a path. One that ends in a slash stands for all in that folder.

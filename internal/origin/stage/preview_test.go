@@ -1,7 +1,10 @@
 package stage
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -58,4 +61,72 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 	publish(link("kept", "second"))
 	want("kept", "first")
 	want("a/b/c/d", "staged")
+}
+
+func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
+	o := Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true})), Scratch: t.TempDir()}
+	defer o.Store.Close()
+	ctx, put, overruled := t.Context(), o.Store.Put, 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var head commit.Head
+		// edit applies a few changes, and returns what they come to. Some paths may be files or folders.
+		edit := func(tree object.ID, count int) (object.ID, []manifest.Change) {
+			next := tree
+			for range count {
+				c := link([]string{"a/1", "a/2", "a/3", "a/4", "b/1", "b/1/x", "b/2", "c", "d", "a"}[random.IntN(10)], fmt.Sprint(random.IntN(2)))
+				if random.IntN(3) == 0 {
+					c.New = manifest.Entry{}
+				}
+				options := manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put}
+				if result, err := (manifest.Tree{Nodes: o.nodes(), Root: next}).Apply(ctx, listed([]manifest.Change{c}), options); err == nil {
+					next = result.Root.Tree
+				}
+			}
+			var changes []manifest.Change
+			for c, err := range stamped(manifest.Diff(ctx, o.nodes(), tree, next), head) {
+				changes = append(changes, testrepo.Must(c, err))
+			}
+			return next, changes
+		}
+		head.Stamp = 1
+		head.Tree, _ = edit(head.Tree, 8)
+		_, staged := edit(head.Tree, 5)
+		if len(staged) == 0 {
+			continue
+		}
+		changes := testrepo.Must(buildFile(func(w io.Writer) error { return control.WriteChanges(w, listed(staged)) }, put))
+		var stage state.Stage
+		stage.StageTrees = testrepo.Must(o.Extend(ctx, stage, []Revision{{changes: changes}}, put))
+		stage.Last, stage.Revisions = 1, []state.Revision{{Number: 1}}
+		for range 4 {
+			carried, err := o.Preview(ctx, stage, head, Preview{}, put)
+			if err != nil || o.Store.Seal(ctx, carried.Root.Tree) != nil {
+				t.Fatal(seed, err)
+			}
+			var published []manifest.Change
+			head.Stamp++
+			if head.Tree, published = edit(head.Tree, 1); !o.carry(ctx, &carried, head, put) {
+				continue
+			}
+			if len(published) > 0 && slices.ContainsFunc(staged, func(c manifest.Change) bool { return c.Path == published[0].Path }) {
+				overruled++
+			}
+			fresh := testrepo.Must(o.Preview(ctx, stage, head, Preview{}, put))
+			for c := range manifest.Diff(ctx, o.nodes(), carried.Root.Tree, fresh.Root.Tree) {
+				t.Errorf("seed %d: they differ at %s", seed, c.Path)
+			}
+			for _, c := range staged {
+				if carried.quiet.has(c.Path) != fresh.quiet.has(c.Path) {
+					t.Errorf("seed %d: only one has %s as quiet", seed, c.Path)
+				}
+			}
+			if carried.Root.Count != fresh.Root.Count || carried.hidesHead != fresh.hidesHead {
+				t.Errorf("seed %d: got %+v, want %+v", seed, carried, fresh)
+			}
+		}
+	}
+	if overruled < 20 {
+		t.Errorf("only %d previews were carried over a change to a staged path", overruled)
+	}
 }
