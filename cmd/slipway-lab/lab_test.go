@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testhost"
+	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 
 // startWatcher watches a server from any free port. It returns the URL of a
@@ -123,6 +124,11 @@ func TestCommands(t *testing.T) {
 		if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1mbit", "burst", "4k", "limit", "8k").Run() != nil {
 			t.Skip("needs root, namespaces and tc")
 		}
+		if err := os.WriteFile(filepath.Join(dir, "Packages"), testindex.Text(1, 10_000), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		shell(t, "slipway-lab indexes gzip --lists 2 --repeat 1 --rates 10Mbit --fix 1kB --mirror-cores 1 > indexes.txt; grep -q 'gzip-10Mbit *served after' indexes.txt")
+
 		shell(t, "slipway-lab fleet --seed 1 --mirrors 4 --files 50 --count 1 --warm-up 0 --out fleet")
 		r := report(t, "fleet")
 		wantServed(t, r, 3)

@@ -102,11 +102,16 @@ func RunEdits(ctx context.Context, hub *network.Hub, o EditOptions) error {
 	return nil
 }
 
-func (s *slipway) countEdits(ctx context.Context, name string, host *network.Host, next editor) error {
+// placeMirror puts the mirror behind a host's link.
+func (s *slipway) placeMirror(host *network.Host) {
 	address := host.Addr.String() + ":8080"
 	s.mirror.URL = "http://" + address
 	s.mirror.Command = s.reader(host.Do).Command("mirror", "--listen", address, "--data", s.mirror.Data)
 	s.web = clientAt(host) // which keeps the lab's own reads off the link
+}
+
+func (s *slipway) countEdits(ctx context.Context, name string, host *network.Host, next editor) error {
+	s.placeMirror(host)
 	dir := filepath.Join(s.home, "folder")
 	var received []uint64
 	var acknowledged, served []time.Duration
@@ -132,11 +137,10 @@ func (s *slipway) countEdits(ctx context.Context, name string, host *network.Hos
 		}
 	}
 	middle := len(received) / 2
-	slices.Sort(received)
 	slices.Sort(acknowledged)
 	slices.Sort(served)
-	_, err := fmt.Fprintf(s.Out, "%-11s received %s (%s to %s); acknowledged in %s, served %s later\n", name, humanize.Bytes(received[middle]),
-		humanize.Bytes(received[0]), humanize.Bytes(slices.Max(received)), formatTime(acknowledged[middle]), formatTime(served[middle]))
+	_, err := fmt.Fprintf(s.Out, "%-11s received %s; acknowledged in %s, served %s later\n", name, spread(received, humanize.Bytes),
+		formatTime(acknowledged[middle]), formatTime(served[middle]))
 	return err
 }
 
