@@ -35,6 +35,29 @@ func (n *noteHandler) patches(w *reply, r *http.Request, _ string) error {
 	if withObjects {
 		answer.Objects = n.board.PatchObjects(r.Context(), last.Tree)
 	}
+	return sendPatches(w, answer)
+}
+
+// slowPatches answers GET /slow-patches.
+func (n *noteHandler) slowPatches(w *reply, r *http.Request, _ string) error {
+	query, err := wire.ParsePatchQuery(r.URL.Query())
+	if err != nil {
+		return badRequest(err)
+	}
+	ctx, cancel := untilStopping(n.stopping, r)
+	defer cancel()
+	notes, err := n.board.SlowPatches(ctx, query)
+	if err != nil {
+		return err
+	}
+	var answer wire.Patches
+	for _, p := range notes {
+		answer.Notes = append(answer.Notes, p.Note)
+	}
+	return sendPatches(w, answer)
+}
+
+func sendPatches(w *reply, answer wire.Patches) error {
 	body, err := answer.Encode()
 	if err != nil {
 		return err

@@ -45,6 +45,7 @@ func (h handlers) routes() []route {
 		{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, h.objects.lookup},
 		{wire.PathWatch, "watch", http.MethodGet, uplink.Announcing, h.notes.watch},
 		{wire.PathPatches, "patches", http.MethodGet, uplink.Announcing, h.notes.patches},
+		{wire.PathSlowPatches, "patches", http.MethodGet, uplink.Announcing, h.notes.slowPatches},
 		{wire.PathHead, "head", http.MethodGet, uplink.Reading, h.notes.head},
 		{wire.PathObject, "object", http.MethodGet, uplink.Reading, h.objects.object},
 		{wire.PathRootsBefore, "root", http.MethodGet, uplink.Announcing, h.notes.rootsBefore},

@@ -30,6 +30,18 @@ type ApplyOptions struct {
 // errNoBase is a segment that may be sound, but needs an object that can't be read.
 var errNoBase = errors.New("a base is missing")
 
+var (
+	errTooMuchWork = malformed("it takes more work than it declared")
+	errWrongBytes  = malformed("it rebuilds the wrong bytes")
+)
+
+func unlessNoBase(err error) error {
+	if errors.Is(err, errNoBase) {
+		return nil
+	}
+	return err
+}
+
 // Apply rebuilds the objects of every segment whose bases it can read. It stops
 // with fail.ErrCorrupt at one that is wrong.
 func Apply(ctx context.Context, patch io.Reader, o ApplyOptions) error {
@@ -46,32 +58,36 @@ func Apply(ctx context.Context, patch io.Reader, o ApplyOptions) error {
 		}
 		work += s.work()
 		if work > o.MaxWork {
-			return cmp.Or(group.Wait(), malformed("it takes more work than it declared"))
+			return cmp.Or(group.Wait(), errTooMuchWork)
 		}
-		group.Go(func() error {
-			if err := s.apply(running, o.Bases, o.Put); !errors.Is(err, errNoBase) {
-				return err
-			}
-			return nil
-		})
+		group.Go(func() error { return unlessNoBase(s.apply(running, o.Bases, o.Put)) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // readSegment returns [io.EOF] only between segments.
 func readSegment(in *bufio.Reader) (*segment, error) {
+	encoded, err := readSized(in, maxEncoded)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSegment(encoded)
+}
+
+// readSized reads a length, and so many bytes. It returns [io.EOF] only if there is nothing.
+func readSized(in *bufio.Reader, limit uint64) ([]byte, error) {
 	if _, err := in.Peek(1); err != nil {
 		return nil, err
 	}
 	size, err := binary.ReadUvarint(in)
-	if err != nil || size > maxEncoded {
+	if err != nil || size > limit {
 		return nil, malformed("a segment's size is cut short, or past the limit")
 	}
 	encoded := make([]byte, size)
 	if _, err := io.ReadFull(in, encoded); err != nil {
 		return nil, malformed(fmt.Sprint("a segment is cut short: ", err))
 	}
-	return decodeSegment(encoded)
+	return encoded, nil
 }
 
 // scratch is the memory for a segment's steps. Fresh pages would cost as much as the steps do.
@@ -108,7 +124,7 @@ func (s *segment) apply(ctx context.Context, bases object.Getter, put func(objec
 		output = output[size:]
 	}
 	if checksumOf(ids) != s.check {
-		return malformed("it rebuilds the wrong bytes")
+		return errWrongBytes
 	}
 	for _, o := range objects {
 		if err := put(o); err != nil {

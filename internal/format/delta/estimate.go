@@ -15,17 +15,22 @@ const (
 	sampleReach = 1 << 20
 	// tokenSample is how much of the start of each compressed file is compared.
 	tokenSample = 256 << 10
-	// The time for each added byte, on a fast core.
-	makingByBytes  = 2 * time.Nanosecond
-	makingByTokens = 35 * time.Nanosecond
+)
+
+// A cost is the time for each added byte, on one core.
+type cost struct{ making, applying time.Duration }
+
+var (
+	costByBytes  = cost{2 * time.Nanosecond, 2 * time.Nanosecond}
+	costByTokens = cost{50 * time.Nanosecond, 35 * time.Nanosecond}
 )
 
 // A Forecast is roughly what a patch would save and take.
 type Forecast struct {
 	// Saving is in bytes, and 0 if it is under a quarter.
 	Saving uint64
-	// Making is the least time that one core takes to make the patch.
-	Making time.Duration
+	// Making and Applying are the times that one core takes.
+	Making, Applying time.Duration
 }
 
 // Estimate compares one sample of a pair, in some milliseconds for any file.
@@ -39,7 +44,7 @@ func Estimate(ctx context.Context, objects object.Getter, p Pair) (Forecast, err
 		return Forecast{}, err
 	}
 	var share float64
-	perByte := makingByTokens
+	perByte := costByTokens
 	if c != nil {
 		share, err = sampleTokens(ctx, objects, p, c)
 	}
@@ -47,9 +52,10 @@ func Estimate(ctx context.Context, objects object.Getter, p Pair) (Forecast, err
 		var compression float64
 		share, compression, err = sampleBytes(ctx, objects, p, dropped, added)
 		share *= compression
-		perByte = makingByBytes
+		perByte = costByBytes
 	}
-	return Forecast{uint64(share * float64(sizeOf(added))), perByte * time.Duration(sizeOf(added))}, err
+	size := time.Duration(sizeOf(added))
+	return Forecast{uint64(share * float64(size)), perByte.making * size, perByte.applying * size}, err
 }
 
 // sampleBytes takes one added chunk. It returns the chunk's similarity to the

@@ -31,16 +31,7 @@ const (
 // The same pairs give the same bytes, with any number of workers.
 func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int, patch io.Writer) (Stats, error) {
 	var total Stats
-	write := func(segments []made) error {
-		for _, s := range segments {
-			if _, err := patch.Write(append(appendNumbers(nil, len(s.encoded)), s.encoded...)); err != nil {
-				return err
-			}
-			total.Replaces += s.Replaces
-			total.Work += s.Work
-		}
-		return nil
-	}
+	write := func(segments []made) error { return total.write(patch, segments) }
 	m := maker{objects: objects, workers: workers, widening: new(sync.Mutex)}
 	for batch := range batches(pairs, batchSize, func(p Pair) int { return sizeOf(p.Old) + sizeOf(p.New) }) {
 		byFile, err := inParallel(ctx, workers, batch, m.windowsOf)
@@ -56,6 +47,18 @@ func Make(ctx context.Context, objects object.Getter, pairs []Pair, workers int,
 		}
 	}
 	return total, nil
+}
+
+// write adds segments to a patch, and counts them.
+func (total *Stats) write(patch io.Writer, segments []made) error {
+	for _, s := range segments {
+		if _, err := patch.Write(append(appendNumbers(nil, len(s.encoded)), s.encoded...)); err != nil {
+			return err
+		}
+		total.Replaces += s.Replaces
+		total.Work += s.Work
+	}
+	return nil
 }
 
 // batches yields items whose sizes add up to at most limit, or else one alone.

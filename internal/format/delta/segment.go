@@ -139,10 +139,7 @@ func decodeSegment(b []byte) (*segment, error) {
 	f := &fields{rest: b}
 	s := new(segment)
 	kind := f.number(kindZstd)
-	s.bases = make([]object.ID, f.number(maxObjects))
-	for i := range s.bases {
-		copy(s.bases[i][:], f.bytes(len(object.ID{})))
-	}
+	s.bases = f.ids(maxObjects)
 	s.baseSize = f.number(maxBases)
 	s.outputs = make([]int, f.number(maxObjects))
 	for i := range s.outputs {
@@ -213,6 +210,15 @@ func (f *fields) word() uint32 {
 	}
 	f.rest = f.rest[size:]
 	return uint32(value)
+}
+
+// ids reads a count, and so many IDs.
+func (f *fields) ids(limit int) []object.ID {
+	ids := make([]object.ID, f.number(limit))
+	for i := range ids {
+		copy(ids[i][:], f.bytes(len(object.ID{})))
+	}
+	return ids
 }
 
 func (f *fields) bytes(count int) []byte {

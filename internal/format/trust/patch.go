@@ -3,6 +3,7 @@ package trust
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -12,6 +13,8 @@ const (
 	MaxPatchNote = 4 << 10
 	// MaxPatchFiles bounds the files that a patch note lists.
 	MaxPatchFiles = 16
+	// MaxSlowPatchFiles is the same for a slow patch, whose note may be twice as long.
+	MaxSlowPatchFiles = 64
 )
 
 // Patch describes the patch that rebuilds some of a version's objects from those
@@ -21,6 +24,8 @@ const (
 type Patch struct {
 	Repository string
 	Version    uint64
+	// Slow marks the version's other patch, for xz files, which is made only if a mirror asks.
+	Slow bool
 	// Pending means that the patch is being made. Replaces is then an estimate.
 	Pending bool
 	// Replaces is the bytes that the rebuilt objects take to send whole.
@@ -33,11 +38,24 @@ type Patch struct {
 	// Tree is a folder whose one file is the patch. It is zero while that is
 	// pending, and if it came to nothing.
 	Tree object.ID
-	// Size is the bytes that Tree takes to send.
+	// Size is the bytes that Tree takes to send. While the patch is pending, see [Patch.Forecast].
 	Size uint64
 	// Work bounds the cost of applying the patch, in package delta's units. While
-	// it is pending, this is the least time that making it takes, in nanoseconds.
+	// it is pending, see [Patch.Forecast].
 	Work uint64
+}
+
+// PendingPatch returns the content of a first note. Making is on all of the origin's cores, and applying on one.
+func PendingPatch(replaces uint64, making, applying time.Duration) Patch {
+	return Patch{Pending: true, Replaces: replaces, Work: uint64(making), Size: uint64(applying)}
+}
+
+// Forecast returns what [PendingPatch] was given or, once the patch is made, no time and its work.
+func (p Patch) Forecast() (making, applying time.Duration) {
+	if p.Pending {
+		return time.Duration(p.Work), time.Duration(p.Size)
+	}
+	return 0, time.Duration(p.Work)
 }
 
 // SignedPatch is a Patch with its note.
@@ -48,16 +66,25 @@ type SignedPatch struct {
 
 // Validate reports why the patch note could not be signed.
 func (p Patch) Validate() error {
+	limit := MaxPatchFiles
+	if p.Slow {
+		limit = MaxSlowPatchFiles
+	}
 	switch {
-	case len(p.Files) > MaxPatchFiles:
-		return fmt.Errorf("it lists %d files; the limit is %d", len(p.Files), MaxPatchFiles)
+	case len(p.Files) > limit:
+		return fmt.Errorf("it lists %d files; the limit is %d", len(p.Files), limit)
 	case p.Pending && !p.Tree.IsZero():
 		return errors.New("a pending patch has a tree")
 	}
 	return checkLength("the repository's name", p.Repository, MaxName)
 }
 
-func (*Patch) kind() kind { return kind{"patch", MaxPatchNote} }
+func (p *Patch) kind() kind {
+	if p.Slow {
+		return kind{"slow-patch", 2 * MaxPatchNote}
+	}
+	return kind{"patch", MaxPatchNote}
+}
 
 func (p *Patch) fields(c *codec) {
 	c.line("repository", &p.Repository)
@@ -73,8 +100,14 @@ func (p *Patch) fields(c *codec) {
 func (s Signer) SignPatch(p Patch) ([]byte, error) { return s.sign(&p) }
 
 // OpenPatch verifies that a patch note was signed by the key whose range holds its version.
-func (c *Chain) OpenPatch(signed []byte) (SignedPatch, error) {
-	var p Patch
+func (c *Chain) OpenPatch(signed []byte) (SignedPatch, error) { return c.openPatch(signed, Patch{}) }
+
+// OpenSlowPatch is [Chain.OpenPatch] for the note of a slow patch.
+func (c *Chain) OpenSlowPatch(signed []byte) (SignedPatch, error) {
+	return c.openPatch(signed, Patch{Slow: true})
+}
+
+func (c *Chain) openPatch(signed []byte, p Patch) (SignedPatch, error) {
 	kept, err := c.openOnline(signed, &p, &p.Repository, func(k OnlineKey) bool { return k.signs(p.Version) })
 	if err != nil {
 		return SignedPatch{}, err

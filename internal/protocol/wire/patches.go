@@ -17,7 +17,13 @@ import (
 const (
 	// PathPatches answers a PatchQuery.
 	PathPatches = "/patches"
-	// MaxPatchNotes bounds the notes in its reply.
+	// PathSlowPatches answers one for slow patches, with a note for every version. Only a query that waits has them made.
+	PathSlowPatches = "/slow-patches"
+	// MaxSlowPatches bounds the versions in such a query, and how far back they may be.
+	MaxSlowPatches = 32
+	// SlowNotesWait is how long even one that doesn't wait may take, since it is passed on to the origin.
+	SlowNotesWait = 5 * time.Second
+	// MaxPatchNotes bounds the notes in a reply.
 	MaxPatchNotes = 256
 	// MaxPatchBytes bounds the records in it.
 	MaxPatchBytes = 256 << 10
@@ -65,12 +71,21 @@ func (p Patches) Encode() ([]byte, error) {
 
 // Patches returns what the server has for q. A server of release 0.3.0 gives fail.ErrNotFound.
 func (c *Client) Patches(ctx context.Context, q PatchQuery) (Patches, error) {
+	return c.patches(ctx, PathPatches, q, min(q.Wait, MaxWait))
+}
+
+// SlowPatches is [Client.Patches] for those. A server of release 0.7.0 gives fail.ErrNotFound.
+func (c *Client) SlowPatches(ctx context.Context, q PatchQuery) (Patches, error) {
+	return c.patches(ctx, PathSlowPatches, q, max(min(q.Wait, MaxWait), SlowNotesWait))
+}
+
+func (c *Client) patches(ctx context.Context, path string, q PatchQuery, silence time.Duration) (Patches, error) {
 	query := url.Values{"after": {strconv.FormatUint(q.After, 10)}, "through": {strconv.FormatUint(q.Through, 10)}, "wait": {q.Wait.String()}}
 	if q.Objects {
 		query.Set("objects", "")
 	}
 	var p Patches
-	req := request{path: PathPatches, query: query, silence: min(q.Wait, MaxWait), versioned: true}
+	req := request{path: path, query: query, silence: silence, versioned: true}
 	err := c.do(ctx, req, func(body io.Reader) error {
 		r := bufio.NewReader(io.LimitReader(body, MaxPatchNotes*trust.MaxPatchNote+MaxPatchBytes))
 		line, err := r.ReadBytes('\n')

@@ -26,6 +26,8 @@ const (
 	Record Kind = "record"
 	// Patch is a patch, named by the number of the version that it leads to.
 	Patch Kind = "patch"
+	// SlowPatch is a version's patch for xz files, named likewise.
+	SlowPatch Kind = "slow-patch"
 	// Stage is a stage's tree on an origin node, and its content on a mirror, named by its hash.
 	Stage Kind = "stage"
 )
@@ -59,6 +61,8 @@ var kinds = map[Kind]struct {
 	Stage:   {lifetime: UntilRemoved, priority: 3},
 	Record:  {lifetime: UntilRemoved, priority: 2, internal: true},
 	Patch:   {lifetime: Disposable, priority: 1, internal: true, public: true},
+
+	SlowPatch: {lifetime: Disposable, priority: 1, internal: true, public: true},
 }
 
 // HasFiles reports whether trees of the kind list published files, which a takedown must find.

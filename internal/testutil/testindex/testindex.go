@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz"
 )
 
 // Text returns an index of so many packages, at about 200 bytes each. Those
@@ -59,4 +60,13 @@ func Touch(data []byte, offsets ...int) []byte {
 func Zstd(text []byte) []byte {
 	w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1)) // the options are valid
 	return w.EncodeAll(text, nil)
+}
+
+// XZ compresses text in one block, with a dictionary of 1 MiB.
+func XZ(text []byte) []byte {
+	var file bytes.Buffer
+	w, _ := xz.WriterConfig{DictCap: 1 << 20}.NewWriter(&file) // the options are valid
+	_, _ = w.Write(text)                                       // a Buffer can't fail
+	_ = w.Close()
+	return file.Bytes()
 }

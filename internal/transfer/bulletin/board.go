@@ -97,6 +97,8 @@ type Board struct {
 	transfers   map[*transfer]struct{}
 	onTakedown  atomic.Pointer[takedownHooks]
 
+	slowPatches atomic.Pointer[SlowPatchSupplier]
+
 	mu      sync.Mutex // serializes changes to state
 	changed chan struct{}
 	recent  []postedRoot // the last few roots posted, oldest first

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -147,4 +148,20 @@ func (b *Board) PatchObjects(ctx context.Context, tree object.ID) (records []obj
 		}
 	}
 	return records
+}
+
+// A SlowPatchSupplier returns the notes for a query of [wire.PathSlowPatches].
+type SlowPatchSupplier func(context.Context, wire.PatchQuery) (PatchNotes, error)
+
+// SupplySlowPatches says where [Board.SlowPatches] gets its answers.
+func (b *Board) SupplySlowPatches(supply SlowPatchSupplier) { b.slowPatches.Store(&supply) }
+
+// SlowPatches answers a query for recent versions.
+func (b *Board) SlowPatches(ctx context.Context, q wire.PatchQuery) (PatchNotes, error) {
+	supply, s := b.slowPatches.Load(), b.State()
+	inRange := q.After < q.Through && q.Through <= s.Newest.Version && s.Newest.Version-q.After <= wire.MaxSlowPatches
+	if supply == nil || !inRange || s.Takedowns.CoversPatch(q.After+1) {
+		return nil, fail.As(fail.ErrNotFound, "no slow patches lead from version %d to %d", q.After, q.Through)
+	}
+	return (*supply)(ctx, q)
 }

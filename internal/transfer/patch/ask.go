@@ -24,12 +24,16 @@ const (
 	slowestMaking = 5000
 )
 
-// patience is how long to wait for a patch's outcome. It is no longer than the
-// whole objects would take, and zero if the patch can't be made in that time.
+// patience is how long to wait for a patch's outcome. It is zero unless the patch should
+// be made and applied by the time that the whole objects would have come.
 func patience(link delta.Receiver, p trust.Patch) time.Duration {
 	whole := link.TimeFor(p.Replaces) + delta.Slack
-	if p.Pending && max(time.Duration(p.Work), time.Duration(p.Replaces/fastestMaking)*time.Millisecond) > whole {
-		return 0
+	if p.Pending {
+		making, applying := p.Forecast()
+		whole -= applying / time.Duration(link.Workers)
+		if max(making, time.Duration(p.Replaces/fastestMaking)*time.Millisecond) > whole {
+			return 0
+		}
 	}
 	return min(whole, longestMaking(p.Replaces))
 }
@@ -67,7 +71,8 @@ func (f *Follower) askInTurn(ctx context.Context, query wire.PatchQuery) (_ *wir
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sources := f.sourcesToAsk()
+	// The announcer heard before this mirror did, so no ring of mirrors can wait for each other.
+	sources := f.sourcesToAsk(f.announcer.Load())
 	answers := make(chan answer, len(sources))
 	for open := 0; open > 0 || len(sources) > 0; {
 		var hedge <-chan time.Time
@@ -93,11 +98,10 @@ func (f *Follower) askInTurn(ctx context.Context, query wire.PatchQuery) (_ *wir
 	return nil, false
 }
 
-// sourcesToAsk begins with the source that announced the patch. It heard before
-// this mirror did, so no ring of mirrors can wait for each other.
-func (f *Follower) sourcesToAsk() []*wire.Client {
+// sourcesToAsk begins with first, unless that is nil.
+func (f *Follower) sourcesToAsk(first *wire.Client) []*wire.Client {
 	sources := f.sources()
-	if first := f.announcer.Load(); first != nil {
+	if first != nil {
 		sources = slices.DeleteFunc(sources, func(s *wire.Client) bool { return s.String() == first.String() })
 		sources = slices.Insert(sources, 0, first)
 	}

@@ -1,6 +1,7 @@
 package patch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,8 +35,6 @@ const (
 	// assumedRate is a link's bytes a second until it has been measured. It is low,
 	// since patches cost a fast link a moment and whole objects cost a slow one minutes.
 	assumedRate = 10e6 / 8
-	// minMeasured is the least transfer that tells a link's rate.
-	minMeasured = 1 << 20
 )
 
 // A Follower is a mirror's use of patches.
@@ -52,9 +51,12 @@ type Follower struct {
 	compressors sync.Pool
 	announcer   atomic.Pointer[wire.Client] // the source that was first with the newest note
 
+	slow       *slowSupply
+	slowSource atomic.Pointer[wire.Client] // the last that gave the notes of slow patches
+
 	// The rest belongs to the caller of Sync.
-	link delta.Receiver
-	last *attempt // nil before the first
+	last     *attempt // nil before the first
+	lastSlow *attempt // likewise, of those with slow patches
 }
 
 // An attempt is one try at rebuilding a version from patches.
@@ -65,7 +67,7 @@ type attempt struct {
 	// fetching the patch, for the mirrors that this one feeds.
 	over     chan struct{}
 	giveUp   func()
-	late     atomic.Bool          // the patch took longer than the whole objects should have
+	failed   atomic.Bool // set before over is closed
 	replaces func(object.ID) bool // the files that it is expected to rebuild
 }
 
@@ -80,7 +82,8 @@ func NewFollower(s *store.Store, board *bulletin.Board, pool *fetch.Pool, source
 			_ = s.Release(name) // left by a crash; on a full disk, the next start tries again
 		}
 	}
-	f := &Follower{patchStore: patches, pool: pool, sources: sources, log: log, link: delta.Receiver{Rate: assumedRate, Workers: delta.ApplyWorkers()}}
+	f := &Follower{patchStore: patches, pool: pool, sources: sources, log: log}
+	f.slow = newSlowSupply(patches, f.runSlow)
 	f.compressors.New = func() any { return new(object.Compressor) }
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f, nil
@@ -89,6 +92,7 @@ func NewFollower(s *store.Store, board *bulletin.Board, pool *fetch.Pool, source
 // Close abandons the work under way.
 func (f *Follower) Close() {
 	f.stop()
+	f.slow.close()
 	f.running.Wait()
 }
 
@@ -108,20 +112,76 @@ func (f *Follower) Heard(source *wire.Client, note []byte) {
 // Files that no patch is for are fetched meanwhile. Calls must not overlap.
 func (f *Follower) Sync(ctx context.Context, have uint64, target trust.Root, o transfer.SyncOptions) error {
 	a := f.attemptFor(have, target.Version)
-	if a != nil {
-		o.Later = a.replaces
-		o.BeforeLast = a.over
+	for {
+		// The sync starts again when a slow patch is chosen, and when a wait ends beside that one.
+		slow := f.lastSlow
+		if slow != nil && (slow.through <= have || slow.isOver()) {
+			slow = nil
+		}
+		syncing, restart := context.WithCancel(ctx)
+		var beside sync.WaitGroup
+		switch {
+		case a != nil && !a.isOver() && slow != nil:
+			o.Later, o.BeforeLast = func(file object.ID) bool { return a.replaces(file) || slow.replaces(file) }, syncing.Done()
+			beside.Go(func() {
+				select {
+				case <-a.over:
+					restart()
+				case <-syncing.Done():
+				}
+			})
+		case slow != nil:
+			o.Later, o.BeforeLast = slow.replaces, slow.over
+		case a != nil:
+			o.Later, o.BeforeLast = a.replaces, a.over
+		}
+		beside.Go(func() {
+			if f.considerSlow(syncing, have, target.Version) {
+				restart()
+			}
+		})
+		err := transfer.Sync(syncing, f.store, f.pool, target.Tree, o)
+		restarted := syncing.Err() != nil && ctx.Err() == nil
+		restart()
+		beside.Wait()
+		if err == nil || !restarted {
+			return err
+		}
 	}
-	start := time.Now()
-	before := f.pool.Received()
-	err := transfer.Sync(ctx, f.store, f.pool, target.Tree, o)
-	if a != nil && !a.late.Load() {
-		return err // its time may have gone on rebuilding, and tells nothing of the link
+}
+
+// link returns what is known of the mirror's link and cores.
+func (f *Follower) link() delta.Receiver {
+	return delta.Receiver{Rate: cmp.Or(float64(f.pool.Rate()), assumedRate), Workers: delta.ApplyWorkers()}
+}
+
+func newAttempt(after, through uint64, link delta.Receiver) *attempt {
+	a := &attempt{after: after, through: through, link: link, over: make(chan struct{})}
+	a.giveUp = sync.OnceFunc(func() { close(a.over) })
+	return a
+}
+
+// start runs an attempt in the background, under a lease.
+func (f *Follower) start(a *attempt, try func(context.Context) error) {
+	f.running.Go(func() {
+		defer a.giveUp()
+		ctx, end := f.board.BeginTransfer(f.ctx)
+		defer end()
+		err := f.withLease(func() error { return try(ctx) })
+		a.failed.Store(err != nil)
+		if err != nil && ctx.Err() == nil {
+			f.log.Warn("fetching whole objects in place of a patch", "version", a.through, "error", err)
+		}
+	})
+}
+
+func (f *Follower) withLease(do func() error) error {
+	lease := prefix + rand.Text()
+	if err := f.store.Lease(lease); err != nil {
+		return err
 	}
-	if received := f.pool.Received() - before; received >= minMeasured {
-		f.link.Rate = float64(received) / max(time.Since(start), time.Millisecond).Seconds()
-	}
-	return err
+	defer func() { _ = f.store.Release(lease) }() // or else at the next start
+	return do()
 }
 
 // attemptFor returns the attempt that a sync should wait for, or nil. A sync that
@@ -138,8 +198,7 @@ func (f *Follower) attemptFor(have, target uint64) *attempt {
 	if have == 0 || target <= after || newest.Version <= after {
 		return previous
 	}
-	a := &attempt{after: after, through: min(target, newest.Version), link: f.link, over: make(chan struct{})}
-	a.giveUp = sync.OnceFunc(func() { close(a.over) })
+	a := newAttempt(after, min(target, newest.Version), f.link())
 	a.replaces = func(object.ID) bool { return true }
 	if previous == nil && newest.Version == have+1 {
 		if newest.AllListed {
@@ -150,14 +209,7 @@ func (f *Follower) attemptFor(have, target uint64) *attempt {
 		}
 	}
 	f.last = a
-	f.running.Go(func() {
-		defer a.giveUp()
-		ctx, end := f.board.BeginTransfer(f.ctx)
-		defer end()
-		if err := f.try(ctx, a, previous); err != nil && ctx.Err() == nil {
-			f.log.Warn("fetching whole objects in place of a patch", "version", a.through, "error", err)
-		}
-	})
+	f.start(a, func(ctx context.Context) error { return f.try(ctx, a, previous) })
 	return a
 }
 
@@ -177,12 +229,6 @@ func (f *Follower) holdsAll(files []object.ID) bool {
 
 // try gets an attempt's patches and keeps them, and applies them if that is sooner than whole objects.
 func (f *Follower) try(ctx context.Context, a, previous *attempt) error {
-	lease := prefix + rand.Text()
-	if err := f.store.Lease(lease); err != nil {
-		return err
-	}
-	defer func() { _ = f.store.Release(lease) }() // or else at the next start
-
 	chain := f.askForChain(ctx, a)
 	if !a.link.Prefers(chain, replacedBy(chain)) {
 		a.giveUp()
@@ -234,10 +280,7 @@ func (a *attempt) isOver() bool {
 // fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
 func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes) error {
 	whole := a.link.TimeFor(replacedBy(chain))
-	defer time.AfterFunc(whole+fetchGrace, func() {
-		a.late.Store(true)
-		a.giveUp()
-	}).Stop()
+	defer time.AfterFunc(whole+fetchGrace, a.giveUp).Stop()
 	ctx, cancel := context.WithTimeout(ctx, whole+passOnFor)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -262,7 +305,11 @@ func (f *Follower) apply(ctx context.Context, p trust.Patch) error {
 		defer f.compressors.Put(compressor)
 		return w.Put(compressor.Compress(o))
 	}
-	err = delta.Apply(ctx, patch, delta.ApplyOptions{
+	apply := delta.Apply
+	if p.Slow {
+		apply = delta.ApplySlow
+	}
+	err = apply(ctx, patch, delta.ApplyOptions{
 		Bases:   f.store,
 		Put:     put,
 		MaxWork: p.Work,

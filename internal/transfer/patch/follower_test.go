@@ -106,7 +106,7 @@ func TestOnlyTheLastPatchesAreKept(t *testing.T) {
 			}
 		}
 		err := kept.Sweep()
-		if versions := kept.list(); err != nil || len(versions) != wire.MaxPatchNotes || versions[0].Number() != 3 {
+		if versions := kept.list(); err != nil || len(versions) != wire.MaxPatchNotes || versions[len(versions)-1].Number() != 3 {
 			t.Fatalf("kept %v: %v", versions, err)
 		}
 	})

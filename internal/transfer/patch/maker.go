@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,6 +45,10 @@ type Maker struct {
 	running sync.WaitGroup
 	turn    *semaphore.Weighted // for one patch at a time, which bounds the memory
 
+	slow                     *slowSupply
+	slowPlanning, slowMaking *semaphore.Weighted
+	signer                   atomic.Pointer[trust.Signer] // of the newest version
+
 	mu   sync.Mutex
 	jobs []*job
 }
@@ -67,6 +72,8 @@ func NewMaker(s *store.Store, board *bulletin.Board, lease func() (release func(
 		return nil, err
 	}
 	m := &Maker{patchStore: patches, log: log, lease: lease, turn: semaphore.NewWeighted(1)}
+	m.slowPlanning, m.slowMaking = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	m.slow = newSlowSupply(patches, m.runSlow)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -76,6 +83,7 @@ func (m *Maker) Close() {
 	m.mu.Lock()
 	m.stop()
 	m.mu.Unlock()
+	m.slow.close()
 	m.running.Wait()
 }
 
@@ -93,6 +101,7 @@ func (m *Maker) Prepare(from, to object.ID) {
 // Committed sees that a new version gets its patch and notes, if a patch pays.
 // It returns at once, and must come before the root is posted.
 func (m *Maker) Committed(from object.ID, root trust.Root, signer trust.Signer) {
+	m.signer.Store(&signer)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	j := m.jobFor(from, root.Tree, true)
@@ -145,14 +154,18 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 func (m *Maker) work(ctx context.Context, j *job) {
 	ctx, end := m.board.BeginTransfer(ctx)
 	defer end()
-	erased := m.board.State().Erased
-	var written []object.ID
 	var err error
 	j.plan, err = planPatch(ctx, m.store, j.from, j.to)
 	close(j.planned)
 	if len(j.plan.pairs) > 0 {
-		defer m.lease()()
-		j.result, err = m.make(ctx, j.plan.pairs, func(id object.ID) { written = append(written, id) })
+		w := m.beginWriting()
+		defer w.end()
+		if err = m.turn.Acquire(ctx, 1); err == nil {
+			j.result, err = w.write(ctx, func(patch io.Writer) (delta.Stats, error) {
+				return delta.Make(ctx, m.store, j.plan.pairs, makerWorkers(), patch)
+			})
+			m.turn.Release(1)
+		}
 	}
 	close(j.made)
 	// A node that replays its log meets versions that have expired, and a base may have been taken down.
@@ -160,22 +173,12 @@ func (m *Maker) work(ctx context.Context, j *job) {
 		m.log.Warn("making a patch failed", "error", err)
 	}
 	<-ctx.Done()
-	// An order can't find a patch that it broke off, since the folder is written last.
-	if len(written) > 0 && m.board.State().Takedowns.Serial > erased {
-		if err := m.store.PurgeLoose(written); err != nil {
-			m.log.Warn("an unused patch can't be erased", "error", err)
-		}
-	}
 }
 
 // announce posts a job's notes as it gets on.
 func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided func()) error {
 	post := func(p trust.Patch) (trust.SignedPatch, error) {
-		p.Repository = root.Repository
-		p.Version = root.Version
-		p.Files = j.plan.files
-		p.AllListed = j.plan.allListed
-		note, err := signer.SignPatch(p)
+		note, err := signer.SignPatch(j.plan.describe(p, root))
 		if err != nil {
 			return trust.SignedPatch{}, err
 		}
@@ -186,7 +189,7 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 		decided()
 		return nil
 	}
-	_, err := post(trust.Patch{Pending: true, Replaces: j.plan.saving, Work: uint64(j.plan.making) / uint64(makerWorkers())})
+	_, err := post(j.plan.pendingNote(makerWorkers()))
 	decided()
 	if err != nil {
 		return err
@@ -203,27 +206,44 @@ func (m *Maker) announce(j *job, root trust.Root, signer trust.Signer, decided f
 	return m.keep(outcome)
 }
 
-// make puts a patch's tree in the store, and calls note for each object. The result is zero if the patch is empty.
-func (m *Maker) make(ctx context.Context, pairs []delta.Pair, note func(object.ID)) (trust.Patch, error) {
-	if err := m.turn.Acquire(ctx, 1); err != nil {
-		return trust.Patch{}, err
-	}
-	defer m.turn.Release(1)
+// A writing shields the objects of one patch until it ends.
+type writing struct {
+	*Maker
+	release func()
+	erased  uint64 // the board's, at the start
+	written []object.ID
+}
 
+func (m *Maker) beginWriting() *writing {
+	return &writing{Maker: m, release: m.lease(), erased: m.board.State().Erased}
+}
+
+func (w *writing) end() {
+	defer w.release()
+	// An order can't find a patch that it broke off, since the folder is written last.
+	if len(w.written) > 0 && w.board.State().Takedowns.Serial > w.erased {
+		if err := w.store.PurgeLoose(w.written); err != nil {
+			w.log.Warn("an unused patch can't be erased", "error", err)
+		}
+	}
+}
+
+// write puts a patch's tree in the store. The result is zero if the patch is empty.
+func (w *writing) write(ctx context.Context, makePatch func(io.Writer) (delta.Stats, error)) (trust.Patch, error) {
 	var p trust.Patch
 	var compressor object.Compressor
 	put := func(o object.Object) error {
-		note(o.ID)
+		w.written = append(w.written, o.ID)
 		o = compressor.Compress(o)
 		p.Size += uint64(object.MaxHeaderSize + len(o.Data))
-		return m.store.Put(o)
+		return w.store.Put(o)
 	}
 	reader, writer := io.Pipe()
 	var stats delta.Stats
 	var making sync.WaitGroup
 	making.Go(func() {
 		var err error
-		stats, err = delta.Make(ctx, m.store, pairs, makerWorkers(), writer)
+		stats, err = makePatch(writer)
 		writer.CloseWithError(err)
 	})
 	tree, err := delta.WriteTree(ctx, reader, put)

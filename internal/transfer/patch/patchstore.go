@@ -15,11 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
@@ -28,15 +28,16 @@ import (
 )
 
 const (
-	// prefix and a version name a patch's note in the store's metadata.
+	// prefix begins the names of a follower's leases.
 	prefix = "patch/"
 	// sweepEvery is how long a patch may outlast its version.
 	sweepEvery = 2 * time.Second
 )
 
-func nameOf(version uint64) string { return prefix + strconv.FormatUint(version, 10) }
+func slowRef(version uint64) refs.Ref { return refs.Numbered(refs.SlowPatch, version, object.ID{}) }
 
-// A patchStore keeps each patch, across restarts, until its version expires.
+// A patchStore keeps each patch, across restarts, until its version expires. Its note is in the
+// store's metadata, under the name of its ref.
 type patchStore struct {
 	store *store.Store
 	board *bulletin.Board
@@ -45,8 +46,8 @@ type patchStore struct {
 // openPatchStore posts the notes of the patches that a store holds.
 func openPatchStore(s *store.Store, board *bulletin.Board) (patchStore, error) {
 	patches := patchStore{s, board}
-	for _, ref := range patches.list() {
-		note, err := s.Meta(nameOf(ref.Number()))
+	for _, ref := range slices.Backward(s.Refs(refs.Patch)) {
+		note, err := s.Meta(ref.String())
 		if err != nil {
 			return patches, err
 		}
@@ -55,11 +56,9 @@ func openPatchStore(s *store.Store, board *bulletin.Board) (patchStore, error) {
 	return patches, nil
 }
 
-// list returns the patches, oldest first.
+// list returns the patches of both kinds, each newest first.
 func (s patchStore) list() []refs.Ref {
-	patches := s.store.Refs(refs.Patch)
-	slices.Reverse(patches)
-	return patches
+	return slices.Concat(s.store.Refs(refs.Patch), s.store.Refs(refs.SlowPatch))
 }
 
 // keep takes a patch whose objects are all in the store, unless an order has come to cover it.
@@ -69,20 +68,24 @@ func (s patchStore) keep(p trust.SignedPatch) error {
 	if s.board.State().Takedowns.CoversPatch(p.Version) {
 		return nil
 	}
-	if err := s.store.AddRefs(refs.Numbered(refs.Patch, p.Version, p.Tree)); err != nil {
+	ref := refs.Numbered(refs.Patch, p.Version, p.Tree)
+	if p.Slow {
+		ref.Kind = refs.SlowPatch
+	}
+	if err := s.store.AddRefs(ref); err != nil {
 		return fmt.Errorf("keep the patch to version %d: %w", p.Version, err)
 	}
-	return s.store.SetMeta(nameOf(p.Version), p.Note)
+	return s.store.SetMeta(ref.String(), p.Note)
 }
 
 // Sweep lets go of the patches whose versions have expired or are too far back for
 // any chain, and purges those that may hold bytes which have been taken down.
 func (s patchStore) Sweep() error {
-	patches := s.list()
-	for i, ref := range patches {
+	newest := s.board.State().Newest.Version
+	for i, ref := range slices.Backward(s.list()) {
 		version := ref.Number()
 		if s.board.State().Takedowns.CoversPatch(version) {
-			if err := errors.Join(s.store.SetMeta(nameOf(version), nil), s.store.Purge(ref)); err != nil {
+			if err := errors.Join(s.store.SetMeta(ref.String(), nil), s.store.Purge(ref)); err != nil {
 				return err
 			}
 			continue
@@ -91,7 +94,11 @@ func (s patchStore) Sweep() error {
 		if err == nil {
 			release()
 		}
-		if !errors.Is(err, fail.ErrExpired) && len(patches)-i <= wire.MaxPatchNotes {
+		inReach := i < wire.MaxPatchNotes
+		if ref.Kind == refs.SlowPatch {
+			inReach = newest < version+2*wire.MaxSlowPatches // a mirror may still be fetching it
+		}
+		if inReach && !errors.Is(err, fail.ErrExpired) {
 			continue
 		}
 		if err := s.drop(ref); err != nil {
@@ -118,10 +125,11 @@ func (s patchStore) SweepBelow(limit uint64) error {
 }
 
 func (s patchStore) drop(ref refs.Ref) error {
-	version := ref.Number()
-	s.board.DropPatches(version)
+	if ref.Kind == refs.Patch {
+		s.board.DropPatches(ref.Number())
+	}
 	// The ref goes last, since it is how the rest is found.
-	if err := s.store.SetMeta(nameOf(version), nil); err != nil {
+	if err := s.store.SetMeta(ref.String(), nil); err != nil {
 		return err
 	}
 	return s.store.RemoveRef(ref)
@@ -130,9 +138,9 @@ func (s patchStore) drop(ref refs.Ref) error {
 // Run sweeps until ctx ends. It sleeps while there is no patch.
 func (s patchStore) Run(ctx context.Context) {
 	for delay.For(ctx, sweepEvery) {
-		_ = s.Sweep() // the next one tries again
-		if len(s.list()) == 0 {
-			_, _ = s.board.Wait(ctx, func(state *bulletin.State) bool { return len(state.Patches) > 0 })
+		_ = s.Sweep()           // the next one tries again
+		if len(s.list()) == 0 { // a slow patch is posted nowhere, but has no need of a sweep until something else is
+			_, _ = s.board.Wait(ctx, func(state *bulletin.State) bool { return len(state.Patches) > 0 || len(s.list()) > 0 })
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/delta"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
 )
 
@@ -39,9 +40,28 @@ type candidate struct {
 type plan struct {
 	pairs     []delta.Pair  // in tree order, which is how mirrors want the objects
 	saving    uint64        // an estimate
-	making    time.Duration // the least that one core takes
+	making    time.Duration // on one core, for the files that were sampled
+	applying  time.Duration // likewise
 	files     []object.ID   // some of the pairs' new files
 	allListed bool
+}
+
+func (p *plan) add(c candidate, f delta.Forecast) {
+	p.saving += f.Saving
+	p.making += f.Making
+	p.applying += f.Applying
+	p.files = append(p.files, c.file)
+}
+
+func (p *plan) pendingNote(workers int) trust.Patch {
+	return trust.PendingPatch(p.saving, p.making/time.Duration(workers), p.applying)
+}
+
+// describe completes the content of a note.
+func (p *plan) describe(note trust.Patch, root trust.Root) trust.Patch {
+	note.Repository, note.Version = root.Repository, root.Version
+	note.Files, note.AllListed = p.files, p.allListed
+	return note
 }
 
 // planPatch reads the manifests that differ between two trees, and a few chunks.
@@ -72,9 +92,7 @@ func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, e
 	p := plan{allListed: true}
 	for i, c := range largest {
 		if forecasts[i].Saving > 0 {
-			p.saving += forecasts[i].Saving
-			p.making += forecasts[i].Making
-			p.files = append(p.files, c.file)
+			p.add(c, forecasts[i])
 		}
 	}
 	var restSaving uint64

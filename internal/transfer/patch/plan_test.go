@@ -114,10 +114,10 @@ func TestOnlyAChangeThatWouldShrinkIsPlanned(t *testing.T) {
 
 func TestALinkThatOutrunsTheOriginDoesNotWait(t *testing.T) {
 	image := trust.Patch{Pending: true, Replaces: 1e9}
-	if wait := patience(delta.Receiver{Rate: 10e9 / 8}, image); wait != 0 {
+	if wait := patience(delta.Receiver{Rate: 10e9 / 8, Workers: 1}, image); wait != 0 {
 		t.Errorf("10 Gbit/s waits %v", wait)
 	}
-	if wait := patience(delta.Receiver{Rate: 100e6 / 8}, image); wait < time.Minute || wait > 81*time.Second {
+	if wait := patience(delta.Receiver{Rate: 100e6 / 8, Workers: 1}, image); wait < time.Minute || wait > 81*time.Second {
 		t.Errorf("100 Mbit/s waits %v, where whole objects take 80 s", wait)
 	}
 }

@@ -1,0 +1,258 @@
+package xz
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+const (
+	magic = "\xfd7zXZ\x00"
+	// maxFraming bounds a file's index and whatever follows that.
+	maxFraming = 1 << 20
+	// The limits of LZMA2 on a chunk's text, and on its packed or stored bytes.
+	maxChunkText = 2 << 20
+	maxPacked    = 64 << 10
+)
+
+// The first byte of a chunk. One that is packed has part of its size in the low five bits.
+const (
+	controlEnd        = 0
+	controlStoredAnew = 1
+	controlStored     = 2
+	controlPacked     = 0x80
+	controlNewState   = 0xa0
+	controlProperties = 0xc0
+	controlPackedAnew = 0xe0
+	controlSizeBits   = 0x1f
+)
+
+// A chunk is one of LZMA2, after the bytes of the container that come before it. A file's last has only those.
+type chunk struct {
+	framing             []byte
+	control, properties byte
+	dictionary          int // the size of the one that it begins, if any
+	size                int // of its text
+}
+
+func (c *chunk) isPacked() bool      { return c.control >= controlPacked }
+func (c *chunk) hasProperties() bool { return c.control >= controlProperties }
+func (c *chunk) resetsState() bool   { return c.control >= controlNewState || c.resetsDictionary() }
+
+func (c *chunk) resetsDictionary() bool {
+	return c.control == controlStoredAnew || c.control == controlPackedAnew
+}
+
+func (c *chunk) isValid() bool {
+	if c.isPacked() {
+		return c.control&controlSizeBits == 0 && c.size <= maxChunkText && validProperties(c.properties)
+	}
+	return c.control <= controlStored && c.size <= maxPacked
+}
+
+// append adds the chunk as a file has it, given its packed or stored bytes.
+func (c *chunk) append(b, data []byte) []byte {
+	b = append(b, c.framing...)
+	if c.control == controlEnd {
+		return b
+	}
+	b = binary.BigEndian.AppendUint16(append(b, c.control|byte((c.size-1)>>16)), uint16(c.size-1))
+	if c.isPacked() {
+		b = binary.BigEndian.AppendUint16(b, uint16(len(data)-1))
+	}
+	if c.hasProperties() {
+		b = append(b, c.properties)
+	}
+	return append(b, data...)
+}
+
+// A container splits a file into chunks.
+type container struct {
+	in         *bufio.Reader
+	err        error
+	offset     int
+	checkSize  int
+	dictionary int // of the block, or 0 before the first
+}
+
+func newContainer(file io.Reader) container {
+	return container{in: bufio.NewReaderSize(file, maxPacked)}
+}
+
+// take returns bytes that last until the next call. After an error they are zeros.
+func (f *container) take(count int) []byte {
+	b, err := f.in.Peek(count)
+	if f.err == nil && errors.Is(err, io.EOF) {
+		f.err = unfit("it is cut short")
+	} else if f.err == nil {
+		f.err = err
+	}
+	if f.err != nil {
+		return make([]byte, count)
+	}
+	_, _ = f.in.Discard(count) // they are in the buffer
+	f.offset += count
+	return b
+}
+
+func (f *container) takeSize() int { return 1 + int(binary.BigEndian.Uint16(f.take(2))) }
+
+// next returns a chunk, and its packed or stored bytes, which are only lent.
+func (f *container) next() (c chunk, data []byte, _ error) {
+	if f.offset == 0 {
+		header := f.take(12)
+		if f.err == nil && !IsXZ(header) {
+			return c, nil, unfit("it isn't xz")
+		}
+		if check := int(header[7] & 15); check > 0 {
+			f.checkSize = 4 << ((check - 1) / 3)
+		}
+		c.framing = bytes.Clone(header)
+	}
+	for c.control == controlEnd {
+		if f.dictionary == 0 {
+			if more, err := f.beginBlock(&c); !more || err != nil {
+				return c, nil, err
+			}
+		}
+		if c.control = f.take(1)[0]; c.control == controlEnd {
+			c.framing = append(append(c.framing, controlEnd), f.take(-f.offset&3+f.checkSize)...)
+			f.dictionary = 0
+		}
+	}
+	c.size = f.takeSize()
+	packed := c.size
+	if c.isPacked() {
+		c.size += int(c.control&controlSizeBits) << 16
+		c.control &^= controlSizeBits
+		packed = f.takeSize()
+	}
+	if c.hasProperties() {
+		c.properties = f.take(1)[0]
+	}
+	if c.resetsDictionary() {
+		c.dictionary = f.dictionary
+	}
+	data = f.take(packed)
+	if f.err == nil && !c.isValid() {
+		f.err = unfit("a chunk's header is wrong")
+	}
+	return c, data, f.err
+}
+
+// beginBlock adds a block's header to a chunk's framing, or else all the rest of the file.
+func (f *container) beginBlock(c *chunk) (found bool, _ error) {
+	words := f.take(1)[0]
+	c.framing = append(c.framing, words)
+	var rest []byte
+	if words > 0 {
+		rest = f.take(4*int(words) + 3)
+		f.dictionary = dictionaryOf(rest)
+	} else if f.err == nil {
+		rest, f.err = io.ReadAll(io.LimitReader(f.in, maxFraming))
+	}
+	c.framing = append(c.framing, rest...)
+	if f.err == nil && len(c.framing) > maxFraming {
+		f.err = unfit("too much of it is no block's text")
+	}
+	return words > 0, f.err
+}
+
+// dictionaryOf reads a block's header, from its flags on. The last filter is LZMA2, and its one property is that size.
+func dictionaryOf(header []byte) int {
+	flags, fields := header[0], bytes.NewBuffer(header[1:])
+	number := func() uint64 {
+		n, _ := binary.ReadUvarint(fields) // a wrong size only limits the distances
+		return n
+	}
+	for range flags>>7 + flags>>6&1 {
+		number()
+	}
+	var property byte
+	for range 1 + flags&3 {
+		number()
+		if properties := fields.Next(int(number() & 0xff)); len(properties) > 0 {
+			property = properties[0]
+		}
+	}
+	property = min(property, 36) // which is past any limit, and fits an int
+	return (2 | int(property&1)) << (property/2 + 11)
+}
+
+// A reader unpacks a file, as far ahead of its user as that asks.
+type reader struct {
+	container
+	budget *budget
+	lzma   lzma
+	text   text
+	ended  bool
+
+	// The user takes from the front of these, and needs the text from keep on.
+	tokens []token
+	chunks []chunk // only if keepsChunks
+	keep   int
+
+	keepsChunks bool
+	spare       []token // all the memory of tokens
+}
+
+// readTo unpacks the text up to a place, or all of it.
+func (r *reader) readTo(place int) error {
+	for r.text.end() < place && !r.ended {
+		if err := r.readChunk(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) readChunk() error {
+	c, data, err := r.next()
+	if err != nil {
+		return err
+	}
+	if err := r.budget.spend(&c); err != nil {
+		return err
+	}
+	if r.keepsChunks {
+		r.chunks = append(r.chunks, c)
+	}
+	r.ended = c.control == controlEnd
+	place := r.text.end()
+	r.lzma.begin(&c, place)
+	r.text.reserve(c.size, min(r.keep, place-r.lzma.size-1))
+	if len(r.tokens) < cap(r.spare)/2 {
+		r.tokens = append(r.spare[:0], r.tokens...)
+	}
+	defer func() {
+		if cap(r.tokens) > cap(r.spare) {
+			r.spare = r.tokens
+		}
+	}()
+	if c.isPacked() {
+		return r.unpack(data, place+c.size)
+	}
+	r.text.bytes = append(r.text.bytes, data...)
+	for _, value := range data {
+		r.tokens = append(r.tokens, literal(value))
+	}
+	return nil
+}
+
+func (r *reader) unpack(data []byte, end int) error {
+	decoder := newDecoder(data)
+	for place := r.text.end(); place < end; place = r.text.end() {
+		t := r.lzma.code(&decoder, &r.text, token{})
+		if !r.lzma.allows(t, place, end) || decoder.overran() {
+			return unfit("a chunk is wrong")
+		}
+		r.text.add(t)
+		r.tokens = append(r.tokens, t)
+	}
+	if !decoder.isExact() {
+		return unfit("a chunk doesn't end as the range coder would end it")
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package xz
+
+// A text is the end of what a file unpacks to. Places count from the file's start.
+type text struct {
+	bytes []byte
+	start int // the place of bytes[0]
+}
+
+func (t *text) end() int { return t.start + len(t.bytes) }
+
+func (t *text) back(distance uint32) byte { return t.bytes[len(t.bytes)-int(distance)] }
+
+// from returns up to count bytes.
+func (t *text) from(place, count int) []byte {
+	rest := t.bytes[min(place-t.start, len(t.bytes)):]
+	return rest[:min(count, len(rest))]
+}
+
+// reserve makes room for count more bytes. It may drop those before keep.
+func (t *text) reserve(count, keep int) {
+	if len(t.bytes)+count <= cap(t.bytes) {
+		return
+	}
+	keep = max(keep, t.start)
+	kept := t.bytes[keep-t.start:]
+	if needed := len(kept) + count; needed+needed/4 > cap(t.bytes) { // or it would be moved too often
+		t.bytes = make([]byte, 0, 2*needed)
+	}
+	t.bytes, t.start = append(t.bytes[:0], kept...), keep
+}
+
+func (t *text) add(next token) {
+	if next.form == formLiteral {
+		t.bytes = append(t.bytes, next.value)
+		return
+	}
+	from := len(t.bytes) - int(next.distance)
+	for end := len(t.bytes) + int(next.length); len(t.bytes) < end; {
+		t.bytes = append(t.bytes, t.bytes[from:min(len(t.bytes), from+end-len(t.bytes))]...)
+	}
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
