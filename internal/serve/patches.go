@@ -1,8 +1,10 @@
 package serve
 
 import (
+	"errors"
 	"net/http"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -47,8 +49,11 @@ func (n *noteHandler) slowPatches(w *reply, r *http.Request, _ string) error {
 	ctx, cancel := untilStopping(n.stopping, r)
 	defer cancel()
 	notes, err := n.board.SlowPatches(ctx, query)
+	if errors.Is(err, fail.ErrNotFound) {
+		return refusal{http.StatusNotFound, err.Error()}
+	}
 	if err != nil {
-		return err
+		return unavailable{err}
 	}
 	var answer wire.Patches
 	for _, p := range notes {

@@ -70,7 +70,7 @@ func (s *slowSupply) answer(ctx context.Context, q wire.PatchQuery) (bulletin.Pa
 		return nil, nil // it is under way
 	}
 	if err != nil {
-		return nil, fail.As(fail.ErrUnavailable, "no slow patches can be had: %v", err)
+		return nil, fail.As(fail.ErrUnavailable, "no slow patches can be had for now") // the cause may name a private source
 	}
 	return notes, nil
 }
