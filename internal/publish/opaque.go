@@ -91,9 +91,9 @@ func (p *Publisher) noteOpaque(outcome control.Outcome) {
 		return
 	}
 	marker.Close()
-	const slowLink = 1e6 / 8
-	p.Logger.Warn(fmt.Sprintf("every mirror must fetch %s of %q and its like, which takes %v at 1 Mbit/s, because a small edit changes most of such a file; "+
-		"it would cost some tens of kB as gzip, zstd at level 10, or xz in blocks: "+
+	const slowLink = 10e6 / 8
+	p.Logger.Warn(fmt.Sprintf("mirrors must fetch %s of %q and its like, which takes %v at 10 Mbit/s, because a small edit changes most of such a file; "+
+		"slow ones can get a tenth of that for xz, but all would fetch only some tens of kB for gzip, zstd at level 10, or xz in blocks: "+
 		"see \"What an index costs\" in the manual, and keep every form that your clients ask for (this is said only once)",
-		humanize.Bytes(total), largest, time.Duration(total/slowLink)*time.Second))
+		humanize.Bytes(total), largest, time.Duration((total+slowLink/2)/slowLink)*time.Second))
 }

@@ -127,7 +127,7 @@ func TestACostlyIndexIsNotedOnce(t *testing.T) {
 		u.write("Release", fmt.Sprint(i))
 		_, err := u.publish(nil, func(p *Publisher) { p.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
 		check(t, err)
-		if got := strings.Count(log.String(), "every mirror must fetch 2.1 MB"); got != step.notes {
+		if got := strings.Count(log.String(), "mirrors must fetch 2.1 MB"); got != step.notes {
 			t.Errorf("publish %d said %q", i, log.String())
 		}
 	}

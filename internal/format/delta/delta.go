@@ -5,7 +5,7 @@
 // from a few others, its bases, and depends on no other segment. So segments are
 // made and applied side by side in bounded memory, and a missing base costs only
 // the segments that need it. Between gzip or zstd files a segment compares tokens
-// and not bytes: see packages deflate and zstd.
+// and not bytes: see packages deflate and zstd. For xz there are slow patches, in slow.go.
 //
 // A patch is a shortcut. It may leave out any object, and what it rebuilds is
 // named by its own hash, so a wrong patch can't pass for a right one. It is

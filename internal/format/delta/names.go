@@ -15,8 +15,8 @@ func WithoutHash(name string) string {
 	return dir + hashPrefix.ReplaceAllString(base, "")
 }
 
-// Opaque reports whether a file's name shows a compression that patches can't
-// see through. One edit then changes all the bytes after it.
+// Opaque reports whether a file's name shows a compression that no patch but a slow
+// one sees through. One edit then changes all the bytes after it.
 func Opaque(name string) bool {
 	return slices.Contains([]string{".xz", ".lzma", ".lz", ".bz2"}, path.Ext(name))
 }

@@ -67,7 +67,7 @@ type attempt struct {
 	// fetching the patch, for the mirrors that this one feeds.
 	over     chan struct{}
 	giveUp   func()
-	failed   atomic.Bool // set before over is closed
+	failed   atomic.Bool          // set before over is closed
 	replaces func(object.ID) bool // the files that it is expected to rebuild
 }
 

@@ -80,7 +80,7 @@ func RunIndexes(ctx context.Context, hub *network.Hub, o IndexOptions) error {
 		for _, rate := range o.Rates {
 			name := fmt.Sprintf("%s-%gMbit", format.name, float64(rate)*8/1e6)
 			fixes := indexFixes{o, name, host, rate, editions}
-			if err := b.withRepository(ctx, name, time.Hour, fixes.run); err != nil {
+			if err := b.withRepository(ctx, name, time.Hour, func(s *slipway, ctx context.Context) error { return fixes.run(ctx, s) }); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
@@ -153,7 +153,7 @@ type indexFixes struct {
 	editions []folder
 }
 
-func (x indexFixes) run(s *slipway, ctx context.Context) error {
+func (x indexFixes) run(ctx context.Context, s *slipway) error {
 	s.placeMirror(x.host)
 	if two, others := cores(); x.MirrorCores > 0 {
 		all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(two, others))))
