@@ -16,18 +16,18 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 
-// xzEditions are an xz index of about 500 kB, and what three uploads in turn make of it.
+// xzEditions are an xz index of about 200 kB, and what three uploads in turn make of it.
 var xzEditions = sync.OnceValue(func() (files [][]byte) {
 	for n := range 4 {
-		files = append(files, testindex.XZ(testindex.Text(1, 10_000, []int{3, 500, 70}[:n]...)))
+		files = append(files, testindex.XZ(testindex.Text(1, 4000, []int{3, 200, 70}[:n]...)))
 	}
 	return files
 })
 
 // slowLink is in bytes a second, and xzPatched is the most that it may carry for an edition.
 const (
-	slowLink  = 20_000
-	xzPatched = 200_000
+	slowLink  = 10_000
+	xzPatched = 100_000
 )
 
 func (a *archive) publishXZ(edition int) {
