@@ -41,4 +41,4 @@ recount() { # a read finds that the packs with the first file are cut short
 	sleep .2; while status "$leader" | grep -q "recount\|damaged or missing"; do sleep .05; done
 }
 mark=$(curl -s --noproxy '*' "127.0.0.1:70$(((leader + 1) % 3))0/v/$version/pool/0/0/0.bin" | head -c 32)
-packs=$(grep -laF "$mark" "o$leader"/store/packs/*); : > "o$leader.log"; timed "recount" recount
+packs=$(grep -laF "$mark" "o$leader"/store/packs/*); : > "o$leader.log"; [ "$2" -lt 50000 ] || timed "recount" recount
