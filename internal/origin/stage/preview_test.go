@@ -113,8 +113,8 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 				overruled++
 			}
 			fresh := testrepo.Must(o.Preview(ctx, stage, head, Preview{}, put))
-			for c := range manifest.Diff(ctx, o.nodes(), carried.Root.Tree, fresh.Root.Tree) {
-				t.Errorf("seed %d: they differ at %s", seed, c.Path)
+			for c, err := range manifest.Diff(ctx, o.nodes(), carried.Root.Tree, fresh.Root.Tree) {
+				t.Errorf("seed %d: they differ at %s", seed, testrepo.Must(c, err).Path)
 			}
 			for _, c := range staged {
 				if carried.quiet.has(c.Path) != fresh.quiet.has(c.Path) {
