@@ -130,6 +130,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [immutable](immutable.md) | Which paths may be resumed blindly? |
 | | [visits](visits.md) | Where does a visit end? |
 | | [host](host.md) | Who owns the ports and certificates, and how does ACME work under a shared name? |
+| | [redirector-speed](redirector-speed.md) | What does a redirect cost, and what do 100 packages at 80 ms? |
 | | [redirector-liveness](redirector-liveness.md) | How does a redirector know which mirrors are alive? |
 | | [redirector-peers](redirector-peers.md) | How do three redirectors agree? |
 | | [cdn](cdn.md) | How is an unchanged package a hit in every version? |

@@ -33,7 +33,7 @@ Searching 576 versions for each missing name would make every 404 costly, and pa
 | **The whole manifest fetched in the background (kept)** | 9,000 to 16,700 | 29 to 137 ms |
 
 The first spent a quarter of its CPU on small fetches, most of that in creating a file for each node. The profile of the second is flat: lookups 18%, the collector about 13%, probes 7%, and net/http and the kernel most of the rest.
-Reaching 25,000 probably needs the manifest in one mapped file, and a reply that bypasses net/http. Neither was tried. 0.7.0's 42,000 was for 200 files and three mirrors, with no probes; that load wasn't run again.
+[Later work](redirector-speed.md) went on from there. 0.7.0's 42,000 was for 200 files and three mirrors, with no probes; that load wasn't run again.
 
 ## apt and a mirror that has just died
 
