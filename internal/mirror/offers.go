@@ -42,6 +42,8 @@ func (m *Mirror) followOffers(ctx context.Context) {
 	defer review.Stop()
 	for {
 		followed := m.sources.followed()
+		origins := m.sources.origins()
+		m.sources.sparing.fedByRelays.Store(!slices.ContainsFunc(followed, func(source *wire.Client) bool { return slices.Contains(origins, source) }))
 		for source, stop := range stops {
 			if !slices.Contains(followed, source) {
 				stop()

@@ -36,6 +36,7 @@ type sources struct {
 	close     func()
 	// originHTTP reaches the origin's nodes, and relayHTTP the addresses that mirrors chose.
 	originHTTP, relayHTTP *http.Client
+	sparing               *sparingTransport // is originHTTP's
 	// rearranged wakes whoever keeps a stream of offers open to each peer.
 	rearranged chan struct{}
 
@@ -60,10 +61,12 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 	direct := wire.NewLimitedHTTPClient(downloadLimit)
 	transport := fetch.Transport(direct.Transport, downloadLimit)
 	metered := &http.Client{Transport: transport}
+	sparing := &sparingTransport{base: transport}
 	s := &sources{
 		transport:  transport,
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
-		originHTTP: metered,
+		sparing:    sparing,
+		originHTTP: &http.Client{Transport: sparing},
 		relayHTTP:  wire.Confine(metered, repo.Origins, wire.Literal(repo.Mirrors)),
 		repo:       repo,
 		seed:       maphash.MakeSeed(),
