@@ -178,7 +178,7 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		if hadPlan || !advice.Forming {
 			f.markPlanned()
 		} else if f.awaitsPlan() {
-			next = jitter(awaitingPlanEvery)
+			next = jitter(max(awaitingPlanEvery, time.Since(began))) // a slow origin is asked less
 		}
 		if !m.awaitCheckIn(ctx, next, report.Withheld) {
 			return

@@ -53,6 +53,7 @@ func (m *Mirror) follow(ctx context.Context) {
 	// Learning of relays first keeps a whole copy from beginning at the origin.
 	if m.fleet != nil {
 		m.fleet.awaitFirstPlan(ctx)
+		m.awaitTurn(ctx)
 		m.takeFirstCheckpoint(ctx)
 	} else if m.board.State().MirrorsNote == nil {
 		m.takeOriginsList(ctx, askTimeout)

@@ -35,6 +35,8 @@ const (
 // followOffers listens to the offers of whichever sources the mirror follows,
 // until ctx ends.
 func (m *Mirror) followOffers(ctx context.Context) {
+	m.sources.sparing.fedByRelays.Store(true) // until it is known to follow the origin
+	m.awaitPlanIfNew(ctx)
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	stops := map[*wire.Client]context.CancelFunc{}

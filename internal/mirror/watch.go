@@ -14,6 +14,7 @@ import (
 // watch long-polls the announcer, whichever source that is at the time, and
 // posts what it hears on the board, until ctx ends.
 func (m *Mirror) watch(ctx context.Context) {
+	m.awaitPlanIfNew(ctx)
 	retry := backoff{longest: 2 * time.Second}
 	wait := time.Millisecond // not a long poll, as the first answer is wanted for its heartbeat
 	for ctx.Err() == nil {
