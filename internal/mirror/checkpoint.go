@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -111,9 +112,7 @@ func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
 	retry := backoff{longest: 10 * time.Second}
 	var due checkpoint.Position // as of the last tick, which has left the relays time to bring it
 	began := time.Now()
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
+	for tickAt := delay.NextBeat(time.Second); ; {
 		select {
 		case offer := <-f.offers:
 			err := f.fetch(ctx, offer)
@@ -127,7 +126,8 @@ func (f *checkpointFetcher) run(ctx context.Context, report func(error)) {
 				retry.reset()
 			}
 			f.busy.Store(false)
-		case <-tick.C:
+		case <-time.After(time.Until(tickAt)):
+			tickAt = delay.NextBeat(time.Second)
 			s := f.board.State()
 			if starting := s.Checkpoint == nil && s.Whole == 0; !starting || time.Since(began) > firstCheckpointWait {
 				f.offer(nil, due)

@@ -40,9 +40,7 @@ func (m *Mirror) followOffers(ctx context.Context) {
 	var listeners sync.WaitGroup
 	defer listeners.Wait()
 	stops := map[*wire.Client]context.CancelFunc{}
-	review := time.NewTicker(reviewPeersEvery)
-	defer review.Stop()
-	for {
+	for reviewAt := delay.NextBeat(reviewPeersEvery); ; {
 		followed := m.sources.followed()
 		origins := m.sources.origins()
 		m.sources.sparing.fedByRelays.Store(!slices.ContainsFunc(followed, func(source *wire.Client) bool { return slices.Contains(origins, source) }))
@@ -62,7 +60,8 @@ func (m *Mirror) followOffers(ctx context.Context) {
 
 		select {
 		case <-m.sources.rearranged:
-		case <-review.C:
+		case <-time.After(time.Until(reviewAt)):
+			reviewAt = delay.NextBeat(reviewPeersEvery)
 			m.reviewSources()
 		case <-ctx.Done():
 			return
@@ -160,7 +159,7 @@ func (m *Mirror) askAfterNews(ctx context.Context, source *wire.Client, newest *
 // keepWarm keeps connections to an origin node open, until ctx ends.
 func (m *Mirror) keepWarm(ctx context.Context, origin *wire.Client) {
 	var warmed time.Time
-	for open := 0; delay.For(ctx, reviewPeersEvery); {
+	for open := 0; delay.Beat(ctx, reviewPeersEvery); {
 		wanted := min(1+m.sources.pool.FeedConnections(), mostWarm)
 		if wanted <= open && time.Since(warmed) < warmEvery {
 			continue

@@ -30,7 +30,7 @@ func (m *Mirror) pollForNews(ctx context.Context) {
 	beside.Go(func() { m.pollOrigin(ctx) })
 
 	// Without the origin, nothing else may join the parts of the fleet.
-	for last := time.Now(); ctx.Err() == nil; delay.For(ctx, jitter(probeEveryCutOff)) {
+	for last := time.Now(); ctx.Err() == nil; delay.Beat(ctx, probeEveryCutOff) {
 		cutOff := m.cutOff()
 		if cutOff || (m.fleet == nil && time.Since(last) > probeEvery) {
 			last = time.Now()
@@ -46,15 +46,15 @@ func (m *Mirror) pollForNews(ctx context.Context) {
 // ctx ends. Relays that are frozen, cut off, or listening only to each other look just like relays with no news.
 func (m *Mirror) pollOrigin(ctx context.Context) {
 	var told uint64 // the version that a check-in had spoken of by the last turn
-	pollAt, pingAt := time.Now().Add(jitter(probeEvery)), time.Now().Add(pingEvery)
-	for delay.For(ctx, announcingTime) {
+	pollAt, pingAt := time.Now().Add(jitter(probeEvery)), delay.NextBeat(pingEvery)
+	for delay.Beat(ctx, time.Second) {
 		doubt := m.board.State().Newest.Version < told
 		if now := time.Now(); now.After(pollAt) { // which stands in for check-ins while there are none
 			pollAt = now.Add(jitter(probeEvery))
 			doubt = doubt || m.fleet == nil || m.health.failing(checkingIn)
 		}
-		if now := time.Now(); now.After(pingAt) {
-			pingAt = now.Add(pingEvery)
+		if !time.Now().Before(pingAt) {
+			pingAt = delay.NextBeat(pingEvery)
 			doubt = doubt || m.announcerSilent(ctx)
 		}
 		if doubt {

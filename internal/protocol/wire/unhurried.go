@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 const (
@@ -17,10 +19,6 @@ const (
 	// mostUnread leaves half of a [wideWindow] open.
 	mostUnread = wideWindow / 2
 )
-
-var firstTick = time.Now()
-
-func nextTick() time.Time { return firstTick.Add(time.Since(firstTick).Truncate(readTick) + readTick) }
 
 type unhurriedKey struct{}
 
@@ -41,7 +39,7 @@ func (c *coalescedConn) readUnhurried(p []byte, expected int64) (n int, err erro
 		if !waited {
 			waited = true
 			wakeAt(fd, uint64(min(expected, mostUnread, c.mostToWaitFor())))
-			_ = c.SetReadDeadline(nextTick()) // fails only once it is closed
+			_ = c.SetReadDeadline(delay.NextBeat(readTick)) // fails only once it is closed
 		}
 		return false
 	})

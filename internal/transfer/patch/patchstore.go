@@ -137,7 +137,7 @@ func (s patchStore) drop(ref refs.Ref) error {
 
 // Run sweeps until ctx ends. It sleeps while there is no patch.
 func (s patchStore) Run(ctx context.Context) {
-	for delay.For(ctx, sweepEvery) {
+	for delay.Beat(ctx, sweepEvery) {
 		_ = s.Sweep()           // the next one tries again
 		if len(s.list()) == 0 { // a slow patch is posted nowhere, but has no need of a sweep until something else is
 			_, _ = s.board.Wait(ctx, func(state *bulletin.State) bool { return len(state.Patches) > 0 || len(s.list()) > 0 })
