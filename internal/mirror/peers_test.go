@@ -65,11 +65,11 @@ func TestALiarStaysBehindTheOriginAndLosesItsPlace(t *testing.T) {
 			relays = append(relays, trust.Mirror{URL: "http://relay-" + strconv.Itoa(i), Relay: true})
 		}
 		s := newSources(config.Repo{PublicURLs: []string{origin}}, 0, logTo(t))
-		s.draw(relays)
+		s.draw(time.Time{}, func() []trust.Mirror { return relays })
 		liar := s.ranked()[0]
 		s.pool.BackOff(liar, fail.ErrCorrupt)
 		for range 5 {
-			s.draw(relays)
+			s.draw(time.Time{}, func() []trust.Mirror { return relays })
 			s.pool.ResetBackoffs()
 			ranked := s.ranked()
 			place := slices.IndexFunc(ranked, named(liar.String()))

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/units"
@@ -44,6 +45,7 @@ type sources struct {
 	// The spares: a relay found to hold what the others lack, those that the origin advises, and
 	// some drawn from the signed list if none of those works.
 	found, advised, drawn []string
+	drawnFrom             time.Time      // of the list
 	given                 *fleet.Plan    // by the origin, or nil
 	plan                  fleet.Plan     // in use
 	routed                *fleet.Plan    // which the pool has, or nil
@@ -102,10 +104,17 @@ func (s *sources) advise(spares []string, plan *fleet.Plan) {
 
 // draw keeps some of the listed relays as spares. They serve a mirror that
 // has no advice, or whose advised relays all fail while the origin is down.
-func (s *sources) draw(relays []trust.Mirror) {
+// A draw costs as much as the list is long, so there is none until a spare fails or the list of that time is replaced.
+func (s *sources) draw(listedAt time.Time, listed func() []trust.Mirror) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.arrange()
 	failing := s.failing()
+	if listedAt.Equal(s.drawnFrom) && len(s.drawn) == drawnRelays && !slices.ContainsFunc(s.drawn, func(url string) bool { return failing[url] }) {
+		return
+	}
+	s.drawnFrom = listedAt
+	relays := listed()
 	s.drawn = slices.DeleteFunc(s.drawn, func(url string) bool {
 		return failing[url] || !slices.ContainsFunc(relays, func(m trust.Mirror) bool { return m.URL == url })
 	})
@@ -116,7 +125,6 @@ func (s *sources) draw(relays []trust.Mirror) {
 			s.drawn = append(s.drawn, url)
 		}
 	}
-	s.arrange()
 }
 
 // setFound adds a relay that holds what the peers lack, in place of the last such.
@@ -221,8 +229,9 @@ func asSources(clients []*wire.Client) []fetch.Source {
 
 // reviewSources follows a failure, a switch, a new mirror list or the passing of time.
 func (m *Mirror) reviewSources() {
-	m.followOrigins(m.board.State().Mirrors.Origins)
-	m.sources.draw(m.otherRelays())
+	list := m.board.State().Mirrors
+	m.followOrigins(list.Origins)
+	m.sources.draw(list.Time, m.otherRelays)
 }
 
 // otherRelays returns the relays in the signed list. Until there is one, the mirrors in repo.toml stand in.
