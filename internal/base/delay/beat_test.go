@@ -2,12 +2,13 @@ package delay
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 func TestLoopsThatBeginApartWakeTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		Beat(t.Context(), 2*time.Second)
 		began := time.Now()
 		time.Sleep(1300 * time.Millisecond)
