@@ -36,6 +36,8 @@ import (
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 	"github.com/harborline/slipway/internal/transfer/patch"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
+	"github.com/harborline/slipway/internal/transfer/push/receive"
 )
 
 // Mirror is one mirror with its store open. Call either Serve or SyncOnce, and then Close.
@@ -62,6 +64,10 @@ type Mirror struct {
 	informed chan struct{}
 	// repairStarved tells the follower that a repair has found no room.
 	repairStarved chan struct{}
+
+	hub        *feed.Hub
+	receiver   *receive.Receiver
+	nodeChecks nodeChecks
 
 	checkpoints  *checkpointFetcher
 	witnesses    *witnesses
@@ -142,6 +148,8 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.patches, err = patch.NewFollower(m.store, m.board, m.sources.pool, m.sources.ranked, m.log); err != nil {
 		return err
 	}
+	m.hub = feed.NewHub(m.board)
+	m.receiver = receive.New(m.store, m.board, m.hub, m.sources.pool, m.log)
 	if m.lease, err = openLease(m.store); err != nil {
 		return err
 	}
@@ -181,7 +189,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	m.server = serve.New(serve.Config{
-		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
+		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Hub: m.hub, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
 		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, HTTPS: m.config.HasTLS(), Tuning: m.config.tuning(), Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
@@ -210,6 +218,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		m.listenWhileStalled,
 		m.followOffers,
 		m.takePushes,
+		func(ctx context.Context) { m.nodeChecks.run(ctx, m.sources) },
 		m.pollForNews,
 		m.patches.Run,
 		m.enforceTakedowns,
@@ -222,7 +231,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, repairSource{m}, m.log) },
 	}
 	if m.fleet != nil {
-		tasks = append(tasks, m.timeNodes)
+		tasks = append(tasks, m.timeNodes, m.takeShreds)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })

@@ -50,15 +50,14 @@ func (s *sources) subscription(rate units.Rate) subscription {
 // That spares its whole cell the round trip of asking.
 func (m *Mirror) takePushes(ctx context.Context) {
 	pool := m.sources.pool
-	var checks nodeChecks
-	var checking sync.WaitGroup
-	defer checking.Wait()
-	checking.Go(func() { checks.run(ctx, m.sources) })
 	var best units.Rate
 	wanted := func() subscription {
+		if m.receiver.OriginPushes() { // shreds, in place of parts
+			return subscription{}
+		}
 		best = max(best, pool.Rate())
 		sub := m.sources.subscription(best)
-		sub.nodes = checks.answering(sub.nodes)
+		sub.nodes = m.nodeChecks.answering(sub.nodes)
 		return sub
 	}
 	for ctx.Err() == nil {

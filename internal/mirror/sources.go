@@ -38,6 +38,8 @@ type sources struct {
 	// originHTTP reaches the origin's nodes, and relayHTTP the addresses that mirrors chose.
 	originHTTP, relayHTTP *http.Client
 	sparing               *sparingTransport // is originHTTP's
+	// direct and directToRelays are the same without the meter.
+	direct, directToRelays *http.Client
 	// rearranged wakes whoever keeps a stream of offers open to each peer.
 	rearranged chan struct{}
 
@@ -74,6 +76,9 @@ func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *s
 		seed:       maphash.MakeSeed(),
 		close:      direct.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
+
+		direct:         direct,
+		directToRelays: wire.Confine(direct, repo.Origins, wire.Literal(repo.Mirrors)),
 	}
 	s.setOrigins(nil)
 	return s

@@ -114,6 +114,8 @@ func (f *follower) run(ctx context.Context, job *syncJob) error {
 		f.noteReplaced(ctx, job, job.replaced.by) // or a restart would begin with what was put off
 		options.Later = job.replaced.has
 		options.InOrder = true
+	} else {
+		options.BeforeBlobs = func(ctx context.Context) { f.receiver.Unpack(ctx, f.version(), job.target.Version, &job.fetched) }
 	}
 	orders := f.board.State().Takedowns.Serial
 	syncing, skips := f.watchForSkips(ctx, job, stop)

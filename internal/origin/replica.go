@@ -32,6 +32,8 @@ import (
 	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 	"github.com/harborline/slipway/internal/transfer/patch"
+	"github.com/harborline/slipway/internal/transfer/push/bundle"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
 // A replica is the log's [consensus.StateMachine]. It holds the agreed state, and
@@ -48,6 +50,7 @@ type replica struct {
 	inbox   *replication.Inbox
 	leases  *lease.Table
 	patches *patch.Maker
+	bundles *bundle.Maker
 	indexes *indexguard.Guard
 	disk    *disk.Health
 	log     *slog.Logger
@@ -111,6 +114,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(),
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
+	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Log: log, Signer: func() trust.Signer { return view(r, (*state.State).Signer) }}
 	r.loadLostKeys()
 	r.loadPeerOrders()
 	return r, nil

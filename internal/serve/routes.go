@@ -27,6 +27,7 @@ type handlers struct {
 	files   *fileHandler
 	objects *objectHandler
 	pushes  *pushHandler
+	shreds  *shredHandler
 	notes   *noteHandler
 	status  *statusHandler
 	metrics *metrics
@@ -42,6 +43,8 @@ func (h handlers) routes() []route {
 		{wire.PathParts, "parts", http.MethodGet, uplink.Reading, h.objects.parts},
 		{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, h.notes.offers},
 		{wire.PathPush, "push", http.MethodGet, uplink.Relaying, h.pushes.push},
+		{wire.PathShreds, "shreds", http.MethodGet, uplink.Relaying, h.shreds.lane},
+		{wire.PathMoreShreds, "more-shreds", http.MethodPost, uplink.Relaying, h.shreds.more},
 		{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, h.objects.lookup},
 		{wire.PathWatch, "watch", http.MethodGet, uplink.Announcing, h.notes.watch},
 		{wire.PathPatches, "patches", http.MethodGet, uplink.Announcing, h.notes.patches},
@@ -76,7 +79,7 @@ func (h handlers) routes() []route {
 }
 
 // pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
-var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathPush, wire.PathLookup, wire.PathPatches}
+var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathPush, wire.PathShreds, wire.PathLookup, wire.PathPatches}
 
 var noRoute = route{name: "other"}
 

@@ -43,6 +43,7 @@ import (
 	"github.com/harborline/slipway/internal/serve/uplink"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
 	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
@@ -100,6 +101,8 @@ type Config struct {
 	HasExpired func(version uint64) bool
 	// IsNewIn, if set, says whether a blob became public with one of some trees. No others are pushed.
 	IsNewIn func(trees []object.ID, blob object.ID) bool
+	// Hub, if set, has the shreds to push to mirrors.
+	Hub *feed.Hub
 	// Fence, if set, returns the key list of a recovery that the server has heard of and is no part of, or nil.
 	Fence func() []byte
 	// OnFence, if set, takes such a list from whoever brings it.
@@ -190,6 +193,7 @@ func (s *Server) newHandlers() (h handlers) {
 		isOrigin: fleet != nil, board: s.Board, gate: s.gate, reader: s.reader, limits: s.limits,
 		isNewIn: s.IsNewIn, stopping: s.stopping, cursor: s.Store.NewSharedCursor(schedule.MaxPush, pushSettles),
 	}
+	h.shreds = &shredHandler{hub: s.Hub, board: s.Board, gate: s.gate, limits: s.limits, stopping: s.stopping}
 	h.notes = &noteHandler{
 		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,
 		fence: s.Fence, onFence: s.OnFence, stopping: s.stopping,

@@ -55,6 +55,9 @@ type SyncOptions struct {
 	// BeforeLast, unless nil, must be closed before the files left for later are
 	// fetched. Meanwhile someone else may put their objects in the store.
 	BeforeLast <-chan struct{}
+	// BeforeBlobs, unless nil, is called before any blob is asked for, while the nodes are
+	// fetched. It may put objects in the store.
+	BeforeBlobs func(context.Context)
 	// Fetched, unless nil, grows by the size of each blob that arrives.
 	Fetched *atomic.Uint64
 	// Prefetched, unless nil, is called once Sync has stopped fetching nodes ahead.
@@ -79,6 +82,9 @@ func Sync(ctx context.Context, s *store.Store, p *fetch.Pool, tree object.ID, o 
 	return from.withPrefetch(ctx, tree, func(ctx context.Context, nodes *nodeLoader) error {
 		if o.Prefetched != nil {
 			defer context.AfterFunc(nodes.running, o.Prefetched)()
+		}
+		if o.BeforeBlobs != nil {
+			o.BeforeBlobs(ctx)
 		}
 		cutoffs := slices.Concat(o.Cutoffs, []int64{math.MaxInt64})
 		if o.Later != nil {

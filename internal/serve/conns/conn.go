@@ -168,6 +168,9 @@ func (c *Conn) CanWriteFrom() bool { return !c.IsSecure() && c.flow.CanWriteFrom
 // AwaitRoom is [uplink.Flow.AwaitRoom].
 func (c *Conn) AwaitRoom(length int) { c.flow.AwaitRoom(length) }
 
+// AwaitSent is [uplink.Flow.AwaitSent].
+func (c *Conn) AwaitSent() { c.flow.AwaitSent() }
+
 // WriteFrom adds a source's bytes to a body of stated length.
 // All that was written to w before must have been flushed.
 func (c *Conn) WriteFrom(w http.ResponseWriter, source uplink.Source, length int) (int, error) {

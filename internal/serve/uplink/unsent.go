@@ -24,11 +24,15 @@ type unsentLimit struct {
 	set    int   // on the socket
 	recent int64 // bytes written lately
 	halved time.Time
+	pinned bool // by [Flow.AwaitSent]
 }
 
 // fitUnsent revises the socket's limit before a write.
 func (f *Flow) fitUnsent(write int, now time.Time) {
 	u := &f.unsent
+	if u.pinned {
+		return
+	}
 	if halvings := now.Sub(u.halved) / halfLife; halvings > 0 {
 		u.recent >>= halvings
 		u.halved = now
@@ -48,4 +52,18 @@ func (f *Flow) fitUnsent(write int, now time.Time) {
 // take that much in under half a second. Sockets then still hold less in all than a full server's, with their overshoot.
 func (u *unsentLimit) stretchesFor(write int) bool {
 	return write > max(u.wanted/2, overshoot) && write <= 3*u.wanted && int64(write) <= u.recent/2
+}
+
+// AwaitSent returns once the socket has sent nearly all that it has taken, or at the write deadline.
+// The socket takes little from then on, so it is for a response with which the connection ends.
+func (f *Flow) AwaitSent() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.unsent.pinned {
+		f.unsent = unsentLimit{wanted: overshoot, set: minWrite, pinned: true}
+		LimitUnsent(f.Conn, minWrite)
+	}
+	if socket := socketOf(f.Conn); socket != nil {
+		_ = socket.Write(isWritable) // the next write meets any error
+	}
 }

@@ -136,6 +136,9 @@ func (t *MeteredTransport) SetLimit(limit units.Rate) {
 	t.limiter.Store(limiter)
 }
 
+// Limited reports whether there is a limit.
+func (t *MeteredTransport) Limited() bool { return t.limiter.Load() != nil }
+
 // RoundTrip implements [http.RoundTripper].
 func (t *MeteredTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(request)

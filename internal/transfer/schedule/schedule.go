@@ -301,6 +301,13 @@ func (s *Scheduler) wake(now time.Time) time.Time {
 // It is zero until one has been measured.
 func (s *Scheduler) Rate() float64 { return s.window.measured() }
 
+// SawRate notes that the link has carried that many bytes a second, which came unasked.
+func (s *Scheduler) SawRate(rate float64) {
+	if rate > s.window.measured() {
+		s.window.addRate(rate)
+	}
+}
+
 // Window is how many bytes may be asked for at once.
 func (s *Scheduler) Window() int { return s.window.size() }
 

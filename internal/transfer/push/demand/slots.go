@@ -1,0 +1,27 @@
+package demand
+
+import (
+	"math/bits"
+
+	"github.com/harborline/slipway/internal/format/shred"
+)
+
+// Divide deals some slots out in turn, in proportion to some weights, each of which is at least 1.
+// Mirrors of all releases must agree on it, since each asks a holder for the slots that the holder takes from the origin.
+func Divide(slots shred.Slots, weights []int) []shred.Slots {
+	shares := make([]shred.Slots, len(weights))
+	next := func(i int) float64 { return (float64(bits.OnesCount64(uint64(shares[i]))) + 0.5) / float64(weights[i]) }
+	for ; slots != 0 && len(weights) > 0; slots &= slots - 1 {
+		taker := 0
+		for i := range weights {
+			if next(i) < next(taker) {
+				taker = i
+			}
+		}
+		shares[taker] |= slots & -slots
+	}
+	return shares
+}
+
+// Fraction is the part of all shreds that some slots have.
+func Fraction(slots shred.Slots) float64 { return float64(bits.OnesCount64(uint64(slots))) / 64 }

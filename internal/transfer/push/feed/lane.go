@@ -1,0 +1,121 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
+)
+
+const (
+	// maxBatch is the most shreds in one write. It saves system calls while the queue is long.
+	maxBatch = 4
+	// maxBatching is how many lanes may hold a batch, so that stalled ones hold little memory.
+	maxBatching = 64
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A batch is what a lane sends in one write.
+type batch struct {
+	note   trust.SignedBundle
+	shreds [][]byte
+	due    time.Time
+}
+
+// Serve runs one lane of a subscription, until ctx ends or send fails. It gives send whole frames, valid
+// during the call. That should return only once they have left, so that a stalled lane holds back little.
+func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(frames []byte) error) error {
+	s := h.join(asked)
+	defer h.leave(s)
+	alive := time.NewTimer(0)
+	defer alive.Stop()
+	var announced uint64 // the version of the lane's last note
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-alive.C:
+			alive.Reset(wire.PushEvery)
+			err = send(wire.AppendFrame(nil, wire.FrameAlive, nil))
+		case <-s.ready:
+			err = h.sendBatch(ctx, s, &announced, send)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (h *Hub) join(asked wire.Subscription) *subscription {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := h.subscriptions[asked.ID]
+	if s == nil {
+		s = &subscription{Subscription: asked, ready: make(chan struct{}, 1)}
+		h.subscriptions[asked.ID] = s
+	}
+	s.lanes++
+	return s
+}
+
+func (h *Hub) leave(s *subscription) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.lanes--; s.lanes == 0 {
+		delete(h.subscriptions, s.ID)
+	}
+}
+
+func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *uint64, send func([]byte) error) error {
+	defer h.writing.Add(-1)
+	b, found := h.take(s, h.writing.Add(1) <= maxBatching)
+	if !found {
+		return nil
+	}
+	if wait := time.Until(b.due); wait > 0 && !delay.For(ctx, wait) {
+		return nil
+	}
+	if h.Void(b.note.Bundle) {
+		h.dropVersion(b.note.Version)
+		return nil
+	}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	frames := (*buffer)[:0]
+	if *announced != b.note.Version {
+		*announced = b.note.Version
+		frames = wire.AppendFrame(frames, wire.FrameNote, b.note.Note)
+	}
+	for _, shred := range b.shreds {
+		frames = wire.AppendFrame(frames, wire.FrameShred, shred)
+	}
+	*buffer = frames
+	return send(frames)
+}
+
+func (h *Hub) take(s *subscription, several bool) (_ batch, found bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	d := s.next()
+	if d == nil {
+		return batch{}, false
+	}
+	d.announced = true
+	count := min(len(d.queue), 1)
+	if several {
+		count = min(count+len(d.queue)/(2*s.lanes), maxBatch)
+	}
+	b := batch{note: d.SignedBundle, due: s.pace(count*d.Shreds.ShredSize(), time.Now())}
+	for range count {
+		b.shreds = append(b.shreds, d.take())
+	}
+	if s.next() != nil {
+		s.wake()
+	}
+	return b, true
+}

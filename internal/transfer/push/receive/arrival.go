@@ -1,0 +1,182 @@
+package receive
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/transfer/fetch"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
+)
+
+const (
+	// tick is how often idle feeders are given work, and the pace is taken.
+	tick = 50 * time.Millisecond
+	// A push is given up when it has brought under leastPace, in bytes a second, for stallTicks.
+	leastPace  = 1e6
+	stallTicks = 12
+	// sampleTicks is the span of a measure of the link's rate.
+	sampleTicks = 3
+	// tellingSize is the least bundle of which every feeder that works sends something in time.
+	tellingSize = 2 << 20
+)
+
+// An arrival is one bundle on its way to the mirror.
+type arrival struct {
+	receiver *Receiver
+	bundle   *feed.Bundle
+	links    []*link // as they were when it began
+	began    time.Time
+	enough   chan struct{} // closed once it can be decoded
+	over     chan struct{} // closed once it has been, or has been given up
+	unpacked atomic.Bool   // all that it will give is in the store
+
+	mu     sync.Mutex
+	demand *demand.Demand
+	bytes  int  // of new shreds
+	ended  bool // no more are wanted
+}
+
+func newArrival(r *Receiver, b *feed.Bundle, links []*link) *arrival {
+	var feeders []demand.Feeder
+	for _, l := range links {
+		feeders = append(feeders, l.Feeder.Feeder)
+	}
+	return &arrival{
+		receiver: r, bundle: b, links: links, began: time.Now(), enough: make(chan struct{}), over: make(chan struct{}),
+		demand: demand.New(b.Shreds.Layout, feeders),
+	}
+}
+
+func (a *arrival) underWay() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return !a.ended
+}
+
+// take verifies a shred from a link, and passes it on.
+func (a *arrival) take(from *link, shred []byte) error {
+	feeder := slices.Index(a.links, from)
+	if feeder < 0 || !a.underWay() {
+		return nil
+	}
+	index, isNew, err := a.bundle.Shreds.Add(shred)
+	if err != nil {
+		return err
+	}
+	if isNew {
+		a.receiver.hub.Offer(a.bundle, index)
+	}
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ended {
+		return nil
+	}
+	if isNew {
+		a.bytes += len(shred)
+	}
+	a.demand.Got(feeder, index, isNew, now)
+	if a.demand.Enough() {
+		a.ended = true
+		close(a.enough)
+	} else {
+		a.rebalance(feeder, now)
+	}
+	return nil
+}
+
+// rebalance gives a feeder more work, if it should have some. The caller holds mu.
+func (a *arrival) rebalance(feeder int, now time.Time) {
+	if !a.links[feeder].open.Load() {
+		return
+	}
+	if more := a.demand.Rebalance(feeder, now); len(more) > 0 {
+		a.links[feeder].ask(a.bundle.Version, more)
+	}
+}
+
+// run sees the arrival to its end.
+func (a *arrival) run() {
+	defer close(a.over)
+	enough := a.bundle.Size == 0 || a.await()
+	a.mu.Lock()
+	a.ended = true
+	a.mu.Unlock()
+	if a.bundle.Size == 0 {
+		return
+	}
+	for _, l := range a.links {
+		l.ask(a.bundle.Version, nil)
+	}
+	a.report()
+	r, took := a.receiver, time.Since(a.began)
+	if !enough {
+		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took)
+		return
+	}
+	decode := a.bundle.Shreds.Decode
+	if r.hub.HasSubscribers() {
+		decode = a.bundle.Shreds.Complete
+	}
+	if err := decode(); err != nil {
+		r.log.Warn("a push can't be decoded", "version", a.bundle.Version, "error", err)
+		return
+	}
+	r.hub.OfferAll(a.bundle)
+	r.log.Debug("took a push", "version", a.bundle.Version, "bytes", a.bundle.Size, "took", took, "decoding", time.Since(a.began)-took)
+}
+
+// await reports whether enough shreds came, before the push stalled or its bundle was dropped.
+func (a *arrival) await() bool {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	type sample struct {
+		at    time.Time
+		bytes int
+	}
+	samples := []sample{{at: a.began}}
+	paceOver := func(ticks int) float64 {
+		first, last := samples[len(samples)-1-ticks], samples[len(samples)-1]
+		return float64(last.bytes-first.bytes) / last.at.Sub(first.at).Seconds()
+	}
+	for {
+		select {
+		case <-a.enough:
+			return true
+		case <-a.bundle.Dropped:
+			return false
+		case <-ticker.C:
+		}
+		now := time.Now()
+		a.mu.Lock()
+		samples = append(samples, sample{now, a.bytes})
+		for feeder := range a.links {
+			a.rebalance(feeder, now)
+		}
+		a.mu.Unlock()
+		if len(samples) > sampleTicks {
+			a.receiver.pool.SawRate(units.Rate(paceOver(sampleTicks)))
+		}
+		if len(samples) > stallTicks && paceOver(stallTicks) < leastPace {
+			return false
+		}
+	}
+}
+
+// report tells the pool what each feeder gave. The origin rates relays by that.
+func (a *arrival) report() {
+	for i, l := range a.links {
+		account := a.demand.Account(i) // which no longer changes
+		given := fetch.Given{Bytes: uint64(account.Shreds * a.bundle.Shreds.ShredSize())}
+		if account.Shreds > 0 {
+			given.Waited, given.Sending = account.Last.Sub(a.began), account.Last.Sub(account.First)
+		} else if l.open.Load() && a.bundle.Size >= tellingSize && !l.Origin {
+			given.Waited, given.PassedOver = time.Since(a.began), true
+		}
+		a.receiver.pool.NoteGiven(l.Client, given)
+	}
+}

@@ -1,0 +1,115 @@
+package receive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/protocol/wire"
+)
+
+const (
+	firstRetry, longestRetry = 250 * time.Millisecond, 10 * time.Second
+	// afterLie is how long a feeder that has sent a wrong shred is left alone.
+	afterLie = 2 * time.Minute
+	// askTimeout bounds an ask, which is of no use once the transfer is over.
+	askTimeout = 3 * time.Second
+)
+
+// A link is the lanes to one feeder.
+type link struct {
+	Feeder
+	ctx   context.Context
+	close context.CancelFunc
+	id    atomic.Uint64 // of the present subscription
+	open  atomic.Bool
+}
+
+func newLink(ctx context.Context, feeder Feeder) *link {
+	l := &link{Feeder: feeder}
+	l.ctx, l.close = context.WithCancel(ctx)
+	return l
+}
+
+// run keeps the lanes open until the link is closed.
+func (l *link) run(r *Receiver) {
+	for retry := firstRetry; ; retry = min(2*retry, longestRetry) {
+		began := time.Now()
+		err := l.subscribe(r)
+		if l.ctx.Err() != nil {
+			return
+		}
+		r.log.Debug("a feeder's pushes broke off", "feeder", l.Client.String(), "error", err)
+		if errors.Is(err, fail.ErrCorrupt) {
+			r.pool.BackOff(l.Client, err)
+			retry = afterLie
+		} else if time.Since(began) > longestRetry {
+			retry = firstRetry
+		}
+		if !delay.For(l.ctx, retry/2+rand.N(retry/2)) {
+			return
+		}
+	}
+}
+
+// subscribe opens one lane, and the rest if the feeder takes that. If one fails all are closed,
+// since they may have filled a proxy's cap on connections.
+func (l *link) subscribe(r *Receiver) error {
+	defer l.open.Store(false)
+	asked := wire.Subscription{ID: rand.Uint64(), Slots: l.Slots, Rate: l.Rate}
+	l.id.Store(asked.ID)
+	lanes, ctx := errgroup.WithContext(l.ctx)
+	openRest := sync.OnceFunc(func() {
+		l.open.Store(true)
+		for range l.Lanes - 1 {
+			lanes.Go(func() error { return l.readLane(ctx, r, asked, func() {}) })
+		}
+	})
+	lanes.Go(func() error { return l.readLane(ctx, r, asked, openRest) })
+	return lanes.Wait()
+}
+
+// errBadNote is no proof of a lie, since the feeder may know of a key that the mirror doesn't.
+var errBadNote = errors.New("a bundle's note can't be verified")
+
+func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscription, alive func()) error {
+	var version uint64 // of the lane's bundle, or 0 if that is of no use. An idle lane mustn't keep the bundle itself.
+	return l.Client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
+		alive()
+		switch kind {
+		case wire.FrameNote:
+			a, err := r.arrivalFor(body)
+			if err != nil {
+				return errBadNote
+			}
+			if version = 0; a != nil {
+				version = a.bundle.Version
+			}
+		case wire.FrameShred:
+			r.pool.CountPushed(len(body))
+			if a := r.arrivalOf(version); a != nil {
+				return a.take(l, body)
+			}
+		}
+		return nil
+	})
+}
+
+// ask tells the feeder to send more shreds, or with none to stop. It doesn't wait. If the word is lost, other feeders make up for it.
+func (l *link) ask(version uint64, more []int) {
+	if !l.open.Load() {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, askTimeout)
+		defer cancel()
+		_ = l.Client.AskForShreds(ctx, wire.Ask{Subscription: l.id.Load(), Version: version, More: more})
+	}()
+}

@@ -1,0 +1,138 @@
+// Package receive is a mirror's half of the coded push. It keeps lanes open at its feeders, verifies
+// each shred and gives it to the mirror's own hub, and puts a bundle's objects in the store.
+//
+// A push is only a shortcut. The sync that follows it asks for whatever the store still lacks.
+package receive
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/shred"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
+	"github.com/harborline/slipway/internal/transfer/fetch"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
+)
+
+// A Receiver takes the bundles that a mirror's feeders push. It is safe for concurrent use.
+type Receiver struct {
+	store *store.Store
+	board *bulletin.Board
+	hub   *feed.Hub
+	pool  *fetch.Pool // which is told what arrives, and from whom
+	log   *slog.Logger
+
+	mu       sync.Mutex
+	links    []*link
+	arrivals []*arrival    // those whose bundles the hub has
+	began    chan struct{} // closed and replaced when one is added
+	missed   bool          // the last version that was waited for had no bundle
+}
+
+// New returns a Receiver with no feeders.
+func New(s *store.Store, board *bulletin.Board, hub *feed.Hub, pool *fetch.Pool, log *slog.Logger) *Receiver {
+	return &Receiver{store: s, board: board, hub: hub, pool: pool, log: log, began: make(chan struct{})}
+}
+
+// reviewEvery is how often Run asks for the feeders.
+const reviewEvery = 500 * time.Millisecond
+
+// Run keeps lanes open at the feeders that plan returns, until ctx ends. It changes them only between bundles.
+func (r *Receiver) Run(ctx context.Context, plan func() []Feeder) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	tick := time.NewTicker(reviewEvery)
+	defer tick.Stop()
+	for {
+		feeders := plan()
+		r.hub.SetFed(len(feeders) > 0)
+		r.mu.Lock()
+		if !slices.ContainsFunc(r.arrivals, (*arrival).underWay) {
+			r.relink(ctx, feeders, &running)
+		}
+		r.mu.Unlock()
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// relink replaces the links, but for those that stay the same. The caller holds mu.
+func (r *Receiver) relink(ctx context.Context, feeders []Feeder, running *sync.WaitGroup) {
+	var links []*link
+	for _, feeder := range feeders {
+		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.suits(feeder) }); i >= 0 {
+			links = append(links, r.links[i])
+			continue
+		}
+		l := newLink(ctx, feeder)
+		links = append(links, l)
+		running.Go(func() { l.run(r) })
+	}
+	for _, l := range r.links {
+		if !slices.Contains(links, l) {
+			l.close()
+		}
+	}
+	r.links = links
+}
+
+// OriginPushes reports whether a lane to an origin node is open.
+func (r *Receiver) OriginPushes() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin && l.open.Load() })
+}
+
+// arrivalFor returns the arrival of a note's bundle, which it begins if that is new. It returns nil for one of no use.
+func (r *Receiver) arrivalFor(note []byte) (*arrival, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return bytes.Equal(a.bundle.Note, note) }); i >= 0 {
+		return r.arrivals[i], nil
+	}
+	signed, err := r.board.Chain().OpenBundle(note)
+	if err != nil || signed.Version < r.board.State().Whole {
+		return nil, err
+	}
+	return r.begin(signed), nil
+}
+
+// begin is arrivalFor, for a verified note that no arrival has. The caller holds mu.
+func (r *Receiver) begin(note trust.SignedBundle) *arrival {
+	b := r.hub.Open(note, shred.NewSet(int(note.Size), note.Shreds))
+	if b == nil {
+		return nil
+	}
+	a := newArrival(r, b, r.links)
+	r.arrivals = append(r.arrivals, a)
+	r.missed = false
+	close(r.began)
+	r.began = make(chan struct{})
+	go func() {
+		a.run()
+		<-b.Dropped
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.arrivals = slices.DeleteFunc(r.arrivals, func(other *arrival) bool { return other == a })
+	}()
+	return a
+}
+
+// arrivalOf returns that of a version's bundle, or nil.
+func (r *Receiver) arrivalOf(version uint64) *arrival {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version == version }); i >= 0 {
+		return r.arrivals[i]
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package receive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/object"
+)
+
+// headStart is how long after its version a bundle may begin: the origin announces first, and then codes.
+const headStart = 300 * time.Millisecond
+
+var errIncomplete = errors.New("the rest of the bundle won't come")
+
+// Unpack stores the objects that are pushed of the versions above after, up to and including through,
+// as they arrive. It returns once no more will come, and adds their sizes to fetched.
+//
+// The caller holds a lease and has begun a transfer on the board. Calls must not overlap.
+func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *atomic.Uint64) {
+	r.awaitBundle(ctx, through)
+	r.mu.Lock()
+	arrivals := slices.Clone(r.arrivals)
+	r.mu.Unlock()
+	for _, a := range arrivals {
+		b := a.bundle.Bundle
+		if b.Version <= after || b.Version > through || r.hub.Void(b) || a.unpacked.Load() {
+			continue
+		}
+		if err := a.unpack(ctx, fetched); err != nil && ctx.Err() == nil {
+			r.log.Debug("asking for the rest of a push", "version", b.Version, "error", err) // a full disk fails that too
+		}
+		a.unpacked.Store(ctx.Err() == nil)
+	}
+}
+
+// awaitBundle gives a version's bundle a moment to begin, if one is likely to.
+func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
+	timeout := time.NewTimer(headStart)
+	defer timeout.Stop()
+	for {
+		r.mu.Lock()
+		fed := !r.missed && slices.ContainsFunc(r.links, func(l *link) bool { return l.open.Load() })
+		begun := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version })
+		began := r.began
+		r.mu.Unlock()
+		if begun || !fed {
+			return
+		}
+		select {
+		case <-began:
+		case <-ctx.Done():
+			return
+		case <-timeout.C:
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.missed = true
+			return
+		}
+	}
+}
+
+func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error) {
+	content := &contentReader{ctx: ctx, arrival: a}
+	writer := a.receiver.store.NewWriter()
+	defer func() { err = errors.Join(err, writer.Flush()) }()
+	in := bufio.NewReaderSize(content, object.MaxHeaderSize)
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	for ctx.Err() == nil {
+		record, err := object.ReadRecordInto(in, buffer[:])
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		o, err := record.Verify()
+		if err == nil {
+			err = writer.Put(o)
+		}
+		if err != nil {
+			return err
+		}
+		fetched.Add(uint64(o.Size))
+	}
+	return ctx.Err()
+}
+
+// A contentReader reads a bundle's bytes in order, and waits for those that have yet to come.
+type contentReader struct {
+	ctx     context.Context
+	arrival *arrival
+	offset  int
+}
+
+func (c *contentReader) Read(p []byte) (int, error) {
+	b := c.arrival.bundle
+	for over := false; c.offset < int(b.Size); {
+		data, arrived := b.Shreds.From(c.offset)
+		if data != nil {
+			n := copy(p, data)
+			c.offset += n
+			return n, nil
+		}
+		if over {
+			return 0, errIncomplete
+		}
+		select {
+		case <-arrived:
+		case <-c.arrival.over:
+			over = true
+		case <-c.ctx.Done():
+			return 0, c.ctx.Err()
+		}
+	}
+	return 0, io.EOF
+}
