@@ -42,6 +42,7 @@ func newFleetCommand() *cobra.Command {
 	flags.BoolVar(&o.Nginx, "nginx", false, "have mirrors reach each other through nginx, with TLS")
 	flags.StringVar(&o.OldBinary, "old-binary", "", "the `path` of an earlier release, for some of the mirrors")
 	flags.Float64Var(&o.OldShare, "old-share", 0.5, "the share of the mirrors that run --old-binary")
+	flags.BoolVar(&o.Strikes.SpareLeader, "spare-leader", false, "with --kill-every, strike only the relays")
 	flags.BoolVar(&o.Strikes.StallLeader, "stall-leader", false, "with --kill-every, stop the leader with SIGSTOP instead")
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")

@@ -23,6 +23,7 @@ type Strikes struct {
 	Within      time.Duration
 	Stall       bool // pause the relays instead, so that their connections stay open
 	StallLeader bool // and the leader too
+	SpareLeader bool // strike only the relays
 }
 
 // A striker kills servers, and brings them back.
@@ -71,7 +72,10 @@ func (s *striker) strike(ctx context.Context, r *lag.Record, publish int, outage
 	}
 	s.random.Shuffle(len(s.relays), func(i, j int) { s.relays[i], s.relays[j] = s.relays[j], s.relays[i] })
 	chosen := s.relays[:(len(s.relays)+9)/10]
-	victims := []*cluster.Server{leader}
+	var victims []*cluster.Server
+	if !s.SpareLeader {
+		victims = append(victims, leader)
+	}
 	for _, i := range chosen {
 		victims = append(victims, s.mirrors[i])
 	}
