@@ -19,7 +19,9 @@ const (
 	// originPatience is how long an origin node is left idle before it takes from a relay. Relays
 	// are a hop behind it, so it would otherwise take from them in every transfer.
 	originPatience = 200 * time.Millisecond
-	nobody         = -1
+	// inFlightPatience is the same for taking from a feeder that may have sent all that it owes.
+	inFlightPatience = 40 * time.Millisecond
+	nobody           = -1
 )
 
 // A Feeder is one of a receiver's sources.
@@ -115,6 +117,9 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	}
 	slowest := d.slowest(!f.Origin || (a.allowance > 0 && now.Sub(a.Last) >= originPatience), f.Origin)
 	if slowest == nobody || d.accounts[slowest].owed <= imbalance*a.owed {
+		return nil
+	}
+	if d.accounts[slowest].owed <= 2*d.feeders[slowest].Lanes && now.Sub(a.Last) < inFlightPatience {
 		return nil
 	}
 	count := max((d.accounts[slowest].owed-a.owed+1)/2, leastTaken)

@@ -15,11 +15,11 @@ import (
 const (
 	// tick is how often idle feeders are given work, and the pace is taken.
 	tick = 50 * time.Millisecond
-	// A push is given up when it has brought under leastPace, in bytes a second, for stallTicks.
-	leastPace  = 1e6
-	stallTicks = 12
-	// sampleTicks is the span of a measure of the link's rate.
-	sampleTicks = 3
+	// A push is given up when it has run for stallTicks at under 1/stallShare of the link. The sync
+	// can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
+	stallTicks, stallShare = 12, 3
+	// measurable is the least time in which a push shows the link's rate.
+	measurable = 150 * time.Millisecond
 	// tellingSize is the least bundle of which every feeder that works sends something in time.
 	tellingSize = 2 << 20
 )
@@ -134,16 +134,9 @@ func (a *arrival) run() {
 func (a *arrival) await() bool {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	type sample struct {
-		at    time.Time
-		bytes int
-	}
-	samples := []sample{{at: a.began}}
-	paceOver := func(ticks int) float64 {
-		first, last := samples[len(samples)-1-ticks], samples[len(samples)-1]
-		return float64(last.bytes-first.bytes) / last.at.Sub(first.at).Seconds()
-	}
-	for {
+	pool := a.receiver.pool
+	leastPace := min(max(float64(pool.Rate()), float64(FastFrom)), relayRate) / stallShare
+	for samples := []sample{{at: a.began}}; ; {
 		select {
 		case <-a.enough:
 			return true
@@ -153,18 +146,30 @@ func (a *arrival) await() bool {
 		}
 		now := time.Now()
 		a.mu.Lock()
-		samples = append(samples, sample{now, a.bytes})
+		latest := sample{now, a.bytes}
 		for feeder := range a.links {
 			a.rebalance(feeder, now)
 		}
 		a.mu.Unlock()
-		if len(samples) > sampleTicks {
-			a.receiver.pool.SawRate(units.Rate(paceOver(sampleTicks)))
+		// Only from the start: a later span may have bytes that waited in the sockets while the process didn't run.
+		if now.Sub(a.began) >= measurable {
+			pool.SawRate(units.Rate(latest.paceSince(samples[0])))
 		}
-		if len(samples) > stallTicks && paceOver(stallTicks) < leastPace {
-			return false
+		if len(samples) >= stallTicks && latest.paceSince(samples[len(samples)-stallTicks]) < leastPace {
+			return !a.underWay()
 		}
+		samples = append(samples, latest)
 	}
+}
+
+// A sample is how much of a bundle had come by some time.
+type sample struct {
+	at    time.Time
+	bytes int
+}
+
+func (s sample) paceSince(earlier sample) float64 {
+	return float64(s.bytes-earlier.bytes) / s.at.Sub(earlier.at).Seconds()
 }
 
 // report tells the pool what each feeder gave. The origin rates relays by that.

@@ -1,0 +1,104 @@
+package shred
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+)
+
+func encoded(t *testing.T, size int) ([]byte, *Set) {
+	t.Helper()
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	s, err := Encode(content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content, s
+}
+
+// leastOf returns a set with just enough of another's shreds, drawn at random.
+func leastOf(t *testing.T, whole *Set) *Set {
+	t.Helper()
+	s := NewSet(whole.size, whole.Root())
+	counts := make([]int, s.Groups)
+	for _, i := range rand.New(rand.NewPCG(1, uint64(whole.size))).Perm(s.Count()) {
+		if counts[i%s.Groups]++; counts[i%s.Groups] > s.Needed {
+			continue
+		}
+		if index, isNew, err := s.Add(whole.Get(i)); err != nil || !isNew || index != i {
+			t.Fatalf("adding shred %d gave %d, %v, %v", i, index, isNew, err)
+		}
+	}
+	return s
+}
+
+func TestAnyShredsThatAreEnoughGiveTheRest(t *testing.T) {
+	for _, size := range []int{1, 64, maxData, maxData + 1, 300_000, maxGroup * maxData, maxGroup*maxData + 1, 4_000_001} {
+		content, whole := encoded(t, size)
+		leaf, relay := leastOf(t, whole), leastOf(t, whole)
+		if err := errors.Join(leaf.Decode(), relay.Complete()); err != nil {
+			t.Fatal(err)
+		}
+		for offset := 0; offset < size; {
+			got, _ := leaf.From(offset)
+			if len(got) == 0 || !bytes.HasPrefix(content[offset:], got) {
+				t.Fatalf("of %d bytes, those at %d are wrong", size, offset)
+			}
+			offset += len(got)
+		}
+		for i := range whole.Count() {
+			if !bytes.Equal(relay.Get(i), whole.Get(i)) {
+				t.Fatalf("of %d bytes, a relay makes shred %d otherwise", size, i)
+			}
+			if got := leaf.Get(i); got != nil && !bytes.Equal(got, whole.Get(i)) {
+				t.Fatalf("of %d bytes, a leaf would pass on shred %d with no proof", size, i)
+			}
+		}
+	}
+}
+
+func TestAChangeToAnyByteOfAShredIsRefused(t *testing.T) {
+	_, whole := encoded(t, 30_000)
+	s := NewSet(whole.size, whole.Root())
+	right := whole.Get(1)
+	wrong := [][]byte{nil, right[:len(right)-1], append(bytes.Clone(right), 0)}
+	for i := 0; i < len(right); i += 1 + i/s.dataAt()*7 {
+		wrong = append(wrong, bytes.Clone(right))
+		wrong[len(wrong)-1][i] ^= 1
+	}
+	for i, shred := range wrong {
+		if _, _, err := s.Add(shred); !errors.Is(err, fail.ErrCorrupt) {
+			t.Fatalf("wrong shred %d gave %v", i, err)
+		}
+	}
+}
+
+func TestARelayMakesNoShredsFromWrongParity(t *testing.T) {
+	_, whole := encoded(t, 30_000)
+	last := whole.Count() - 1
+	whole.data[last][0] ^= 1
+	whole.leaves[last] = hashOf(whole.data[last])
+	s := NewSet(whole.size, whole.prove(whole.leaves, whole.shreds))
+	for i := 1; i <= last; i++ {
+		if _, _, err := s.Add(whole.Get(i)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.Complete(); !errors.Is(err, fail.ErrCorrupt) || s.Get(0) != nil {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestEveryLayoutHoldsItsBytesWithinTheLimits(t *testing.T) {
+	for size := 1; size <= trust.MaxBundle; size += 1 + min(size/50, 4999) {
+		l := LayoutOf(size)
+		if l.Groups*l.Needed*l.dataSize < size || l.ShredSize() > MaxSize || l.Needed+l.parity > 256 {
+			t.Fatalf("%d bytes have the layout %+v", size, l)
+		}
+	}
+}

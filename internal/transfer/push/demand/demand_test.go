@@ -1,0 +1,82 @@
+package demand
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/shred"
+)
+
+// transfer has each feeder send a shred every so many ms, or never for 0. It returns the ms that took, and what each sent.
+func transfer(t *testing.T, feeders []Feeder, every ...int) (ms int, sent []int) {
+	t.Helper()
+	layout := shred.LayoutOf(10e6)
+	weights := slices.Repeat([]int{1}, len(feeders))
+	queues := make([][]int, len(feeders))
+	for i, slots := range Divide(shred.AllSlots, weights) {
+		feeders[i].Slots = slots
+		for index := range layout.Count() {
+			if layout.In(slots, index) {
+				queues[i] = append(queues[i], index)
+			}
+		}
+	}
+	d, has := New(layout, feeders), map[int]bool{}
+	for ; !d.Enough(); ms++ {
+		if ms > 10_000 {
+			t.Fatal("the transfer is stuck")
+		}
+		now := time.UnixMilli(int64(ms))
+		for i := range feeders {
+			if every[i] > 0 && ms%every[i] == 0 && len(queues[i]) > 0 {
+				d.Got(i, queues[i][0], !has[queues[i][0]], now)
+				has[queues[i][0]], queues[i] = true, queues[i][1:]
+			}
+			queues[i] = append(queues[i], d.Rebalance(i, now)...)
+		}
+	}
+	for i := range feeders {
+		sent = append(sent, d.Account(i).Shreds)
+	}
+	return ms, sent
+}
+
+func TestFeedersThatWorkAreNeverLeftIdle(t *testing.T) {
+	const needed = 726
+	for _, every := range [][]int{{1, 1, 1, 1}, {1, 1, 1, 0}, {1, 0, 0, 0}, {1, 50, 50, 1}} {
+		perMS := 0.0
+		for _, ms := range every {
+			if ms > 0 {
+				perMS += 1 / float64(ms)
+			}
+		}
+		took, _ := transfer(t, slices.Repeat([]Feeder{{Lanes: 2}}, 4), every...)
+		if floor := needed / perMS; float64(took) > 1.1*floor {
+			t.Errorf("with feeders at %v it took %d ms; the floor is %.0f", every, took, floor)
+		}
+	}
+}
+
+func TestTheOriginSendsMoreThanItsShareOnlyForARelayThatLags(t *testing.T) {
+	const share = 456
+	if _, sent := transfer(t, []Feeder{{Origin: true}, {Lanes: 2}}, 1, 2); sent[0] > share {
+		t.Errorf("beside a relay that works, the origin sent %d", sent[0])
+	}
+	if _, sent := transfer(t, []Feeder{{Origin: true}, {Lanes: 2}}, 1, 0); sent[0] <= share {
+		t.Errorf("beside a frozen relay, the origin sent %d", sent[0])
+	}
+}
+
+func TestDivideDealsEverySlotOnceByWeight(t *testing.T) {
+	var all shred.Slots
+	var counts []int
+	for _, slots := range Divide(shred.AllSlots, []int{8, 4, 4}) {
+		all ^= slots
+		counts = append(counts, bits.OnesCount64(uint64(slots)))
+	}
+	if all != shred.AllSlots || !slices.Equal(counts, []int{32, 16, 16}) {
+		t.Errorf("it dealt %v, which make %x", counts, all)
+	}
+}
