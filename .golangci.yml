@@ -102,7 +102,7 @@ linters:
               github.com/harborline/slipway/internal/distro,
             ]
         decisions:
-          files: ["**/internal/format/*/*.go", "**/internal/{store/retention,transfer/schedule,distro/indexfile,origin/fleet,origin/state,origin/commit,origin/standing,operate/recovery/plan,origin/consensus/replica,read/writeonce,read/redirector/visit}/*.go", "!$test"]
+          files: ["**/internal/format/*/*.go", "**/internal/{store/retention,transfer/schedule,transfer/push/demand,distro/indexfile,origin/fleet,origin/state,origin/commit,origin/standing,operate/recovery/plan,origin/consensus/replica,read/writeonce,read/redirector/visit}/*.go", "!$test"]
           deny:
             - { pkg: os, desc: "formats and decisions have no disk" }
             - { pkg: net/http, desc: "formats and decisions have no socket" }
