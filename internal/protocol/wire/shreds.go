@@ -53,7 +53,8 @@ const (
 	FrameShred
 )
 
-const frameHeaderSize = 3
+// FrameHeaderSize is the bytes before a frame's body.
+const FrameHeaderSize = 3
 
 // AppendFrame appends one frame.
 func AppendFrame(dst []byte, kind FrameKind, body []byte) []byte {
@@ -66,7 +67,7 @@ func (c *Client) Shreds(ctx context.Context, s Subscription, each func(kind Fram
 	return c.do(ctx, request{path: PathShreds, query: query, silence: PushEvery, versioned: true, once: true}, func(body io.Reader) error {
 		r := bufio.NewReaderSize(body, 16) // a frame's body goes straight to its own memory
 		for {
-			var header [frameHeaderSize]byte
+			var header [FrameHeaderSize]byte
 			if _, err := io.ReadFull(r, header[:]); err != nil {
 				return err
 			}

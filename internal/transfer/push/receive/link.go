@@ -26,10 +26,11 @@ const (
 // A link is the lanes to one feeder.
 type link struct {
 	Feeder
-	ctx   context.Context
-	close context.CancelFunc
-	id    atomic.Uint64 // of the present subscription
-	open  atomic.Bool
+	ctx    context.Context
+	close  context.CancelFunc
+	id     atomic.Uint64 // of the present subscription
+	open   atomic.Bool
+	credit credit
 }
 
 func newLink(ctx context.Context, feeder Feeder) *link {
@@ -65,6 +66,7 @@ func (l *link) subscribe(r *Receiver) error {
 	defer l.open.Store(false)
 	asked := wire.Subscription{ID: rand.Uint64(), Slots: l.Slots, Rate: l.Rate}
 	l.id.Store(asked.ID)
+	l.credit.renew()
 	lanes, ctx := errgroup.WithContext(l.ctx)
 	openRest := sync.OnceFunc(func() {
 		l.open.Store(true)
@@ -83,14 +85,18 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 	var version uint64 // of the lane's bundle, or 0 if that is of no use. An idle lane mustn't keep the bundle itself.
 	return l.Client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
 		alive()
+		if err := l.credit.spend(wire.FrameHeaderSize + len(body)); err != nil {
+			return err
+		}
 		switch kind {
 		case wire.FrameNote:
-			a, err := r.arrivalFor(body)
+			note, wanted, err := r.hear(body)
 			if err != nil {
 				return errBadNote
 			}
-			if version = 0; a != nil {
-				version = a.bundle.Version
+			l.credit.earn(note)
+			if version = 0; wanted {
+				version = note.Version
 			}
 		case wire.FrameShred:
 			r.pool.CountPushed(len(body))

@@ -57,15 +57,21 @@ type server struct {
 	client *wire.Client
 	// tamper, if set, sees the frames of each write to a lane first.
 	tamper atomic.Pointer[func(ctx context.Context, frames []byte)]
+	// repeats is how many more times each write is sent.
+	repeats atomic.Int32
 }
 
 type tamperingWriter struct {
 	http.ResponseWriter
-	tamper func([]byte)
+	repeats *atomic.Int32
+	tamper  func([]byte)
 }
 
 func (w tamperingWriter) Write(p []byte) (int, error) {
 	w.tamper(p)
+	for range w.repeats.Load() {
+		_, _ = w.ResponseWriter.Write(p) // the last write meets any error
+	}
 	return w.ResponseWriter.Write(p)
 }
 
@@ -81,7 +87,7 @@ func (w *world) start(from ...*server) *server {
 	s := &server{Receiver: New(objects, board, hub, fetch.NewPool(fetch.PoolOptions{}), slog.New(slog.DiscardHandler))}
 	api := serve.New(serve.Config{Store: objects, Board: board, Node: s, Hub: hub})
 	front := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		api.ServeHTTP(tamperingWriter{out, func(frames []byte) {
+		api.ServeHTTP(tamperingWriter{out, &s.repeats, func(frames []byte) {
 			if tamper := s.tamper.Load(); tamper != nil && len(frames) > 1000 {
 				(*tamper)(r.Context(), frames)
 			}
@@ -208,6 +214,19 @@ func TestAFeederWithNoBundlesIsWaitedForOnlyOnce(t *testing.T) {
 			if _, took := w.unpack(mirror, uint64(version+2), nil); took != want {
 				w.Errorf("it waited %v, not %v", took, want)
 			}
+		}
+	})
+}
+
+func TestAFeederCannotFillTheLink(t *testing.T) {
+	simulate(t, func(w *world) {
+		flooder := w.start()
+		mirror := w.start(flooder)
+		flooder.repeats.Store(1000)
+		w.push(2, w.online, flooder)
+		time.Sleep(time.Minute)
+		if got := mirror.pool.Received(); got < 2e6 || got > 10e6 {
+			w.Errorf("of a bundle of 2 MB, it took %d bytes", got)
 		}
 	})
 }

@@ -92,25 +92,25 @@ func (r *Receiver) OriginPushes() bool {
 	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin && l.open.Load() })
 }
 
-// arrivalFor returns the arrival of a note's bundle, which it begins if that is new. It returns nil for one of no use.
-func (r *Receiver) arrivalFor(note []byte) (*arrival, error) {
+// hear verifies a bundle's note, and begins its arrival if it is new. It reports whether the bundle has one.
+func (r *Receiver) hear(note []byte) (_ trust.Bundle, wanted bool, _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return bytes.Equal(a.bundle.Note, note) }); i >= 0 {
-		return r.arrivals[i], nil
+		return r.arrivals[i].bundle.Bundle, true, nil
 	}
 	signed, err := r.board.Chain().OpenBundle(note)
-	if err != nil || signed.Version < r.board.State().Whole {
-		return nil, err
+	if err != nil {
+		return trust.Bundle{}, false, err
 	}
-	return r.begin(signed), nil
+	return signed.Bundle, signed.Version >= r.board.State().Whole && r.begin(signed), nil
 }
 
-// begin is arrivalFor, for a verified note that no arrival has. The caller holds mu.
-func (r *Receiver) begin(note trust.SignedBundle) *arrival {
+// begin starts an arrival, unless the hub won't have its bundle. The caller holds mu.
+func (r *Receiver) begin(note trust.SignedBundle) bool {
 	b := r.hub.Open(note, shred.NewSet(int(note.Size), note.Shreds))
 	if b == nil {
-		return nil
+		return false
 	}
 	a := newArrival(r, b, r.links)
 	r.arrivals = append(r.arrivals, a)
@@ -124,7 +124,7 @@ func (r *Receiver) begin(note trust.SignedBundle) *arrival {
 		defer r.mu.Unlock()
 		r.arrivals = slices.DeleteFunc(r.arrivals, func(other *arrival) bool { return other == a })
 	}()
-	return a
+	return true
 }
 
 // arrivalOf returns that of a version's bundle, or nil.
