@@ -23,7 +23,7 @@ func newTrickleCommand() *cobra.Command {
 	flags := cmd.Flags()
 	listen := flags.String("listen", ":8080", "the `address` that the mirror advertises")
 	mirror := flags.String("mirror", "http://127.0.0.1:8081", "the `URL` at which the mirror listens")
-	prefixes := flags.StringSlice("slow", []string{"/objects", "/parts/"}, "how the `paths` of slow replies begin")
+	prefixes := flags.StringSlice("slow", []string{"/objects", "/parts/", "/shreds"}, "how the `paths` of slow replies begin")
 	rate := units.Rate(600_000)
 	flags.Var(&rate, "rate", "what each caller gets")
 	fault := flags.String("fault", "trickle", "what befalls those replies: trickle, withhold or lie")

@@ -36,7 +36,7 @@ func (r *run) startLiar(ctx context.Context) (err error) {
 		path := response.Request.URL.Path
 		asker := response.Request.RemoteAddr
 		byMirror := slices.ContainsFunc(r.mirrors, func(m *node) bool { return strings.HasPrefix(asker, fmt.Sprint(m.host.Addr, ":")) })
-		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/") || path == "/patches"
+		content := strings.HasPrefix(path, "/objects") || strings.HasPrefix(path, "/parts/") || path == "/patches" || path == "/shreds"
 		if slices.Contains([]string{"/watch", "/offers", "/lookup"}, path) || (content && byMirror) {
 			response.Body = garbled{response.Body}
 		}
