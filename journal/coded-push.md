@@ -56,6 +56,8 @@ The first build had these p99s, in s, with a new seed for every run, so its colu
   so they never asked a standby. It now gives up under a third of the link. The 4.17 s above wasn't traced, and may have had another cause.
 - **It could overrate its link.** The rate was the best of any 150 ms, which after a pause includes all that waited in the sockets. That may be why the weak relay stayed a holder. It is now measured from the bundle's start.
 - **Small changes came 1.6 to 1.8 times.** With few shreds every feeder is "running out of work" at once, and took over shreds that were on their way. It now waits 40 ms before it takes those.
+- **Mirrors kept taking pushes that never paid.** A 10 Mbit/s mirror whose link had been fast while it was seeded, and a holder whose fellow ran 0.7.0, gave up on one after another, and received up to two copies.
+  After two in a row a mirror now closes its lanes for a while. The lanes that it gives end too, or its followers would report it as failed.
 - **A feeder could send without end.** A request bounds its reply, and a lane didn't. Each signed note now earns its feeder three times the bundle's size.
 
 The prototype clamped each receive window to the link's rate. Without that, a 100 Mbit/s mirror took 0.86 to 0.97 s from its first shred to its last, so it was left out.

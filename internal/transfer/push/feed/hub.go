@@ -54,8 +54,18 @@ func NewHub(board *bulletin.Board) *Hub {
 	return &Hub{board: board, subscriptions: map[uint64]*subscription{}}
 }
 
-// SetFed says whether the server expects to have bundles. If not, it should be given no lanes.
-func (h *Hub) SetFed(fed bool) { h.fed.Store(fed) }
+// SetFed says whether the server expects to have bundles. If not, its lanes end, and it should be given
+// no more, since their receivers would take its silence for a fault.
+func (h *Hub) SetFed(fed bool) {
+	if !h.fed.Swap(fed) || fed {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range h.subscriptions {
+		s.wake()
+	}
+}
 
 // Fed returns what SetFed was told.
 func (h *Hub) Fed() bool { return h.fed.Load() }

@@ -26,15 +26,17 @@ type batch struct {
 	due    time.Time
 }
 
-// Serve runs one lane of a subscription, until ctx ends or send fails. It gives send whole frames, valid
-// during the call. That should return only once they have left, so that a stalled lane holds back little.
+// Serve runs one lane of a subscription, until ctx ends, send fails or the hub is no longer fed.
+// It gives send whole frames, valid during the call. That should
+// return only once they have left, so that a stalled lane holds back little.
 func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(frames []byte) error) error {
 	s := h.join(asked)
 	defer h.leave(s)
 	alive := time.NewTimer(0)
 	defer alive.Stop()
 	var announced uint64 // the version of the lane's last note
-	for {
+	defer s.wake()       // or the others might miss what woke this one
+	for h.Fed() {
 		var err error
 		select {
 		case <-ctx.Done():
@@ -49,6 +51,7 @@ func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(fram
 			return err
 		}
 	}
+	return nil
 }
 
 func (h *Hub) join(asked wire.Subscription) *subscription {

@@ -116,7 +116,11 @@ func (a *arrival) run() {
 	r, took := a.receiver, time.Since(a.began)
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took)
+		r.rest.stalled(time.Now())
 		return
+	}
+	if a.bundle.Size >= tellingSize {
+		r.rest.succeeded()
 	}
 	decode := a.bundle.Shreds.Decode
 	if r.hub.HasSubscribers() {

@@ -230,3 +230,23 @@ func TestAFeederCannotFillTheLink(t *testing.T) {
 		}
 	})
 }
+
+func TestAMirrorWhosePushesKeepStallingClosesItsLanesForAWhile(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		relay := w.start(feeder)
+		w.start(relay)
+		feeder.tamper.Store(new(func(context.Context, []byte) { time.Sleep(100 * time.Millisecond) }))
+		for version, want := range []bool{true, false} {
+			w.push(uint64(version+2), w.online, feeder)
+			time.Sleep(2 * time.Second)
+			if up, down := feeder.hub.HasSubscribers(), relay.hub.HasSubscribers(); up != want || down != want {
+				w.Errorf("after %d stalls it has lanes: %v, and gives them: %v", version+1, up, down)
+			}
+		}
+		time.Sleep(firstRest + longestRetry)
+		if !feeder.hub.HasSubscribers() || !relay.hub.HasSubscribers() {
+			w.Error("its lanes stayed closed")
+		}
+	})
+}

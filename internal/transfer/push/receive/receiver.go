@@ -27,6 +27,7 @@ type Receiver struct {
 	hub   *feed.Hub
 	pool  *fetch.Pool // which is told what arrives, and from whom
 	log   *slog.Logger
+	rest  rest
 
 	mu       sync.Mutex
 	links    []*link
@@ -50,7 +51,10 @@ func (r *Receiver) Run(ctx context.Context, plan func() []Feeder) {
 	tick := time.NewTicker(reviewEvery)
 	defer tick.Stop()
 	for {
-		feeders := plan()
+		var feeders []Feeder
+		if !r.rest.lasts(time.Now()) {
+			feeders = plan()
+		}
 		r.hub.SetFed(len(feeders) > 0)
 		r.mu.Lock()
 		if !slices.ContainsFunc(r.arrivals, (*arrival).underWay) {
