@@ -30,7 +30,37 @@ A prototype that pushed small pieces with parity stayed at 1.1 s, but it was tol
 
 ## Measurements
 
-RESULTS
+`tools/bench/coded-push`, on a quiet machine of 32 cores: the Internet fleet with 24 mirrors on ten cores, Reno, 4,000 sessions an hour. The two programs ran alternately, with the same seed in each pair.
+A run has 120 to 204 pairs of publish and fast mirror, so its p99 is its second or third worst. "Frozen" stops a tenth of the relays in the first 0.5 s of each publish, for 2.5 s.
+
+| s from due, for seeds 101, 102, 103 | Before | With the push |
+|---|---|---|
+| Quiet: p50 | 1.15, 1.11, 1.10 | 1.08, 1.07, 1.06 |
+| p90 | 1.47, 2.41, 1.83 | 1.19, 1.89, 1.64 |
+| p99 | 1.97, 3.59, 2.45 | 1.29, 3.00, **3.72** |
+| Frozen: p50 | 1.18, 1.13, 1.20 | 1.09, 1.08, 1.07 |
+| p90 | 2.49, 2.81, 2.31 | 1.32, 1.35, 1.33 |
+| p99 | 3.17, 3.53, 3.36 | **3.44, 4.97, 3.38** |
+| Small: p50 | 0.26, 0.21, 0.22 | 0.21, 0.14, 0.13 |
+| p90 | 0.53, 0.40, 0.45 | 0.50, 0.19, 0.38 |
+| p99 | 0.81, 0.67, 0.55 | **0.99, 0.71, 1.23** |
+
+The host was busy during the first "before" run.
+
+| Cost | Before | With the push |
+|---|---|---|
+| The origin's copies: quiet; small | 3.2 to 3.9; 4.1 to 4.3 | 4.0 to 4.6; 5.0 to 5.9 |
+| Copies that a fast mirror receives: quiet; small | 1.04 to 1.07; 1.11 to 1.17 | 1.26 to 1.27; 1.25 to 1.47 |
+| CPU a routine publish, s: gigabit relay; leaf | 0.21 to 0.29; 0.11 to 0.14 | 0.29 to 0.33; 0.17 to 0.18 |
+| A gigabit relay's peak memory, MiB | 104 to 115 | 150 to 158 |
+
+**The p50 and p90 are better in every run, and the p99 is worse in seven of nine. So it isn't ready to replace asking.** The slow pairs in these runs weren't traced. These are the likely causes:
+
+- With 24 mirrors a region often has one holder, and its followers one feeder, so parity has nothing to work with. When that freezes or is weak, the push waits 0.6 s, and the sync then takes as long to find out as it always did.
+- Small changes lost their tail gain between the two builds. Either the 40 ms wait or the seeds did it: the first build also had its duplicates to cover a lost packet, where a small bundle has only a shred or two of parity.
+
+Behind nginx with TLS, and with half of the mirrors on 0.7.0, every fast mirror got every version, in one run each on a busy machine. Those times mean nothing.
+With 30% of the lab's packets late for want of CPU, every mirror gave up a push, and about half of the fast ones then took no more. Loss, busy hosts, liars in the lab, and 600 mirrors are unmeasured.
 
 Coding 10 MB on one core, the best of seven, with the most shreds missing:
 
@@ -60,4 +90,4 @@ The first build had these p99s, in s, with a new seed for every run, so its colu
   After two in a row a mirror now closes its lanes for a while. The lanes that it gives end too, or its followers would report it as failed.
 - **A feeder could send without end.** A request bounds its reply, and a lane didn't. Each signed note now earns its feeder three times the bundle's size.
 
-The prototype clamped each receive window to the link's rate. Without that, a 100 Mbit/s mirror took 0.86 to 0.97 s from its first shred to its last, so it was left out.
+The prototype clamped each receive window to the link's rate. Without that, a 100 Mbit/s mirror took 0.87 to 0.97 s from its first shred to its last, so it was left out.
