@@ -21,6 +21,7 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 		}
 		position := m.sources.position()
 		position.Nodes = m.nodeChecks.answering(position.Nodes)
+		position.Absent = m.receiver.Absent
 		known := clients
 		clients = map[string]*wire.Client{}
 		feeders := position.Feeders()

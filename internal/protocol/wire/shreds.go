@@ -27,6 +27,8 @@ const (
 type Subscription struct {
 	// ID is random, and known only to the two.
 	ID uint64
+	// After is the last version whose bundle the receiver has no need of. Later ones are sent even if they have begun.
+	After uint64
 	// Slots are the shreds to send unasked.
 	Slots shred.Slots
 	// Rate, unless zero, is the most for the lanes to send together.
@@ -36,9 +38,10 @@ type Subscription struct {
 // ParseSubscription reads a Subscription from a lane's query.
 func ParseSubscription(q url.Values) (Subscription, error) {
 	id, errID := ParseNumber(q, "id")
+	after, errAfter := ParseNumber(q, "after")
 	slots, errSlots := ParseNumber(q, "slots")
 	rate, errRate := ParseNumber(q, "rate")
-	return Subscription{id, shred.Slots(slots), units.Rate(rate)}, errors.Join(errID, errSlots, errRate)
+	return Subscription{id, after, shred.Slots(slots), units.Rate(rate)}, errors.Join(errID, errAfter, errSlots, errRate)
 }
 
 // A FrameKind says what a frame in a lane holds. A frame is its kind, its length in two bytes, and that many bytes.
@@ -63,7 +66,7 @@ func AppendFrame(dst []byte, kind FrameKind, body []byte) []byte {
 
 // Shreds opens a lane, and calls each with its frames until ctx ends or it breaks. A frame's body is the caller's to keep.
 func (c *Client) Shreds(ctx context.Context, s Subscription, each func(kind FrameKind, body []byte) error) error {
-	query := url.Values{"id": {decimal(s.ID)}, "slots": {decimal(uint64(s.Slots))}, "rate": {decimal(uint64(s.Rate))}}
+	query := url.Values{"id": {decimal(s.ID)}, "after": {decimal(s.After)}, "slots": {decimal(uint64(s.Slots))}, "rate": {decimal(uint64(s.Rate))}}
 	return c.do(ctx, request{path: PathShreds, query: query, silence: PushEvery, versioned: true, once: true}, func(body io.Reader) error {
 		r := bufio.NewReaderSize(body, 16) // a frame's body goes straight to its own memory
 		for {

@@ -31,6 +31,8 @@ type Feeder struct {
 	Lanes int
 	// Origin says that it is an origin node, which all regions share.
 	Origin bool
+	// Absent says that it will send nothing. It owes only the slots that no other has.
+	Absent bool
 }
 
 // An Account is what one feeder has given.
@@ -61,7 +63,7 @@ func New(layout shred.Layout, feeders []Feeder) *Demand {
 	for index := range layout.Count() {
 		d.debtors = append(d.debtors, nobody)
 		for i, feeder := range feeders {
-			if layout.In(feeder.Slots, index) {
+			if layout.In(feeder.Slots, index) && (!feeder.Absent || d.debtors[index] == nobody) {
 				d.assign(index, i)
 				d.accounts[i].allowance++
 			}

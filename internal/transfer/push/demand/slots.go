@@ -23,5 +23,24 @@ func Divide(slots shred.Slots, weights []int) []shred.Slots {
 	return shares
 }
 
+// DivideWithout is [Divide], and also deals the shares of those that are absent to the others. No other
+// slot moves, so mirrors that differ about who is absent still agree on the rest.
+func DivideWithout(slots shred.Slots, weights []int, absent []bool) []shred.Slots {
+	shares := Divide(slots, weights)
+	var orphans shred.Slots
+	var heirs, heirWeights []int
+	for i := range shares {
+		if absent[i] {
+			orphans |= shares[i]
+		} else {
+			heirs, heirWeights = append(heirs, i), append(heirWeights, weights[i])
+		}
+	}
+	for i, share := range Divide(orphans, heirWeights) {
+		shares[heirs[i]] |= share
+	}
+	return shares
+}
+
 // Fraction is the part of all shreds that some slots have.
 func Fraction(slots shred.Slots) float64 { return float64(bits.OnesCount64(uint64(slots))) / 64 }

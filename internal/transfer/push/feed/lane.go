@@ -61,6 +61,11 @@ func (h *Hub) join(asked wire.Subscription) *subscription {
 	if s == nil {
 		s = &subscription{Subscription: asked, ready: make(chan struct{}, 1)}
 		h.subscriptions[asked.ID] = s
+		for _, b := range h.bundles {
+			if b.Version > asked.After {
+				s.begin(b)
+			}
+		}
 	}
 	s.lanes++
 	return s

@@ -15,8 +15,8 @@ import (
 const (
 	// tick is how often idle feeders are given work, and the pace is taken.
 	tick = 50 * time.Millisecond
-	// A push is given up when it has run for stallTicks at under 1/stallShare of the link. The sync
-	// can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
+	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or half of FastFrom.
+	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
 	stallTicks, stallShare = 12, 3
 	// measurable is the least time in which a push shows the link's rate.
 	measurable = 150 * time.Millisecond
@@ -43,7 +43,9 @@ type arrival struct {
 func newArrival(r *Receiver, b *feed.Bundle, links []*link) *arrival {
 	var feeders []demand.Feeder
 	for _, l := range links {
-		feeders = append(feeders, l.Feeder.Feeder)
+		feeder := l.Feeder.Feeder
+		feeder.Absent = l.absent.Load()
+		feeders = append(feeders, feeder)
 	}
 	return &arrival{
 		receiver: r, bundle: b, links: links, began: time.Now(), enough: make(chan struct{}), over: make(chan struct{}),
@@ -117,6 +119,7 @@ func (a *arrival) run() {
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took)
 		r.rest.stalled(time.Now())
+		r.reviewSoon()
 		return
 	}
 	if a.bundle.Size >= tellingSize {
@@ -139,7 +142,7 @@ func (a *arrival) await() bool {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	pool := a.receiver.pool
-	leastPace := min(max(float64(pool.Rate()), float64(FastFrom)), relayRate) / stallShare
+	leastPace := max(min(float64(pool.Rate()), relayRate)/stallShare, float64(FastFrom)/2)
 	for samples := []sample{{at: a.began}}; ; {
 		select {
 		case <-a.enough:

@@ -15,6 +15,7 @@ var errFlood = errors.New("it has sent far more than its bundles hold")
 // A credit bounds what a feeder sends unasked, so that it can't fill the mirror's link.
 type credit struct {
 	mu      sync.Mutex
+	keySeq  uint64
 	version uint64 // the newest that has earned any
 	earned  int    // by that
 	left    int
@@ -30,10 +31,13 @@ func (c *credit) earn(b trust.Bundle) {
 	}
 }
 
-// renew lets a new subscription begin.
-func (c *credit) renew() {
+// renew lets a new subscription begin. Under a new key list, a version that a stolen key signed no longer counts.
+func (c *credit) renew(keySeq uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if keySeq != c.keySeq {
+		c.keySeq, c.version = keySeq, 0
+	}
 	c.left = max(c.left, spareCredit)
 }
 

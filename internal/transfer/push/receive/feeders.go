@@ -48,6 +48,8 @@ type Position struct {
 	Relay func(url string) *wire.Client
 	// Distance returns the round trip to a server, or 0 if that is unknown.
 	Distance func(*wire.Client) time.Duration
+	// Absent is [Receiver.Absent].
+	Absent func(*wire.Client) bool
 	// Rate is the best at which the mirror has lately received.
 	Rate units.Rate
 }
@@ -64,10 +66,13 @@ func (p Position) Feeders() (feeders []Feeder) {
 	}
 	slices.SortFunc(relays, func(a, b fleet.Relay) int { return cmp.Compare(a.Place.Seed, b.Place.Seed) })
 	var weights []int
+	var absent []bool
 	for _, relay := range relays {
 		weights = append(weights, max(int(relay.Place.Weight), 1))
+		client := p.Relay(relay.URL)
+		absent = append(absent, relay.Place != p.Plan.Self && (client == nil || p.Absent(client)))
 	}
-	for i, slots := range demand.Divide(shred.AllSlots, weights) {
+	for i, slots := range demand.DivideWithout(shred.AllSlots, weights, absent) {
 		if relays[i].Place == p.Plan.Self {
 			feeders = append(feeders, p.originFeeders(slots)...)
 		} else if client := p.Relay(relays[i].URL); client != nil {
@@ -79,7 +84,11 @@ func (p Position) Feeders() (feeders []Feeder) {
 }
 
 func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
-	for i, slots := range demand.Divide(own, slices.Repeat([]int{1}, len(p.Nodes))) {
+	var absent []bool
+	for _, node := range p.Nodes {
+		absent = append(absent, p.Absent(node))
+	}
+	for i, slots := range demand.DivideWithout(own, slices.Repeat([]int{1}, len(p.Nodes)), absent) {
 		rate := schedule.PushRate * max(demand.Fraction(slots), 1.0/64)
 		lanes := p.lanes(p.Nodes[i], rate, maxOriginLanes)
 		feeders = append(feeders, Feeder{demand.Feeder{Slots: slots, Lanes: lanes, Origin: true}, p.Nodes[i], units.Rate(rate)})

@@ -17,8 +17,8 @@ import (
 
 const (
 	firstRetry, longestRetry = 250 * time.Millisecond, 10 * time.Second
-	// afterLie is how long a feeder that has sent a wrong shred is left alone.
-	afterLie = 2 * time.Minute
+	// longPause is how long a feeder is left alone that has sent a wrong shred, or allows too few connections.
+	longPause = 2 * time.Minute
 	// askTimeout bounds an ask, which is of no use once the transfer is over.
 	askTimeout = 3 * time.Second
 )
@@ -26,10 +26,12 @@ const (
 // A link is the lanes to one feeder.
 type link struct {
 	Feeder
-	ctx    context.Context
-	close  context.CancelFunc
-	id     atomic.Uint64 // of the present subscription
-	open   atomic.Bool
+	ctx   context.Context
+	close context.CancelFunc
+	id    atomic.Uint64 // of the present subscription
+	open  atomic.Bool
+	// absent says that its lanes can't be opened, or are being left closed. Other feeders then have its slots.
+	absent atomic.Bool
 	credit credit
 }
 
@@ -39,20 +41,34 @@ func newLink(ctx context.Context, feeder Feeder) *link {
 	return l
 }
 
+// suits reports whether the link will do for a feeder. One that is absent is kept, with its pause.
+func (l *link) suits(feeder Feeder) bool {
+	return l.Feeder.suits(feeder) || (l.Client == feeder.Client && l.absent.Load())
+}
+
 // run keeps the lanes open until the link is closed.
 func (l *link) run(r *Receiver) {
+	lanes := l.Lanes
 	for retry := firstRetry; ; retry = min(2*retry, longestRetry) {
 		began := time.Now()
-		err := l.subscribe(r)
+		opened, err := l.subscribe(r, lanes)
 		if l.ctx.Err() != nil {
 			return
 		}
 		r.log.Debug("a feeder's pushes broke off", "feeder", l.Client.String(), "error", err)
-		if errors.Is(err, fail.ErrCorrupt) {
+		switch {
+		case errors.Is(err, fail.ErrCorrupt):
 			r.pool.BackOff(l.Client, err)
-			retry = afterLie
-		} else if time.Since(began) > longestRetry {
+			retry = longPause
+		case opened && errors.Is(err, wire.ErrBusy): // a proxy's cap, under which requests need room too
+			if lanes /= 2; lanes < 2*minLanes {
+				lanes, retry = l.Lanes, longPause
+			}
+		case opened && time.Since(began) > longestRetry:
 			retry = firstRetry
+		}
+		if !opened || retry > firstRetry {
+			l.absent.Store(true)
 		}
 		if !delay.For(l.ctx, retry/2+rand.N(retry/2)) {
 			return
@@ -62,20 +78,21 @@ func (l *link) run(r *Receiver) {
 
 // subscribe opens one lane, and the rest if the feeder takes that. If one fails all are closed,
 // since they may have filled a proxy's cap on connections.
-func (l *link) subscribe(r *Receiver) error {
-	defer l.open.Store(false)
-	asked := wire.Subscription{ID: rand.Uint64(), Slots: l.Slots, Rate: l.Rate}
+func (l *link) subscribe(r *Receiver, count int) (opened bool, _ error) {
+	asked := wire.Subscription{ID: rand.Uint64(), After: r.newest(), Slots: l.Slots, Rate: l.Rate}
 	l.id.Store(asked.ID)
-	l.credit.renew()
+	l.credit.renew(r.board.Chain().Seq())
 	lanes, ctx := errgroup.WithContext(l.ctx)
 	openRest := sync.OnceFunc(func() {
 		l.open.Store(true)
-		for range l.Lanes - 1 {
+		l.absent.Store(false)
+		for range count - 1 {
 			lanes.Go(func() error { return l.readLane(ctx, r, asked, func() {}) })
 		}
 	})
 	lanes.Go(func() error { return l.readLane(ctx, r, asked, openRest) })
-	return lanes.Wait()
+	err := lanes.Wait()
+	return l.open.Swap(false), err
 }
 
 // errBadNote is no proof of a lie, since the feeder may know of a key that the mirror doesn't.

@@ -2,144 +2,16 @@ package receive
 
 import (
 	"context"
-	"log/slog"
-	"math/rand/v2"
-	"net/http"
-	"slices"
-	"sync"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/format/trust"
-	"github.com/harborline/slipway/internal/protocol/wire"
-	"github.com/harborline/slipway/internal/serve"
-	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testutil/testcluster"
-	"github.com/harborline/slipway/internal/testutil/testnet"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
-	"github.com/harborline/slipway/internal/transfer/bulletin"
-	"github.com/harborline/slipway/internal/transfer/fetch"
-	"github.com/harborline/slipway/internal/transfer/push/demand"
-	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
-
-// A world is some servers of one repository, on a simulated clock and network.
-type world struct {
-	*testing.T
-
-	online trust.Signer
-	chain  *trust.Chain
-}
-
-func newSigner() trust.Signer {
-	secret, _, _ := trust.GenerateKey("test")
-	return testrepo.Must(trust.NewSigner(secret))
-}
-
-func simulate(t *testing.T, test func(*world)) {
-	t.Parallel()
-	testnet.Bubble(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Hour) }) // for the bundles to be dropped
-		offline, online := newSigner(), newSigner()
-		keys := testrepo.Must(offline.SignKeyList(trust.FirstKeyList("test", online.Public())))
-		repo := config.Repo{Name: "test", RootKey: offline.Public(), KeyList: string(keys)}
-		test(&world{t, online, testrepo.Must(repo.Chain())})
-	})
-}
-
-type server struct {
-	serve.Node
-	*Receiver
-	client *wire.Client
-	// tamper, if set, sees the frames of each write to a lane first.
-	tamper atomic.Pointer[func(ctx context.Context, frames []byte)]
-	// repeats is how many more times each write is sent.
-	repeats atomic.Int32
-}
-
-type tamperingWriter struct {
-	http.ResponseWriter
-	repeats *atomic.Int32
-	tamper  func([]byte)
-}
-
-func (w tamperingWriter) Write(p []byte) (int, error) {
-	w.tamper(p)
-	for range w.repeats.Load() {
-		_, _ = w.ResponseWriter.Write(p) // the last write meets any error
-	}
-	return w.ResponseWriter.Write(p)
-}
-
-func (w tamperingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-// start returns a server that divides the shreds among some others.
-func (w *world) start(from ...*server) *server {
-	objects := testrepo.Must(store.Open(w.TempDir(), store.Options{}))
-	w.Cleanup(func() { objects.Close() })
-	board := testrepo.Must(bulletin.Open(objects, w.chain))
-	hub := feed.NewHub(board)
-	hub.SetFed(true)
-	s := &server{Receiver: New(objects, board, hub, fetch.NewPool(fetch.PoolOptions{}), slog.New(slog.DiscardHandler))}
-	api := serve.New(serve.Config{Store: objects, Board: board, Node: s, Hub: hub})
-	front := &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		api.ServeHTTP(tamperingWriter{out, &s.repeats, func(frames []byte) {
-			if tamper := s.tamper.Load(); tamper != nil && len(frames) > 1000 {
-				(*tamper)(r.Context(), frames)
-			}
-		}}, r)
-	})}
-	listener := testcluster.Network.Listen()
-	go func() { _ = front.Serve(listener) }()
-	w.Cleanup(func() { front.Close() })
-	s.client = wire.NewClient("http://"+listener.Addr().String(), http.DefaultClient)
-
-	var feeders []Feeder
-	for i, slots := range demand.Divide(shred.AllSlots, slices.Repeat([]int{1}, len(from))) {
-		feeders = append(feeders, Feeder{Feeder: demand.Feeder{Slots: slots, Lanes: 2}, Client: from[i].client})
-	}
-	if len(feeders) > 0 {
-		var running sync.WaitGroup
-		running.Go(func() { s.Run(w.Context(), func() []Feeder { return feeders }) })
-		w.Cleanup(running.Wait)
-	}
-	time.Sleep(time.Second) // for its lanes to open
-	return s
-}
-
-// push gives some servers a version's whole bundle, and returns its objects.
-func (w *world) push(version uint64, signer trust.Signer, to ...*server) (ids []object.ID) {
-	var content []byte
-	random := rand.NewChaCha8([32]byte{byte(version)})
-	for range 20 {
-		plain := make([]byte, 100_000)
-		_, _ = random.Read(plain)
-		o := object.New(plain)
-		ids, content = append(ids, o.ID), o.Append(content)
-	}
-	shreds := testrepo.Must(shred.Encode(content))
-	note := testrepo.Must(signer.SignBundle(trust.Bundle{Repository: "test", Version: version, Size: uint64(len(content)), Shreds: shreds.Root()}))
-	for _, s := range to {
-		s.hub.Open(note, shreds)
-	}
-	return ids
-}
-
-// unpack returns how many of a version's objects the push leaves in the store, and how long it takes.
-func (w *world) unpack(s *server, version uint64, ids []object.ID) (held int, took time.Duration) {
-	began := time.Now()
-	s.Unpack(w.Context(), version-1, version, new(atomic.Uint64))
-	for _, id := range ids {
-		if s.store.Holds(id) {
-			held++
-		}
-	}
-	return held, time.Since(began)
-}
 
 func freeze(ctx context.Context, _ []byte) { <-ctx.Done() }
 
@@ -248,5 +120,94 @@ func TestAMirrorWhosePushesKeepStallingClosesItsLanesForAWhile(t *testing.T) {
 		if !feeder.hub.HasSubscribers() || !relay.hub.HasSubscribers() {
 			w.Error("its lanes stayed closed")
 		}
+	})
+}
+
+func TestHoldersDivideTheSharesOfThoseThatDoNotPush(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := w.start(), []*server{w.start(), w.start(), w.start(), w.start(), w.start()}
+		for _, old := range holders[2:] {
+			old.old.Store(true)
+		}
+		plan := fleet.Plan{Holders: planned(1, holders...)}
+		leaf := w.follow(plan, nil, holders...)
+		for i, holder := range holders[:2] {
+			plan.Self = plan.Holders[i].Place
+			w.give(holder, plan, []*server{origin}, holders...)
+		}
+		for version := uint64(2); version < 5; version++ {
+			ids := w.push(version, w.online, origin)
+			for _, s := range []*server{leaf, holders[0], holders[1]} {
+				w.wantPushed(s, version, ids, 2*tick) // the origin paces it over 60 ms
+			}
+		}
+	})
+}
+
+func TestHoldersOfAnOriginThatDoesNotPushGiveNoLanes(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := w.start(), []*server{w.start(), w.start()}
+		origin.old.Store(true)
+		for i, holder := range holders {
+			relays := planned(1, holders...)
+			w.give(holder, fleet.Plan{Self: relays[i].Place, Holders: relays}, []*server{origin}, holders...)
+		}
+		if holders[0].hub.Fed() || holders[1].hub.Fed() {
+			w.Error("they count on each other")
+		}
+		origin.old.Store(false)
+		time.Sleep(3 * longestRetry)
+		w.wantPushed(holders[0], 2, w.push(2, w.online, origin), tick)
+	})
+}
+
+func TestLanesFitUnderAProxysCap(t *testing.T) {
+	for most, want := range map[int32]int32{20: 13, 8: 6, 3: 0} {
+		t.Run(fmt.Sprint(most), func(t *testing.T) {
+			simulate(t, func(w *world) {
+				capped, other := w.start(), w.start()
+				capped.mostLanes.Store(most)
+				plan := fleet.Plan{Feeders: planned(3, capped)}
+				if want == 0 {
+					plan.Feeders = planned(3, capped, other)
+				}
+				mirror := w.follow(plan, nil, capped, other)
+				if lanes := capped.lanes.Load(); lanes != want {
+					w.Errorf("it has %d lanes, not %d", lanes, want)
+				}
+				w.wantPushed(mirror, 2, w.push(2, w.online, capped, other), tick)
+			})
+		})
+	}
+}
+
+func TestPushesGoOnUnderANewKey(t *testing.T) {
+	const stolen = trust.EpochSize - 1
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		mirror := w.start(feeder)
+		w.push(stolen, w.online, feeder) // which a thief might sign
+		time.Sleep(time.Minute)
+
+		next := newSigner()
+		keys := testrepo.Must(w.offline.SignKeyList(trust.FirstKeyList("test", w.online.Public()).Rotate(next.Public(), 1)))
+		if held, _ := w.unpack(mirror, 2, w.push(2, next, feeder)); held > 0 {
+			w.Errorf("it took %d objects under a key that it doesn't know", held)
+		}
+		if err := mirror.board.FetchKeyLists(w.Context(), 2, func(context.Context, uint64) ([]byte, error) { return keys, nil }); err != nil {
+			w.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		ids := w.push(3, next, feeder)
+		time.Sleep(tick)
+		w.wantPushed(mirror, 3, ids, 0)
+	})
+}
+
+func TestALaneThatOpensLateIsGivenTheBundleUnderWay(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		ids := w.push(2, w.online, feeder)
+		w.wantPushed(w.start(feeder), 2, ids, 0)
 	})
 }

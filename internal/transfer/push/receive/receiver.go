@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -28,6 +29,8 @@ type Receiver struct {
 	pool  *fetch.Pool // which is told what arrives, and from whom
 	log   *slog.Logger
 	rest  rest
+	// review wakes Run.
+	review chan struct{}
 
 	mu       sync.Mutex
 	links    []*link
@@ -38,7 +41,7 @@ type Receiver struct {
 
 // New returns a Receiver with no feeders.
 func New(s *store.Store, board *bulletin.Board, hub *feed.Hub, pool *fetch.Pool, log *slog.Logger) *Receiver {
-	return &Receiver{store: s, board: board, hub: hub, pool: pool, log: log, began: make(chan struct{})}
+	return &Receiver{store: s, board: board, hub: hub, pool: pool, log: log, review: make(chan struct{}, 1), began: make(chan struct{})}
 }
 
 // reviewEvery is how often Run asks for the feeders.
@@ -55,18 +58,54 @@ func (r *Receiver) Run(ctx context.Context, plan func() []Feeder) {
 		if !r.rest.lasts(time.Now()) {
 			feeders = plan()
 		}
-		r.hub.SetFed(len(feeders) > 0)
 		r.mu.Lock()
 		if !slices.ContainsFunc(r.arrivals, (*arrival).underWay) {
 			r.relink(ctx, feeders, &running)
 		}
+		fed := r.isFed()
 		r.mu.Unlock()
+		r.hub.SetFed(fed)
 		select {
 		case <-tick.C:
+		case <-r.review:
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (r *Receiver) reviewSoon() {
+	select {
+	case r.review <- struct{}{}:
+	default:
+	}
+}
+
+// isFed reports whether bundles can be expected. A holder needs the origin for that, since its
+// fellows may be counting on it in turn. The caller holds mu.
+func (r *Receiver) isFed() bool {
+	holder := slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin })
+	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin == holder && !l.absent.Load() })
+}
+
+// Absent reports whether a feeder can't be reached, pushes nothing or has lied.
+func (r *Receiver) Absent(feeder *wire.Client) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Client.String() == feeder.String() && l.absent.Load() })
+}
+
+// newest returns the last version of which the mirror needs no bundle.
+func (r *Receiver) newest() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	newest := r.board.State().Whole
+	for _, a := range r.arrivals {
+		if !a.underWay() {
+			newest = max(newest, a.bundle.Version)
+		}
+	}
+	return newest
 }
 
 // relink replaces the links, but for those that stay the same. The caller holds mu.
