@@ -132,6 +132,8 @@ func (v *volunteer) proxy(t *testing.T) string {
 				r.Body = spoiledBody{r.Body, v, new(sync.Once)}
 			} else if v.silent.Load() {
 				<-r.Request.Context().Done()
+			} else if path == wire.PathShreds {
+				r.Body = spoiledBody{r.Body, v, new(sync.Once)}
 			}
 			return nil
 		},

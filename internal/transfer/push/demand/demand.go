@@ -2,26 +2,32 @@
 // It has no socket or clock.
 //
 // Each feeder begins by owing the shreds in its slots. One that is running out of work takes over
-// half of what the slowest still owes. The slowest isn't told: it works from the front, and the
+// half of what the slowest still owes. The slowest isn't told: it works from the front of its queue, and the
 // other from the back. So a feeder that freezes, trickles or withholds needs no timeout.
 package demand
 
 import (
+	"math"
 	"time"
 
 	"github.com/harborline/slipway/internal/format/shred"
 )
 
 const (
-	// A feeder takes from one that owes over imbalance times as much, and at least leastTaken shreds.
+	// A feeder takes from one that would need over imbalance times as long, and takes at least leastTaken shreds.
 	imbalance  = 3
 	leastTaken = 4
-	// originPatience is how long an origin node is left idle before it takes from a relay. Relays
-	// are a hop behind it, so it would otherwise take from them in every transfer.
+	// patience is the least time that taking must save. Shreds that are already on their way would come twice.
+	patience = 40 * time.Millisecond
+	// originPatience is how long an origin node is left idle before it takes from a relay, unless that
+	// has been silent for as long. Relays are a hop behind it, so it would otherwise take from them in every transfer.
 	originPatience = 200 * time.Millisecond
-	// inFlightPatience is the same for taking from a feeder that may have sent all that it owes.
-	inFlightPatience = 40 * time.Millisecond
-	nobody           = -1
+	// originShares bounds what an origin node sends a holder, as a multiple of its share. That covers
+	// for two fellows in three, and a whole fleet of starved holders can't take a copy each.
+	originShares = 3
+	// memory is how soon a feeder's pace forgets.
+	memory = 100 * time.Millisecond
+	nobody = -1
 )
 
 // A Feeder is one of a receiver's sources.
@@ -39,24 +45,51 @@ type Feeder struct {
 type Account struct {
 	Shreds      int
 	First, Last time.Time
-	owed        int
+}
+
+// A debtor is a feeder and what is expected of it.
+type debtor struct {
+	Feeder
+	Account
+	// queue has the shreds in the order in which it would send them. It may no longer owe some.
+	queue []int
+	owed  int
+	heard bool // it has the bundle
+	// recent counts its shreds as of Last, and forgets them at the rate of memory.
+	recent float64
+	// busySince is when it last went from owing nothing to owing something.
+	busySince time.Time
 	// allowance is how much more an origin node may take from relays.
 	allowance int
 }
 
-// Demand is the state of one bundle at one receiver.
-type Demand struct {
-	layout   shred.Layout
-	feeders  []Feeder
-	accounts []Account
-	debtors  []int // by shred: the feeder that owes it, or nobody
-	lacking  []int // by group
-	short    int   // groups that lack any
+func faded(over time.Duration) float64 { return math.Exp(-over.Seconds() / memory.Seconds()) }
+
+// needs returns how many seconds it would take over what it owes. It is given credit for one more shred.
+func (f *debtor) needs(now time.Time) float64 {
+	span := memory.Seconds() * (1 - faded(now.Sub(f.busySince)))
+	return float64(f.owed) * span / (f.recent*faded(now.Sub(f.Last)) + 1)
 }
 
-// New returns the demand for a bundle of which nothing has come.
-func New(layout shred.Layout, feeders []Feeder) *Demand {
-	d := &Demand{layout: layout, feeders: feeders, accounts: make([]Account, len(feeders)), short: layout.Groups}
+func (f *debtor) silence(now time.Time) time.Duration {
+	return min(now.Sub(f.Last), now.Sub(f.busySince))
+}
+
+// Demand is the state of one bundle at one receiver.
+type Demand struct {
+	layout  shred.Layout
+	feeders []debtor
+	debtors []int // by shred: the feeder that owes it, or nobody
+	lacking []int // by group
+	short   int   // groups that lack any
+}
+
+// New returns the demand for a bundle that begins now.
+func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
+	d := &Demand{layout: layout, short: layout.Groups}
+	for _, feeder := range feeders {
+		d.feeders = append(d.feeders, debtor{Feeder: feeder, busySince: now})
+	}
 	for range layout.Groups {
 		d.lacking = append(d.lacking, layout.Needed)
 	}
@@ -65,7 +98,7 @@ func New(layout shred.Layout, feeders []Feeder) *Demand {
 		for i, feeder := range feeders {
 			if layout.In(feeder.Slots, index) && (!feeder.Absent || d.debtors[index] == nobody) {
 				d.assign(index, i)
-				d.accounts[i].allowance++
+				d.feeders[i].allowance += originShares - 1
 			}
 		}
 	}
@@ -74,20 +107,24 @@ func New(layout shred.Layout, feeders []Feeder) *Demand {
 
 func (d *Demand) assign(index, to int) {
 	if from := d.debtors[index]; from != nobody {
-		d.accounts[from].owed--
+		d.feeders[from].owed--
 	}
 	if d.debtors[index] = to; to != nobody {
-		d.accounts[to].owed++
+		d.feeders[to].owed++
+		d.feeders[to].queue = append(d.feeders[to].queue, index)
 	}
 }
 
+// Heard notes that a feeder has the bundle.
+func (d *Demand) Heard(feeder int) { d.feeders[feeder].heard = true }
+
 // Got notes a verified shred from a feeder.
 func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
-	a := &d.accounts[feeder]
-	if a.Shreds++; a.Shreds == 1 {
-		a.First = now
+	f := &d.feeders[feeder]
+	if f.Shreds++; f.Shreds == 1 {
+		f.First = now
 	}
-	a.Last = now
+	f.heard, f.recent, f.Last = true, f.recent*faded(now.Sub(f.Last))+1, now
 	if !isNew {
 		return
 	}
@@ -105,31 +142,30 @@ func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
 func (d *Demand) Enough() bool { return d.short == 0 }
 
 // Account returns what a feeder has given.
-func (d *Demand) Account(feeder int) Account { return d.accounts[feeder] }
+func (d *Demand) Account(feeder int) Account { return d.feeders[feeder].Account }
 
 // Rebalance returns the further shreds to ask a feeder for, if any.
 func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
-	f, a := d.feeders[feeder], &d.accounts[feeder]
-	low := 2 * f.Lanes
-	if f.Origin {
-		low = 0
-	}
-	if a.Shreds == 0 || a.owed > low {
+	f := &d.feeders[feeder]
+	if !f.heard || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
-	slowest := d.slowest(!f.Origin || (a.allowance > 0 && now.Sub(a.Last) >= originPatience), f.Origin)
-	if slowest == nobody || d.accounts[slowest].owed <= imbalance*a.owed {
+	slowest := d.slowest(f, now)
+	if slowest == nobody {
 		return nil
 	}
-	if d.accounts[slowest].owed <= 2*d.feeders[slowest].Lanes && now.Sub(a.Last) < inFlightPatience {
-		return nil
+	from := &d.feeders[slowest]
+	count := max((from.owed-f.owed+1)/2, leastTaken)
+	if f.Origin && !from.Origin { // it has waited, and its next turn is far off
+		count = min(from.owed, f.allowance)
+		f.allowance -= count
 	}
-	count := max((d.accounts[slowest].owed-a.owed+1)/2, leastTaken)
-	if f.Origin && !d.feeders[slowest].Origin { // it has waited, and its next turn is far off
-		count = min(d.accounts[slowest].owed, a.allowance)
-		a.allowance -= count
+	if f.owed == 0 && f.silence(now) > patience {
+		f.busySince = now
 	}
-	for index := len(d.debtors) - 1; index >= 0 && len(more) < count; index-- {
+	for len(more) < count && from.owed > 0 {
+		index := from.queue[len(from.queue)-1]
+		from.queue = from.queue[:len(from.queue)-1]
 		if d.debtors[index] == slowest {
 			d.assign(index, feeder)
 			more = append(more, index)
@@ -138,15 +174,29 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	return more
 }
 
-// slowest returns the feeder that owes most, among the relays, the origin's nodes or both.
-// Only the origin's nodes take from each other: no relay has a holder's share before it does.
-func (d *Demand) slowest(relays, nodes bool) int {
-	slowest := nobody
-	for i, f := range d.feeders {
-		eligible := (f.Origin && nodes) || (!f.Origin && relays)
-		if eligible && (slowest == nobody || d.accounts[i].owed > d.accounts[slowest].owed) {
-			slowest = i
+// slowest returns the feeder that would finish last, of those from which f may take.
+func (d *Demand) slowest(f *debtor, now time.Time) int {
+	slowest, longest := nobody, 0.0
+	for i := range d.feeders {
+		from := &d.feeders[i]
+		if needs := from.needs(now); needs > longest && f.mayTake(from, now) {
+			slowest, longest = i, needs
 		}
 	}
 	return slowest
+}
+
+func (f *debtor) mayTake(from *debtor, now time.Time) bool {
+	idle := f.owed == 0 && f.silence(now) >= originPatience
+	switch {
+	case from == f || now.Sub(from.busySince) < patience:
+		return false
+	case from.Origin && !f.Origin: // no relay has a holder's share before it does
+		return false
+	case f.Origin && !from.Origin:
+		return f.allowance > 0 && (idle || from.silence(now) >= originPatience)
+	case from.owed <= 2*from.Lanes: // it may have sent them all, and lost a packet
+		return from.silence(now) >= patience && (f.owed == 0 || from.silence(now) > imbalance*f.silence(now)+patience)
+	}
+	return from.needs(now) > imbalance*f.needs(now)+patience.Seconds()
 }

@@ -23,7 +23,7 @@ func transfer(t *testing.T, feeders []Feeder, every ...int) (ms int, sent []int)
 			}
 		}
 	}
-	d, has := New(layout, feeders), map[int]bool{}
+	d, has := New(layout, feeders, time.UnixMilli(0)), map[int]bool{}
 	for ; !d.Enough(); ms++ {
 		if ms > 10_000 {
 			t.Fatal("the transfer is stuck")

@@ -49,7 +49,7 @@ func newArrival(r *Receiver, b *feed.Bundle, links []*link) *arrival {
 	}
 	return &arrival{
 		receiver: r, bundle: b, links: links, began: time.Now(), enough: make(chan struct{}), over: make(chan struct{}),
-		demand: demand.New(b.Shreds.Layout, feeders),
+		demand: demand.New(b.Shreds.Layout, feeders, time.Now()),
 	}
 }
 
@@ -57,6 +57,15 @@ func (a *arrival) underWay() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return !a.ended
+}
+
+// heard notes that a link's feeder has the bundle.
+func (a *arrival) heard(from *link) {
+	if feeder := slices.Index(a.links, from); feeder >= 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.demand.Heard(feeder)
+	}
 }
 
 // take verifies a shred from a link, and passes it on.

@@ -115,6 +115,9 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 			if version = 0; wanted {
 				version = note.Version
 			}
+			if a := r.arrivalOf(version); a != nil {
+				a.heard(l)
+			}
 		case wire.FrameShred:
 			r.pool.CountPushed(len(body))
 			if a := r.arrivalOf(version); a != nil {
