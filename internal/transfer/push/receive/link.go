@@ -31,8 +31,9 @@ type link struct {
 	id    atomic.Uint64 // of the present subscription
 	open  atomic.Bool
 	// absent says that its lanes can't be opened, or are being left closed. Other feeders then have its slots.
-	absent atomic.Bool
-	credit credit
+	absent   atomic.Bool
+	declined atomic.Uint64 // the last version
+	credit   credit
 }
 
 func newLink(ctx context.Context, feeder Feeder) *link {
@@ -79,7 +80,7 @@ func (l *link) run(r *Receiver) {
 // subscribe opens one lane, and the rest if the feeder takes that. If one fails all are closed,
 // since they may have filled a proxy's cap on connections.
 func (l *link) subscribe(r *Receiver, count int) (opened bool, _ error) {
-	asked := wire.Subscription{ID: rand.Uint64(), After: r.newest(), Slots: l.Slots, Rate: l.Rate}
+	asked := wire.Subscription{ID: rand.Uint64(), After: r.board.State().Newest.Version, Slots: l.Slots, Rate: l.Rate}
 	l.id.Store(asked.ID)
 	l.credit.renew(r.board.Chain().Seq())
 	lanes, ctx := errgroup.WithContext(l.ctx)
@@ -114,6 +115,8 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 			l.credit.earn(note)
 			if version = 0; wanted {
 				version = note.Version
+			} else {
+				l.decline(note.Version)
 			}
 			if a := r.arrivalOf(version); a != nil {
 				a.heard(l)
@@ -126,6 +129,13 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 		}
 		return nil
 	})
+}
+
+// decline tells the feeder, once, to send none of a version.
+func (l *link) decline(version uint64) {
+	if l.declined.Swap(version) != version {
+		l.ask(version, nil)
+	}
 }
 
 // ask tells the feeder to send more shreds, or with none to stop. It doesn't wait. If the word is lost, other feeders make up for it.

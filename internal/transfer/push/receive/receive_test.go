@@ -211,3 +211,18 @@ func TestALaneThatOpensLateIsGivenTheBundleUnderWay(t *testing.T) {
 		w.wantPushed(w.start(feeder), 2, ids, 0)
 	})
 }
+
+func TestABundleThatTheSyncHasGoneOnWithoutIsDeclined(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		mirror := w.start(feeder)
+		feeder.tamper.Store(new(func(context.Context, []byte) { time.Sleep(time.Millisecond) }))
+		w.unpack(mirror, 2, nil)
+		w.push(2, w.online, feeder)
+		time.Sleep(time.Second)
+		if got := mirror.pool.Received(); got > 300_000 {
+			w.Errorf("it took %d bytes", got)
+		}
+		w.wantPushed(mirror, 3, w.push(3, w.online, feeder), tick)
+	})
+}

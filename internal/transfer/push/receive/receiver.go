@@ -37,6 +37,7 @@ type Receiver struct {
 	arrivals []*arrival    // those whose bundles the hub has
 	began    chan struct{} // closed and replaced when one is added
 	missed   bool          // the last version that was waited for had no bundle
+	passed   uint64        // the last version that Unpack has looked for
 }
 
 // New returns a Receiver with no feeders.
@@ -95,19 +96,6 @@ func (r *Receiver) Absent(feeder *wire.Client) bool {
 	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Client.String() == feeder.String() && l.absent.Load() })
 }
 
-// newest returns the last version of which the mirror needs no bundle.
-func (r *Receiver) newest() uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	newest := r.board.State().Whole
-	for _, a := range r.arrivals {
-		if !a.underWay() {
-			newest = max(newest, a.bundle.Version)
-		}
-	}
-	return newest
-}
-
 // relink replaces the links, but for those that stay the same. The caller holds mu.
 func (r *Receiver) relink(ctx context.Context, feeders []Feeder, running *sync.WaitGroup) {
 	var links []*link
@@ -146,7 +134,10 @@ func (r *Receiver) hear(note []byte) (_ trust.Bundle, wanted bool, _ error) {
 	if err != nil {
 		return trust.Bundle{}, false, err
 	}
-	return signed.Bundle, signed.Version >= r.board.State().Whole && r.begin(signed), nil
+	r.missed = false
+	// What the sync has gone on without would come twice. That pays only if others wait for it.
+	needed := signed.Version > r.passed || r.hub.HasSubscribers()
+	return signed.Bundle, needed && signed.Version >= r.board.State().Whole && r.begin(signed), nil
 }
 
 // begin starts an arrival, unless the hub won't have its bundle. The caller holds mu.
@@ -157,7 +148,6 @@ func (r *Receiver) begin(note trust.SignedBundle) bool {
 	}
 	a := newArrival(r, b, r.links)
 	r.arrivals = append(r.arrivals, a)
-	r.missed = false
 	close(r.began)
 	r.began = make(chan struct{})
 	go func() {

@@ -24,6 +24,7 @@ var errIncomplete = errors.New("the rest of the bundle won't come")
 func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *atomic.Uint64) {
 	r.awaitBundle(ctx, through)
 	r.mu.Lock()
+	r.passed = through
 	arrivals := slices.Clone(r.arrivals)
 	r.mu.Unlock()
 	for _, a := range arrivals {
@@ -44,7 +45,7 @@ func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 	defer timeout.Stop()
 	for {
 		r.mu.Lock()
-		fed := !r.missed && slices.ContainsFunc(r.links, func(l *link) bool { return l.open.Load() })
+		fed := !r.missed && slices.ContainsFunc(r.links, func(l *link) bool { return !l.absent.Load() })
 		begun := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version })
 		began := r.began
 		r.mu.Unlock()
