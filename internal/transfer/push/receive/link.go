@@ -17,7 +17,7 @@ import (
 
 const (
 	firstRetry, longestRetry = 250 * time.Millisecond, 10 * time.Second
-	// longPause is how long a feeder is left alone that has sent a wrong shred, or allows too few connections.
+	// longPause is how long a feeder is left alone that lies, floods or allows too few connections.
 	longPause = 2 * time.Minute
 	// askTimeout bounds an ask, which is of no use once the transfer is over.
 	askTimeout = 3 * time.Second
@@ -60,6 +60,8 @@ func (l *link) run(r *Receiver) {
 		switch {
 		case errors.Is(err, fail.ErrCorrupt):
 			r.pool.BackOff(l.Client, err)
+			retry = longPause
+		case errors.Is(err, errFlood):
 			retry = longPause
 		case opened && errors.Is(err, wire.ErrBusy): // a proxy's cap, under which requests need room too
 			if lanes /= 2; lanes < 2*minLanes {
