@@ -2,68 +2,48 @@ package mirror
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
 	"github.com/harborline/slipway/internal/transfer/push/feed"
-	"github.com/harborline/slipway/internal/transfer/push/receive"
 )
 
 // takeShreds has the mirror's feeders push each version to it, until ctx ends.
 func (m *Mirror) takeShreds(ctx context.Context) {
-	clients := map[string]*wire.Client{}
-	m.receiver.Run(ctx, func() []receive.Feeder {
+	m.receiver.Run(ctx, m.sources.unmetered, func(absent map[string]bool) []demand.Feeder {
 		state := m.board.State()
 		catchingUp := state.Whole == 0 || (!state.BehindSince.IsZero() && time.Since(state.BehindSince) > feed.KeepFor)
 		if catchingUp || m.sources.transport.Limited() {
 			return nil
 		}
-		position := m.sources.position()
-		position.Nodes = m.nodeChecks.answering(position.Nodes)
-		position.Absent = m.receiver.Absent
-		known := clients
-		clients = map[string]*wire.Client{}
-		feeders := position.Feeders()
-		for i, feeder := range feeders {
-			url := feeder.Client.String()
-			if clients[url] = known[url]; clients[url] == nil {
-				clients[url] = m.sources.unmetered(url, feeder.Origin)
-			}
-			feeders[i].Client = clients[url]
+		position, nodes := m.sources.position()
+		for _, node := range m.nodeChecks.answering(nodes) {
+			position.Nodes = append(position.Nodes, node.String())
 		}
-		return feeders
+		position.Absent = absent
+		return position.Feeders()
 	})
 }
 
-// position describes the mirror's place by the origin's plan. With none, it has no feeders.
-func (s *sources) position() receive.Position {
+// position describes the mirror's place by the origin's plan, and returns the nodes that are near it.
+func (s *sources) position() (demand.Position, []*wire.Client) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.given == nil {
-		return receive.Position{}
+		return demand.Position{}, nil
 	}
 	distances := map[string]time.Duration{}
 	for _, stat := range s.pool.Stats() {
 		distances[stat.Source.String()] = stat.Distance
 	}
-	peers := s.peers
-	return receive.Position{
-		Plan: *s.given, Nodes: s.nearNodes(), Rate: s.pool.Rate(),
-		Distance: func(c *wire.Client) time.Duration { return distances[c.String()] },
-		Relay: func(url string) *wire.Client {
-			if i := slices.IndexFunc(peers, named(url)); i >= 0 {
-				return peers[i]
-			}
-			return nil
-		},
-	}
+	return demand.Position{Plan: *s.given, Rate: s.pool.Rate(), Distances: distances}, s.nearNodes()
 }
 
 // unmetered returns a client whose replies aren't read in small pieces, as the pool's are.
-func (s *sources) unmetered(url string, origin bool) *wire.Client {
-	if origin {
-		return wire.NewMirrorClient(url, s.direct)
+func (s *sources) unmetered(feeder demand.Feeder) *wire.Client {
+	if feeder.Origin {
+		return wire.NewMirrorClient(feeder.URL, s.direct)
 	}
-	return wire.NewMirrorClient(url, s.directToRelays)
+	return wire.NewMirrorClient(feeder.URL, s.directToRelays)
 }

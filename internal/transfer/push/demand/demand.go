@@ -30,17 +30,6 @@ const (
 	nobody = -1
 )
 
-// A Feeder is one of a receiver's sources.
-type Feeder struct {
-	Slots shred.Slots
-	// Lanes is how many connections lead to it. Each may have a few shreds on their way.
-	Lanes int
-	// Origin says that it is an origin node, which all regions share.
-	Origin bool
-	// Absent says that it will send nothing. It owes only the slots that no other has.
-	Absent bool
-}
-
 // An Account is what one feeder has given.
 type Account struct {
 	Shreds      int
@@ -79,14 +68,16 @@ func (f *debtor) silence(now time.Time) time.Duration {
 type Demand struct {
 	layout  shred.Layout
 	feeders []debtor
-	debtors []int // by shred: the feeder that owes it, or nobody
-	lacking []int // by group
-	short   int   // groups that lack any
+	debtors []int    // by shred: the feeder that owes it, or nobody
+	lacking []int    // by group
+	short   int      // groups that lack any
+	bytes   int      // of new shreds
+	samples []sample // one for each tick
 }
 
 // New returns the demand for a bundle that begins now.
 func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
-	d := &Demand{layout: layout, short: layout.Groups}
+	d := &Demand{layout: layout, short: layout.Groups, samples: []sample{{at: now}}}
 	for _, feeder := range feeders {
 		d.feeders = append(d.feeders, debtor{Feeder: feeder, busySince: now})
 	}
@@ -128,6 +119,7 @@ func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
 	if !isNew {
 		return
 	}
+	d.bytes += d.layout.ShredSize()
 	d.assign(index, nobody)
 	group := index % d.layout.Groups
 	if d.lacking[group]--; d.lacking[group] == 0 {

@@ -42,5 +42,5 @@ func DivideWithout(slots shred.Slots, weights []int, absent []bool) []shred.Slot
 	return shares
 }
 
-// Fraction is the part of all shreds that some slots have.
-func Fraction(slots shred.Slots) float64 { return float64(bits.OnesCount64(uint64(slots))) / 64 }
+// fraction is the part of all shreds that some slots have.
+func fraction(slots shred.Slots) float64 { return float64(bits.OnesCount64(uint64(slots))) / 64 }

@@ -12,17 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
-const (
-	// tick is how often idle feeders are given work, and the pace is taken.
-	tick = 50 * time.Millisecond
-	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or half of FastFrom.
-	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
-	stallTicks, stallShare = 12, 3
-	// measurable is the least time in which a push shows the link's rate.
-	measurable = 150 * time.Millisecond
-	// tellingSize is the least bundle of which every feeder that works sends something in time.
-	tellingSize = 2 << 20
-)
+// tellingSize is the least bundle of which every feeder that works sends something in time.
+const tellingSize = 2 << 20
 
 // An arrival is one bundle on its way to the mirror.
 type arrival struct {
@@ -36,20 +27,13 @@ type arrival struct {
 
 	mu     sync.Mutex
 	demand *demand.Demand
-	bytes  int  // of new shreds
 	ended  bool // no more are wanted
 }
 
 func newArrival(r *Receiver, b *feed.Bundle, links []*link) *arrival {
-	var feeders []demand.Feeder
-	for _, l := range links {
-		feeder := l.Feeder.Feeder
-		feeder.Absent = l.absent.Load()
-		feeders = append(feeders, feeder)
-	}
 	return &arrival{
 		receiver: r, bundle: b, links: links, began: time.Now(), enough: make(chan struct{}), over: make(chan struct{}),
-		demand: demand.New(b.Shreds.Layout, feeders, time.Now()),
+		demand: demand.New(b.Shreds.Layout, feedersOf(links), time.Now()),
 	}
 }
 
@@ -86,9 +70,6 @@ func (a *arrival) take(from *link, shred []byte) error {
 	defer a.mu.Unlock()
 	if a.ended {
 		return nil
-	}
-	if isNew {
-		a.bytes += len(shred)
 	}
 	a.demand.Got(feeder, index, isNew, now)
 	if a.demand.Enough() {
@@ -148,11 +129,10 @@ func (a *arrival) run() {
 
 // await reports whether enough shreds came, before the push stalled or its bundle was dropped.
 func (a *arrival) await() bool {
-	ticker := time.NewTicker(tick)
+	ticker := time.NewTicker(demand.Tick)
 	defer ticker.Stop()
 	pool := a.receiver.pool
-	leastPace := max(min(float64(pool.Rate()), relayRate)/stallShare, float64(FastFrom)/2)
-	for samples := []sample{{at: a.began}}; ; {
+	for link := pool.Rate(); ; {
 		select {
 		case <-a.enough:
 			return true
@@ -160,32 +140,24 @@ func (a *arrival) await() bool {
 			return false
 		case <-ticker.C:
 		}
-		now := time.Now()
-		a.mu.Lock()
-		latest := sample{now, a.bytes}
-		for feeder := range a.links {
-			a.rebalance(feeder, now)
-		}
-		a.mu.Unlock()
-		// Only from the start: a later span may have bytes that waited in the sockets while the process didn't run.
-		if now.Sub(a.began) >= measurable {
-			pool.SawRate(units.Rate(latest.paceSince(samples[0])))
-		}
-		if len(samples) >= stallTicks && latest.paceSince(samples[len(samples)-stallTicks]) < leastPace {
+		stalled, rate := a.review(link)
+		pool.SawRate(rate)
+		if stalled {
 			return !a.underWay()
 		}
-		samples = append(samples, latest)
 	}
 }
 
-// A sample is how much of a bundle had come by some time.
-type sample struct {
-	at    time.Time
-	bytes int
-}
-
-func (s sample) paceSince(earlier sample) float64 {
-	return float64(s.bytes-earlier.bytes) / s.at.Sub(earlier.at).Seconds()
+// review gives idle feeders work, and takes the pace.
+func (a *arrival) review(link units.Rate) (stalled bool, _ units.Rate) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := time.Now()
+	stalled = a.demand.Review(link, now)
+	for feeder := range a.links {
+		a.rebalance(feeder, now)
+	}
+	return stalled, a.demand.Rate()
 }
 
 // report tells the pool what each feeder gave. The origin rates relays by that.
@@ -198,6 +170,6 @@ func (a *arrival) report() {
 		} else if l.open.Load() && a.bundle.Size >= tellingSize && !l.Origin {
 			given.Waited, given.PassedOver = time.Since(a.began), true
 		}
-		a.receiver.pool.NoteGiven(l.Client, given)
+		a.receiver.pool.NoteGiven(l.client, given)
 	}
 }

@@ -13,38 +13,52 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
 )
 
 const (
 	firstRetry, longestRetry = 250 * time.Millisecond, 10 * time.Second
 	// longPause is how long a feeder is left alone that lies, floods or allows too few connections.
 	longPause = 2 * time.Minute
+	// leastCapped is the fewest lanes that are worth having under a cap on connections.
+	leastCapped = 4
 	// askTimeout bounds an ask, which is of no use once the transfer is over.
 	askTimeout = 3 * time.Second
 )
 
 // A link is the lanes to one feeder.
 type link struct {
-	Feeder
-	ctx   context.Context
-	close context.CancelFunc
-	id    atomic.Uint64 // of the present subscription
-	open  atomic.Bool
+	demand.Feeder
+	client *wire.Client
+	ctx    context.Context
+	close  context.CancelFunc
+	id     atomic.Uint64 // of the present subscription
+	open   atomic.Bool
 	// absent says that its lanes can't be opened, or are being left closed. Other feeders then have its slots.
 	absent   atomic.Bool
 	declined atomic.Uint64 // the last version
 	credit   credit
 }
 
-func newLink(ctx context.Context, feeder Feeder) *link {
-	l := &link{Feeder: feeder}
+func newLink(ctx context.Context, feeder demand.Feeder, client *wire.Client) *link {
+	l := &link{Feeder: feeder, client: client}
 	l.ctx, l.close = context.WithCancel(ctx)
 	return l
 }
 
+// feedersOf describes some links' feeders as they are now.
+func feedersOf(links []*link) (feeders []demand.Feeder) {
+	for _, l := range links {
+		feeder := l.Feeder
+		feeder.Absent = l.absent.Load()
+		feeders = append(feeders, feeder)
+	}
+	return feeders
+}
+
 // suits reports whether the link will do for a feeder. One that is absent is kept, with its pause.
-func (l *link) suits(feeder Feeder) bool {
-	return l.Feeder.suits(feeder) || (l.Client == feeder.Client && l.absent.Load())
+func (l *link) suits(feeder demand.Feeder) bool {
+	return l.Suits(feeder) || (l.URL == feeder.URL && l.absent.Load())
 }
 
 // run keeps the lanes open until the link is closed.
@@ -56,15 +70,15 @@ func (l *link) run(r *Receiver) {
 		if l.ctx.Err() != nil {
 			return
 		}
-		r.log.Debug("a feeder's pushes broke off", "feeder", l.Client.String(), "error", err)
+		r.log.Debug("a feeder's pushes broke off", "feeder", l.URL, "error", err)
 		switch {
 		case errors.Is(err, fail.ErrCorrupt):
-			r.pool.BackOff(l.Client, err)
+			r.pool.BackOff(l.client, err)
 			retry = longPause
 		case errors.Is(err, errFlood):
 			retry = longPause
 		case opened && errors.Is(err, wire.ErrBusy): // a proxy's cap, under which requests need room too
-			if lanes /= 2; lanes < 2*minLanes {
+			if lanes /= 2; lanes < leastCapped {
 				lanes, retry = l.Lanes, longPause
 			}
 		case opened && time.Since(began) > longestRetry:
@@ -103,7 +117,7 @@ var errBadNote = errors.New("a bundle's note can't be verified")
 
 func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscription, alive func()) error {
 	var version uint64 // of the lane's bundle, or 0 if that is of no use. An idle lane mustn't keep the bundle itself.
-	return l.Client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
+	return l.client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
 		alive()
 		if err := l.credit.spend(wire.FrameHeaderSize + len(body)); err != nil {
 			return err
@@ -148,6 +162,6 @@ func (l *link) ask(version uint64, more []int) {
 	go func() {
 		ctx, cancel := context.WithTimeout(l.ctx, askTimeout)
 		defer cancel()
-		_ = l.Client.AskForShreds(ctx, wire.Ask{Subscription: l.id.Load(), Version: version, More: more})
+		_ = l.client.AskForShreds(ctx, wire.Ask{Subscription: l.id.Load(), Version: version, More: more})
 	}()
 }

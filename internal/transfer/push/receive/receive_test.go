@@ -130,10 +130,10 @@ func TestHoldersDivideTheSharesOfThoseThatDoNotPush(t *testing.T) {
 			old.old.Store(true)
 		}
 		plan := fleet.Plan{Holders: planned(1, holders...)}
-		leaf := w.follow(plan, nil, holders...)
+		leaf := w.follow(w.start(), plan)
 		for i, holder := range holders[:2] {
 			plan.Self = plan.Holders[i].Place
-			w.give(holder, plan, []*server{origin}, holders...)
+			w.follow(holder, plan, origin)
 		}
 		for version := uint64(2); version < 5; version++ {
 			ids := w.push(version, w.online, origin)
@@ -150,7 +150,7 @@ func TestHoldersOfAnOriginThatDoesNotPushGiveNoLanes(t *testing.T) {
 		origin.old.Store(true)
 		for i, holder := range holders {
 			relays := planned(1, holders...)
-			w.give(holder, fleet.Plan{Self: relays[i].Place, Holders: relays}, []*server{origin}, holders...)
+			w.follow(holder, fleet.Plan{Self: relays[i].Place, Holders: relays}, origin)
 		}
 		if holders[0].hub.Fed() || holders[1].hub.Fed() {
 			w.Error("they count on each other")
@@ -171,7 +171,7 @@ func TestLanesFitUnderAProxysCap(t *testing.T) {
 				if want == 0 {
 					plan.Feeders = planned(3, capped, other)
 				}
-				mirror := w.follow(plan, nil, capped, other)
+				mirror := w.follow(w.start(), plan)
 				if lanes := capped.lanes.Load(); lanes != want {
 					w.Errorf("it has %d lanes, not %d", lanes, want)
 				}

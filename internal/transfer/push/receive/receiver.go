@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 	"github.com/harborline/slipway/internal/transfer/fetch"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
 	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
@@ -48,24 +49,26 @@ func New(s *store.Store, board *bulletin.Board, hub *feed.Hub, pool *fetch.Pool,
 // reviewEvery is how often Run asks for the feeders.
 const reviewEvery = 500 * time.Millisecond
 
+// A Planner returns the feeders that a mirror should have, given those that are absent, by URL.
+type Planner func(absent map[string]bool) []demand.Feeder
+
 // Run keeps lanes open at the feeders that plan returns, until ctx ends. It changes them only between bundles.
-func (r *Receiver) Run(ctx context.Context, plan func() []Feeder) {
+func (r *Receiver) Run(ctx context.Context, dial func(demand.Feeder) *wire.Client, plan Planner) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	open := func(feeder demand.Feeder) *link {
+		l := newLink(ctx, feeder, dial(feeder))
+		running.Go(func() { l.run(r) })
+		return l
+	}
 	tick := time.NewTicker(reviewEvery)
 	defer tick.Stop()
 	for {
-		var feeders []Feeder
+		var feeders []demand.Feeder
 		if !r.rest.lasts(time.Now()) {
-			feeders = plan()
+			feeders = plan(r.absent())
 		}
-		r.mu.Lock()
-		if !slices.ContainsFunc(r.arrivals, (*arrival).underWay) {
-			r.relink(ctx, feeders, &running)
-		}
-		fed := r.isFed()
-		r.mu.Unlock()
-		r.hub.SetFed(fed)
+		r.hub.SetFed(demand.Fed(feedersOf(r.relink(feeders, open))))
 		select {
 		case <-tick.C:
 		case <-r.review:
@@ -82,31 +85,29 @@ func (r *Receiver) reviewSoon() {
 	}
 }
 
-// isFed reports whether bundles can be expected. A holder needs the origin for that, since its
-// fellows may be counting on it in turn. The caller holds mu.
-func (r *Receiver) isFed() bool {
-	holder := slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin })
-	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin == holder && !l.absent.Load() })
-}
-
-// Absent reports whether a feeder can't be reached, pushes nothing or has lied.
-func (r *Receiver) Absent(feeder *wire.Client) bool {
+func (r *Receiver) absent() map[string]bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Client.String() == feeder.String() && l.absent.Load() })
+	absent := map[string]bool{}
+	for _, l := range r.links {
+		absent[l.URL] = l.absent.Load()
+	}
+	return absent
 }
 
-// relink replaces the links, but for those that stay the same. The caller holds mu.
-func (r *Receiver) relink(ctx context.Context, feeders []Feeder, running *sync.WaitGroup) {
-	var links []*link
+// relink replaces the links, but for those that stay the same, and returns them.
+func (r *Receiver) relink(feeders []demand.Feeder, open func(demand.Feeder) *link) (links []*link) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.ContainsFunc(r.arrivals, (*arrival).underWay) {
+		return r.links
+	}
 	for _, feeder := range feeders {
 		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.suits(feeder) }); i >= 0 {
 			links = append(links, r.links[i])
-			continue
+		} else {
+			links = append(links, open(feeder))
 		}
-		l := newLink(ctx, feeder)
-		links = append(links, l)
-		running.Go(func() { l.run(r) })
 	}
 	for _, l := range r.links {
 		if !slices.Contains(links, l) {
@@ -114,6 +115,7 @@ func (r *Receiver) relink(ctx context.Context, feeders []Feeder, running *sync.W
 		}
 	}
 	r.links = links
+	return links
 }
 
 // OriginPushes reports whether a lane to an origin node is open.

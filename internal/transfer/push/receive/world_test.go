@@ -28,6 +28,8 @@ import (
 	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
+const tick = demand.Tick
+
 // A world is some servers of one repository, on a simulated clock and network.
 type world struct {
 	*testing.T
@@ -113,41 +115,37 @@ func (w *world) start(from ...*server) *server {
 	w.Cleanup(func() { front.Close() })
 	s.client = wire.NewClient("http://"+listener.Addr().String(), http.DefaultClient)
 
-	var feeders []Feeder
+	var feeders []demand.Feeder
 	for i, slots := range demand.Divide(shred.AllSlots, slices.Repeat([]int{1}, len(from))) {
-		feeders = append(feeders, Feeder{Feeder: demand.Feeder{Slots: slots, Lanes: 2}, Client: from[i].client})
+		feeders = append(feeders, demand.Feeder{URL: from[i].client.String(), Slots: slots, Lanes: 2})
 	}
 	if len(feeders) > 0 {
-		var running sync.WaitGroup
-		running.Go(func() { s.Run(w.Context(), func() []Feeder { return feeders }) })
-		w.Cleanup(running.Wait)
+		w.run(s, func(map[string]bool) []demand.Feeder { return feeders })
 	}
 	time.Sleep(time.Second) // for its lanes to open
 	return s
 }
 
-// follow starts a server with a plan, in which each relay's URL is its client's.
-func (w *world) follow(plan fleet.Plan, nodes []*server, relays ...*server) *server {
-	s := w.start()
-	w.give(s, plan, nodes, relays...)
-	return s
+func (w *world) run(s *server, plan Planner) {
+	dial := func(feeder demand.Feeder) *wire.Client { return wire.NewClient(feeder.URL, http.DefaultClient) }
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(w.Context(), dial, plan) })
+	w.Cleanup(running.Wait)
 }
 
-func (w *world) give(s *server, plan fleet.Plan, nodes []*server, relays ...*server) {
-	position := Position{
-		Plan: plan, Rate: relayRate, Absent: s.Absent,
-		Distance: func(*wire.Client) time.Duration { return 0 },
-		Relay: func(url string) *wire.Client {
-			return relays[slices.IndexFunc(relays, func(r *server) bool { return r.client.String() == url })].client
-		},
-	}
+// follow gives a server on a link of 100 Mbit/s its plan, and returns it once it has settled.
+func (w *world) follow(s *server, plan fleet.Plan, nodes ...*server) *server {
+	s.pool.SawRate(12.5e6)
+	position := demand.Position{Plan: plan, Rate: s.pool.Rate()}
 	for _, node := range nodes {
-		position.Nodes = append(position.Nodes, node.client)
+		position.Nodes = append(position.Nodes, node.client.String())
 	}
-	var running sync.WaitGroup
-	running.Go(func() { s.Run(w.Context(), position.Feeders) })
-	w.Cleanup(running.Wait)
+	w.run(s, func(absent map[string]bool) []demand.Feeder {
+		position.Absent = absent
+		return position.Feeders()
+	})
 	time.Sleep(longestRetry)
+	return s
 }
 
 // planned describes some relays of one level.

@@ -1,0 +1,51 @@
+package demand
+
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/base/units"
+)
+
+const (
+	// Tick is how often a receiver calls [Demand.Review].
+	Tick = 50 * time.Millisecond
+	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or half of FastFrom.
+	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
+	stallTicks, stallShare = 12, 3
+	// measurable is the least time in which a push shows the link's rate.
+	measurable = 150 * time.Millisecond
+)
+
+// A sample is how many bytes of new shreds had come by some time.
+type sample struct {
+	at    time.Time
+	bytes int
+}
+
+// pace returns the rate over the last so many ticks, and whether there have been that many.
+func (d *Demand) pace(ticks int) (_ units.Rate, known bool) {
+	last := len(d.samples) - 1
+	if ticks > last {
+		return 0, false
+	}
+	from, to := d.samples[last-ticks], d.samples[last]
+	return units.Rate(float64(to.bytes-from.bytes) / to.at.Sub(from.at).Seconds()), true
+}
+
+// Review takes the push's pace on a link of that rate, and reports whether it should be given up.
+func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
+	d.samples = append(d.samples, sample{now, d.bytes})
+	pace, known := d.pace(stallTicks)
+	return known && pace < max(min(link, relayRate)/stallShare, FastFrom/2)
+}
+
+// Rate returns what the link had carried by the last review, or 0 if it is too soon to say. That counts
+// from the start: a later span may have bytes that waited in the sockets while the process didn't run.
+func (d *Demand) Rate() units.Rate {
+	ticks := len(d.samples) - 1
+	if d.samples[ticks].at.Sub(d.samples[0].at) < measurable {
+		return 0
+	}
+	rate, _ := d.pace(ticks)
+	return rate
+}

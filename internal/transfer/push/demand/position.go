@@ -1,0 +1,110 @@
+package demand
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/shred"
+	"github.com/harborline/slipway/internal/origin/fleet"
+)
+
+const (
+	// FastFrom is the least rate of a link that is pushed to. On a slower one, parity costs more time than it saves.
+	FastFrom = units.Rate(3e6)
+	// An idle lane carries one shred in its first round trip. There are enough for that to be at
+	// relayRate from the relays together, and at originRate from the origin's nodes.
+	relayRate = 12.5e6
+	// originRate is the pace for one group of holders. Three groups then fit in the origin's link,
+	// where all of their lanes at once would overrun its queue.
+	originRate = 40e6
+	// guessedDistance stands in for a round trip that has not been measured.
+	guessedDistance = 30 * time.Millisecond
+	// These bound the lanes to one feeder.
+	minLanes, maxRelayLanes, maxOriginLanes = 2, 48, 64
+)
+
+// A Feeder is a server to take shreds from.
+type Feeder struct {
+	URL   string
+	Slots shred.Slots
+	// Lanes is how many connections lead to it. Each may have a few shreds on their way.
+	Lanes int
+	// Rate, unless zero, is the most that it is to send.
+	Rate units.Rate
+	// Origin says that it is an origin node, which all regions share.
+	Origin bool
+	// Absent says that it will send nothing. It owes only the slots that no other has.
+	Absent bool
+}
+
+// Suits reports whether lanes that were opened to f will do for another. Measures waver, and lanes cost handshakes.
+func (f Feeder) Suits(other Feeder) bool {
+	near := func(a, b float64) bool { return a <= 1.5*b && b <= 1.5*a }
+	return f.URL == other.URL && f.Slots == other.Slots && near(float64(f.Lanes), float64(other.Lanes)) && near(float64(f.Rate), float64(other.Rate))
+}
+
+// A Position is what a mirror knows of its place in the fleet.
+type Position struct {
+	Plan fleet.Plan
+	// Nodes are the URLs of those of the origin that a holder should use.
+	Nodes []string
+	// Distances has the round trips to servers, where they are known.
+	Distances map[string]time.Duration
+	// Absent has the servers that can't be reached, push nothing or have lied.
+	Absent map[string]bool
+	// Rate is the best at which the mirror has lately received.
+	Rate units.Rate
+}
+
+// Feeders divides the shreds among a plan's holders, or else its feeders. A holder's own part is
+// divided among the origin's nodes. A slow mirror has none.
+func (p Position) Feeders() (feeders []Feeder) {
+	if p.Plan.Share() == 0 && (p.Rate < FastFrom || p.Plan.Self.Level == fleet.LastLevel) {
+		return nil
+	}
+	relays := slices.Clone(p.Plan.Holders)
+	if len(relays) == 0 {
+		relays = slices.Clone(p.Plan.Feeders)
+	}
+	slices.SortFunc(relays, func(a, b fleet.Relay) int { return cmp.Compare(a.Place.Seed, b.Place.Seed) })
+	var weights []int
+	var absent []bool
+	for _, relay := range relays {
+		weights = append(weights, max(int(relay.Place.Weight), 1))
+		absent = append(absent, p.Absent[relay.URL])
+	}
+	for i, slots := range DivideWithout(shred.AllSlots, weights, absent) {
+		if url := relays[i].URL; relays[i].Place == p.Plan.Self {
+			feeders = append(feeders, p.originFeeders(slots)...)
+		} else {
+			feeders = append(feeders, Feeder{URL: url, Slots: slots, Lanes: p.lanes(url, relayRate*fraction(slots), maxRelayLanes), Absent: absent[i]})
+		}
+	}
+	return feeders
+}
+
+func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
+	var absent []bool
+	for _, url := range p.Nodes {
+		absent = append(absent, p.Absent[url])
+	}
+	for i, slots := range DivideWithout(own, slices.Repeat([]int{1}, len(p.Nodes)), absent) {
+		url, rate := p.Nodes[i], originRate*max(fraction(slots), 1.0/64)
+		feeders = append(feeders, Feeder{URL: url, Slots: slots, Lanes: p.lanes(url, rate, maxOriginLanes), Rate: units.Rate(rate), Origin: true, Absent: absent[i]})
+	}
+	return feeders
+}
+
+func (p Position) lanes(url string, rate float64, most int) int {
+	distance := cmp.Or(p.Distances[url], guessedDistance)
+	return min(max(int(rate*distance.Seconds()/shred.MaxSize)+1, minLanes), most)
+}
+
+// Fed reports whether a mirror with those feeders can expect bundles. A holder needs the origin for that,
+// since its fellows may be counting on it in turn.
+func Fed(feeders []Feeder) bool {
+	holder := slices.ContainsFunc(feeders, func(f Feeder) bool { return f.Origin })
+	return slices.ContainsFunc(feeders, func(f Feeder) bool { return f.Origin == holder && !f.Absent })
+}
