@@ -19,8 +19,8 @@ const (
 	leastTaken = 4
 	// patience is the least time that taking must save. Shreds that are already on their way would come twice.
 	patience = 40 * time.Millisecond
-	// originPatience is how long an origin node is left idle before it takes from a relay, unless that
-	// has been silent for as long. Relays are a hop behind it, so it would otherwise take from them in every transfer.
+	// originPatience is how long an origin node is left idle before it takes from a relay.
+	// Relays are a hop behind it, so it would otherwise take from them in every transfer.
 	originPatience = 200 * time.Millisecond
 	// originShares bounds what an origin node sends a holder, as a multiple of its share. That covers
 	// for two fellows in three, and a whole fleet of starved holders can't take a copy each.
@@ -48,8 +48,15 @@ type debtor struct {
 	recent float64
 	// busySince is when it last went from owing nothing to owing something.
 	busySince time.Time
-	// allowance is how much more an origin node may take from relays.
-	allowance int
+	share     int   // what it owed at first
+	unasked   []int // shreds that it owes, and has yet to be asked for
+}
+
+// resume notes that the feeder is about to be given more work.
+func (f *debtor) resume(now time.Time) {
+	if f.owed == 0 && f.silence(now) > patience {
+		f.busySince = now
+	}
 }
 
 func faded(over time.Duration) float64 { return math.Exp(-over.Seconds() / memory.Seconds()) }
@@ -68,11 +75,13 @@ func (f *debtor) silence(now time.Time) time.Duration {
 type Demand struct {
 	layout  shred.Layout
 	feeders []debtor
-	debtors []int    // by shred: the feeder that owes it, or nobody
-	lacking []int    // by group
-	short   int      // groups that lack any
-	bytes   int      // of new shreds
-	samples []sample // one for each tick
+	debtors []int // by shred: the feeder that owes it, or nobody
+	lacking []int // by group
+	short   int   // groups that lack any
+	// allowance is how much more the origin may take from relays.
+	allowance int
+	bytes     int      // of new shreds
+	samples   []sample // one for each tick
 }
 
 // New returns the demand for a bundle that begins now.
@@ -89,8 +98,13 @@ func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
 		for i, feeder := range feeders {
 			if layout.In(feeder.Slots, index) && (!feeder.Absent || d.debtors[index] == nobody) {
 				d.assign(index, i)
-				d.feeders[i].allowance += originShares - 1
 			}
+		}
+	}
+	for i := range d.feeders {
+		f := &d.feeders[i]
+		if f.share = f.owed; f.Origin {
+			d.allowance += (originShares - 1) * f.share
 		}
 	}
 	return d
@@ -139,6 +153,9 @@ func (d *Demand) Account(feeder int) Account { return d.feeders[feeder].Account 
 // Rebalance returns the further shreds to ask a feeder for, if any.
 func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	f := &d.feeders[feeder]
+	if more, f.unasked = f.unasked, nil; len(more) > 0 {
+		return more
+	}
 	if !f.heard || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
@@ -149,12 +166,10 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	from := &d.feeders[slowest]
 	count := max((from.owed-f.owed+1)/2, leastTaken)
 	if f.Origin && !from.Origin { // it has waited, and its next turn is far off
-		count = min(from.owed, f.allowance)
-		f.allowance -= count
+		count = min(from.owed, d.allowance)
+		d.allowance -= count
 	}
-	if f.owed == 0 && f.silence(now) > patience {
-		f.busySince = now
-	}
+	f.resume(now)
 	for len(more) < count && from.owed > 0 {
 		index := from.queue[len(from.queue)-1]
 		from.queue = from.queue[:len(from.queue)-1]
@@ -166,27 +181,40 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	return more
 }
 
+// originCanFinish reports whether the origin may send all that is lacking, and hasn't been asked for that yet.
+func (d *Demand) originCanFinish() bool {
+	lacking := 0
+	for _, count := range d.lacking {
+		lacking += max(count, 0)
+	}
+	for _, f := range d.feeders {
+		if f.Origin && f.heard {
+			lacking -= f.owed
+		}
+	}
+	return 0 < lacking && lacking <= d.allowance
+}
+
 // slowest returns the feeder that would finish last, of those from which f may take.
 func (d *Demand) slowest(f *debtor, now time.Time) int {
 	slowest, longest := nobody, 0.0
 	for i := range d.feeders {
 		from := &d.feeders[i]
-		if needs := from.needs(now); needs > longest && f.mayTake(from, now) {
+		if needs := from.needs(now); needs > longest && d.mayTake(f, from, now) {
 			slowest, longest = i, needs
 		}
 	}
 	return slowest
 }
 
-func (f *debtor) mayTake(from *debtor, now time.Time) bool {
-	idle := f.owed == 0 && f.silence(now) >= originPatience
+func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
 	switch {
 	case from == f || now.Sub(from.busySince) < patience:
 		return false
 	case from.Origin && !f.Origin: // no relay has a holder's share before it does
 		return false
 	case f.Origin && !from.Origin:
-		return f.allowance > 0 && (idle || from.silence(now) >= originPatience)
+		return f.owed == 0 && f.silence(now) >= originPatience && d.originCanFinish()
 	case from.owed <= 2*from.Lanes: // it may have sent them all, and lost a packet
 		return from.silence(now) >= patience && (f.owed == 0 || from.silence(now) > imbalance*f.silence(now)+patience)
 	}

@@ -35,6 +35,7 @@ func (d *Demand) pace(ticks int) (_ units.Rate, known bool) {
 // Review takes the push's pace on a link of that rate, and reports whether it should be given up.
 func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	d.samples = append(d.samples, sample{now, d.bytes})
+	d.disinherit(now)
 	pace, known := d.pace(stallTicks)
 	return known && pace < max(min(link, relayRate)/stallShare, FastFrom/2)
 }

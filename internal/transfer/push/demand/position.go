@@ -33,6 +33,8 @@ type Feeder struct {
 	Lanes int
 	// Rate, unless zero, is the most that it is to send.
 	Rate units.Rate
+	// Holder, unless zero, tells it from the other holders of its group. An origin node has that of the mirror.
+	Holder uint64
 	// Origin says that it is an origin node, which all regions share.
 	Origin bool
 	// Absent says that it will send nothing. It owes only the slots that no other has.
@@ -42,7 +44,8 @@ type Feeder struct {
 // Suits reports whether lanes that were opened to f will do for another. Measures waver, and lanes cost handshakes.
 func (f Feeder) Suits(other Feeder) bool {
 	near := func(a, b float64) bool { return a <= 1.5*b && b <= 1.5*a }
-	return f.URL == other.URL && f.Slots == other.Slots && near(float64(f.Lanes), float64(other.Lanes)) && near(float64(f.Rate), float64(other.Rate))
+	return f.URL == other.URL && f.Slots == other.Slots && f.Holder == other.Holder &&
+		near(float64(f.Lanes), float64(other.Lanes)) && near(float64(f.Rate), float64(other.Rate))
 }
 
 // A Position is what a mirror knows of its place in the fleet.
@@ -76,11 +79,16 @@ func (p Position) Feeders() (feeders []Feeder) {
 		absent = append(absent, p.Absent[relay.URL])
 	}
 	for i, slots := range DivideWithout(shred.AllSlots, weights, absent) {
-		if url := relays[i].URL; relays[i].Place == p.Plan.Self {
+		relay := relays[i]
+		if relay.Place == p.Plan.Self {
 			feeders = append(feeders, p.originFeeders(slots)...)
-		} else {
-			feeders = append(feeders, Feeder{URL: url, Slots: slots, Lanes: p.lanes(url, relayRate*fraction(slots), maxRelayLanes), Absent: absent[i]})
+			continue
 		}
+		feeder := Feeder{URL: relay.URL, Slots: slots, Lanes: p.lanes(relay.URL, relayRate*fraction(slots), maxRelayLanes), Absent: absent[i]}
+		if len(p.Plan.Holders) > 0 {
+			feeder.Holder = relay.Place.Seed
+		}
+		feeders = append(feeders, feeder)
 	}
 	return feeders
 }
@@ -92,7 +100,10 @@ func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
 	}
 	for i, slots := range DivideWithout(own, slices.Repeat([]int{1}, len(p.Nodes)), absent) {
 		url, rate := p.Nodes[i], originRate*max(fraction(slots), 1.0/64)
-		feeders = append(feeders, Feeder{URL: url, Slots: slots, Lanes: p.lanes(url, rate, maxOriginLanes), Rate: units.Rate(rate), Origin: true, Absent: absent[i]})
+		feeders = append(feeders, Feeder{
+			URL: url, Slots: slots, Lanes: p.lanes(url, rate, maxOriginLanes), Rate: units.Rate(rate),
+			Holder: p.Plan.Self.Seed, Origin: true, Absent: absent[i],
+		})
 	}
 	return feeders
 }

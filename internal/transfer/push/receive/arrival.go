@@ -109,6 +109,11 @@ func (a *arrival) run() {
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took)
 		r.rest.stalled(time.Now())
+		for _, l := range a.links {
+			if !l.absent.Load() {
+				l.close() // or what is in its sockets would hold up the sync
+			}
+		}
 		r.reviewSoon()
 		return
 	}

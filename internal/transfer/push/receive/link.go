@@ -58,7 +58,7 @@ func feedersOf(links []*link) (feeders []demand.Feeder) {
 
 // suits reports whether the link will do for a feeder. One that is absent is kept, with its pause.
 func (l *link) suits(feeder demand.Feeder) bool {
-	return l.Suits(feeder) || (l.URL == feeder.URL && l.absent.Load())
+	return l.ctx.Err() == nil && (l.Suits(feeder) || (l.URL == feeder.URL && l.absent.Load()))
 }
 
 // run keeps the lanes open until the link is closed.

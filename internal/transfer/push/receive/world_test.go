@@ -151,7 +151,7 @@ func (w *world) follow(s *server, plan fleet.Plan, nodes ...*server) *server {
 // planned describes some relays of one level.
 func planned(level uint8, servers ...*server) (relays []fleet.Relay) {
 	for i, s := range servers {
-		relays = append(relays, fleet.Relay{URL: s.client.String(), Place: fleet.Place{Level: level, Weight: 1, Seed: uint64(i)}})
+		relays = append(relays, fleet.Relay{URL: s.client.String(), Place: fleet.Place{Level: level, Weight: 1, Seed: uint64(i + 1)}})
 	}
 	return relays
 }
