@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
-	"github.com/harborline/slipway/internal/transfer/push/demand"
+	pushdemand "github.com/harborline/slipway/internal/transfer/push/demand"
 	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
 // takeShreds has the mirror's feeders push each version to it, until ctx ends.
 func (m *Mirror) takeShreds(ctx context.Context) {
-	m.receiver.Run(ctx, m.sources.unmetered, func(absent map[string]bool) []demand.Feeder {
+	m.receiver.Run(ctx, m.sources.unmetered, func(absent map[string]bool) []pushdemand.Feeder {
 		state := m.board.State()
 		catchingUp := state.Whole == 0 || (!state.BehindSince.IsZero() && time.Since(state.BehindSince) > feed.KeepFor)
 		if catchingUp || m.sources.transport.Limited() {
@@ -27,21 +27,21 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 }
 
 // position describes the mirror's place by the origin's plan, and returns the nodes that are near it.
-func (s *sources) position() (demand.Position, []*wire.Client) {
+func (s *sources) position() (pushdemand.Position, []*wire.Client) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.given == nil {
-		return demand.Position{}, nil
+		return pushdemand.Position{}, nil
 	}
 	distances := map[string]time.Duration{}
 	for _, stat := range s.pool.Stats() {
 		distances[stat.Source.String()] = stat.Distance
 	}
-	return demand.Position{Plan: *s.given, Rate: s.pool.Rate(), Distances: distances}, s.nearNodes()
+	return pushdemand.Position{Plan: *s.given, Rate: s.pool.Rate(), Distances: distances}, s.nearNodes()
 }
 
 // unmetered returns a client whose replies aren't read in small pieces, as the pool's are.
-func (s *sources) unmetered(feeder demand.Feeder) *wire.Client {
+func (s *sources) unmetered(feeder pushdemand.Feeder) *wire.Client {
 	if feeder.Origin {
 		return wire.NewMirrorClient(feeder.URL, s.direct)
 	}

@@ -16,6 +16,8 @@ const (
 	MaxSize = indexSize + 16*hashSize + maxData
 	// maxGroup bounds the data shreds in a group. Decoding costs that much for each missing byte.
 	maxGroup = 128
+	// smallParity is what a short group has beyond its quarter: among few shreds, one bad feeder or lost packet weighs more.
+	smallParity = 16
 	// alignment suits the coder's vector instructions.
 	alignment = 64
 	indexSize = 2
@@ -41,7 +43,7 @@ func LayoutOf(size int) Layout {
 	l := Layout{size: size}
 	l.Groups = ceilDiv(size, maxGroup*maxData)
 	l.Needed = ceilDiv(size, l.Groups*maxData)
-	l.parity = l.Needed/4 + 1
+	l.parity = max(l.Needed/4+1, min(l.Needed/2+2, smallParity))
 	l.dataSize = ceilDiv(size, l.Groups*l.Needed*alignment) * alignment
 	l.depth = bits.Len(uint(l.Count() - 1))
 	return l

@@ -84,7 +84,7 @@ func TestARelayMakesNoShredsFromWrongParity(t *testing.T) {
 	whole.data[last][0] ^= 1
 	whole.leaves[last] = hashOf(whole.data[last])
 	s := NewSet(whole.size, whole.prove(whole.leaves, whole.shreds))
-	for i := 1; i <= last; i++ {
+	for i := whole.Count() - whole.Needed; i <= last; i++ {
 		if _, _, err := s.Add(whole.Get(i)); err != nil {
 			t.Fatal(err)
 		}

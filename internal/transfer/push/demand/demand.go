@@ -82,6 +82,7 @@ type Demand struct {
 	allowance int
 	bytes     int      // of new shreds
 	samples   []sample // one for each tick
+	calledAt  int      // the tick at which the standby was called, or 0
 }
 
 // New returns the demand for a bundle that begins now.
@@ -156,7 +157,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.heard || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.heard || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	slowest := d.slowest(f, now)

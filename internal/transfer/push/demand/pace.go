@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/units"
@@ -12,6 +13,8 @@ const (
 	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or half of FastFrom.
 	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
 	stallTicks, stallShare = 12, 3
+	// The standby is called when the push has run for standbyTicks at under standbyShare of the link.
+	standbyTicks, standbyShare = 3, 0.6
 	// measurable is the least time in which a push shows the link's rate.
 	measurable = 150 * time.Millisecond
 )
@@ -36,8 +39,16 @@ func (d *Demand) pace(ticks int) (_ units.Rate, known bool) {
 func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	d.samples = append(d.samples, sample{now, d.bytes})
 	d.disinherit(now)
+	link = min(link, relayRate)
+	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(link) && d.calledAt == 0 && d.hasStandby() {
+		d.calledAt = len(d.samples)
+	}
 	pace, known := d.pace(stallTicks)
-	return known && pace < max(min(link, relayRate)/stallShare, FastFrom/2)
+	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, FastFrom/2)
+}
+
+func (d *Demand) hasStandby() bool {
+	return slices.ContainsFunc(d.feeders, func(f debtor) bool { return f.Standby && f.heard })
 }
 
 // Rate returns what the link had carried by the last review, or 0 if it is too soon to say. That counts

@@ -21,6 +21,8 @@ const (
 	originRate = 40e6
 	// guessedDistance stands in for a round trip that has not been measured.
 	guessedDistance = 30 * time.Millisecond
+	// A mirror with under enoughFeeders has lanes at its standby relays too.
+	enoughFeeders = 3
 	// These bound the lanes to one feeder.
 	minLanes, maxRelayLanes, maxOriginLanes = 2, 48, 64
 )
@@ -37,6 +39,8 @@ type Feeder struct {
 	Holder uint64
 	// Origin says that it is an origin node, which all regions share.
 	Origin bool
+	// Standby says that it has no slots, and is given work only if the others leave the link idle.
+	Standby bool
 	// Absent says that it will send nothing. It owes only the slots that no other has.
 	Absent bool
 }
@@ -90,6 +94,12 @@ func (p Position) Feeders() (feeders []Feeder) {
 		}
 		feeders = append(feeders, feeder)
 	}
+	if present := len(slices.DeleteFunc(absent, func(is bool) bool { return is })); present > 0 && present < enoughFeeders {
+		for _, relay := range p.Plan.Standby {
+			lanes := p.lanes(relay.URL, relayRate/float64(len(p.Plan.Standby)), maxRelayLanes)
+			feeders = append(feeders, Feeder{URL: relay.URL, Lanes: lanes, Standby: true, Absent: p.Absent[relay.URL]})
+		}
+	}
 	return feeders
 }
 
@@ -117,5 +127,5 @@ func (p Position) lanes(url string, rate float64, most int) int {
 // since its fellows may be counting on it in turn.
 func Fed(feeders []Feeder) bool {
 	holder := slices.ContainsFunc(feeders, func(f Feeder) bool { return f.Origin })
-	return slices.ContainsFunc(feeders, func(f Feeder) bool { return f.Origin == holder && !f.Absent })
+	return slices.ContainsFunc(feeders, func(f Feeder) bool { return f.Origin == holder && !f.Absent && !f.Standby })
 }

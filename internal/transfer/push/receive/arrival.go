@@ -104,10 +104,10 @@ func (a *arrival) run() {
 	for _, l := range a.links {
 		l.ask(a.bundle.Version, nil)
 	}
-	a.report()
+	given := a.report()
 	r, took := a.receiver, time.Since(a.began)
 	if !enough {
-		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took)
+		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took, "shreds", given)
 		r.rest.stalled(time.Now())
 		for _, l := range a.links {
 			if !l.absent.Load() {
@@ -129,7 +129,7 @@ func (a *arrival) run() {
 		return
 	}
 	r.hub.OfferAll(a.bundle)
-	r.log.Debug("took a push", "version", a.bundle.Version, "bytes", a.bundle.Size, "took", took, "decoding", time.Since(a.began)-took)
+	r.log.Debug("took a push", "version", a.bundle.Version, "bytes", a.bundle.Size, "shreds", given, "took", took, "decoding", time.Since(a.began)-took)
 }
 
 // await reports whether enough shreds came, before the push stalled or its bundle was dropped.
@@ -165,16 +165,18 @@ func (a *arrival) review(link units.Rate) (stalled bool, _ units.Rate) {
 	return stalled, a.demand.Rate()
 }
 
-// report tells the pool what each feeder gave. The origin rates relays by that.
-func (a *arrival) report() {
+// report tells the pool what each feeder gave. The origin rates relays by that. It returns how many shreds that was.
+func (a *arrival) report() (shreds []int) {
 	for i, l := range a.links {
 		account := a.demand.Account(i) // which no longer changes
 		given := fetch.Given{Bytes: uint64(account.Shreds * a.bundle.Shreds.ShredSize())}
 		if account.Shreds > 0 {
 			given.Waited, given.Sending = account.Last.Sub(a.began), account.Last.Sub(account.First)
-		} else if l.open.Load() && a.bundle.Size >= tellingSize && !l.Origin {
+		} else if l.open.Load() && a.bundle.Size >= tellingSize && !l.Origin && !l.Standby {
 			given.Waited, given.PassedOver = time.Since(a.began), true
 		}
 		a.receiver.pool.NoteGiven(l.client, given)
+		shreds = append(shreds, account.Shreds)
 	}
+	return shreds
 }

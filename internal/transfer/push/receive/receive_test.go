@@ -226,3 +226,43 @@ func TestABundleThatTheSyncHasGoneOnWithoutIsDeclined(t *testing.T) {
 		w.wantPushed(mirror, 3, w.push(3, w.online, feeder), tick)
 	})
 }
+
+func TestTheStandbyMakesUpForALoneFeeder(t *testing.T) {
+	for name, fault := range faults {
+		t.Run("that "+name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				holder, standby := w.start(), w.start()
+				mirror := w.follow(w.start(), fleet.Plan{Holders: planned(1, holder), Standby: planned(1, standby)})
+				holder.tamper.Store(&fault)
+				if name == "works" {
+					standby.tamper.Store(new(func(context.Context, []byte) { w.Error("the standby sent a shred") }))
+				}
+				w.wantPushed(mirror, 2, w.push(2, w.online, holder, standby), 6*tick)
+			})
+		})
+	}
+}
+
+func TestHoldersFetchAFrozenOnesShareOnce(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := w.start(), []*server{w.start(), w.start(), w.start(), w.start(), w.start(), w.start()}
+		plan := fleet.Plan{Holders: planned(1, holders...)}
+		leaf := w.follow(w.start(), plan)
+		for _, frozen := range holders[3:] {
+			frozen.tamper.Store(new(freeze))
+		}
+		for i, holder := range holders[:3] {
+			plan.Self = plan.Holders[i].Place
+			w.follow(holder, plan, origin)
+		}
+		var sent atomic.Int64
+		origin.tamper.Store(new(func(_ context.Context, frames []byte) { sent.Add(int64(len(frames))) }))
+		ids := w.push(2, w.online, origin)
+		for _, s := range []*server{leaf, holders[0], holders[1], holders[2]} {
+			w.wantPushed(s, 2, ids, 8*tick)
+		}
+		if sent.Load() > 2.7e6 {
+			w.Errorf("of a bundle of 2 MB, the origin sent %d bytes", sent.Load())
+		}
+	})
+}

@@ -130,7 +130,7 @@ func (r *Receiver) hear(note []byte) (_ trust.Bundle, wanted bool, _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return bytes.Equal(a.bundle.Note, note) }); i >= 0 {
-		return r.arrivals[i].bundle.Bundle, true, nil
+		return r.arrivals[i].bundle.Bundle, r.arrivals[i].underWay(), nil
 	}
 	signed, err := r.board.Chain().OpenBundle(note)
 	if err != nil {
