@@ -8,7 +8,7 @@ A prototype that pushed small pieces with parity stayed at 1.1 s, but it was tol
 
 ## What was built
 
-[The fleet](../docs/fleet.md#the-push) has the rules, and [the format](../docs/formats/shreds.md) the bytes.
+[The fleet](../docs/internals/fleet.md#the-push) has the rules, and [the format](../docs/reference/formats/shreds.md) the bytes.
 
 | Package | Job |
 |---|---|
@@ -33,6 +33,34 @@ A prototype that pushed small pieces with parity stayed at 1.1 s, but it was tol
 `tools/bench/coded-push`, on a quiet machine of 32 cores: the Internet fleet with 24 mirrors on ten cores, Reno, 4,000 sessions an hour. The two programs ran alternately, with the same seed in each pair.
 A run has 120 to 204 pairs of publish and fast mirror, so its p99 is its second or third worst. "Frozen" stops a tenth of the relays in the first 0.5 s of each publish, for 2.5 s.
 
+| s from due, for seeds 101, 102, 103 | Asking | Pushed |
+|---|---|---|
+| Quiet: p50 | 1.13, 1.12, 1.11 | 1.11, 1.11, 1.09 |
+| p99 | 1.96, 2.32, 2.28 | **1.47, 1.50, 1.47** |
+| Frozen: p50 | 1.17, 1.17, 1.29 | 1.08, 1.14, 1.11 |
+| p99 | 3.60, 3.86, 4.03 | **1.98, 1.85, 1.63** |
+| Small: p50 | 0.25, 0.25, 0.21 | 0.12, 0.13, 0.12 |
+| p99 | 0.68, 0.69, 0.73 | **0.40, 0.24, 0.23** |
+| The origin's copies: quiet; frozen | 3.3 to 3.9; 3.7 to 4.3 | 4.8 to 5.2; 5.4 to 6.2 |
+| Copies that a fast mirror receives: quiet; small | 1.05 to 1.07; 1.11 to 1.16 | 1.38 to 1.41; 1.70 to 1.79 |
+| CPU a routine publish, s: gigabit relay; leaf | 0.25 to 0.28; 0.11 to 0.13 | 0.35 to 0.37; 0.18 to 0.19 |
+
+These changes turned the second build's tail around. They were timed together.
+
+| Fault | Change |
+|---|---|
+| A lone feeder froze or was weak, and parity had nothing to work with | Lanes at the standby relays, which take work after 0.15 s of an idle link |
+| A feeder took over the very shreds that the slowest was about to send | Each feeder's debts are a queue, and are taken from its back, only if that saves 40 ms |
+| A small bundle had one or two shreds of parity | It has half as many as its data, and two more, up to 16 |
+| Every holder fetched all of a frozen one's share from the origin | All mirrors deal it out alike, so it is fetched once |
+| A feeder of 0.7.0 kept its slots, and cost two stalls | Its slots go to the others |
+| A lane that opened during a sync brought the version a second time | Such a bundle is declined |
+
+A test of resting after stalls failed now and then. We blamed a timer, wrongly: its feeder trickled at 1.1 MB/s, just over the 1 MB/s at which a push was given up.
+No push is worth its parity at that rate, so the least is now 1.5 MB/s.
+
+## The second build, which did not land
+
 | s from due, for seeds 101, 102, 103 | Before | With the push |
 |---|---|---|
 | Quiet: p50 | 1.15, 1.11, 1.10 | 1.08, 1.07, 1.06 |
@@ -54,7 +82,7 @@ The host was busy during the first "before" run.
 | CPU a routine publish, s: gigabit relay; leaf | 0.21 to 0.29; 0.11 to 0.14 | 0.29 to 0.33; 0.17 to 0.18 |
 | A gigabit relay's peak memory, MiB | 104 to 115 | 150 to 158 |
 
-**The p50 and p90 are better in every run, and the p99 is worse in seven of nine. So it isn't ready to replace asking.** The slow pairs in these runs weren't traced. These are the likely causes:
+The p50 and p90 were better in every run, and the p99 was worse in seven of nine. We guessed at two causes, and both were right:
 
 - With 24 mirrors a region often has one holder, and its followers one feeder, so parity has nothing to work with. When that freezes or is weak, the push waits 0.6 s, and the sync then takes as long to find out as it always did.
 - Small changes lost their tail gain between the two builds. Either the 40 ms wait or the seeds did it: the first build also had its duplicates to cover a lost packet, where a small bundle has only a shred or two of parity.

@@ -1,7 +1,7 @@
 // Package shred cuts bytes into small pieces with Reed-Solomon parity. Each piece carries a proof
 // that it belongs under one Merkle root, so it can be checked and passed on by itself.
 //
-// A shred is its index in two bytes, its proof, and its data. docs/formats/shreds.md is the specification.
+// A shred is its index in two bytes, its proof, and its data. docs/reference/formats/shreds.md is the specification.
 package shred
 
 import (

@@ -2,7 +2,7 @@
 // and deals their shreds to the lanes that receivers keep open.
 //
 // The origin's bundles come from package bundle, and a relay's from package receive.
-// docs/fleet.md explains the whole.
+// docs/internals/fleet.md explains the whole.
 package feed
 
 import (
