@@ -3,6 +3,8 @@ package origin_test
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -17,25 +19,29 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-// A tap is a lane at an origin node. It is opened again when it breaks.
+// A tap is a lane at an origin node, which keeps all that it is sent. It is opened again when it breaks.
 type tap struct {
 	mu     sync.Mutex
-	note   trust.SignedBundle
-	shreds *shred.Set
+	raw    []byte
+	notes  []trust.SignedBundle
+	shreds map[uint64]*shred.Set // by bundle
 }
 
 func newTap(t *testing.T, c *cluster, n *testcluster.Node, asked wire.Subscription) *tap {
-	p := new(tap)
+	p := &tap{shreds: map[uint64]*shred.Set{}}
 	chain := testrepo.Must(c.Repo.Chain())
 	take := func(kind wire.FrameKind, body []byte) (err error) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		p.raw = append(p.raw, body...)
 		switch kind {
 		case wire.FrameNote:
-			p.note, err = chain.OpenBundle(body)
-			p.shreds = shred.NewSet(int(p.note.Size), p.note.Shreds)
+			note := testrepo.Must(chain.OpenBundle(body))
+			if p.notes = append(p.notes, note); p.shreds[note.ID()] == nil {
+				p.shreds[note.ID()] = shred.NewSet(int(note.Size), note.Shreds)
+			}
 		case wire.FrameShred:
-			_, _, err = p.shreds.Add(body)
+			_, _, err = p.shreds[p.notes[len(p.notes)-1].ID()].Add(body)
 		}
 		return err
 	}
@@ -49,25 +55,66 @@ func newTap(t *testing.T, c *cluster, n *testcluster.Node, asked wire.Subscripti
 	return p
 }
 
-// last returns the last bundle's note, and the records that have come of it in order.
-func (p *tap) last() (note string, records []string) {
+// tapAll taps every node, once they all have the head.
+func tapAll(t *testing.T, c *cluster) (taps []*tap) {
+	time.Sleep(time.Second)
+	for _, n := range c.Nodes {
+		taps = append(taps, newTap(t, c, n, wire.Subscription{ID: 1, Slots: shred.AllSlots}))
+	}
+	time.Sleep(time.Second)
+	return taps
+}
+
+func (p *tap) heard() []trust.SignedBundle {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var content []byte
-	for len(content) < int(p.note.Size) {
-		data, _ := p.shreds.From(len(content))
+	return slices.Clone(p.notes)
+}
+
+// open returns what a note's key makes of the start of a bundle that has come.
+func (p *tap) open(b trust.Bundle, with trust.Bundle) (content []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(content) < int(b.Size) {
+		data, _ := p.shreds[b.ID()].From(len(content))
 		if data == nil {
 			break
 		}
 		content = append(content, data...)
 	}
-	for in := bufio.NewReader(bytes.NewReader(content)); ; {
+	with.Cipher().XORKeyStream(content, content)
+	return content
+}
+
+// last returns the last bundle's note, and the records that have come of it in order.
+func (p *tap) last() (note trust.Bundle, records []string) {
+	notes := p.heard()
+	if len(notes) == 0 {
+		return note, nil
+	}
+	note = notes[len(notes)-1].Bundle
+	for in := bufio.NewReader(bytes.NewReader(p.open(note, note))); ; {
 		record, err := object.ReadRecord(in)
 		if err != nil {
-			return string(p.note.Note), records
+			return note, records
 		}
 		records = append(records, string(record.Data))
 	}
+}
+
+// discloses reports whether some bytes have come, in the clear or under any key that has.
+func (p *tap) discloses(secret string) bool {
+	notes := p.heard()
+	for _, b := range notes {
+		for _, key := range notes {
+			if bytes.Contains(p.open(b.Bundle, key.Bundle), []byte(secret)) {
+				return true
+			}
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return bytes.Contains(p.raw, []byte(secret))
 }
 
 func TestAllNodesBundleAlikeAndOnlyWhatMirrorsCouldNotHave(t *testing.T) {
@@ -77,18 +124,14 @@ func TestAllNodesBundleAlikeAndOnlyWhatMirrorsCouldNotHave(t *testing.T) {
 		spread := stageFiles(t, client, "spread", files{"s": "spread"})
 		secret := stageFiles(t, client, "secret", files{"e": "under embargo"})
 		testrepo.Must(control.SpreadStage.Do(t.Context(), client, spread))
-		time.Sleep(time.Second) // for every node to have version 1
-		var taps []*tap
-		for _, n := range c.Nodes {
-			taps = append(taps, newTap(t, c, n, wire.Subscription{ID: 1, Slots: shred.AllSlots}))
-		}
+		taps := tapAll(t, c)
 		want := func(records ...string) {
 			t.Helper()
 			time.Sleep(6 * time.Second) // a round of housekeeping
 			first, _ := taps[0].last()
 			for i, p := range taps {
 				if note, got := p.last(); note != first || !slices.Equal(got, records) {
-					t.Errorf("node %d pushed %q, want %q; its note is\n%s\nand the first node's\n%s", i, got, records, note, first)
+					t.Errorf("node %d pushed %q, want %q; its note is\n%v\nand the first node's\n%v", i, got, records, note, first)
 				}
 			}
 		}
@@ -110,10 +153,11 @@ func TestATakedownEndsTheBundlesBeforeIt(t *testing.T) {
 		before := newTap(t, c, node, wire.Subscription{ID: 1})
 		after := newTap(t, c, node, wire.Subscription{ID: 2})
 		time.Sleep(time.Second)
-		version := c.Publish(files{"bad": "malware"})
+		c.Publish(files{"bad": "malware"})
 		askFor := func(id uint64, p *tap) []string {
 			time.Sleep(time.Second)
-			check(t, node.Reader().AskForShreds(t.Context(), wire.Ask{Subscription: id, Version: version, More: []int{0, 9999}}))
+			note, _ := p.last()
+			check(t, node.Reader().AskForShreds(t.Context(), wire.Ask{Subscription: id, Bundle: note.ID(), More: []int{0, 9999}}))
 			time.Sleep(time.Second)
 			_, got := p.last()
 			return got
@@ -124,6 +168,108 @@ func TestATakedownEndsTheBundlesBeforeIt(t *testing.T) {
 		testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "malware"}))
 		if got := askFor(2, after); len(got) > 0 {
 			t.Errorf("after the order it gave %q", got)
+		}
+	})
+}
+
+// beginSlowCommit sends a change that the followers take ten seconds to copy, and returns once the leader has pushed it.
+func beginSlowCommit(ctx context.Context, t *testing.T, c *cluster, slow files) (taps []*tap, outcome <-chan error) {
+	taps = tapAll(t, c)
+	leader := c.Leader()
+	for _, n := range c.Nodes {
+		if n != leader {
+			n.ThrottleAll(100_000)
+		}
+	}
+	ended := make(chan error, 1)
+	go func() {
+		_, err := change{Files: slow}.Send(ctx, c.Client(c.AdminKey))
+		ended <- err
+	}()
+	time.Sleep(time.Second)
+	p := taps[slices.Index(c.Nodes, leader)]
+	if note, _ := p.last(); !note.IsSealed() || note.Size < 500_000 || len(p.open(note, note)) < int(note.Size) {
+		t.Fatalf("during the commit the leader pushed %+v", note)
+	}
+	return taps, ended
+}
+
+func wantSecret(t *testing.T, taps []*tap, secrets ...string) {
+	t.Helper()
+	for i, p := range taps {
+		for _, secret := range secrets {
+			if p.discloses(secret) {
+				t.Errorf("node %d disclosed %.20q", i, secret)
+			}
+		}
+	}
+}
+
+func TestAPublishSpreadsDuringItsCommitAndOnlyItsKeyFollows(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "published"})
+		content := noise(1, 600_000)
+		taps, outcome := beginSlowCommit(t.Context(), t, c, files{"new": content})
+		wantSecret(t, taps, content[:32])
+		check(t, <-outcome)
+		time.Sleep(10 * time.Second)
+		for i, p := range taps {
+			if !p.discloses(content[:32]) || len(p.shreds) != 1 {
+				t.Errorf("node %d pushed %d bundles, or no key", i, len(p.shreds))
+			}
+		}
+	})
+}
+
+func TestAPublishThatDoesNotLandDisclosesNothing(t *testing.T) {
+	const path = "embargoed-name"
+	shared, secret := noise(1, 50_000), noise(2, 900_000)
+	for name, thwart := range map[string]func(c *cluster, killPublisher func()){
+		// The rival takes its version's number, and has some of the same bytes.
+		"it conflicts": func(c *cluster, _ func()) { c.Publish(files{"a": shared}) },
+		"its leader and publisher are lost": func(c *cluster, killPublisher func()) {
+			leader := c.Leader()
+			leader.Stop()
+			killPublisher()
+			time.Sleep(time.Minute)
+			leader.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "published"})
+				publishing, killPublisher := context.WithCancel(t.Context())
+				defer killPublisher()
+				taps, outcome := beginSlowCommit(publishing, t, c, files{"a": shared + "!", "b": shared, path: secret})
+				thwart(c, killPublisher)
+				if err := <-outcome; err == nil {
+					t.Fatal("it landed")
+				}
+				time.Sleep(time.Minute)
+				c.Publish(files{"later": "a later version"})
+				time.Sleep(time.Minute)
+				if !taps[0].discloses("a later version") {
+					t.Error("the tap heard nothing of a later version")
+				}
+				wantSecret(t, taps, path, secret[:32], secret[len(secret)-32:])
+			})
+		})
+	}
+}
+
+func TestNothingIsPushedOfADryRunOrAStage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "published"})
+		taps, client := tapAll(t, c), c.Client(c.AdminKey)
+		for i, size := range []int{100, 900_000} {
+			testrepo.Must(change{Request: request{DryRun: true}, Files: files{"dry": noise(1, size)}}.Send(t.Context(), client))
+			stageFiles(t, client, fmt.Sprint("stage-", i), files{"staged": noise(2, size)})
+		}
+		time.Sleep(time.Minute)
+		for i, p := range taps {
+			if notes := p.heard(); len(notes) > 0 {
+				t.Errorf("node %d pushed %+v", i, notes[0].Bundle)
+			}
 		}
 	})
 }

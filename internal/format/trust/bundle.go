@@ -1,6 +1,11 @@
 package trust
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/harborline/slipway/internal/format/object"
@@ -23,6 +28,34 @@ type Bundle struct {
 	// Size is the bytes of its records, and Shreds the root of the Merkle tree over its shreds.
 	Size   uint64
 	Shreds object.ID
+	// Key decrypts it. It is zero in the note that is signed before the version is committed.
+	Key object.ID
+}
+
+// ID tells a bundle from others of its time, whether or not it has its key.
+func (b Bundle) ID() uint64 { return binary.BigEndian.Uint64(b.Shreds[:]) ^ b.Version }
+
+// IsSealed reports whether the key is left out.
+func (b Bundle) IsSealed() bool { return b.Key.IsZero() }
+
+// Sealed returns the bundle without its key.
+func (b Bundle) Sealed() Bundle {
+	b.Key = object.ID{}
+	return b
+}
+
+// Cipher encrypts or decrypts the bundle from its start.
+func (b Bundle) Cipher() cipher.Stream {
+	block, _ := aes.NewCipher(b.Key[:]) // fails only for another length
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
+}
+
+// BundleKey returns the key for a bundle's bytes. All origin nodes come to the same one, and no other bytes have it.
+func (s Signer) BundleKey(version uint64, content []byte) object.ID {
+	mac := hmac.New(sha256.New, s.bundleSecret[:])
+	mac.Write(binary.BigEndian.AppendUint64(nil, version))
+	mac.Write(content)
+	return object.ID(mac.Sum(nil))
 }
 
 // SignedBundle is a Bundle with its note.
@@ -46,6 +79,7 @@ func (b *Bundle) fields(c *codec) {
 	c.line("version", &b.Version)
 	c.line("takedowns", &b.Takedowns)
 	c.line("shreds", &b.Shreds, &b.Size)
+	c.line("key", &b.Key)
 }
 
 // SignBundle signs a bundle note. Only the key that signs its version counts.

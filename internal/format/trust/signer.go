@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 type Signer struct {
 	key    note.Signer
 	public string
+	// bundleSecret is derived from the key. See [Signer.BundleKey].
+	bundleSecret [sha256.Size]byte
 }
 
 var notInKeyNames = regexp.MustCompile(`[^A-Za-z0-9._/-]`)
@@ -45,7 +48,7 @@ func NewSigner(secret string) (Signer, error) {
 		return Signer{}, err
 	}
 	public, err := note.NewEd25519VerifierKey(key.Name(), ed25519.NewKeyFromSeed(raw[1:]).Public().(ed25519.PublicKey))
-	return Signer{key, public}, err
+	return Signer{key, public, sha256.Sum256(append([]byte("slipway bundle keys\n"), raw...))}, err
 }
 
 // Public returns the key that verifies this signer's notes.

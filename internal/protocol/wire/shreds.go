@@ -89,9 +89,10 @@ func (c *Client) Shreds(ctx context.Context, s Subscription, each func(kind Fram
 	})
 }
 
-// An Ask is a receiver's word to a feeder about one version's bundle.
+// An Ask is a receiver's word to a feeder about one bundle.
 type Ask struct {
-	Subscription, Version uint64
+	// Bundle is its [trust.Bundle.ID].
+	Subscription, Bundle uint64
 	// More are further shreds to send, in order. With none, the feeder is to send no more at all.
 	More []int
 }
@@ -99,15 +100,15 @@ type Ask struct {
 // ParseAsk reads an Ask from a request.
 func ParseAsk(q url.Values, body []byte) (Ask, error) {
 	id, errID := ParseNumber(q, "id")
-	version, errVersion := ParseNumber(q, "version")
+	bundle, errBundle := ParseNumber(q, "bundle")
 	if len(body)%2 != 0 {
 		return Ask{}, errors.New("each shred's index takes two bytes")
 	}
-	ask := Ask{Subscription: id, Version: version}
+	ask := Ask{Subscription: id, Bundle: bundle}
 	for ; len(body) > 0; body = body[2:] {
 		ask.More = append(ask.More, int(binary.BigEndian.Uint16(body)))
 	}
-	return ask, errors.Join(errID, errVersion)
+	return ask, errors.Join(errID, errBundle)
 }
 
 // AskForShreds sends an Ask.
@@ -116,7 +117,7 @@ func (c *Client) AskForShreds(ctx context.Context, ask Ask) error {
 	for _, index := range ask.More {
 		body = binary.BigEndian.AppendUint16(body, uint16(index))
 	}
-	query := url.Values{"id": {decimal(ask.Subscription)}, "version": {decimal(ask.Version)}}
+	query := url.Values{"id": {decimal(ask.Subscription)}, "bundle": {decimal(ask.Bundle)}}
 	return c.do(ctx, request{path: PathMoreShreds, query: query, body: body, versioned: true, once: true}, func(io.Reader) error { return nil })
 }
 

@@ -7,12 +7,17 @@ import (
 
 // NewBlobs returns the content that one version has and an earlier one had not in the same place,
 // in the tree's order. It is only a shortcut, and returns none if their nodes are too many to announce.
-func (b *Board) NewBlobs(from, to uint64) (blobs []manifest.Ref) {
+func (b *Board) NewBlobs(from, to uint64) []manifest.Ref {
 	old, knowsOld := b.treeOf(from)
 	newest, knowsNewest := b.treeOf(to)
 	if !knowsOld || !knowsNewest {
 		return nil
 	}
+	return b.BlobsBetween(old, newest)
+}
+
+// BlobsBetween is [Board.NewBlobs] for two trees in the store, which need not be versions.
+func (b *Board) BlobsBetween(old, newest object.ID) (blobs []manifest.Ref) {
 	seen := map[object.ID]bool{}
 	for _, ref := range b.blobsInNewNodes(newest, old) {
 		seen[ref.ID] = true

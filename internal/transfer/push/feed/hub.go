@@ -23,17 +23,23 @@ const (
 	// maxMemory has room for the largest bundle, or two routine ones.
 	maxMemory  = 32 << 20
 	maxBundles = 16
-	// remembered is how many versions can't be opened again, so that a relay can't make its followers take one twice.
+	// keyCopies is how many lanes a key goes down, since one may lose it.
+	keyCopies = 2
+	// remembered is how many bundles can't be opened again, so that a relay can't make its followers take one twice.
 	remembered = 256
 )
 
-// A Bundle is a version's signed note, and those of its shreds that the server has.
+// A Bundle is what a server has of one: its newest note, and some of its shreds.
 type Bundle struct {
-	trust.SignedBundle
-	Shreds *shred.Set
+	trust.Bundle // sealed
+	Shreds       *shred.Set
 	// Dropped is closed when the hub lets it go.
 	Dropped chan struct{}
+	note    atomic.Pointer[trust.SignedBundle]
 }
+
+// Note returns the one with the key, if that has come.
+func (b *Bundle) Note() trust.SignedBundle { return *b.note.Load() }
 
 func (b *Bundle) memory() int { return b.Shreds.Count() * b.Shreds.ShredSize() }
 
@@ -45,7 +51,7 @@ type Hub struct {
 
 	mu            sync.Mutex
 	bundles       []*Bundle // oldest first
-	opened        []uint64  // versions
+	opened        []trust.Bundle
 	subscriptions map[uint64]*subscription
 }
 
@@ -73,24 +79,60 @@ func (h *Hub) Fed() bool { return h.fed.Load() }
 // Void reports whether a takedown has come since a bundle was made.
 func (h *Hub) Void(b trust.Bundle) bool { return b.Takedowns < h.board.State().Takedowns.Serial }
 
-// Open adds a bundle, and queues the shreds that it has. It returns nil if that is void, or its version has had one.
+// Open adds a bundle, and queues the shreds that it has. It returns nil if that is void or has been
+// opened before, or its version has had one with a key.
 func (h *Hub) Open(note trust.SignedBundle, shreds *shred.Set) *Bundle {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.Void(note.Bundle) || slices.Contains(h.opened, note.Version) {
+	if !h.admit(note.Bundle) {
 		return nil
 	}
-	h.opened = append(h.opened[max(0, len(h.opened)+1-remembered):], note.Version)
-	b := &Bundle{note, shreds, make(chan struct{})}
+	b := &Bundle{Bundle: note.Sealed(), Shreds: shreds, Dropped: make(chan struct{})}
+	b.note.Store(&note)
 	h.bundles = append(h.bundles, b)
 	for h.overfull() {
 		h.drop(h.bundles[0])
 	}
-	time.AfterFunc(KeepFor, func() { h.dropVersion(note.Version) })
+	time.AfterFunc(KeepFor, func() { h.dropID(b.ID()) })
 	for _, s := range h.subscriptions {
 		s.begin(b)
 	}
 	return b
+}
+
+// Unseal passes on a note with the key to a bundle that the hub has. It reports whether the hub has that bundle.
+func (h *Hub) Unseal(note trust.SignedBundle) (known bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.IndexFunc(h.bundles, func(b *Bundle) bool { return b.Bundle == note.Sealed() })
+	if i < 0 {
+		return false
+	}
+	if b := h.bundles[i]; h.admit(note.Bundle) {
+		b.note.Store(&note)
+		for _, s := range h.subscriptions {
+			if d := s.deliveryOf(b.ID()); d != nil {
+				d.notes = keyCopies
+				s.wake()
+			}
+		}
+	}
+	return true
+}
+
+// admit reports whether a note is news, and remembers it. One with a key ends the guesses that it proves wrong.
+func (h *Hub) admit(note trust.Bundle) bool {
+	supersedes := func(old trust.Bundle) bool { return old == note || (old.Version == note.Version && !old.IsSealed()) }
+	if h.Void(note) || slices.ContainsFunc(h.opened, supersedes) {
+		return false
+	}
+	h.opened = append(h.opened[max(0, len(h.opened)+1-remembered):], note)
+	for _, b := range slices.Clone(h.bundles) {
+		if !note.IsSealed() && b.Version == note.Version && b.Bundle != note.Sealed() {
+			h.drop(b)
+		}
+	}
+	return true
 }
 
 func (h *Hub) overfull() bool {
@@ -101,10 +143,10 @@ func (h *Hub) overfull() bool {
 	return memory > maxMemory || len(h.bundles) > maxBundles
 }
 
-func (h *Hub) dropVersion(version uint64) {
+func (h *Hub) dropID(id uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if i := slices.IndexFunc(h.bundles, func(b *Bundle) bool { return b.Version == version }); i >= 0 {
+	if i := slices.IndexFunc(h.bundles, func(b *Bundle) bool { return b.ID() == id }); i >= 0 {
 		h.drop(h.bundles[i])
 	}
 }
@@ -112,7 +154,7 @@ func (h *Hub) dropVersion(version uint64) {
 func (h *Hub) drop(b *Bundle) {
 	h.bundles = slices.DeleteFunc(h.bundles, func(other *Bundle) bool { return other == b })
 	for _, s := range h.subscriptions {
-		s.end(b.Version)
+		s.end(b.ID())
 	}
 	close(b.Dropped)
 }
@@ -122,7 +164,7 @@ func (h *Hub) Offer(b *Bundle, index int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range h.subscriptions {
-		if d := s.deliveryOf(b.Version); d != nil && d.offer(index) {
+		if d := s.deliveryOf(b.ID()); d != nil && d.offer(index) {
 			s.wake()
 		}
 	}
@@ -133,7 +175,7 @@ func (h *Hub) OfferAll(b *Bundle) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range h.subscriptions {
-		if d := s.deliveryOf(b.Version); d != nil {
+		if d := s.deliveryOf(b.ID()); d != nil {
 			d.offerAll()
 			s.wake()
 		}
@@ -155,10 +197,14 @@ func (h *Hub) Ask(ask wire.Ask) {
 	if s == nil {
 		return
 	}
-	if len(ask.More) == 0 {
-		s.stopped = ask.Version
-		s.end(ask.Version)
-	} else if d := s.deliveryOf(ask.Version); d != nil {
+	d := s.deliveryOf(ask.Bundle)
+	switch {
+	case d == nil && len(ask.More) == 0:
+		s.stopped = ask.Bundle
+	case d == nil:
+	case len(ask.More) == 0:
+		d.stop()
+	default:
 		d.want(ask.More)
 		s.wake()
 	}

@@ -34,8 +34,8 @@ func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(fram
 	defer h.leave(s)
 	alive := time.NewTimer(0)
 	defer alive.Stop()
-	var announced uint64 // the version of the lane's last note
-	defer s.wake()       // or the others might miss what woke this one
+	var announced trust.Bundle // in the lane's last note
+	defer s.wake()             // or the others might miss what woke this one
 	for h.Fed() {
 		var err error
 		select {
@@ -79,7 +79,7 @@ func (h *Hub) leave(s *subscription) {
 	}
 }
 
-func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *uint64, send func([]byte) error) error {
+func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *trust.Bundle, send func([]byte) error) error {
 	defer h.writing.Add(-1)
 	b, found := h.take(s, h.writing.Add(1) <= maxBatching)
 	if !found {
@@ -89,14 +89,14 @@ func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *uint64,
 		return nil
 	}
 	if h.Void(b.note.Bundle) {
-		h.dropVersion(b.note.Version)
+		h.dropID(b.note.ID())
 		return nil
 	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	frames := (*buffer)[:0]
-	if *announced != b.note.Version {
-		*announced = b.note.Version
+	if *announced != b.note.Bundle {
+		*announced = b.note.Bundle
 		frames = wire.AppendFrame(frames, wire.FrameNote, b.note.Note)
 	}
 	for _, shred := range b.shreds {
@@ -113,12 +113,12 @@ func (h *Hub) take(s *subscription, several bool) (_ batch, found bool) {
 	if d == nil {
 		return batch{}, false
 	}
-	d.announced = true
+	d.notes = max(d.notes-1, 0)
 	count := min(len(d.queue), 1)
 	if several {
 		count = min(count+len(d.queue)/(2*s.lanes), maxBatch)
 	}
-	b := batch{note: d.SignedBundle, due: s.pace(count*d.Shreds.ShredSize(), time.Now())}
+	b := batch{note: d.Note(), due: s.pace(count*d.Shreds.ShredSize(), time.Now())}
 	for range count {
 		b.shreds = append(b.shreds, d.take())
 	}

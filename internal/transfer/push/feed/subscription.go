@@ -15,7 +15,7 @@ type subscription struct {
 	wire.Subscription
 	lanes      int
 	deliveries []*delivery // oldest first
-	stopped    uint64      // the last version that the receiver had enough of, which may come before its bundle
+	stopped    uint64      // a bundle that the receiver had enough of before it came here
 	paced      time.Time   // when the rate allows the next byte
 	// ready wakes the lane that has waited longest. That wakes the next, if it leaves any work.
 	ready chan struct{}
@@ -29,12 +29,9 @@ func (s *subscription) wake() {
 }
 
 func (s *subscription) begin(b *Bundle) {
-	if b.Version == s.stopped {
-		return
-	}
-	d := &delivery{Bundle: b, states: make([]state, b.Shreds.Count())}
+	d := &delivery{Bundle: b, notes: 1, states: make([]state, b.Shreds.Count())}
 	for i := range d.states {
-		if b.Shreds.In(s.Slots, i) {
+		if b.Shreds.In(s.Slots, i) && b.ID() != s.stopped {
 			d.states[i] = wanted
 		}
 	}
@@ -43,12 +40,12 @@ func (s *subscription) begin(b *Bundle) {
 	s.wake()
 }
 
-func (s *subscription) end(version uint64) {
-	s.deliveries = slices.DeleteFunc(s.deliveries, func(d *delivery) bool { return d.Version == version })
+func (s *subscription) end(id uint64) {
+	s.deliveries = slices.DeleteFunc(s.deliveries, func(d *delivery) bool { return d.ID() == id })
 }
 
-func (s *subscription) deliveryOf(version uint64) *delivery {
-	if i := slices.IndexFunc(s.deliveries, func(d *delivery) bool { return d.Version == version }); i >= 0 {
+func (s *subscription) deliveryOf(id uint64) *delivery {
+	if i := slices.IndexFunc(s.deliveries, func(d *delivery) bool { return d.ID() == id }); i >= 0 {
 		return s.deliveries[i]
 	}
 	return nil
@@ -56,7 +53,7 @@ func (s *subscription) deliveryOf(version uint64) *delivery {
 
 // next returns the oldest delivery with something to send, or nil.
 func (s *subscription) next() *delivery {
-	if i := slices.IndexFunc(s.deliveries, func(d *delivery) bool { return !d.announced || len(d.queue) > 0 }); i >= 0 {
+	if i := slices.IndexFunc(s.deliveries, func(d *delivery) bool { return d.notes > 0 || len(d.queue) > 0 }); i >= 0 {
 		return s.deliveries[i]
 	}
 	return nil
@@ -86,9 +83,9 @@ const (
 // A delivery is one bundle on its way to one receiver.
 type delivery struct {
 	*Bundle
-	announced bool
-	states    []state // by shred
-	queue     []uint16
+	notes  int     // how many more lanes are to send its note, even with no shreds
+	states []state // by shred
+	queue  []uint16
 }
 
 // offer queues a shred if it is wanted and the server has it, and reports whether it did.
@@ -105,6 +102,12 @@ func (d *delivery) offerAll() {
 	for i := range d.states {
 		d.offer(i)
 	}
+}
+
+// stop sends no more shreds. The key still follows.
+func (d *delivery) stop() {
+	clear(d.states)
+	d.queue = nil
 }
 
 // want adds shreds. One that has been sent goes again, since it may be stuck on a lane.

@@ -87,7 +87,7 @@ func (a *arrival) rebalance(feeder int, now time.Time) {
 		return
 	}
 	if more := a.demand.Rebalance(feeder, now); len(more) > 0 {
-		a.links[feeder].ask(a.bundle.Version, more)
+		a.links[feeder].ask(a.bundle.ID(), more)
 	}
 }
 
@@ -102,7 +102,14 @@ func (a *arrival) run() {
 		return
 	}
 	for _, l := range a.links {
-		l.ask(a.bundle.Version, nil)
+		l.stop(a.bundle.ID())
+	}
+	select {
+	case <-a.bundle.Dropped: // which is no fault of the feeders
+		if !enough {
+			return
+		}
+	default:
 	}
 	given := a.report()
 	r, took := a.receiver, time.Since(a.began)
@@ -129,7 +136,7 @@ func (a *arrival) run() {
 		return
 	}
 	r.hub.OfferAll(a.bundle)
-	r.log.Debug("took a push", "version", a.bundle.Version, "bytes", a.bundle.Size, "shreds", given, "took", took, "decoding", time.Since(a.began)-took)
+	r.log.Debug("took a push", "version", a.bundle.Version, "sealed", a.bundle.Note().IsSealed(), "bytes", a.bundle.Size, "shreds", given, "took", took, "decoding", time.Since(a.began)-took)
 }
 
 // await reports whether enough shreds came, before the push stalled or its bundle was dropped.

@@ -2,6 +2,7 @@ package receive
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/harborline/slipway/internal/format/trust"
@@ -10,34 +11,34 @@ import (
 // spareCredit is for notes, and for months of frames that only show a lane to be alive.
 const spareCredit = 1 << 20
 
+// creditMemory is more bundles than a mirror that has lanes can be behind.
+const creditMemory = 1024
+
 var errFlood = errors.New("it has sent far more than its bundles hold")
 
 // A credit bounds what a feeder sends unasked, so that it can't fill the mirror's link.
 type credit struct {
-	mu      sync.Mutex
-	keySeq  uint64
-	version uint64 // the newest that has earned any
-	earned  int    // by that
-	left    int
+	mu     sync.Mutex
+	recent []uint64 // the bundles that have earned any
+	earned int      // by the last
+	left   int
 }
 
 // earn allows for all of a bundle's shreds twice over, once. What is left of the bundle before it stays.
 func (c *credit) earn(b trust.Bundle) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b.Version > c.version {
+	if !slices.Contains(c.recent, b.ID()) {
 		earned := 3*int(b.Size) + spareCredit
-		c.version, c.earned, c.left = b.Version, earned, min(c.left, c.earned)+earned
+		c.recent = append(c.recent[max(0, len(c.recent)+1-creditMemory):], b.ID())
+		c.earned, c.left = earned, min(c.left, c.earned)+earned
 	}
 }
 
-// renew lets a new subscription begin. Under a new key list, a version that a stolen key signed no longer counts.
-func (c *credit) renew(keySeq uint64) {
+// renew lets a new subscription begin.
+func (c *credit) renew() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if keySeq != c.keySeq {
-		c.keySeq, c.version = keySeq, 0
-	}
 	c.left = max(c.left, spareCredit)
 }
 

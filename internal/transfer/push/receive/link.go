@@ -35,9 +35,9 @@ type link struct {
 	id     atomic.Uint64 // of the present subscription
 	open   atomic.Bool
 	// absent says that its lanes can't be opened, or are being left closed. Other feeders then have its slots.
-	absent   atomic.Bool
-	declined atomic.Uint64 // the last version
-	credit   credit
+	absent  atomic.Bool
+	stopped atomic.Uint64 // the last bundle
+	credit  credit
 }
 
 func newLink(ctx context.Context, feeder demand.Feeder, client *wire.Client) *link {
@@ -98,7 +98,7 @@ func (l *link) run(r *Receiver) {
 func (l *link) subscribe(r *Receiver, count int) (opened bool, _ error) {
 	asked := wire.Subscription{ID: rand.Uint64(), After: r.board.State().Newest.Version, Slots: l.Slots, Rate: l.Rate}
 	l.id.Store(asked.ID)
-	l.credit.renew(r.board.Chain().Seq())
+	l.credit.renew()
 	lanes, ctx := errgroup.WithContext(l.ctx)
 	openRest := sync.OnceFunc(func() {
 		l.open.Store(true)
@@ -116,7 +116,7 @@ func (l *link) subscribe(r *Receiver, count int) (opened bool, _ error) {
 var errBadNote = errors.New("a bundle's note can't be verified")
 
 func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscription, alive func()) error {
-	var version uint64 // of the lane's bundle, or 0 if that is of no use. An idle lane mustn't keep the bundle itself.
+	var bundle uint64 // of the lane's last note. An idle lane mustn't keep the bundle itself.
 	return l.client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
 		alive()
 		if err := l.credit.spend(wire.FrameHeaderSize + len(body)); err != nil {
@@ -124,22 +124,22 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 		}
 		switch kind {
 		case wire.FrameNote:
-			note, wanted, err := r.hear(body)
+			note, err := r.hear(body)
 			if err != nil {
 				return errBadNote
 			}
-			l.credit.earn(note)
-			if version = 0; wanted {
-				version = note.Version
-			} else {
-				l.decline(note.Version)
+			if note.Version >= r.board.State().Whole {
+				l.credit.earn(note)
 			}
-			if a := r.arrivalOf(version); a != nil {
+			bundle = note.ID()
+			if a := r.arrivalOf(bundle); a != nil && a.underWay() {
 				a.heard(l)
+			} else if note.Size > 0 {
+				l.stop(bundle)
 			}
 		case wire.FrameShred:
 			r.pool.CountPushed(len(body))
-			if a := r.arrivalOf(version); a != nil {
+			if a := r.arrivalOf(bundle); a != nil {
 				return a.take(l, body)
 			}
 		}
@@ -147,21 +147,21 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 	})
 }
 
-// decline tells the feeder, once, to send none of a version.
-func (l *link) decline(version uint64) {
-	if l.declined.Swap(version) != version {
-		l.ask(version, nil)
+// stop tells the feeder, once, to send no more of a bundle.
+func (l *link) stop(bundle uint64) {
+	if l.stopped.Swap(bundle) != bundle {
+		l.ask(bundle, nil)
 	}
 }
 
 // ask tells the feeder to send more shreds, or with none to stop. It doesn't wait. If the word is lost, other feeders make up for it.
-func (l *link) ask(version uint64, more []int) {
+func (l *link) ask(bundle uint64, more []int) {
 	if !l.open.Load() {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(l.ctx, askTimeout)
 		defer cancel()
-		_ = l.client.AskForShreds(ctx, wire.Ask{Subscription: l.id.Load(), Version: version, More: more})
+		_ = l.client.AskForShreds(ctx, wire.Ask{Subscription: l.id.Load(), Bundle: bundle, More: more})
 	}()
 }

@@ -266,3 +266,34 @@ func TestHoldersFetchAFrozenOnesShareOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestASealedBundleSpreadsAndItsKeyFollows(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin := w.start()
+		leaf := w.start(w.start(origin))
+		ids, b, shreds := code(2, 0, w.online)
+		origin.hub.Open(testrepo.Must(w.online.SignBundle(b.Sealed())), shreds)
+		time.Sleep(time.Second)
+		if held, _ := w.unpack(leaf, 2, ids); held > 0 {
+			w.Errorf("with no key it stored %d objects", held)
+		}
+		origin.tamper.Store(new(func(context.Context, []byte) { w.Error("a shred was sent again") }))
+		origin.hub.Unseal(testrepo.Must(w.online.SignBundle(b)))
+		time.Sleep(time.Millisecond)
+		w.wantPushed(leaf, 2, ids, 0)
+	})
+}
+
+func TestAWrongGuessGivesWayToItsVersionsBundle(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin := w.start()
+		leaf := w.start(w.start(origin))
+		origin.tamper.Store(new(func(context.Context, []byte) { time.Sleep(10 * time.Millisecond) }))
+		for version := uint64(2); version < 6; version++ {
+			_, refused, shreds := code(version, 0, w.online)
+			origin.hub.Open(testrepo.Must(w.online.SignBundle(refused.Sealed())), shreds)
+			time.Sleep(20 * time.Millisecond)
+			w.wantPushed(leaf, version, w.push(version, w.online, origin), 6*tick)
+		}
+	})
+}

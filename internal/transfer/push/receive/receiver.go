@@ -36,14 +36,14 @@ type Receiver struct {
 	mu       sync.Mutex
 	links    []*link
 	arrivals []*arrival    // those whose bundles the hub has
-	began    chan struct{} // closed and replaced when one is added
+	heardKey chan struct{} // closed and replaced when one may have got its key
 	missed   bool          // the last version that was waited for had no bundle
 	passed   uint64        // the last version that Unpack has looked for
 }
 
 // New returns a Receiver with no feeders.
 func New(s *store.Store, board *bulletin.Board, hub *feed.Hub, pool *fetch.Pool, log *slog.Logger) *Receiver {
-	return &Receiver{store: s, board: board, hub: hub, pool: pool, log: log, review: make(chan struct{}, 1), began: make(chan struct{})}
+	return &Receiver{store: s, board: board, hub: hub, pool: pool, log: log, review: make(chan struct{}, 1), heardKey: make(chan struct{})}
 }
 
 // reviewEvery is how often Run asks for the feeders.
@@ -125,33 +125,40 @@ func (r *Receiver) OriginPushes() bool {
 	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin && l.open.Load() })
 }
 
-// hear verifies a bundle's note, and begins its arrival if it is new. It reports whether the bundle has one.
-func (r *Receiver) hear(note []byte) (_ trust.Bundle, wanted bool, _ error) {
+// hear verifies a bundle's note, and begins its arrival if it is new.
+func (r *Receiver) hear(note []byte) (trust.Bundle, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return bytes.Equal(a.bundle.Note, note) }); i >= 0 {
-		return r.arrivals[i].bundle.Bundle, r.arrivals[i].underWay(), nil
+	for _, a := range r.arrivals {
+		if known := a.bundle.Note(); bytes.Equal(known.Note, note) {
+			return known.Bundle, nil
+		}
 	}
 	signed, err := r.board.Chain().OpenBundle(note)
 	if err != nil {
-		return trust.Bundle{}, false, err
+		return trust.Bundle{}, err
 	}
 	r.missed = false
 	// What the sync has gone on without would come twice. That pays only if others wait for it.
-	needed := signed.Version > r.passed || r.hub.HasSubscribers()
-	return signed.Bundle, needed && signed.Version >= r.board.State().Whole && r.begin(signed), nil
+	needed := signed.Version >= r.board.State().Whole && (signed.Version > r.passed || r.hub.HasSubscribers())
+	if !r.hub.Unseal(signed) && needed {
+		r.begin(signed)
+	}
+	if !signed.IsSealed() {
+		close(r.heardKey)
+		r.heardKey = make(chan struct{})
+	}
+	return signed.Bundle, nil
 }
 
 // begin starts an arrival, unless the hub won't have its bundle. The caller holds mu.
-func (r *Receiver) begin(note trust.SignedBundle) bool {
+func (r *Receiver) begin(note trust.SignedBundle) {
 	b := r.hub.Open(note, shred.NewSet(int(note.Size), note.Shreds))
 	if b == nil {
-		return false
+		return
 	}
 	a := newArrival(r, b, r.links)
 	r.arrivals = append(r.arrivals, a)
-	close(r.began)
-	r.began = make(chan struct{})
 	go func() {
 		a.run()
 		<-b.Dropped
@@ -159,14 +166,13 @@ func (r *Receiver) begin(note trust.SignedBundle) bool {
 		defer r.mu.Unlock()
 		r.arrivals = slices.DeleteFunc(r.arrivals, func(other *arrival) bool { return other == a })
 	}()
-	return true
 }
 
-// arrivalOf returns that of a version's bundle, or nil.
-func (r *Receiver) arrivalOf(version uint64) *arrival {
+// arrivalOf returns that of a bundle, or nil.
+func (r *Receiver) arrivalOf(id uint64) *arrival {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version == version }); i >= 0 {
+	if i := slices.IndexFunc(r.arrivals, func(a *arrival) bool { return a.bundle.ID() == id }); i >= 0 {
 		return r.arrivals[i]
 	}
 	return nil

@@ -3,6 +3,7 @@ package receive
 import (
 	"bufio"
 	"context"
+	"crypto/cipher"
 	"errors"
 	"io"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// headStart is how long after its version a bundle may begin: the origin announces first, and then codes.
+// headStart is how long after its version a bundle's key may come: the origin announces first, and may then have yet to code.
 const headStart = 300 * time.Millisecond
 
 var errIncomplete = errors.New("the rest of the bundle won't come")
@@ -28,8 +29,8 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 	arrivals := slices.Clone(r.arrivals)
 	r.mu.Unlock()
 	for _, a := range arrivals {
-		b := a.bundle.Bundle
-		if b.Version <= after || b.Version > through || r.hub.Void(b) || a.unpacked.Load() {
+		b := a.bundle.Note().Bundle
+		if b.IsSealed() || b.Version <= after || b.Version > through || r.hub.Void(b) || a.unpacked.Load() {
 			continue
 		}
 		if err := a.unpack(ctx, fetched); err != nil && ctx.Err() == nil {
@@ -39,21 +40,21 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 	}
 }
 
-// awaitBundle gives a version's bundle a moment to begin, if one is likely to.
+// awaitBundle gives a version's bundle a moment to have its key, if one is likely to.
 func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 	timeout := time.NewTimer(headStart)
 	defer timeout.Stop()
 	for {
 		r.mu.Lock()
 		fed := !r.missed && slices.ContainsFunc(r.links, func(l *link) bool { return !l.absent.Load() })
-		begun := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version })
-		began := r.began
+		keyed := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version && !a.bundle.Note().IsSealed() })
+		heardKey := r.heardKey
 		r.mu.Unlock()
-		if begun || !fed {
+		if keyed || !fed {
 			return
 		}
 		select {
-		case <-began:
+		case <-heardKey:
 		case <-ctx.Done():
 			return
 		case <-timeout.C:
@@ -66,7 +67,7 @@ func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 }
 
 func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error) {
-	content := &contentReader{ctx: ctx, arrival: a}
+	content := &contentReader{ctx: ctx, arrival: a, cipher: a.bundle.Note().Cipher()}
 	writer := a.receiver.store.NewWriter()
 	defer func() { err = errors.Join(err, writer.Flush()) }()
 	in := bufio.NewReaderSize(content, object.MaxHeaderSize)
@@ -91,10 +92,11 @@ func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error
 	return ctx.Err()
 }
 
-// A contentReader reads a bundle's bytes in order, and waits for those that have yet to come.
+// A contentReader decrypts a bundle's bytes in order, and waits for those that have yet to come.
 type contentReader struct {
 	ctx     context.Context
 	arrival *arrival
+	cipher  cipher.Stream
 	offset  int
 }
 
@@ -103,7 +105,8 @@ func (c *contentReader) Read(p []byte) (int, error) {
 	for over := false; c.offset < int(b.Size); {
 		data, arrived := b.Shreds.From(c.offset)
 		if data != nil {
-			n := copy(p, data)
+			n := min(len(p), len(data))
+			c.cipher.XORKeyStream(p, data[:n])
 			c.offset += n
 			return n, nil
 		}

@@ -164,20 +164,28 @@ func (w *world) wantPushed(s *server, version uint64, ids []object.ID, within ti
 	}
 }
 
-// push gives some servers a version's whole bundle, and returns its objects.
-func (w *world) push(version uint64, signer trust.Signer, to ...*server) (ids []object.ID) {
+// code makes a bundle of 2 MB.
+func code(version uint64, seed byte, signer trust.Signer) (ids []object.ID, _ trust.Bundle, shreds *shred.Set) {
 	var content []byte
-	random := rand.NewChaCha8([32]byte{byte(version)})
+	random := rand.NewChaCha8([32]byte{seed})
 	for range 20 {
 		plain := make([]byte, 100_000)
 		_, _ = random.Read(plain)
 		o := object.New(plain)
 		ids, content = append(ids, o.ID), o.Append(content)
 	}
-	shreds := testrepo.Must(shred.Encode(content))
-	note := testrepo.Must(signer.SignBundle(trust.Bundle{Repository: "test", Version: version, Size: uint64(len(content)), Shreds: shreds.Root()}))
+	b := trust.Bundle{Repository: "test", Version: version, Size: uint64(len(content)), Key: signer.BundleKey(version, content)}
+	b.Cipher().XORKeyStream(content, content)
+	shreds = testrepo.Must(shred.Encode(content))
+	b.Shreds = shreds.Root()
+	return ids, b, shreds
+}
+
+// push gives some servers a version's whole bundle, and returns its objects.
+func (w *world) push(version uint64, signer trust.Signer, to ...*server) []object.ID {
+	ids, b, shreds := code(version, byte(version), signer)
 	for _, s := range to {
-		s.hub.Open(note, shreds)
+		s.hub.Open(testrepo.Must(signer.SignBundle(b)), shreds)
 	}
 	return ids
 }

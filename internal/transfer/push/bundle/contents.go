@@ -1,0 +1,95 @@
+package bundle
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/takedown"
+	"github.com/harborline/slipway/internal/format/trust"
+)
+
+// contents is all that a bundle's bytes follow from.
+type contents struct {
+	version   uint64
+	takedowns uint64 // the serial
+	blobs     []manifest.Ref
+}
+
+func (c contents) equal(other contents) bool {
+	return c.version == other.version && c.takedowns == other.takedowns && slices.Equal(c.blobs, other.blobs)
+}
+
+// committed returns the contents for a version that the node holds: blobs that mirrors will lack, and that anyone may be given.
+func (m *Maker) committed(ctx context.Context, version uint64) contents {
+	blobs := m.Board.NewBlobs(version-1, version)
+	m.Board.PatchNote(ctx, version-1) // waits until it is known whether there will be one
+	patch := m.Board.State().Patches.Between(version-1, version).Last()
+	if patch.Version > 0 && !patch.AllListed { // whatever its outcome, which nodes learn at different times
+		blobs = nil
+	}
+	trees := m.Board.TreesAfter(version - 1)
+	return m.choose(ctx, version, blobs, patch.Files, func(blob object.ID) bool {
+		return m.Store.IsPublic(blob) && m.Store.IsNewIn(trees, blob) // mirrors have the others from a stage, or at another path
+	})
+}
+
+// expected guesses what committed will return, if a change becomes that version.
+func (m *Maker) expected(ctx context.Context, version uint64, c change) contents {
+	patched, allListed, prepared := m.Patches.Planned(ctx, c.from, c.to)
+	if !prepared || !allListed {
+		return contents{}
+	}
+	return m.choose(ctx, version, m.Board.BlobsBetween(c.from, c.to), patched, func(blob object.ID) bool { return m.Store.IsNewIn(nil, blob) })
+}
+
+// choose keeps the blobs that are fit, and neither taken down nor part of a patched file.
+func (m *Maker) choose(ctx context.Context, version uint64, blobs []manifest.Ref, patchedFiles []object.ID, fit func(object.ID) bool) contents {
+	orders := m.Board.State().Takedowns // first, so that any order which the blobs miss voids them
+	banned := takedown.ByObject(orders.Orders)
+	patched := map[object.ID]bool{}
+	m.addBeneath(ctx, patchedFiles, patched)
+	return contents{version, orders.Serial, slices.DeleteFunc(blobs, func(blob manifest.Ref) bool {
+		_, named := banned[blob.ID]
+		return named || patched[blob.ID] || m.Store.MayBeWithdrawn(blob.ID) || !fit(blob.ID)
+	})}
+}
+
+// addBeneath adds files' objects to a set.
+func (m *Maker) addBeneath(ctx context.Context, files []object.ID, set map[object.ID]bool) {
+	for _, id := range files {
+		set[id] = true
+		node, err := m.Store.Nodes().Load(ctx, id)
+		if err != nil || !node.ChunkList {
+			continue // the file is one blob
+		}
+		for ref := range node.Refs() {
+			if set[ref.ID] = true; ref.Node {
+				m.addBeneath(ctx, []object.ID{ref.ID}, set)
+			}
+		}
+	}
+}
+
+// records returns those of the first blobs, end to end. It leaves out one that can't be read.
+func (m *Maker) records(blobs []manifest.Ref) []byte {
+	var room uint64
+	for _, blob := range blobs {
+		room += blob.Size + uint64(object.MaxHeaderSize)
+	}
+	content := make([]byte, 0, min(room, trust.MaxBundle))
+	buffer := object.BorrowBuffer()
+	defer buffer.Return()
+	for _, blob := range blobs {
+		record, err := m.Store.Record(blob.ID, buffer[:])
+		if err != nil {
+			continue
+		}
+		if len(content)+object.MaxHeaderSize+len(record.Data) > trust.MaxBundle {
+			break
+		}
+		content = record.Append(content)
+	}
+	return content
+}
