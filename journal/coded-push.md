@@ -119,3 +119,9 @@ The first build had these p99s, in s, with a new seed for every run, so its colu
 - **A feeder could send without end.** A request bounds its reply, and a lane didn't. Each signed note now earns its feeder three times the bundle's size.
 
 The prototype clamped each receive window to the link's rate. Without that, a 100 Mbit/s mirror took 0.87 to 0.97 s from its first shred to its last, so it was left out.
+
+## On real machines
+
+**The question.** With 24 mirrors a relay feeds three others and the lab shares their cores. At full size a region's gigabit relays each send 3.5 copies through uplinks of about 45 MB/s, and the push
+sends a third more bytes and takes half as much CPU again. Does it still beat asking there, quiet and with a tenth of the relays frozen? And does spreading during the commit pay when a commit takes 0.3 s?
+One machine can't say: it runs out of cores at about 48 mirrors, and its commits take 0.07 s. The tail is in `asia`, so the smallest fleet that answers keeps all of that region and a quarter of the others.
