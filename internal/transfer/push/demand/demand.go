@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A feeder takes from one that would need over imbalance times as long, and takes at least leastTaken shreds.
-	imbalance  = 3
+	// A feeder takes from one that would need over imbalance times as long.
+	imbalance = 3
+	// leastTaken is the fewest shreds that are worth asking for.
 	leastTaken = 4
 	// patience is the least time that taking must save. Shreds that are already on their way would come twice.
 	patience = 40 * time.Millisecond
@@ -27,7 +28,9 @@ const (
 	originShares = 3
 	// memory is how soon a feeder's pace forgets.
 	memory = 100 * time.Millisecond
-	nobody = -1
+	// estimateEvery is how long an estimate of the time left is used.
+	estimateEvery = 5 * time.Millisecond
+	nobody        = -1
 )
 
 // An Account is what one feeder has given.
@@ -61,10 +64,14 @@ func (f *debtor) resume(now time.Time) {
 
 func faded(over time.Duration) float64 { return math.Exp(-over.Seconds() / memory.Seconds()) }
 
-// needs returns how many seconds it would take over what it owes. It is given credit for one more shred.
-func (f *debtor) needs(now time.Time) float64 {
-	span := memory.Seconds() * (1 - faded(now.Sub(f.busySince)))
-	return float64(f.owed) * span / (f.recent*faded(now.Sub(f.Last)) + 1)
+// pace returns how many shreds a second it has lately sent. One that has just been given work is expected to fill its lanes.
+func (f *debtor) pace(now time.Time) float64 {
+	busy, start := now.Sub(f.busySince), f.Distance+patience
+	if busy < start && !f.Last.After(f.busySince) {
+		return float64(f.Lanes) / start.Seconds()
+	}
+	span := memory.Seconds() * (1 - faded(max(busy, time.Millisecond)))
+	return (f.recent*faded(now.Sub(f.Last)) + faded(busy)) / span
 }
 
 func (f *debtor) silence(now time.Time) time.Duration {
@@ -83,6 +90,9 @@ type Demand struct {
 	bytes     int      // of new shreds
 	samples   []sample // one for each tick
 	calledAt  int      // the tick at which the standby was called, or 0
+
+	estimate    float64 // see [Demand.timeLeft]
+	estimatedAt time.Time
 }
 
 // New returns the demand for a bundle that begins now.
@@ -160,17 +170,28 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if !f.heard || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
+	// What comes before an answer could, or in the first half of the time that is left, is on its way already.
+	answer := (f.Distance + patience).Seconds()
+	left := d.timeLeft(now)
+	if left <= answer {
+		return nil
+	}
 	slowest := d.slowest(f, now)
 	if slowest == nobody {
 		return nil
 	}
 	from := &d.feeders[slowest]
-	count := max((from.owed-f.owed+1)/2, leastTaken)
-	if f.Origin && !from.Origin { // it has waited, and its next turn is far off
-		count = min(from.owed, d.allowance)
+	count := from.owed - int(from.pace(now)*max(left/2, answer))
+	if !f.Origin || from.Origin {
+		count = min(count, max((from.owed-f.owed+1)/2, leastTaken))
+	} else if count = min(count, d.lacks()+leastTaken, d.allowance); count > 0 { // its next turn is far off
 		d.allowance -= count
 	}
+	if count <= 0 {
+		return nil
+	}
 	f.resume(now)
+	d.estimatedAt = time.Time{}
 	for len(more) < count && from.owed > 0 {
 		index := from.queue[len(from.queue)-1]
 		from.queue = from.queue[:len(from.queue)-1]
@@ -182,26 +203,43 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	return more
 }
 
-// originCanFinish reports whether the origin may send all that is lacking, and hasn't been asked for that yet.
-func (d *Demand) originCanFinish() bool {
-	lacking := 0
+func (d *Demand) lacks() (shreds int) {
 	for _, count := range d.lacking {
-		lacking += max(count, 0)
+		shreds += max(count, 0)
 	}
-	for _, f := range d.feeders {
-		if f.Origin && f.heard {
-			lacking -= f.owed
+	return shreds
+}
+
+// timeLeft estimates the seconds until there are enough, if each feeder sends what it owes at its pace.
+func (d *Demand) timeLeft(now time.Time) float64 {
+	const longest = 4.0
+	if now.Sub(d.estimatedAt) < estimateEvery {
+		return d.estimate
+	}
+	paces := make([]float64, len(d.feeders))
+	for i := range d.feeders {
+		paces[i] = d.feeders[i].pace(now)
+	}
+	// Some will be of groups that have enough by then.
+	wanted := float64(d.lacks() + d.short - 1)
+	for d.estimatedAt, d.estimate = now, patience.Seconds()/2; d.estimate < longest; d.estimate *= 1.2 {
+		var come float64
+		for i := range d.feeders {
+			come += min(float64(d.feeders[i].owed), paces[i]*d.estimate)
+		}
+		if come >= wanted {
+			break
 		}
 	}
-	return 0 < lacking && lacking <= d.allowance
+	return d.estimate
 }
 
 // slowest returns the feeder that would finish last, of those from which f may take.
 func (d *Demand) slowest(f *debtor, now time.Time) int {
-	slowest, longest := nobody, 0.0
+	slowest, longest := nobody, imbalance*float64(f.owed)/f.pace(now)
 	for i := range d.feeders {
 		from := &d.feeders[i]
-		if needs := from.needs(now); needs > longest && d.mayTake(f, from, now) {
+		if needs := float64(from.owed) / from.pace(now); needs > longest && d.mayTake(f, from, now) {
 			slowest, longest = i, needs
 		}
 	}
@@ -209,15 +247,25 @@ func (d *Demand) slowest(f *debtor, now time.Time) int {
 }
 
 func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
+	busy := now.Sub(from.busySince)
 	switch {
-	case from == f || now.Sub(from.busySince) < patience:
+	case from == f || busy < patience:
 		return false
-	case from.Origin && !f.Origin: // no relay has a holder's share before it does
-		return false
-	case f.Origin && !from.Origin:
+	case from.Origin: // no relay has a holder's share before it does, and the nodes begin a little apart
+		return f.Origin && (from.heard || busy >= originPatience)
+	case f.Origin:
 		return f.owed == 0 && f.silence(now) >= originPatience && d.originCanFinish()
-	case from.owed <= 2*from.Lanes: // it may have sent them all, and lost a packet
-		return from.silence(now) >= patience && (f.owed == 0 || from.silence(now) > imbalance*f.silence(now)+patience)
 	}
-	return from.needs(now) > imbalance*f.needs(now)+patience.Seconds()
+	return true
+}
+
+// originCanFinish reports whether the origin may send all that is lacking, and hasn't been asked for that yet.
+func (d *Demand) originCanFinish() bool {
+	lacking := d.lacks()
+	for _, f := range d.feeders {
+		if f.Origin && f.heard {
+			lacking -= f.owed
+		}
+	}
+	return 0 < lacking && lacking <= d.allowance
 }

@@ -33,6 +33,8 @@ type Feeder struct {
 	Slots shred.Slots
 	// Lanes is how many connections lead to it. Each may have a few shreds on their way.
 	Lanes int
+	// Distance is the round trip to it.
+	Distance time.Duration
 	// Rate, unless zero, is the most that it is to send.
 	Rate units.Rate
 	// Holder, unless zero, tells it from the other holders of its group. An origin node has that of the mirror.
@@ -88,7 +90,7 @@ func (p Position) Feeders() (feeders []Feeder) {
 			feeders = append(feeders, p.originFeeders(slots)...)
 			continue
 		}
-		feeder := Feeder{URL: relay.URL, Slots: slots, Lanes: p.lanes(relay.URL, relayRate*fraction(slots), maxRelayLanes), Absent: absent[i]}
+		feeder := p.feeder(relay.URL, slots, relayRate*fraction(slots), maxRelayLanes)
 		if len(p.Plan.Holders) > 0 {
 			feeder.Holder = relay.Place.Seed
 		}
@@ -96,8 +98,9 @@ func (p Position) Feeders() (feeders []Feeder) {
 	}
 	if present := len(slices.DeleteFunc(absent, func(is bool) bool { return is })); present > 0 && present < enoughFeeders {
 		for _, relay := range p.Plan.Standby {
-			lanes := p.lanes(relay.URL, relayRate/float64(len(p.Plan.Standby)), maxRelayLanes)
-			feeders = append(feeders, Feeder{URL: relay.URL, Lanes: lanes, Standby: true, Absent: p.Absent[relay.URL]})
+			feeder := p.feeder(relay.URL, 0, relayRate/float64(len(p.Plan.Standby)), maxRelayLanes)
+			feeder.Standby = true
+			feeders = append(feeders, feeder)
 		}
 	}
 	return feeders
@@ -109,18 +112,19 @@ func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
 		absent = append(absent, p.Absent[url])
 	}
 	for i, slots := range DivideWithout(own, slices.Repeat([]int{1}, len(p.Nodes)), absent) {
-		url, rate := p.Nodes[i], originRate*max(fraction(slots), 1.0/64)
-		feeders = append(feeders, Feeder{
-			URL: url, Slots: slots, Lanes: p.lanes(url, rate, maxOriginLanes), Rate: units.Rate(rate),
-			Holder: p.Plan.Self.Seed, Origin: true, Absent: absent[i],
-		})
+		rate := originRate * max(fraction(slots), 1.0/64)
+		feeder := p.feeder(p.Nodes[i], slots, rate, maxOriginLanes)
+		feeder.Origin, feeder.Holder, feeder.Rate = true, p.Plan.Self.Seed, units.Rate(rate)
+		feeders = append(feeders, feeder)
 	}
 	return feeders
 }
 
-func (p Position) lanes(url string, rate float64, most int) int {
+// feeder returns one with enough lanes for a rate.
+func (p Position) feeder(url string, slots shred.Slots, rate float64, mostLanes int) Feeder {
 	distance := cmp.Or(p.Distances[url], guessedDistance)
-	return min(max(int(rate*distance.Seconds()/shred.MaxSize)+1, minLanes), most)
+	lanes := min(max(int(rate*distance.Seconds()/shred.MaxSize)+1, minLanes), mostLanes)
+	return Feeder{URL: url, Slots: slots, Lanes: lanes, Distance: distance, Absent: p.Absent[url]}
 }
 
 // Fed reports whether a mirror with those feeders can expect bundles. A holder needs the origin for that,
