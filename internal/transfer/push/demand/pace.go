@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +11,10 @@ import (
 const (
 	// Tick is how often a receiver calls [Demand.Review].
 	Tick = 50 * time.Millisecond
-	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or half of FastFrom.
+	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or under leastPace.
 	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
 	stallTicks, stallShare = 12, 3
+	leastPace              = FastFrom * 3 / 4
 	// The standby is called when the push has run for standbyTicks at under standbyShare of the link.
 	standbyTicks, standbyShare = 3, 0.6
 	// measurable is the least time in which a push shows the link's rate.
@@ -40,11 +42,11 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	d.samples = append(d.samples, sample{now, d.bytes})
 	d.disinherit(now)
 	link = min(link, relayRate)
-	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(link) && d.calledAt == 0 && d.hasStandby() {
+	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(cmp.Or(link, relayRate)) && d.calledAt == 0 && d.hasStandby() {
 		d.calledAt = len(d.samples)
 	}
 	pace, known := d.pace(stallTicks)
-	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, FastFrom/2)
+	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, leastPace)
 }
 
 func (d *Demand) hasStandby() bool {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// FastFrom is the least rate of a link that is pushed to. On a slower one, parity costs more time than it saves.
-	FastFrom = units.Rate(3e6)
+	FastFrom = units.Rate(2e6)
 	// An idle lane carries one shred in its first round trip. There are enough for that to be at
 	// relayRate from the relays together, and at originRate from the origin's nodes.
 	relayRate = 12.5e6
@@ -63,14 +63,14 @@ type Position struct {
 	Distances map[string]time.Duration
 	// Absent has the servers that can't be reached, push nothing or have lied.
 	Absent map[string]bool
-	// Rate is the best at which the mirror has lately received.
+	// Rate is the best at which the mirror has lately received, or zero if that is unknown.
 	Rate units.Rate
 }
 
 // Feeders divides the shreds among a plan's holders, or else its feeders. A holder's own part is
-// divided among the origin's nodes. A slow mirror has none.
+// divided among the origin's nodes. A mirror that is known to be slow has none.
 func (p Position) Feeders() (feeders []Feeder) {
-	if p.Plan.Share() == 0 && (p.Rate < FastFrom || p.Plan.Self.Level == fleet.LastLevel) {
+	if p.Plan.Share() == 0 && ((p.Rate > 0 && p.Rate < FastFrom) || p.Plan.Self.Level == fleet.LastLevel) {
 		return nil
 	}
 	relays := slices.Clone(p.Plan.Holders)

@@ -153,7 +153,9 @@ func (a *arrival) await() bool {
 		case <-ticker.C:
 		}
 		stalled, rate := a.review(link)
-		pool.SawRate(rate)
+		if stalled || a.bundle.Size >= tellingSize { // a small one is bound by round trips
+			pool.SawRate(rate)
+		}
 		if stalled {
 			return !a.underWay()
 		}
