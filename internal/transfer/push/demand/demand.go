@@ -247,16 +247,16 @@ func (d *Demand) slowest(f *debtor, now time.Time) int {
 }
 
 func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
-	busy := now.Sub(from.busySince)
 	switch {
-	case from == f || busy < patience:
+	case from == f || now.Sub(from.busySince) < patience:
 		return false
-	case from.Origin: // no relay has a holder's share before it does, and the nodes begin a little apart
-		return f.Origin && (from.heard || busy >= originPatience)
-	case f.Origin:
-		return f.owed == 0 && f.silence(now) >= originPatience && d.originCanFinish()
+	case !f.Origin:
+		return !from.Origin // no relay has a holder's share before it does
+	case from.Origin && lagFactor*from.owed >= from.share: // and not just the shreds that have lost a packet
+		return from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes)
 	}
-	return true
+	saves := d.timeLeft(now) > (f.Distance + 2*originPatience).Seconds()
+	return f.owed == 0 && f.silence(now) >= originPatience && saves && (from.Origin || d.originCanFinish())
 }
 
 // originCanFinish reports whether the origin may send all that is lacking, and hasn't been asked for that yet.
