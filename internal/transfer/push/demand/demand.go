@@ -252,7 +252,7 @@ func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
 		return false
 	case !f.Origin:
 		return !from.Origin // no relay has a holder's share before it does
-	case from.Origin && lagFactor*from.owed >= from.share: // and not just the shreds that have lost a packet
+	case from.Origin && 4*from.owed >= from.share: // and not just the shreds that have lost a packet
 		return from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes)
 	}
 	saves := d.timeLeft(now) > (f.Distance + 2*originPatience).Seconds()

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A holder lags if it has given under a lagFactor'th as much of its share as one that is half done.
-	lagFactor = 4
+	lagFactor = 8
 	// Parity makes up for a fifth of the slots. Beyond spareSlots, too little of it is left for lost packets.
 	spareSlots = 0.13
 )
@@ -16,14 +16,27 @@ const (
 // progress is how much of its own share a feeder has given.
 func (f *debtor) progress() float64 { return float64(f.Shreds) / float64(max(f.share, 1)) }
 
+// bestProgress is that of the relay that is furthest on. The origin is a hop ahead of them, and counts only if none has kept up at all.
+func (d *Demand) bestProgress() float64 {
+	var relays, origin float64
+	for _, f := range d.feeders {
+		if f.Origin {
+			origin = max(origin, f.progress())
+		} else {
+			relays = max(relays, f.progress())
+		}
+	}
+	if lagFactor*relays < origin {
+		return origin
+	}
+	return relays
+}
+
 // disinherit deals out the shares of holders that lag, if parity can't make up for them. Nobody else
 // has those shreds, so each must be fetched from the origin by one holder. All mirrors work out alike
 // which that is, and ask it for them.
 func (d *Demand) disinherit(now time.Time) {
-	best := 0.0
-	for i := range d.feeders {
-		best = max(best, d.feeders[i].progress())
-	}
+	best := d.bestProgress()
 	if best < 0.5 || now.Sub(d.samples[0].at) < originPatience {
 		return
 	}
