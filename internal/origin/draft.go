@@ -171,7 +171,7 @@ func (d *draft) sealTree(ctx context.Context, tree object.ID) error {
 // store makes the new tree durable here and on a quorum, so that its entry won't hold up the log.
 func (d *draft) store(ctx context.Context) error {
 	defer d.activity.begin()()
-	d.replica.bundles.Prepare(d.on.Tree, d.tree())
+	d.replica.patches.Prepare(d.on.Tree, d.tree())
 	began := time.Now()
 	var storing errgroup.Group
 	storing.Go(func() error {

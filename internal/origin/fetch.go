@@ -39,7 +39,7 @@ func (r *replica) keepPrefetched(request replication.Request) error {
 	if strings.HasPrefix(request.Upload, stagingJob) {
 		return r.stageRefs.KeepUntil(0, request.Tree)
 	}
-	r.bundles.Prepare(r.head().Tree, request.Tree)
+	r.patches.Prepare(r.head().Tree, request.Tree)
 	return r.entryRefs.KeepUntil(0, request.Tree)
 }
 

@@ -42,7 +42,7 @@ func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
 	}
 	if len(trees) > 0 {
 		l.replicator.Push(objects)
-		l.replica.bundles.Prepare(parent, trees[len(trees)-1])
+		l.replica.patches.Prepare(parent, trees[len(trees)-1])
 	}
 	releaseTrees, err := l.replica.entryRefs.KeepAll(trees, 0)
 	releaseLists, listErr := l.replica.recordRefs.KeepAll(lists, 0)

@@ -114,7 +114,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(),
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
-	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Patches: r.patches,
+	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(),
 		Log: log, Signer: func() trust.Signer { return view(r, (*state.State).Signer) }}
 	r.loadLostKeys()
 	r.loadPeerOrders()

@@ -49,6 +49,8 @@ type Maker struct {
 	slowPlanning, slowMaking *semaphore.Weighted
 	signer                   atomic.Pointer[trust.Signer] // of the newest version
 
+	forecasts chan Forecast
+
 	mu   sync.Mutex
 	jobs []*job
 }
@@ -71,7 +73,7 @@ func NewMaker(s *store.Store, board *bulletin.Board, lease func() (release func(
 	if err != nil {
 		return nil, err
 	}
-	m := &Maker{patchStore: patches, log: log, lease: lease, turn: semaphore.NewWeighted(1)}
+	m := &Maker{patchStore: patches, log: log, lease: lease, forecasts: make(chan Forecast, 1), turn: semaphore.NewWeighted(1)}
 	m.slowPlanning, m.slowMaking = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	m.slow = newSlowSupply(patches, m.runSlow)
 	m.ctx, m.stop = context.WithCancel(context.Background())
@@ -157,6 +159,9 @@ func (m *Maker) work(ctx context.Context, j *job) {
 	var err error
 	j.plan, err = planPatch(ctx, m.store, j.from, j.to)
 	close(j.planned)
+	if err == nil {
+		m.forecast(j)
+	}
 	if len(j.plan.pairs) > 0 {
 		w := m.beginWriting()
 		defer w.end()

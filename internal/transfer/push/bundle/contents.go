@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/transfer/patch"
 )
 
 // contents is all that a bundle's bytes follow from.
@@ -25,23 +26,22 @@ func (c contents) equal(other contents) bool {
 func (m *Maker) committed(ctx context.Context, version uint64) contents {
 	blobs := m.Board.NewBlobs(version-1, version)
 	m.Board.PatchNote(ctx, version-1) // waits until it is known whether there will be one
-	patch := m.Board.State().Patches.Between(version-1, version).Last()
-	if patch.Version > 0 && !patch.AllListed { // whatever its outcome, which nodes learn at different times
+	note := m.Board.State().Patches.Between(version-1, version).Last()
+	if note.Version > 0 && !note.AllListed { // whatever its outcome, which nodes learn at different times
 		blobs = nil
 	}
 	trees := m.Board.TreesAfter(version - 1)
-	return m.choose(ctx, version, blobs, patch.Files, func(blob object.ID) bool {
+	return m.choose(ctx, version, blobs, note.Files, func(blob object.ID) bool {
 		return m.Store.IsPublic(blob) && m.Store.IsNewIn(trees, blob) // mirrors have the others from a stage, or at another path
 	})
 }
 
-// expected guesses what committed will return, if a change becomes that version.
-func (m *Maker) expected(ctx context.Context, version uint64, c change) contents {
-	patched, allListed, prepared := m.Patches.Planned(ctx, c.from, c.to)
-	if !prepared || !allListed {
+// expected guesses what committed will return, if a tree becomes that version.
+func (m *Maker) expected(ctx context.Context, version uint64, f patch.Forecast) contents {
+	if !f.AllListed {
 		return contents{}
 	}
-	return m.choose(ctx, version, m.Board.BlobsBetween(c.from, c.to), patched, func(blob object.ID) bool { return m.Store.IsNewIn(nil, blob) })
+	return m.choose(ctx, version, m.Board.BlobsBetween(f.From, f.To), f.Files, func(blob object.ID) bool { return m.Store.IsNewIn(nil, blob) })
 }
 
 // choose keeps the blobs that are fit, and neither taken down nor part of a patched file.

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
@@ -27,26 +26,19 @@ const afterWrongGuess = 10 * time.Second
 
 // A Maker gives an origin node's hub a bundle for each version that the node comes to hold.
 type Maker struct {
-	Store   *store.Store
-	Board   *bulletin.Board
-	Hub     *feed.Hub
-	Patches *patch.Maker
+	Store *store.Store
+	Board *bulletin.Board
+	Hub   *feed.Hub
+	// Forecasts tell of the trees that are likely to be the next version.
+	Forecasts <-chan patch.Forecast
 	// Signer returns the online key.
 	Signer func() trust.Signer
 	Log    *slog.Logger
 
-	mu       sync.Mutex
-	prepared change
-	wake     context.CancelFunc // ends Run's wait
-
-	// The rest belongs to Run.
 	early     *coded // the last that was pushed without its key, until the next version
 	guessed   uint64 // the version that it was for
 	noneUntil time.Time
 }
-
-// A change leads from one tree to another.
-type change struct{ from, to object.ID }
 
 // coded is a bundle, with its key.
 type coded struct {
@@ -55,26 +47,28 @@ type coded struct {
 	shreds *shred.Set
 }
 
-// Prepare begins the patch and the bundle for a tree that is whole in the store, and likely to be the next version. It returns at once.
-func (m *Maker) Prepare(from, to object.ID) {
-	m.Patches.Prepare(from, to)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.prepared = (change{from, to}); m.wake != nil {
-		m.wake()
-	}
-}
-
 // Run makes bundles until ctx ends. In a burst, only the newest version gets one.
 func (m *Maker) Run(ctx context.Context) {
+	last := m.Board.State().Whole
 	m.Hub.SetFed(true)
-	for last := m.Board.State().Whole; ctx.Err() == nil; {
-		prepared := m.await(ctx, last)
+	committed := make(chan struct{}, 1)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	seen := last
+	watching.Go(func() { m.watch(ctx, seen, committed) })
+	for {
 		var err error
-		if whole := m.Board.State().Whole; whole > last {
-			last, err = whole, m.pushCommitted(ctx, whole)
-		} else if !prepared.to.IsZero() {
-			err = m.pushEarly(ctx, prepared)
+		select {
+		case <-ctx.Done():
+			return
+		case forecast := <-m.Forecasts:
+			if m.Board.State().Newest.Version == last {
+				err = m.pushEarly(ctx, forecast)
+			}
+		case <-committed:
+			if whole := m.Board.State().Whole; whole > last {
+				last, err = whole, m.pushCommitted(ctx, whole)
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			m.Log.Warn("a version is not pushed", "error", err)
@@ -82,29 +76,28 @@ func (m *Maker) Run(ctx context.Context) {
 	}
 }
 
-// await returns once the node holds a version after that one, or a change has been prepared.
-func (m *Maker) await(ctx context.Context, version uint64) (prepared change) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	m.mu.Lock()
-	if m.wake = cancel; m.prepared != (change{}) {
-		cancel()
+// watch signals each time that the node holds a newer version, until ctx ends.
+func (m *Maker) watch(ctx context.Context, version uint64, committed chan<- struct{}) {
+	for {
+		state, err := m.Board.Wait(ctx, func(s *bulletin.State) bool { return s.Whole > version })
+		if err != nil {
+			return
+		}
+		version = state.Whole
+		select {
+		case committed <- struct{}{}:
+		default:
+		}
 	}
-	m.mu.Unlock()
-	_, _ = m.Board.Wait(ctx, func(s *bulletin.State) bool { return s.Whole > version }) // the caller looks
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	prepared, m.prepared = m.prepared, change{}
-	return prepared
 }
 
 // pushEarly pushes a change without its key. It does so once for each version, which bounds what refused publishes cost the fleet.
-func (m *Maker) pushEarly(ctx context.Context, c change) error {
+func (m *Maker) pushEarly(ctx context.Context, f patch.Forecast) error {
 	head := m.Board.State().Newest
-	if c.from != head.Tree || m.guessed > head.Version || time.Now().Before(m.noneUntil) || !m.Hub.HasSubscribers() {
+	if f.From != head.Tree || m.guessed > head.Version || time.Now().Before(m.noneUntil) || !m.Hub.HasSubscribers() {
 		return nil
 	}
-	contents := m.expected(ctx, head.Version+1, c)
+	contents := m.expected(ctx, head.Version+1, f)
 	if len(contents.blobs) == 0 {
 		return nil
 	}
