@@ -18,7 +18,7 @@ A lone job's CPU time includes the clean-up after the crowd that went before it,
 
 - **Each group listed the tree's five folders,** to drop the revisions that had ended, and formatted every number twice. That was a third of all CPU time. The count of one folder now shows whether any has ended.
 - **Each group copied the list of revisions.** It now appends in place.
-- **The preview was freed after 30 idle seconds,** and making it again reads every revision: about 6 s at 100,000. So did a dry run, a rerun of a job, and any fix to a file that the stage replaces.
+- **The preview was freed after 30 idle seconds,** and making it again reads every revision: 3 s at about 55,000. So did a dry run, a rerun of a job, and any fix to a file that the stage replaces.
   From 64 revisions the leader now holds it, as a reader holds an expired version, and carries it to each new head within 5 s. Without that it would keep an old head's files for good. After 50 idle seconds a job took 11 and 14 ms in the last two runs.
 - **A snapshot was taken every second,** since each group replaces the stage's tree, and a lagging follower must not be sent entries whose trees have gone. That only matters if a follower lags.
   So a snapshot now rests a second for each MiB, unless one in touch is behind or needs it. With a rest of 60 s forced, the simulated fault runs of the log all passed, but for the one that counts its entries.
@@ -27,15 +27,15 @@ A ref would also have kept the preview, but costs a sync for each group, and no 
 
 ## Revisions stay in memory
 
-At 57,000 the live heap was 207 MB, of which the revisions and their outcomes were about 45 MB, and the last snapshot 24 MB. The rest of the peak is garbage that the runtime keeps until it nears its limit of 700 MiB.
-Landing, dropping, revoking and recovery all decide from the revisions inside the state, which reads no disk. Moving them to the stage's tree would have put each of those decisions on the leader's word, to save a tenth of the memory. It was not built.
+Between 50,000 and 60,000 the live heap was 207 MB, of which the revisions and their outcomes were about 40 MB, and the last snapshot 24 MB. The rest of the peak is garbage that the runtime keeps until it nears its limit of 700 MiB.
+Landing, dropping, revoking and recovery all decide from the revisions inside the state, which reads no disk. Moving them to the stage's tree would have put each of those decisions on the leader's word, to save a fifth of the live heap. It was not built.
 
 So there is still a limit, of 200,000. A snapshot still holds every revision, and a node with 100,000 took 2 to 5 s to restart.
 
 ## 100,000 retained versions
 
 The same script with `-` for the stage, after these changes: the node peaked at 785 MiB, and at 740 MiB in a restart of 9 s. A lone publish went from 5 to 13 ms, and the slowest fix of each tenth took 0.5 to 2.4 s, beside 128 builders on the same cores.
-At 75,000 the live heap was 356 MB. Every root is [still in each snapshot](bugs/115-memory-and-slow-peers.md), and each entry still compares the state's list of versions with the store's.
+Between 70,000 and 80,000 the live heap was 356 MB. Every root is [still in each snapshot](bugs/115-memory-and-slow-peers.md), and each entry still compares the state's list of versions with the store's.
 
 ## What remains
 
