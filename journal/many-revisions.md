@@ -14,6 +14,8 @@ The runs below shared three cores of a busy machine with their load, so CPU time
 
 A lone job's CPU time includes the clean-up after the crowd that went before it, and in the last row varied from 6.6 to 16 ms with no trend. In the crowd a job cost 3.4 ms at the start and 3.3 at the end.
 
+On eight idle AMD EPYC cores, in three alternating runs to 12,000 jobs, a lone job went from 6.2 to 7.5 ms, 7.6 to 8.1, and 7.1 to 7.4. Before, it went from 6.5 to 22.9 ms, and two of those runs didn't end in their 42 s.
+
 ## What cost
 
 - **Each group listed the tree's five folders,** to drop the revisions that had ended, and formatted every number twice. That was a third of all CPU time. The count of one folder now shows whether any has ended.

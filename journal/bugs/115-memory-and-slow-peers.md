@@ -16,3 +16,7 @@ keeps what it has, and 500 kB/s is nine times the rate at which the tree changes
 ## In 0.7.0
 
 At [170,000 versions](../group-commit.md#170000-versions), 300 times the stated load, a node had 826 MB and waits of 13 s. A cap would turn that into refusals for up to a retention, so none was built. The fix is to keep roots out of snapshots, which changes their format. `TestKnownASnapshotDoesNotGrowWithItsRoots` shows it.
+
+## In 0.8.0
+
+Large snapshots are [taken less often](../many-revisions.md#100000-retained-versions). With 100,000 versions a node peaked at 785 MiB, and a fix waited up to 2.4 s. Roots are still in snapshots.

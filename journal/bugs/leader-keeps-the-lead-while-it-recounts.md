@@ -13,3 +13,7 @@ State: partly fixed (not without a majority of others)
 **Test.** `TestALongRecountIsAProblemLongBeforeAHungDisk`. `TestKnownAStoreTakesWritesDuringARecount` shows the rest.
 
 **Cost.** A change of leader for a recount of over 2 s.
+
+## In 0.8.0
+
+A leader with over 50,000 objects gives up the lead [before the recount begins](../upkeep-at-size.md#a-recount).
