@@ -47,6 +47,8 @@ type debtor struct {
 	queue []int
 	owed  int
 	heard bool // it has the bundle
+	// unanswered says that it has sent nothing since it last took work. It may not have those shreds either.
+	unanswered bool
 	// recent counts its shreds as of Last, and forgets them at the rate of memory.
 	recent float64
 	// busySince is when it last went from owing nothing to owing something.
@@ -87,7 +89,8 @@ type Demand struct {
 	short   int   // groups that lack any
 	// allowance is how much more the origin may take from relays.
 	allowance int
-	bytes     int      // of new shreds
+	bytes     int // of new shreds
+	lastNew   time.Time
 	samples   []sample // one for each tick
 	calledAt  int      // the tick at which the standby was called, or 0
 
@@ -97,7 +100,7 @@ type Demand struct {
 
 // New returns the demand for a bundle that begins now.
 func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
-	d := &Demand{layout: layout, short: layout.Groups, samples: []sample{{at: now}}}
+	d := &Demand{layout: layout, short: layout.Groups, lastNew: now, samples: []sample{{at: now}}}
 	for _, feeder := range feeders {
 		d.feeders = append(d.feeders, debtor{Feeder: feeder, busySince: now})
 	}
@@ -140,10 +143,12 @@ func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
 	if f.Shreds++; f.Shreds == 1 {
 		f.First = now
 	}
+	f.unanswered = false
 	f.heard, f.recent, f.Last = true, f.recent*faded(now.Sub(f.Last))+1, now
 	if !isNew {
 		return
 	}
+	d.lastNew = now
 	d.bytes += d.layout.ShredSize()
 	d.assign(index, nobody)
 	group := index % d.layout.Groups
@@ -167,13 +172,13 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.heard || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.heard || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	// What comes before an answer could, or in the first half of the time that is left, is on its way already.
 	answer := (f.Distance + patience).Seconds()
 	left := d.timeLeft(now)
-	if left <= answer {
+	if left <= answer && !d.stuck(now) {
 		return nil
 	}
 	slowest := d.slowest(f, now)
@@ -191,7 +196,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 		return nil
 	}
 	f.resume(now)
-	d.estimatedAt = time.Time{}
+	f.unanswered, d.estimatedAt = true, time.Time{}
 	for len(more) < count && from.owed > 0 {
 		index := from.queue[len(from.queue)-1]
 		from.queue = from.queue[:len(from.queue)-1]
@@ -202,6 +207,9 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	}
 	return more
 }
+
+// stuck reports whether nothing new has come for a while, whatever the feeders were expected to send.
+func (d *Demand) stuck(now time.Time) bool { return now.Sub(d.lastNew) >= memory }
 
 func (d *Demand) lacks() (shreds int) {
 	for _, count := range d.lacking {
@@ -255,7 +263,7 @@ func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
 	case from.Origin && 4*from.owed >= from.share: // and not just the shreds that have lost a packet
 		return from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes)
 	}
-	saves := d.timeLeft(now) > (f.Distance + 2*originPatience).Seconds()
+	saves := d.timeLeft(now) > (f.Distance+2*originPatience).Seconds() || d.stuck(now)
 	return f.owed == 0 && f.silence(now) >= originPatience && saves && (from.Origin || d.originCanFinish())
 }
 

@@ -80,3 +80,54 @@ func TestDivideDealsEverySlotOnceByWeight(t *testing.T) {
 		t.Errorf("it dealt %v, which make %x", counts, all)
 	}
 }
+
+func TestMostSlotsStayPutWhenAHolderGoes(t *testing.T) {
+	var holders []party
+	for i := range uint64(16) {
+		holders = append(holders, party{weight: 8, seed: i + 1})
+	}
+	all := deal(shred.AllSlots, holders)
+	for gone := range holders {
+		var kept, dealt shred.Slots
+		before := slices.Delete(slices.Clone(all), gone, gone+1)
+		for i, share := range deal(shred.AllSlots, slices.Delete(slices.Clone(holders), gone, gone+1)) {
+			kept, dealt = kept|share&before[i], dealt^share
+		}
+		if fraction(kept) < 0.8 || dealt != shred.AllSlots {
+			t.Errorf("without holder %d, %.2f of the slots stayed, and %.2f were dealt", gone, fraction(kept), fraction(dealt))
+		}
+	}
+}
+
+// Holders whose plans differ may each expect a shred from another.
+func TestAHolderTakesFromTheOriginWhatNoFellowHas(t *testing.T) {
+	layout := shred.LayoutOf(10e6)
+	var feeders []Feeder
+	for i, slots := range Divide(shred.AllSlots, slices.Repeat([]int{1}, 16)) {
+		feeders = append(feeders, Feeder{Slots: slots, Lanes: 2, Distance: 20 * time.Millisecond, Holder: uint64(i + 1), Origin: i == 0})
+	}
+	const fetchedByNobody = shred.Slots(0x3fff) << 17
+	queues := make([][]int, len(feeders))
+	for i, feeder := range feeders {
+		for index := range layout.Count() {
+			if layout.In(feeder.Slots, index) {
+				queues[i] = append(queues[i], index)
+			}
+		}
+	}
+	d, has := New(layout, feeders, time.UnixMilli(0)), map[int]bool{}
+	for ms := int64(5); !d.Enough(); ms += 5 {
+		now := time.UnixMilli(ms)
+		if ms > 800 || (ms%Tick.Milliseconds() == 0 && d.Review(relayRate, now)) {
+			t.Fatalf("after %d ms it lacks %d shreds", ms, d.lacks())
+		}
+		for i := range feeders {
+			queues[i] = slices.DeleteFunc(queues[i], func(index int) bool { return i > 0 && layout.In(fetchedByNobody, index) })
+			if len(queues[i]) > 0 {
+				d.Got(i, queues[i][0], !has[queues[i][0]], now)
+				has[queues[i][0]], queues[i] = true, queues[i][1:]
+			}
+			queues[i] = append(queues[i], d.Rebalance(i, now)...)
+		}
+	}
+}

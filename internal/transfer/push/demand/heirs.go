@@ -1,7 +1,6 @@
 package demand
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -83,12 +82,12 @@ func (d *Demand) disinherit(now time.Time) {
 // heirOf chooses by rendezvous hashing, so mirrors that differ about one heir still agree on the others' shreds.
 // The origin's nodes all stand for the mirror itself, and take turns.
 func (d *Demand) heirOf(index int, heirs []int) int {
-	rank := func(heir int) uint64 { return rand.NewPCG(d.feeders[heir].Holder, uint64(index)).Uint64() }
+	claim := func(heir int) uint64 { return rank(d.feeders[heir].Holder, index) }
 	var first []int
 	for _, heir := range heirs {
-		if len(first) == 0 || rank(heir) > rank(first[0]) {
+		if len(first) == 0 || claim(heir) > claim(first[0]) {
 			first = append(first[:0], heir)
-		} else if rank(heir) == rank(first[0]) {
+		} else if claim(heir) == claim(first[0]) {
 			first = append(first, heir)
 		}
 	}

@@ -78,25 +78,28 @@ func (p Position) Feeders() (feeders []Feeder) {
 		relays = slices.Clone(p.Plan.Feeders)
 	}
 	slices.SortFunc(relays, func(a, b fleet.Relay) int { return cmp.Compare(a.Place.Seed, b.Place.Seed) })
-	var weights []int
-	var absent []bool
+	var parties []party
+	present := 0
 	for _, relay := range relays {
-		weights = append(weights, max(int(relay.Place.Weight), 1))
-		absent = append(absent, p.Absent[relay.URL])
+		party := party{weight: max(int(relay.Place.Weight), 1), absent: p.Absent[relay.URL]}
+		if len(p.Plan.Holders) > 0 {
+			party.seed = relay.Place.Seed
+		}
+		if parties = append(parties, party); !party.absent {
+			present++
+		}
 	}
-	for i, slots := range DivideWithout(shred.AllSlots, weights, absent) {
+	for i, slots := range divideAmong(shred.AllSlots, parties) {
 		relay := relays[i]
 		if relay.Place == p.Plan.Self {
 			feeders = append(feeders, p.originFeeders(slots)...)
 			continue
 		}
 		feeder := p.feeder(relay.URL, slots, relayRate*fraction(slots), maxRelayLanes)
-		if len(p.Plan.Holders) > 0 {
-			feeder.Holder = relay.Place.Seed
-		}
+		feeder.Holder = parties[i].seed
 		feeders = append(feeders, feeder)
 	}
-	if present := len(slices.DeleteFunc(absent, func(is bool) bool { return is })); present > 0 && present < enoughFeeders {
+	if present > 0 && present < enoughFeeders {
 		for _, relay := range p.Plan.Standby {
 			feeder := p.feeder(relay.URL, 0, relayRate/float64(len(p.Plan.Standby)), maxRelayLanes)
 			feeder.Standby = true
@@ -107,11 +110,11 @@ func (p Position) Feeders() (feeders []Feeder) {
 }
 
 func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
-	var absent []bool
+	var parties []party
 	for _, url := range p.Nodes {
-		absent = append(absent, p.Absent[url])
+		parties = append(parties, party{weight: 1, absent: p.Absent[url]})
 	}
-	for i, slots := range DivideWithout(own, slices.Repeat([]int{1}, len(p.Nodes)), absent) {
+	for i, slots := range divideAmong(own, parties) {
 		rate := originRate * max(fraction(slots), 1.0/64)
 		feeder := p.feeder(p.Nodes[i], slots, rate, maxOriginLanes)
 		feeder.Origin, feeder.Holder, feeder.Rate = true, p.Plan.Self.Seed, units.Rate(rate)
