@@ -20,8 +20,7 @@ const (
 	leastTaken = 4
 	// patience is the least time that taking must save. Shreds that are already on their way would come twice.
 	patience = 40 * time.Millisecond
-	// originPatience is how long an origin node is left idle before it takes from a relay.
-	// Relays are a hop behind it, so it would otherwise take from them in every transfer.
+	// originPatience is how long the origin is spared before it makes up for anyone. Relays are a hop behind it.
 	originPatience = 200 * time.Millisecond
 	// originShares bounds what an origin node sends a holder, as a multiple of its share. That covers
 	// for two fellows in three, and a whole fleet of starved holders can't take a copy each.
@@ -76,6 +75,9 @@ func (f *debtor) pace(now time.Time) float64 {
 	return (f.recent*faded(now.Sub(f.Last)) + faded(busy)) / span
 }
 
+// needs returns how many seconds it would take over what it owes.
+func (f *debtor) needs(now time.Time) float64 { return float64(f.owed) / f.pace(now) }
+
 func (f *debtor) silence(now time.Time) time.Duration {
 	return min(now.Sub(f.Last), now.Sub(f.busySince))
 }
@@ -90,6 +92,7 @@ type Demand struct {
 	// allowance is how much more the origin may take from relays.
 	allowance int
 	bytes     int // of new shreds
+	rescuedAt time.Time
 	lastNew   time.Time
 	samples   []sample // one for each tick
 	calledAt  int      // the tick at which the standby was called, or 0
@@ -100,7 +103,7 @@ type Demand struct {
 
 // New returns the demand for a bundle that begins now.
 func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
-	d := &Demand{layout: layout, short: layout.Groups, lastNew: now, samples: []sample{{at: now}}}
+	d := &Demand{layout: layout, short: layout.Groups, lastNew: now, rescuedAt: now, samples: []sample{{at: now}}}
 	for _, feeder := range feeders {
 		d.feeders = append(d.feeders, debtor{Feeder: feeder, busySince: now})
 	}
@@ -186,12 +189,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 		return nil
 	}
 	from := &d.feeders[slowest]
-	count := from.owed - int(from.pace(now)*max(left/2, answer))
-	if !f.Origin || from.Origin {
-		count = min(count, max((from.owed-f.owed+1)/2, leastTaken))
-	} else if count = min(count, d.lacks()+leastTaken, d.allowance); count > 0 { // its next turn is far off
-		d.allowance -= count
-	}
+	count := min(from.owed-int(from.pace(now)*max(left/2, answer)), max((from.owed-f.owed+1)/2, leastTaken))
 	if count <= 0 {
 		return nil
 	}
@@ -244,36 +242,24 @@ func (d *Demand) timeLeft(now time.Time) float64 {
 
 // slowest returns the feeder that would finish last, of those from which f may take.
 func (d *Demand) slowest(f *debtor, now time.Time) int {
-	slowest, longest := nobody, imbalance*float64(f.owed)/f.pace(now)
+	slowest, longest := nobody, imbalance*f.needs(now)
 	for i := range d.feeders {
 		from := &d.feeders[i]
-		if needs := float64(from.owed) / from.pace(now); needs > longest && d.mayTake(f, from, now) {
+		if needs := from.needs(now); needs > longest && d.mayTake(f, from, now) {
 			slowest, longest = i, needs
 		}
 	}
 	return slowest
 }
 
+// mayTake keeps the origin's nodes and the relays apart. No relay has a holder's share before it does, and the origin has to be spared.
 func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
-	switch {
-	case from == f || now.Sub(from.busySince) < patience:
+	if from == f || from.Origin != f.Origin || now.Sub(from.busySince) < patience {
 		return false
-	case !f.Origin:
-		return !from.Origin // no relay has a holder's share before it does
-	case from.Origin && 4*from.owed >= from.share: // and not just the shreds that have lost a packet
-		return from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes)
 	}
-	saves := d.timeLeft(now) > (f.Distance+2*originPatience).Seconds() || d.stuck(now)
-	return f.owed == 0 && f.silence(now) >= originPatience && saves && (from.Origin || d.originCanFinish())
-}
-
-// originCanFinish reports whether the origin may send all that is lacking, and hasn't been asked for that yet.
-func (d *Demand) originCanFinish() bool {
-	lacking := d.lacks()
-	for _, f := range d.feeders {
-		if f.Origin && f.heard {
-			lacking -= f.owed
-		}
+	if !f.Origin || (from.heard && d.stuck(now)) {
+		return true
 	}
-	return 0 < lacking && lacking <= d.allowance
+	// The nodes begin a little apart, and parity covers the few shreds that have lost a packet.
+	return 4*from.owed >= from.share && (from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes))
 }

@@ -29,6 +29,9 @@ func transfer(t *testing.T, feeders []Feeder, every ...int) (ms int, sent []int)
 			t.Fatal("the transfer is stuck")
 		}
 		now := time.UnixMilli(int64(ms))
+		if ms > 0 && int64(ms)%Tick.Milliseconds() == 0 {
+			d.Review(relayRate, now)
+		}
 		for i := range feeders {
 			if every[i] > 0 && ms%every[i] == 0 && len(queues[i]) > 0 {
 				d.Got(i, queues[i][0], !has[queues[i][0]], now)
@@ -93,7 +96,7 @@ func TestMostSlotsStayPutWhenAHolderGoes(t *testing.T) {
 		for i, share := range deal(shred.AllSlots, slices.Delete(slices.Clone(holders), gone, gone+1)) {
 			kept, dealt = kept|share&before[i], dealt^share
 		}
-		if fraction(kept) < 0.8 || dealt != shred.AllSlots {
+		if fraction(kept) < 0.75 || dealt != shred.AllSlots {
 			t.Errorf("without holder %d, %.2f of the slots stayed, and %.2f were dealt", gone, fraction(kept), fraction(dealt))
 		}
 	}

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// A holder lags if it has given under a lagFactor'th as much of its share as one that is half done.
+	// A holder lags if it has given under a lagFactor'th as much of its share as one that is half done,
+	// or has fallen silent in the first half.
 	lagFactor = 8
 	// Parity makes up for a fifth of the slots. Beyond spareSlots, too little of it is left for lost packets.
 	spareSlots = 0.13
@@ -41,13 +42,13 @@ func (d *Demand) disinherit(now time.Time) {
 	}
 	var heirs, lagging []int
 	var lost float64
-	for i, f := range d.feeders {
-		switch {
+	for i := range d.feeders {
+		switch f := &d.feeders[i]; {
 		case f.Holder == 0 || f.Absent:
-		case lagFactor*f.progress() >= min(best, 1):
+		case lagFactor*f.progress() >= min(best, 1) && (f.progress() >= 0.5 || f.silence(now) < originPatience):
 			heirs = append(heirs, i)
 		case !f.Origin:
-			lagging, lost = append(lagging, i), lost+fraction(f.Slots)
+			lagging, lost = append(lagging, i), lost+fraction(f.Slots)*(1-f.progress())
 		}
 	}
 	if lost <= spareSlots || len(heirs) == 0 {
@@ -71,11 +72,7 @@ func (d *Demand) disinherit(now time.Time) {
 	}
 	d.allowance -= fromOrigin
 	for heir, legacy := range legacies {
-		d.feeders[heir].resume(now)
-		for _, index := range legacy {
-			d.assign(index, heir)
-		}
-		d.feeders[heir].unasked = append(d.feeders[heir].unasked, legacy...)
+		d.give(heir, now, legacy...)
 	}
 }
 

@@ -41,6 +41,7 @@ func (d *Demand) pace(ticks int) (_ units.Rate, known bool) {
 func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	d.samples = append(d.samples, sample{now, d.bytes})
 	d.disinherit(now)
+	d.rescue(now)
 	link = min(link, relayRate)
 	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(cmp.Or(link, relayRate)) && d.calledAt == 0 && d.hasStandby() {
 		d.calledAt = len(d.samples)
