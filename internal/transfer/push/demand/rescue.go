@@ -13,13 +13,20 @@ const spareRescued = 2
 // That happens when too many fail for parity, and too few to be disinherited, or while their plans differ.
 func (d *Demand) rescue(now time.Time) {
 	var nodes, relays []int
+	var owed, share int // of the origin
 	for i := range d.feeders {
+		if f := &d.feeders[i]; f.Origin {
+			owed, share = owed+f.owed, share+f.share
+		}
 		switch f := &d.feeders[i]; {
 		case !f.Origin:
 			relays = append(relays, i)
 		case f.heard && !f.unanswered && len(f.unasked) == 0 && f.owed <= f.Lanes:
 			nodes = append(nodes, i)
 		}
+	}
+	if owed > share/lagFactor { // while its own share is late, so are theirs
+		d.rescuedAt = now.Add(-originPatience / 2)
 	}
 	if len(nodes) == 0 || now.Sub(d.rescuedAt) < originPatience {
 		return
