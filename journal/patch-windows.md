@@ -37,3 +37,6 @@ lost something. Text that moved further than that, in the packed file, is now se
   It needs a signed note and a tree for each part, each of which a takedown must find, and the whole note as well for 0.7.0.
 - **Beginning during the upload.** The origin learns a file's path only with the change. It would hide all of the making behind a slow upload, and needs no change to mirrors, so it should come first.
 - **Sharing the work among nodes.** It would divide the making by three, and make each node's patch depend on the others.
+- **Making on every core.** The maker leaves one for the next commit. Without that, ten gzip lists on three cores of a busy machine took 5.1 to 5.7 s, against 5.8 to 6.8. That still misses 5, and what it costs the next publish wasn't measured.
+
+The origin and the mirror alone take 10.5 s of CPU for those lists, and there they share three cores with the publisher. So overlapping the steps could gain only the idle time, and sharing among nodes nothing.

@@ -48,7 +48,25 @@ The rows ran at once, on separate cores of one machine.
 | 1 Gbit/s | 3 | 2.4 to 3.1 | 1.8 to 2.3, by whole objects. Why that is sooner is not known |
 
 ## What it costs
-- A gigabit mirror of a middling origin is about 0.4 s later, for 60 MB less. That is more than the slack of 0.25 s. The pending note now says how long making takes at the least, so
-  a mirror doesn't wait for a small origin in vain. But that is optimistic, and leaves out applying. The note should give the expected work of both.
 - Level 19 costs the origin twice the CPU, and saves only two thirds. On a small origin, a mirror at 100 Mbit/s may be later than with whole objects; that wasn't measured.
 - A mirror of 0.7.0 stops at the first segment of zstd, so those come last. In a real run it rebuilt the gzip file, warned, and fetched the zstd one whole.
+
+## Gigabit mirrors
+In the table above a gigabit mirror was 0.4 s later by the patch. The pending note gave the least time to make it, and left out applying it. And a mirror measured its link only in a sync that had no patch, over the whole of that sync.
+The note now gives the expected times of both, and the mirror uses the rate that its scheduler measures. The two changes weren't timed apart.
+
+By `slipway-lab indexes`, in turn on a quiet machine, three times each. The ranges have all six publishes, in seconds:
+
+| Ten lists | Cores | 0.7.0 | Before | After | Received after |
+|---|---|---|---|---|---|
+| zstd, 1 Gbit/s | 8 | 1.8 to 2.5 | 1.9 to 2.5 | 1.4 to 1.5 | 92 to 102 MB, from 0.2 |
+| zstd, 1 Gbit/s | 3 | 2.0 to 2.9 | 1.9 to 2.5 | 1.9 to 2.1 | The same, as before |
+| gzip, 1 Gbit/s | 8 | 2.7 to 3.0 | 2.3 to 2.8 | 2.0 to 2.2 | 104 to 114 MB, from 0.1 |
+| zstd, 100 Mbit/s | 3 | | 4.0 to 4.3 | 3.8 to 4.2 | 0.23 MB |
+| gzip, 100 Mbit/s | 3 | | 5.6 to 6.1 | 5.4 to 5.6 | 0.14 MB |
+
+So such a mirror now buys half a second with 100 MB. A patch may still be 0.25 s later than whole files.
+
+**The doubled bytes.** A gigabit mirror had been seen to fetch 124 to 135 MB on three cores, and 61 to 71 on eight. I first looked for objects that came twice, and found none. In these runs 0.7.0 did the same: 53 to 67 MB or 127 to 144, where the whole files are 92 to 102.
+It compares zstd by bytes, which gives a large patch. If that comes in time, the mirror fetches it and the rest. If not, it fetches the whole files, and then the patch too, for the mirrors that it feeds. The excess is 35 to 42 MB, and this reading rests on those sums and on the code.
+By tokens the patch is 0.2 MB, so the excess is gone. It should remain for `zstd -19`, at a third.

@@ -937,7 +937,7 @@ Those that had no page above.
 | [An edit after a burst looks like a restore](edit-after-a-burst-looks-restored.md) | fixed |
 | [A mirror frees a missed version that it couldn't save](mirror-deletes-a-missed-version-it-could-not-save.md) | fixed |
 | [A mirror's tar outlasts a takedown](mirrors-saved-tar-outlasts-a-takedown.md) | fixed |
-| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | partly fixed |
+| [One damaged file stops a left-behind node's tar](one-damaged-file-stops-a-left-behind-nodes-rescue.md) | fixed |
 | [A replacement looks caught up without a file](replacement-looks-caught-up-without-a-file.md) | fixed |
 | [A second recovery hides what a mirror has](second-recover-hides-what-a-mirror-has.md) | fixed |
 | [A left-behind node's whole tar lists no deletions](whole-tree-rescue-lists-no-deletions.md) | fixed |

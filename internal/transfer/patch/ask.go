@@ -35,11 +35,12 @@ func patience(link delta.Receiver, p trust.Patch) time.Duration {
 			return 0
 		}
 	}
-	return min(whole, longestMaking(p.Replaces))
+	return min(whole, longestMaking(link, p.Replaces))
 }
 
-func longestMaking(replaces uint64) time.Duration {
-	return 3*time.Second + time.Duration(replaces/slowestMaking)*time.Millisecond
+// longestMaking gives a busy origin longer, the more its patch would save the link.
+func longestMaking(link delta.Receiver, replaces uint64) time.Duration {
+	return max(3*time.Second+time.Duration(replaces/slowestMaking)*time.Millisecond, link.TimeFor(replaces)/4)
 }
 
 // askForChain returns the patches that exist for an attempt, oldest first. If the
@@ -48,12 +49,18 @@ func (f *Follower) askForChain(ctx context.Context, a *attempt) bulletin.PatchNo
 	known := func() bulletin.PatchNotes { return f.board.State().Patches.Between(a.after, a.through) }
 	last := known().Last()
 	defer time.AfterFunc(patience(a.link, last.Patch)+f.pool.RoundTrip(), a.giveUp).Stop()
-	ctx, cancel := context.WithTimeout(ctx, longestMaking(last.Replaces))
+	ctx, cancel := context.WithTimeout(ctx, longestMaking(a.link, last.Replaces))
 	defer cancel()
 
 	query := wire.PatchQuery{After: a.after, Through: a.through, Objects: true, Wait: wire.MaxWait}
-	if source, withObjects := f.askInTurn(ctx, query); source != nil && !withObjects {
-		f.ask(ctx, source, query)
+	for asked := time.Now(); ; asked = time.Now() {
+		source, withObjects := f.askInTurn(ctx, query)
+		if source != nil && !withObjects {
+			f.ask(ctx, source, query)
+		}
+		if source != nil || ctx.Err() != nil || time.Since(asked) < query.Wait { // or the polls have run out on a patch that is still pending
+			break
+		}
 	}
 	return slices.DeleteFunc(known(), func(p trust.SignedPatch) bool { return p.Tree.IsZero() })
 }

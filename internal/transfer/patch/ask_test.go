@@ -25,3 +25,9 @@ func TestAMirrorDoesNotWaitForAnOriginThatIsSlowerThanItsLink(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkOutwaitsABusyOrigin(t *testing.T) {
+	if wait := patience(delta.Receiver{Rate: 1e6 / 8, Workers: 1}, trust.PendingPatch(100e6, time.Second, time.Second)); wait < 2*time.Minute {
+		t.Errorf("it waits %v, and then fetches for 800 s", wait)
+	}
+}
