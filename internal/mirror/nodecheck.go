@@ -33,7 +33,7 @@ func (c *nodeChecks) answering(nodes []*wire.Client) []*wire.Client {
 
 // run pings the nodes while the mirror is a holder, until ctx ends.
 func (c *nodeChecks) run(ctx context.Context, s *sources) {
-	for delay.For(ctx, checkNodesEvery) {
+	for delay.Beat(ctx, checkNodesEvery) {
 		nodes := s.origins()
 		if len(nodes) < 2 || !s.holds() {
 			nodes = nil

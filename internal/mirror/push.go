@@ -63,7 +63,7 @@ func (m *Mirror) takePushes(ctx context.Context) {
 	for ctx.Err() == nil {
 		sub := wanted()
 		if sub.Streams == 0 {
-			delay.For(ctx, time.Second)
+			delay.Beat(ctx, time.Second)
 			continue
 		}
 		subscribed, cancel := context.WithCancel(ctx)
@@ -72,7 +72,7 @@ func (m *Mirror) takePushes(ctx context.Context) {
 			nodes.Go(func() { m.subscribe(subscribed, sub, i) })
 		}
 		pool.ExpectPushes(true)
-		for delay.For(ctx, time.Second) && sub.equal(wanted()) {
+		for delay.Beat(ctx, time.Second) && sub.equal(wanted()) {
 			continue
 		}
 		pool.ExpectPushes(false)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -61,8 +62,6 @@ func (r *Receiver) Run(ctx context.Context, dial func(demand.Feeder) *wire.Clien
 		running.Go(func() { l.run(r) })
 		return l
 	}
-	tick := time.NewTicker(reviewEvery)
-	defer tick.Stop()
 	for {
 		var feeders []demand.Feeder
 		if !r.rest.lasts(time.Now()) {
@@ -70,7 +69,7 @@ func (r *Receiver) Run(ctx context.Context, dial func(demand.Feeder) *wire.Clien
 		}
 		r.hub.SetFed(demand.Fed(feedersOf(r.relink(feeders, open))))
 		select {
-		case <-tick.C:
+		case <-time.After(time.Until(delay.NextBeat(reviewEvery))):
 		case <-r.review:
 		case <-ctx.Done():
 			return
