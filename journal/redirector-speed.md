@@ -22,6 +22,7 @@ Each row adds to the one above. The builds took turns three times, for 5 s each,
 The third row's gain is within the noise; its share of the profile fell from 4.6% of 85 µs to 2.8% of 45. The peak memory was 580 to 660 MiB throughout.
 
 **A wrong guess** was that the first two changes were enough, since one run here gave 32,700 at 9.8 ms. On a quiet machine with slower cores they gave 20,700 to 21,600 at 15 to 17 ms, against 18,500 to 21,200 at 20 to 23 ms before.
+There the last change alone took 20,500 to 23,000 at 13 to 17 ms to 31,500 to 41,900 at 11 to 20 ms, in 735 MiB. So the rate is met, and the p99 at saturation is not.
 
 Without net/http a request needs no second goroutine, one deadline and no copy of its response's header. A second parser on a public port is a risk, so this one takes only a whole HTTP/1.1 GET with twelve known fields, none of which frames a body, and leaves all else to net/http.
 A fuzz test compares the two. The handler is the same, so the limits, the log and the metrics are too.
