@@ -165,25 +165,3 @@ func TestATakedownErasesAnXZPatch(t *testing.T) {
 		}
 	})
 }
-
-func TestASlowMirrorWaitsThroughSeveralPollsForABusyOriginsPatch(t *testing.T) {
-	simulateArchive(t, testcluster.Options{}, func(a *archive) {
-		var polls atomic.Int32
-		settings := a.behind(a.Nodes[0].URL, func(_ http.ResponseWriter, r *http.Request) bool {
-			unanswered := r.URL.Path == wire.PathPatches && polls.Add(1) == 1
-			if unanswered {
-				time.Sleep(wire.MaxWait)
-			}
-			return unanswered
-		})
-		settings.DownloadLimit = 3000
-		slow := start(a.t, settings)
-		slow.awaitSlowly(a.version)
-		before := slow.status().FetchedBytes
-		a.publish(1)
-		slow.awaitSlowly(a.version)
-		if got := slow.status().FetchedBytes - before; got > patched {
-			a.t.Errorf("it took %d bytes", got)
-		}
-	})
-}

@@ -111,3 +111,32 @@ func TestOnlyTheLastPatchesAreKept(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowLinkPollsAgainForAPatchThatIsStillPending(t *testing.T) {
+	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		older := testindex.Noise(1, 2<<20)
+		_, made := spoiltPatch(t, repo, older, testindex.Touch(older, 1000, 1<<20), func(patch []byte) []byte { return patch }, 0)
+		pending := trust.PendingPatch(100e6, time.Second, time.Second)
+		pending.Repository, pending.Version = repo.Config.Name, 2
+		note, ready := must(repo.Signer.SignPatch(pending)), time.Now().Add(time.Minute)
+		repo.Origin.Break(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			reply := made
+			if time.Now().Before(ready) {
+				time.Sleep(wire.MaxWait)
+				reply = must(wire.Patches{Notes: []wire.Note{note}}.Encode())
+			}
+			w.Header().Set(wire.HeaderProtocol, wire.Protocol)
+			_, _ = w.Write(reply)
+		})
+		s, origin := newStore(t), wire.NewClient(repo.Origin.URL, repo.HTTPClient)
+		board := must(bulletin.Open(s, must(repo.Config.Chain())))
+		f := must(NewFollower(s, board, fetch.NewPool(fetch.PoolOptions{}), func() []*wire.Client { return []*wire.Client{origin} }, slog.New(slog.DiscardHandler)))
+		defer f.Close()
+		f.Heard(origin, note)
+		a := newAttempt(1, 2, delta.Receiver{Rate: 1e6 / 8, Workers: 1})
+		if chain := f.askForChain(t.Context(), a); len(chain) != 1 || a.isOver() {
+			t.Errorf("it got %d patches; given up: %t", len(chain), a.isOver())
+		}
+		time.Sleep(wire.MaxWait) // for the handler
+	})
+}
