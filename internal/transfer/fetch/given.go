@@ -33,3 +33,8 @@ func (p *Pool) CountPushed(bytes int) { p.received.Add(uint64(bytes)) }
 func (p *Pool) SawRate(rate units.Rate) {
 	p.note(func(time.Time) { p.scheduler.SawRate(float64(rate)) })
 }
+
+// ExpectPush is [schedule.Scheduler.ExpectPush].
+func (p *Pool) ExpectPush(length time.Duration) {
+	p.update(func(now time.Time) { p.scheduler.ExpectPush(length, now) })
+}

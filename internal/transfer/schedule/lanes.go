@@ -210,6 +210,14 @@ func (s *Scheduler) preempted(job *Job) bool { return job.Priority == Staging &&
 
 func (s *Scheduler) preempting() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
 
+// ExpectPush has stages stand aside for a while, for a version's bytes that come unasked.
+func (s *Scheduler) ExpectPush(length time.Duration, now time.Time) {
+	if s.versionJobs == 0 && !s.preempting() {
+		s.supply.startAfresh() // the pause says nothing of the relays
+	}
+	s.stagesResume = later(s.stagesResume, now.Add(length+stagePause))
+}
+
 // stagesAlone reports whether stages are all that is spreading.
 func (s *Scheduler) stagesAlone() bool { return s.versionJobs == 0 && !s.transfer.judgedAt.IsZero() }
 

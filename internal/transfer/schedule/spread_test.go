@@ -286,6 +286,18 @@ func TestAVersionPreemptsAStageAtOnce(t *testing.T) {
 	c.expect(stage.Done() && c.passedOver() == 0 && len(to(c.originNode, c.asked)) == 0, "the stage didn't go on as before")
 }
 
+func TestAPushPreemptsAStageAtOnce(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	stage := c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now)
+	c.play(stage, 2*time.Second)
+	c.ExpectPush(time.Second, c.now)
+	c.asked = nil
+	c.play(stage, time.Second)
+	c.expect(len(c.asked)+len(c.requests) == 0, "it made %d requests, and %d ran on", len(c.asked), len(c.requests))
+	c.play(stage, time.Minute)
+	c.expect(stage.Done() && c.passedOver() == 0 && len(to(c.originNode, c.asked)) == 0, "the stage didn't go on as before")
+}
+
 func TestAStarvedStageDoesNotSendAVersionToTheOrigin(t *testing.T) {
 	c := newCell(t, 0, 0)
 	c.rates[c.originNode] = 0

@@ -145,6 +145,7 @@ func (a *arrival) await() bool {
 	defer ticker.Stop()
 	pool := a.receiver.pool
 	for link := pool.Rate(); ; {
+		pool.ExpectPush(demand.Tick)
 		select {
 		case <-a.enough:
 			return true
