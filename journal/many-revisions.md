@@ -14,6 +14,9 @@ The runs below shared three cores of a busy machine with their load, so CPU time
 
 A lone job's CPU time includes the clean-up after the crowd that went before it, and in the last row varied from 6.6 to 16 ms with no trend. In the crowd a job cost 3.4 ms at the start and 3.3 at the end.
 
+A last run, with every change, was noisier. Its lone jobs took 237 ms at the start, 10 to 23 ms up to 80,000, and then 150 and 79 ms; other programs' syncs on that disk are the likely cause, which was not checked. A job after 45 idle seconds took 16 ms.
+Its crowd cost 3.8 ms a job at the start and 3.1 at the end, and it peaked at 732 MiB. So the wall time at 100,000 has yet to be taken on a quiet machine.
+
 On eight idle AMD EPYC cores, in three alternating runs to 12,000 jobs, a lone job went from 6.2 to 7.5 ms, 7.6 to 8.1, and 7.1 to 7.4. Before, it went from 6.5 to 22.9 ms, and two of those runs didn't end in their 42 s.
 
 ## What cost
