@@ -2,13 +2,8 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 )
@@ -42,7 +37,7 @@ func (s *slipway) restart(ctx context.Context) error {
 // coldCache evicts the mirror's files, and no others, from the page cache.
 func (s *slipway) coldCache(ctx context.Context) error {
 	s.mirror.Stop(stopGrace)
-	if err := eachFile(s.mirror.Data, evict); err != nil {
+	if err := s.mirror.Evict(); err != nil {
 		return err
 	}
 	started, err := s.revive(ctx, s.mirror)
@@ -66,15 +61,6 @@ func (s *slipway) coldCache(ctx context.Context) error {
 		s.report("cold-cache update", []cost{updated})
 	}
 	return err
-}
-
-func evict(path string, _ fs.DirEntry) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
 // history publishes small changes until the mirror retains 576 versions. The

@@ -166,7 +166,7 @@ func (m *slowMirror) change(ctx context.Context, name string, count int, size in
 	if _, err := m.publishStream(ctx, slices.Values(files)); err != nil {
 		return nil, err
 	}
-	if err := eachFile(m.mirror.Data, evict); err != nil {
+	if err := m.mirror.Evict(); err != nil {
 		return nil, err
 	}
 	err := m.timeSlowly(name, 1, func() error {
@@ -198,7 +198,7 @@ func (m *slowMirror) takeDown(ctx context.Context, file standin.File) error {
 	if holder < 0 {
 		return fmt.Errorf("no pack has %s", file.Path)
 	}
-	if err := eachFile(m.mirror.Data, evict); err != nil {
+	if err := m.mirror.Evict(); err != nil {
 		return err
 	}
 	return m.timeSlowly("slow-update takedown", 1, func() error {
