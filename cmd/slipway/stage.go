@@ -84,7 +84,7 @@ it lands, but anyone can then fetch its files by hash: this ends an embargo.`,
 					return err
 				}
 				stage.Spreading = true
-				return printResult(cmd, stage, fmt.Sprintf("%s is spreading, which ends any embargo: whoever runs a mirror can read its files", stage.Name))
+				return printResult(cmd, stage, fmt.Sprintf("%s is spreading, which ends any embargo: whoever runs a mirror can read its files and their paths", stage.Name))
 			})
 		},
 	}

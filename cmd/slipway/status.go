@@ -110,6 +110,7 @@ func describeStatus(s admin.Status) string {
 	}
 	for _, stage := range s.Stages {
 		row(fmt.Sprintf("stage %s@%d, of %s, is %s", stage.Name, stage.Revision, units.Bytes(stage.Size), stage))
+		row("  " + stage.Advice())
 	}
 	for _, problem := range s.Problems {
 		row("problem: " + problem)

@@ -70,6 +70,11 @@ func (d *draft) decide(ctx context.Context, head sequencer.Head, stamp int64) er
 
 // build is decide without the proof that the store has the tree's content.
 func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (err error) {
+	if d.followRehearsal(ctx, head); d.rehearsal == nil {
+		if err := d.updateLanding(ctx); err != nil { // in case it has just lost one
+			return err
+		}
+	}
 	on := d.keep(head)
 	d.on = &on
 	d.outdated = false
@@ -121,6 +126,7 @@ func describeRefusal(err error) *control.Failure {
 // rebase is decide by way of [commit.Commit.Rebase].
 func (d *draft) rebase(ctx context.Context, head sequencer.Head, stamp int64) error {
 	defer d.activity.begin()()
+	d.followRehearsal(ctx, head)
 	result, err := d.judge.Rebase(ctx, d.result, d.keep(head), stamp)
 	if err != nil {
 		return err

@@ -53,10 +53,12 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 	p.embargoChecked = true
 	guard := p.embargoGuard()
 	if p.landing != nil {
-		if err := guard.checkBorrowed(ctx, p.landing.StageRevision, "published"); err != nil {
+		guard.landing = p.landing.StageRevision
+	}
+	if p.landing != nil && !p.replica.stages().Find(p.landing.Name).IsPreparedAt(p.landing.Revision) { // or else its files are public
+		if err := p.embargoGuard().checkBorrowed(ctx, p.landing.StageRevision, "published"); err != nil {
 			return err
 		}
-		guard.landing = p.landing.StageRevision
 	}
 	if guard.allows(string(p.Scope)) {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
+	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -20,10 +21,16 @@ func (p *publication) updateLanding(ctx context.Context) error {
 	if err := p.readTakeOuts(ctx); err != nil {
 		return err
 	}
-	if p.Overwrite || (p.Intent != nil && p.Intent.OverwriteStaged) {
+	if p.overwritesStaged() || p.rehearsal != nil { // which any revert of its paths would end
 		return nil
 	}
-	return p.readReverts(ctx)
+	reverted, err := p.readReverts(ctx, p.staged)
+	p.draft.outdated = p.draft.outdated || reverted
+	return err
+}
+
+func (p *publication) overwritesStaged() bool {
+	return p.Overwrite || (p.Intent != nil && p.Intent.OverwriteStaged)
 }
 
 // readTakeOuts brings a landing up to date with the revisions that stay staged, since builders go on adding them.
@@ -37,23 +44,24 @@ func (p *publication) readTakeOuts(ctx context.Context) error {
 	}
 	defer release()
 	takesOut, err := p.staged.ReadLater(ctx, now)
-	p.draft.outdated = p.draft.outdated || takesOut
+	if takesOut {
+		p.draft.outdated, p.rehearsal = true, nil
+	}
 	return err
 }
 
-func (p *publication) readReverts(ctx context.Context) error {
+func (p *publication) readReverts(ctx context.Context, staged stage.Landing) (reverted bool, _ error) {
 	current := p.replica.record()
 	release, err := p.replica.recordRefs.Keep(current.Tree)
 	defer release()
 	if err != nil {
-		return err
+		return false, err
 	}
-	reverted, err := p.staged.ReadReverts(ctx, current)
+	reverted, err = staged.ReadReverts(ctx, current)
 	if errors.Is(err, fail.ErrCorrupt) {
-		return awaitRepair(err)
+		return false, awaitRepair(err)
 	}
-	p.draft.outdated = p.draft.outdated || reverted
-	return err
+	return reverted, err
 }
 
 // awaitDeletions postpones a landing that brings back a file which an uncommitted version deletes. That may be a revert.

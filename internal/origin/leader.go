@@ -32,6 +32,8 @@ type leaderState struct {
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
 	stages       stageQueues
+	preparer     *preparer
+	readAhead    *readAhead
 	placement    placement
 }
 
@@ -126,6 +128,8 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 		announcer:   newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
 		uploads:     newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
 	}
+	leader.preparer = &preparer{publishService: l.publishes, leader: leader, stages: map[string]preparation{}}
+	leader.readAhead = &readAhead{publishService: l.publishes, leader: leader, stages: map[string]stageReadings{}}
 	l.gateway.leader.Store(leader) // callers are admitted from here on
 	defer l.gateway.leader.CompareAndSwap(leader, nil)
 
@@ -137,6 +141,8 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	duties.Go(func() { l.keepSurveying(ctx) })
 	duties.Go(func() { l.returner.run(leader) })
 	duties.Go(func() { l.publishes.keepPreviewsCurrent(leader) })
+	duties.Go(func() { leader.preparer.run(ctx) })
+	duties.Go(func() { leader.readAhead.run(ctx) })
 	duties.Go(func() { l.succession.WatchLinks(ctx) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })

@@ -37,6 +37,10 @@ func (d *draft) listFewPaths(ctx context.Context) error {
 	if !d.paths.list.IsZero() || d.paths.packed != nil || d.replica.clusterVersion() < state.Version8 {
 		return nil
 	}
+	if d.result.IsOnlyRehearsed() && !d.rehearsal.list.IsZero() {
+		d.paths = changedPaths{list: d.rehearsal.list}
+		return nil
+	}
 	few, fit, err := record.FewPaths(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree())
 	d.paths = changedPaths{few: few, many: !fit}
 	return d.doWithoutList(ctx, err)
@@ -51,19 +55,23 @@ func (d *draft) listManyPaths(ctx context.Context) error {
 }
 
 func (d *draft) writeList(ctx context.Context) error {
-	var unsent []object.ID
-	w := newNodeWriter(ctx, d.replica.store, d.compressors, func(o object.Object) error {
+	list, unsent, err := d.writePathList(ctx, d.result.On.Tree, d.tree())
+	if err == nil {
+		d.paths = changedPaths{list: list, unsent: unsent}
+	}
+	return err
+}
+
+// writePathList stores the paths at which two trees differ, and returns the first of the list's objects too.
+func (p *publication) writePathList(ctx context.Context, before, after object.ID) (list object.ID, unsent []object.ID, err error) {
+	w := newNodeWriter(ctx, p.replica.store, p.compressors, func(o object.Object) error {
 		if len(unsent) < replication.PushNodes {
 			unsent = append(unsent, o.ID)
 		}
 		return nil
 	})
-	list, err := record.WriteList(ctx, d.replica.store.Nodes(), d.result.On.Tree, d.tree(), w.Put)
-	if err := cmp.Or(w.Close(), err); err != nil {
-		return err
-	}
-	d.paths = changedPaths{list: list, unsent: unsent}
-	return nil
+	list, err = record.WriteList(ctx, p.replica.store.Nodes(), before, after, w.Put)
+	return list, unsent, cmp.Or(w.Close(), err)
 }
 
 // storeList makes a long list durable here and on a quorum, so that its entry won't hold up the log.

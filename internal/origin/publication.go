@@ -51,8 +51,9 @@ type publication struct {
 	stagedBefore   control.PathList // see [publication.noteStagedBefore]
 
 	// These are nil unless it lands a stage.
-	landing *state.Landing
-	staged  stage.Landing
+	landing   *state.Landing
+	staged    stage.Landing
+	rehearsal *rehearsal // also if the stage is small, or must be judged in full
 
 	segments uint64 // see [pastRequest]
 

@@ -27,7 +27,7 @@ type treeChange struct {
 
 // readBack fails unless this node holds sound the files that some changes bring. It passes over
 // those that a grant doesn't cover or a takedown has erased, which the rules refuse.
-func (r *replica) readBack(ctx context.Context, grant control.Grant, changes func(context.Context) changeSeq) error {
+func (r *replica) readBack(ctx context.Context, grant control.Grant, pace pace, changes func(context.Context) changeSeq) error {
 	brings := func(c manifest.Change) bool {
 		ref, hasContent := c.New.Ref()
 		return c.New.Kind == manifest.File && hasContent && !r.store.Withdrawn(ref) && commit.MayRead(grant, c)
@@ -40,7 +40,7 @@ func (r *replica) readBack(ctx context.Context, grant control.Grant, changes fun
 			}
 		}
 	}
-	if err := stored.ReadFiles(ctx, files, filecheck.FilesAtOnce()); err != nil {
+	if err := stored.ReadFiles(ctx, files, pace.filesAtOnce()); err != nil {
 		return err
 	}
 	if damaged, _ := r.store.Damaged(); len(damaged) == 0 {
@@ -63,7 +63,7 @@ func (r *replica) readBack(ctx context.Context, grant control.Grant, changes fun
 
 func (s *publishService) readBackChange(ctx context.Context, change treeChange) error {
 	defer s.activity.begin()()
-	return s.replica.readBack(ctx, control.Grant{}, func(ctx context.Context) changeSeq {
+	return s.replica.readBack(ctx, control.Grant{}, flatOut, func(ctx context.Context) changeSeq {
 		return manifest.Diff(ctx, commit.Retained(s.replica.store.Nodes()), change.From, change.To)
 	})
 }

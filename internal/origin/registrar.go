@@ -152,10 +152,11 @@ func (r *registrar) view(ctx context.Context) (fleet.View, error) {
 }
 
 // serveView answers a fleetCall.
-func (r *registrar) serveView(context.Context, control.Caller, control.None) (fleet.View, error) {
+func (r *registrar) serveView(ctx context.Context, _ control.Caller, _ control.None) (fleet.View, error) {
 	leader := r.gateway.leader.Load()
 	if leader == nil {
 		return fleet.View{}, errors.New("the origin has no leader")
 	}
-	return leader.register.View(time.Now()).WithStages(r.replica.stages().Spreading()), nil
+	preparing := leader.preparing(ctx) // first, so that no stage seems ready without its prepared tree
+	return leader.register.View(time.Now()).WithStages(r.replica.stages().Spreading(), preparing), nil
 }

@@ -2,8 +2,11 @@ package origin
 
 import (
 	"context"
+	"runtime"
+	"slices"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -18,6 +21,25 @@ const checkStageCall control.Call[stageCheck, control.None] = "/v1/peer/check-st
 type stageCheck struct {
 	Tree      object.ID `json:"tree"`
 	Revisions []uint64  `json:"revisions"`
+	Pace      pace      `json:"pace,omitempty"`
+}
+
+// maxChecked is how many revisions fit in one call.
+const maxChecked = 50_000
+
+// A pace says how much of the disk and the cores a reading may take.
+type pace int
+
+const (
+	flatOut pace = iota
+	behindOthers
+)
+
+func (p pace) filesAtOnce() int {
+	if p == behindOthers {
+		return max(1, runtime.GOMAXPROCS(0)/4)
+	}
+	return filecheck.FilesAtOnce()
 }
 
 // The stageChecker keeps a damaged file out of the head, where it would stop every mirror. A stage may lie
@@ -34,9 +56,9 @@ func newStageChecker(r *replica, a *activity, scratch string) *stageChecker {
 
 // check fails unless this node holds sound the files that a stage would land. It passes over those that a
 // grant doesn't cover or a takedown has erased, which the rules refuse. The caller keeps the stage's tree.
-func (c *stageChecker) check(ctx context.Context, found state.Stage, grant control.Grant) error {
+func (c *stageChecker) check(ctx context.Context, found state.Stage, grant control.Grant, pace pace) error {
 	defer c.activity.begin()()
-	return c.replica.readBack(ctx, grant, func(ctx context.Context) changeSeq { return c.objects.Changes(ctx, found) })
+	return c.replica.readBack(ctx, grant, pace, func(ctx context.Context) changeSeq { return c.objects.Changes(ctx, found) })
 }
 
 // serve answers a [checkStageCall].
@@ -51,14 +73,20 @@ func (c *stageChecker) serve(ctx context.Context, from control.Caller, asked sta
 	for _, number := range asked.Revisions {
 		found.Revisions = append(found.Revisions, state.Revision{Number: number})
 	}
-	return control.None{}, c.check(ctx, found, control.Grant{})
+	return control.None{}, c.check(ctx, found, control.Grant{}, asked.Pace)
 }
 
 // checkSoundOnMajority fails unless this node and enough followers hold a stage's files sound.
-func (p *publication) checkSoundOnMajority(ctx context.Context, found state.Stage) error {
-	asked := stageCheck{Tree: found.Tree}
-	for _, r := range found.Revisions {
-		asked.Revisions = append(asked.Revisions, r.Number)
+func (p *publication) checkSoundOnMajority(ctx context.Context, found state.Stage, pace pace) error {
+	for some := range slices.Chunk(found.Revisions, maxChecked) {
+		part, asked := found, stageCheck{Tree: found.Tree, Pace: pace}
+		part.Revisions = some
+		for _, r := range some {
+			asked.Revisions = append(asked.Revisions, r.Number)
+		}
+		if err := checkOnMajority(ctx, p, checkStageCall, asked, func() error { return p.stageChecker.check(ctx, part, p.grant, pace) }); err != nil {
+			return err
+		}
 	}
-	return checkOnMajority(ctx, p, checkStageCall, asked, func() error { return p.stageChecker.check(ctx, found, p.grant) })
+	return nil
 }

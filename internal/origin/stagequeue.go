@@ -309,13 +309,9 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 		if err := cmp.Or(w.Close(), err); err != nil {
 			return state.Result{Err: err}
 		}
-		var sending errgroup.Group
-		sending.Go(func() error {
-			return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, to.Tree, g.unsent, staging.Takedowns)
-		})
-		release, err := g.replica.stageRefs.Keep(to.Tree)
+		release, err := g.store(ctx, to.Tree)
 		defer release()
-		if err := cmp.Or(err, sending.Wait()); err != nil {
+		if err != nil {
 			return state.Result{Err: err}
 		}
 		staging.To = to
@@ -325,4 +321,14 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 		g.preview.Of = stage.ExtentOf(current, len(g.revisions))
 	}
 	return result
+}
+
+// store makes a stage's tree durable here and on a quorum, and keeps it until release.
+func (g *stageGroup) store(ctx context.Context, tree object.ID) (release func(), _ error) {
+	var sending errgroup.Group
+	sending.Go(func() error {
+		return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, tree, g.unsent, g.head.Takedowns.Serial)
+	})
+	release, err := g.replica.stageRefs.Keep(tree)
+	return release, cmp.Or(err, sending.Wait())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -159,7 +160,10 @@ func (p *publication) openLanding(ctx context.Context) error {
 	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
 		return err
 	}
-	return p.checkSoundOnMajority(ctx, found)
+	var rehearsing sync.WaitGroup
+	defer rehearsing.Wait()
+	rehearsing.Go(func() { p.openRehearsal(ctx, found) })
+	return p.checkSoundOnMajority(ctx, p.leader.readAhead.unread(found), flatOut)
 }
 
 // listStages serves [control.ListStages].

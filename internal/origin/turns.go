@@ -89,8 +89,8 @@ func (c *contender) submit(ctx context.Context) (<-chan state.Result, error) {
 		return nil, err
 	}
 	defer release()
-	// Only the log knows which folders have ever been filled.
-	turn, err := c.gateway.sequencer.Take(ctx, c.KeepTimes)
+	// Only the log knows which folders have ever been filled, and has each version that a rehearsal must be carried over.
+	turn, err := c.gateway.sequencer.Take(ctx, c.KeepTimes || c.rehearsal != nil)
 	if err != nil {
 		return nil, err
 	}

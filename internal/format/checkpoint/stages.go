@@ -15,8 +15,10 @@ type Stage struct {
 	Name     string `json:"name"`
 	Revision uint64 `json:"revision"`
 	// Content is a tree that has the stage's files under numbers, in place of their paths.
-	Content object.ID `json:"-"`
-	Size    uint64    `json:"size"`
+	// Once the stage has been prepared, it has the tree of the version that would land them.
+	Content  object.ID `json:"-"`
+	Size     uint64    `json:"size"`
+	Prepared bool      `json:"prepared,omitempty"`
 }
 
 // SetStages replaces the stages that are spreading. They share one record, so one that ends leaves nothing behind.
@@ -24,7 +26,10 @@ func (d *Draft) SetStages(spreading []Stage) {
 	var data []byte
 	for _, s := range spreading {
 		fields := binary.AppendUvarint(binary.AppendUvarint(appendBytes(nil, s.Name), s.Revision), s.Size)
-		data = appendBytes(data, append(fields, s.Content[:]...))
+		if fields = append(fields, s.Content[:]...); s.Prepared {
+			fields = append(fields, 1)
+		}
+		data = appendBytes(data, fields)
 	}
 	d.set(stages.key(), data)
 }
@@ -50,6 +55,7 @@ func (c *Checkpoint) Stages() (spreading []Stage, _ error) {
 		in := reader{data: list.bytes()}
 		s := Stage{Name: string(in.bytes()), Revision: in.number(), Size: in.number()}
 		in.fill(s.Content[:])
+		s.Prepared = len(in.data) > 0 && in.data[0] == 1
 		if in.err != nil || len(spreading) == MaxStages {
 			return nil, fmt.Errorf("the checkpoint's stages: %w", errMalformed)
 		}

@@ -21,7 +21,7 @@ type Order struct {
 	ID     uint64    `json:"id"`     // from 1 up
 	File   object.ID `json:"sha256"` // of the whole file
 	Reason string    `json:"reason"`
-	// Stamp is the newest version's, when the order was given. Entries up to it
+	// Stamp is the newest version's or prepared stage's, when the order was given. Entries up to it
 	// have lost their content, unless it is restored. A later one was published after a lift.
 	Stamp int64 `json:"stamp"`
 	// Lifted means that the bytes may be published again.

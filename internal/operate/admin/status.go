@@ -123,8 +123,8 @@ func (g *Goal) unmet(s Status) error {
 		g.Observe(s)
 	}
 	what := fmt.Sprint("version ", g.Version)
+	view, spreading := s.Stage(g.Stage.Name)
 	if g.Stage.Name != "" {
-		view, spreading := s.Stage(g.Stage.Name)
 		if !spreading {
 			return fmt.Errorf(`no stage %q is spreading; check its name with "slipway stage", and start it with "slipway stage spread"`, g.Stage.Name)
 		}
@@ -148,7 +148,7 @@ func (g *Goal) unmet(s Status) error {
 			left += m.Left
 		case m.Withheld:
 			lacking = append(lacking, m.Name+" (which offers no version)")
-		case stage.Held < g.Stage.Revision:
+		case stage.Held < g.Stage.Revision, !stage.Holds(view.Stage):
 			lacking = append(lacking, m.Name)
 			left += m.Left + stage.Left
 		default:
@@ -164,6 +164,9 @@ func (g *Goal) unmet(s Status) error {
 	met := holding == running
 	if g.Fraction > 0 {
 		met = float64(holding)/float64(known) >= g.Fraction
+	}
+	if met && holding > 0 && view.Preparing > 0 {
+		return fmt.Errorf("the origin has been preparing the landing of %s for %v", what, view.Preparing)
 	}
 	if met && holding > 0 {
 		return nil

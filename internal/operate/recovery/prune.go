@@ -106,7 +106,7 @@ func (s *salvage) assess(ctx context.Context, p plan.Plan, tree object.ID, cause
 	if len(lost) == 0 || len(whole.Revisions) == 0 {
 		return damage, nil
 	}
-	whole.Tree = rest.Tree
+	whole.Tree, whole.Prepared = rest.Tree, state.Preparation{}
 	damage.WholeRevisions = map[uint64]bool{}
 	for _, r := range whole.Revisions {
 		damage.WholeRevisions[r.Number] = true

@@ -111,7 +111,13 @@ type Result struct {
 
 	links       Links
 	indexes     *indexguard.Step // nil for a stage
+	namesHold   bool             // of a rehearsal: its indexes need no other change
 	transaction *transaction     // that passed it
+}
+
+// IsOnlyRehearsed reports whether it has a rehearsal's changes, and no others.
+func (r Result) IsOnlyRehearsed() bool {
+	return r.transaction != nil && r.transaction.isOnlyRehearsed()
 }
 
 // IsNoOp reports whether there was nothing to change.
@@ -151,6 +157,8 @@ type Commit struct {
 	Request
 	// InTurn says that other publishes wait meanwhile. Slow work on indexes then fails with [ErrSlow].
 	InTurn bool
+	// Rehearsal, unless nil, is that of Staged on the head which the request is next applied to, or carried to.
+	Rehearsal *Rehearsal
 
 	store  Store
 	nodes  manifest.Loader
@@ -159,6 +167,8 @@ type Commit struct {
 	deletes pathSet
 	// slowIndexes says that judging its indexes has once taken longer than a turn allows.
 	slowIndexes bool
+	// controlsStage says that the grant has been found to cover all of a rehearsed stage.
+	controlsStage bool
 }
 
 // New prepares a request.
@@ -192,6 +202,7 @@ type transaction struct {
 	before, after manifest.Tree // after is set once all the changes are in
 	withStaged    manifest.Tree // what the request's own changes meet: before, with any stage that it lands
 	stagedCount   uint64        // of its entries
+	rehearsal     *Rehearsal    // the request's, when it began
 	now           int64         // which a stamp may be ahead of
 	rules         []rule
 	exclusions    exclusions
@@ -205,13 +216,17 @@ type transaction struct {
 }
 
 func (c *Commit) try(ctx context.Context, head Head, now, stamp int64, rules []func(*transaction) rule) (*transaction, error) {
-	t := &transaction{Commit: c, Head: head, now: now, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
+	t := &transaction{Commit: c, Head: head, rehearsal: c.Rehearsal, now: now, before: manifest.Tree{Nodes: c.nodes, Root: head.Tree}}
 	t.result = Result{On: head, Stamp: stamp, transaction: t}
 	t.exclusions.transaction = t
 	for _, newRule := range rules {
 		t.rules = append(t.rules, newRule(t))
 	}
 	return t, t.run(ctx)
+}
+
+func (t *transaction) isOnlyRehearsed() bool {
+	return t.rehearsal != nil && t.after.Root == t.withStaged.Root
 }
 
 func (t *transaction) run(ctx context.Context) error {

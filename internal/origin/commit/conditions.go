@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -120,35 +119,81 @@ func (c Condition) refusal(path string) error {
 // stagedConditionsHold makes it a conflict if the head no longer has what a revision relied on. An overwrite
 // doesn't win those: the way on is to stage the change again, where all the rules see it.
 func stagedConditionsHold(t *transaction) rule {
-	if t.Staged == nil {
+	if t.Staged == nil || t.rehearsal != nil {
 		return rule{}
 	}
+	inForce := conditionsByFolder{}
 	return rule{
 		first: func(ctx context.Context) error {
 			if err := t.checkStagedCopies(ctx); err != nil {
 				return err
 			}
-			return t.checkConditions(ctx, func(c Condition) Changes { return t.changesSince(ctx, c) })
+			return t.checkConditions(ctx, inForce)
 		},
-		moved: func(ctx context.Context, m move) error {
-			return t.checkConditions(ctx, func(Condition) Changes { return m.changes(ctx) })
-		},
+		moved: func(ctx context.Context, m move) error { return t.checkConditionsMoved(ctx, inForce, m) },
 	}
 }
 
-func (t *transaction) checkConditions(ctx context.Context, changes func(Condition) Changes) error {
-	var later []Condition
+// conditionsByFolder has each condition under its Folder.
+type conditionsByFolder map[string][]Condition
+
+// over yields those on a path, and on the folders above it.
+func (all conditionsByFolder) over(path string) iter.Seq[Condition] {
+	return func(yield func(Condition) bool) {
+		for ; ; path = manifest.Parent(path) {
+			for _, c := range all[path] {
+				if !yield(c) {
+					return
+				}
+			}
+			if path == "" {
+				return
+			}
+		}
+	}
+}
+
+// checkConditions notes those that count in inForce.
+func (t *transaction) checkConditions(ctx context.Context, inForce conditionsByFolder) error {
 	for c, err := range t.Staged.Conditions(ctx) {
 		if err != nil {
 			return err
 		}
-		if c.Kind == indexed || (c.Kind == wholeSet && !t.overwrittenIn[string(c.Folder)]) || slices.ContainsFunc(later, func(l Condition) bool { return l.replaces(c) }) {
+		folder := string(c.Folder)
+		counts := c.Kind != indexed && (c.Kind != wholeSet || t.overwrittenIn[folder])
+		for later := range inForce.over(folder) {
+			counts = counts && !later.replaces(c)
+		}
+		if !counts {
 			continue
 		}
-		if err := t.checkCondition(ctx, c, changes(c)); err != nil {
+		if err := t.checkCondition(ctx, c, t.changesSince(ctx, c)); err != nil {
 			return err
 		}
-		later = append(later, Condition{Kind: c.Kind, Folder: c.Folder})
+		inForce[folder] = append(inForce[folder], c)
+	}
+	return nil
+}
+
+// checkConditionsMoved checks those in whose folders a move has changed something.
+func (t *transaction) checkConditionsMoved(ctx context.Context, inForce conditionsByFolder, m move) error {
+	if len(inForce) == 0 {
+		return nil
+	}
+	checked := map[uint64]bool{} // by revision
+	for change, err := range m.changes(ctx) {
+		if err != nil {
+			return err
+		}
+		for c := range inForce.over(change.Path) {
+			if checked[c.Revision] {
+				continue
+			}
+			checked[c.Revision] = true
+			if err := t.checkCondition(ctx, c, m.changes(ctx)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -24,6 +24,12 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 		if err != nil {
 			return err
 		}
+		if only, err := t.onlyRehearsedAreBound(ctx, patterns); err != nil {
+			return err
+		} else if only {
+			t.result.Tombstones = t.rehearsal.result.Tombstones
+			return nil
+		}
 		ledger := writeonce.NewLedger(patterns, t.Paths)
 		for c, err := range manifest.Diff(ctx, t.nodes, t.before.Root, t.after.Root) {
 			if err == nil {
@@ -55,6 +61,20 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 		return nil
 	}
 	return rule{last: last, moved: moved}
+}
+
+// onlyRehearsedAreBound reports whether a landing's own changes, such as new indexes, are nothing to the patterns.
+func (t *transaction) onlyRehearsedAreBound(ctx context.Context, patterns writeonce.Patterns) (bool, error) {
+	if t.rehearsal == nil {
+		return false, nil
+	}
+	for c, err := range manifest.Diff(ctx, t.nodes, t.withStaged.Root, t.after.Root) {
+		isLink := c.Old.Kind == manifest.Symlink || c.New.Kind == manifest.Symlink
+		if err != nil || isLink || patterns.Binds(c.Path) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // published returns what a changed path holds for readers. A file that is only staged may still be replaced.

@@ -28,7 +28,7 @@ func indexesHold(t *transaction) rule {
 	}
 	return rule{
 		last: t.timed(func(ctx context.Context) error {
-			step, err := t.store.Indexes().Compare(ctx, t.indexSource(), t.before.Root, t.after.Root)
+			step, err := t.compareIndexes(ctx)
 			if err != nil {
 				return err
 			}
@@ -46,10 +46,44 @@ func indexesHold(t *transaction) rule {
 			if t.AllowMissing {
 				return step.ReadNew(ctx)
 			}
+			if t.isOnlyRehearsed() && t.rehearsal.result.namesHold {
+				return nil
+			}
 			return step.CheckNames(ctx)
 		}),
 		moved: func(ctx context.Context, m move) error {
 			return t.timed(func(ctx context.Context) error { return t.carryIndexes(ctx, m) })(ctx)
+		},
+	}
+}
+
+func (t *transaction) compareIndexes(ctx context.Context) (*indexguard.Step, error) {
+	if t.rehearsal != nil {
+		return t.rehearsal.result.indexes.Then(ctx, t.indexSource(), t.after.Root)
+	}
+	return t.store.Indexes().Compare(ctx, t.indexSource(), t.before.Root, t.after.Root)
+}
+
+// indexesAreRead is a rehearsal's part of [indexesHold]. It refuses nothing, since the landing may bring the right indexes.
+func indexesAreRead(t *transaction) rule {
+	return rule{
+		last: func(ctx context.Context) (err error) {
+			r := &t.result
+			if r.indexes, err = t.compareIndexes(ctx); err == nil {
+				r.indexes.Delayed = true
+				r.namesHold = r.indexes.CheckNames(ctx) == nil
+			}
+			return err
+		},
+		moved: func(ctx context.Context, m move) error {
+			r := m.result
+			step, err := r.indexes.Carry(ctx, m.to.Root, m.after.Root, r.namesHold)
+			if err != nil && r.namesHold {
+				r.namesHold = false
+				step, err = r.indexes.Carry(ctx, m.to.Root, m.after.Root, false)
+			}
+			r.indexes = step
+			return err
 		},
 	}
 }

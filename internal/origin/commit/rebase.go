@@ -16,7 +16,19 @@ import (
 //
 // The work follows that difference, and not the request, unless the result is [Result.Overtaken].
 // Its entries then need a new stamp, which is now or later.
-func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ Result, err error) {
+func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (Result, error) {
+	if r.transaction.rehearsal != nil && c.Rehearsal == nil { // which alone would have checked the stage's paths
+		return Result{}, &manifest.OverlapError{}
+	}
+	r, err := c.graft(ctx, r, head)
+	if err != nil || (!r.Stale(head) && r.Added+r.Changed+r.Deleted > 0) {
+		return r, err
+	}
+	return c.restamp(ctx, r, now)
+}
+
+// graft is Rebase without the new stamp.
+func (c *Commit) graft(ctx context.Context, r Result, head Head) (_ Result, err error) {
 	if !head.sameOrders(r.On) {
 		return Result{}, &manifest.OverlapError{}
 	}
@@ -38,21 +50,23 @@ func (c *Commit) Rebase(ctx context.Context, r Result, head Head, now int64) (_ 
 	}
 	r.Added -= madeByBoth
 	r.On = head
-	if !r.Stale(head) && r.Added+r.Changed+r.Deleted > 0 {
-		return r, nil
-	}
-	return c.restamp(ctx, r, now)
+	return r, nil
 }
 
 // Stale reports whether a head has reached the result's stamp.
 func (r Result) Stale(head Head) bool { return r.Stamp <= head.Stamp }
 
-// restamp makes a result's changes again, under no rule but that for stamps.
+// restamp makes a result's changes again, under no rule but that for stamps. Those that were rehearsed stay as they are.
 func (c *Commit) restamp(ctx context.Context, r Result, now int64) (Result, error) {
+	beneath := r.On.Tree
+	if c.Rehearsal != nil {
+		beneath = c.Rehearsal.Root().Tree
+	}
 	replay := New(c.store, Request{
 		Request: control.Request{Overwrite: true, KeepTimes: c.KeepTimes},
-		Changes: func(ctx context.Context) Changes { return manifest.Diff(ctx, c.nodes, r.On.Tree, r.Root.Tree) },
+		Changes: func(ctx context.Context) Changes { return manifest.Diff(ctx, c.nodes, beneath, r.Root.Tree) },
 	})
+	replay.Rehearsal = c.Rehearsal
 	t, err := replay.withStamp(ctx, r.On, now, []func(*transaction) rule{timesRise})
 	if err != nil {
 		return Result{}, err

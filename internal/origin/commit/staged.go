@@ -15,6 +15,9 @@ import (
 // judge by what a user meant, and they did so when each change was staged. So an overwrite wins only at the
 // paths that the stage names, and takes away nothing else that the head has gained.
 func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, err error) {
+	if t.rehearsal != nil {
+		return t.applyRehearsed(ctx)
+	}
 	if t.Staged == nil {
 		return manifest.Result{Root: manifest.Entry{Tree: t.before.Root, Count: t.Count}}, nil
 	}
@@ -117,20 +120,30 @@ func (t *transaction) expectedBy(ctx context.Context, c manifest.Change) (manife
 // countStaged adds a stage's changes to the result's totals, in which no path counts twice.
 func (t *transaction) countStaged(ctx context.Context, staged manifest.Result) error {
 	totals := &t.result.Result
-	switch t.withStaged.Root {
-	case t.before.Root:
-		return nil
-	case t.after.Root:
-		*totals = staged
+	if t.withStaged.Root == t.before.Root {
 		return nil
 	}
-	*totals = manifest.Result{Root: totals.Root}
-	for c, err := range manifest.Diff(ctx, t.nodes, t.before.Root, t.after.Root) {
+	staged.Root = totals.Root
+	var recounted manifest.Result // what the stage had done to the paths that the request changes too
+	for c, err := range manifest.Diff(ctx, t.nodes, t.withStaged.Root, t.after.Root) {
 		if err != nil {
 			return err
 		}
-		totals.Count(c.Old, c.New)
+		published, err := t.before.Find(ctx, c.Path)
+		if err != nil {
+			return err
+		}
+		if !published.Same(c.Old) {
+			recounted.Count(published, c.Old)
+		}
+		if !published.Same(c.New) {
+			staged.Count(published, c.New)
+		}
 	}
+	*totals = staged
+	totals.Added -= recounted.Added
+	totals.Changed -= recounted.Changed
+	totals.Deleted -= recounted.Deleted
 	return nil
 }
 

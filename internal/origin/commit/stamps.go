@@ -25,13 +25,28 @@ var errStampTaken = errors.New("the head's stamp can't be shared")
 
 // withStamp runs a transaction under the first stamp that it may have, at or after now.
 func (c *Commit) withStamp(ctx context.Context, head Head, now int64, rules []func(*transaction) rule) (*transaction, error) {
+	if c.Rehearsal != nil {
+		return c.try(ctx, head, now, max(head.NextStamp(now), c.Rehearsal.result.Stamp), rules)
+	}
 	if now <= head.Stamp && head.mayShareStamp() {
 		t, err := c.try(ctx, head, now, head.Stamp, rules)
 		if !errors.Is(err, errStampTaken) {
 			return t, err
 		}
 	}
-	return c.try(ctx, head, now, max(now, head.Stamp+1), rules)
+	if c.Stage != "" { // whose preview must not get past the next takedown
+		return c.try(ctx, head, now, max(now, head.Stamp+1), rules)
+	}
+	return c.try(ctx, head, now, head.NextStamp(now), rules)
+}
+
+// NextStamp returns the first, at or after now, that is past the head's and past every takedown's.
+func (h Head) NextStamp(now int64) int64 {
+	stamp := max(now, h.Stamp+1)
+	for _, order := range h.Takedowns.Orders {
+		stamp = max(stamp, order.Stamp+1)
+	}
+	return stamp
 }
 
 // mayShareStamp is false after a takedown, which withdraws every entry up to its stamp for good.
@@ -70,6 +85,9 @@ func (l *Links) requireFiles(ctx context.Context, tree manifest.Tree, skip int) 
 
 // timesRise fails with errStampTaken if a path that has the head's stamp would change under that same stamp.
 func timesRise(t *transaction) rule {
+	if t.rehearsal != nil { // it has a stamp of its own, and leaves its links unknown
+		return rule{}
+	}
 	shared := t.result.Stamp == t.Stamp
 	links := &t.result.links
 	links.Known = true

@@ -14,6 +14,8 @@ import (
 type StageProgress struct {
 	// Held is the last revision that it has had whole.
 	Held uint64 `json:"held,omitempty"`
+	// Unprepared says that it had that revision without its landing's manifests.
+	Unprepared bool `json:"unprepared,omitempty"`
 	// Left is how many bytes it lacks of a later one, and Rate how fast they come.
 	Left   uint64     `json:"left,omitempty"`
 	Rate   units.Rate `json:"rate,omitempty"`
@@ -39,10 +41,15 @@ func boundedStages(reported map[string]StageProgress) map[string]StageProgress {
 // A StageView is how far a stage has spread.
 type StageView struct {
 	checkpoint.Stage
+	// Preparing is how long the origin has been doing the work of its landing ahead, or zero if it isn't.
+	Preparing time.Duration `json:"preparing,omitempty"`
 	// Of all the Mirrors, so many are running and hold it, and so many have no room for it.
 	Mirrors int `json:"mirrors"`
 	Holding int `json:"holding"`
 	NoRoom  int `json:"no_room,omitempty"`
+	// Behind are the running mirrors that don't hold it, and BehindShare their part of the capacity that readers are offered.
+	Behind      int     `json:"behind"`
+	BehindShare float64 `json:"behind_share"`
 	// Done is the share of its bytes that the running mirrors have.
 	Done float64 `json:"done"`
 	// MostIn and AllIn are when nine in ten and all of the running mirrors with room should hold it. Zero is now, or unknown.
@@ -50,12 +57,34 @@ type StageView struct {
 	AllIn  time.Duration `json:"all_in,omitempty"`
 }
 
-// WithStages returns the view with the progress of some stages.
-func (v View) WithStages(spreading []checkpoint.Stage) View {
+// WithStages returns the view with the progress of some stages, and their [StageView.Preparing] by name.
+func (v View) WithStages(spreading []checkpoint.Stage, preparing map[string]time.Duration) View {
 	for _, stage := range spreading {
-		v.Stages = append(v.Stages, v.summarize(stage))
+		sum := v.summarize(stage)
+		sum.Preparing = preparing[stage.Name]
+		v.Stages = append(v.Stages, sum)
 	}
 	return v
+}
+
+// Holds reports whether the mirror has all that is spreading of a stage.
+func (p StageProgress) Holds(stage checkpoint.Stage) bool {
+	return p.Held >= stage.Revision && (!stage.Prepared || !p.Unprepared)
+}
+
+// WidelyHeld returns the last revision of a stage that at least half of the listed mirrors hold, or 0.
+func (v View) WidelyHeld(stage string) uint64 {
+	var held []uint64
+	for _, m := range v.Mirrors {
+		if m.Alive && m.Listed {
+			held = append(held, m.Stages[stage].Held)
+		}
+	}
+	if len(held) == 0 {
+		return 0
+	}
+	slices.Sort(held)
+	return held[len(held)/2]
 }
 
 // Stage returns the view of a stage, if it is spreading.
@@ -73,10 +102,16 @@ const unknownWait = 365 * 24 * time.Hour
 func (v View) summarize(stage checkpoint.Stage) StageView {
 	sum := StageView{Stage: stage, Mirrors: len(v.Mirrors) + v.Unheard}
 	var waits []time.Duration
+	var capacity, capacityBehind units.Rate
 	for _, m := range v.Mirrors {
+		capacity += m.Weight
+		if m.Alive && !m.Stages[stage.Name].Holds(stage) {
+			sum.Behind++
+			capacityBehind += m.Weight
+		}
 		switch p := m.Stages[stage.Name]; {
 		case !m.Alive:
-		case p.Held >= stage.Revision:
+		case p.Holds(stage):
 			sum.Holding++
 			sum.Done++
 			waits = append(waits, 0)
@@ -90,6 +125,7 @@ func (v View) summarize(stage checkpoint.Stage) StageView {
 			waits = append(waits, time.Duration(seconds)*time.Second)
 		}
 	}
+	sum.BehindShare = float64(capacityBehind) / float64(max(capacity, 1))
 	if len(waits) == 0 {
 		return sum
 	}
@@ -116,4 +152,36 @@ func (s StageView) String() string {
 		text += fmt.Sprintf("; no room on %d", s.NoRoom)
 	}
 	return text
+}
+
+// Advice says what would happen if the stage landed now.
+func (s StageView) Advice() string {
+	var text string
+	switch {
+	case s.Behind > 0:
+		text = fmt.Sprintf("landing it now would leave %d of the %d running mirrors behind, with %.0f%% of the readers' capacity, %s",
+			s.Behind, s.Behind+s.Holding, math.Ceil(100*s.BehindShare), s.howLongBehind())
+	case s.Preparing == 0:
+		return "it can land now, and would leave no running mirror behind"
+	}
+	if s.Preparing > 0 && text != "" {
+		text += "; "
+	}
+	if s.Preparing > 0 {
+		text += "the origin is still preparing its landing, which would be slower until then"
+	}
+	return text
+}
+
+func (s StageView) howLongBehind() string {
+	switch {
+	case s.NoRoom == s.Behind:
+		return "until they have room"
+	case s.AllIn == 0:
+		return "for a time that isn't known yet"
+	case s.NoRoom > 0:
+		return fmt.Sprintf("for up to %v, or until they have room", s.AllIn)
+	default:
+		return fmt.Sprint("for up to ", s.AllIn)
+	}
 }

@@ -44,6 +44,8 @@ type changedNames struct {
 	lost indexfile.Names
 	// lostPackages are the folders in which a file with a package's extension has gone or changed.
 	lostPackages []string
+	// relinksFolder says that a symlink to a folder has come or gone.
+	relinksFolder bool
 }
 
 // moveTo returns the view of another tree. It reads only what differs.
@@ -51,14 +53,22 @@ func (v view) moveTo(ctx context.Context, root object.ID) (view, changedNames, e
 	if root == v.root && !v.incomplete {
 		return v, changedNames{}, nil
 	}
-	m := move{tree: manifest.Tree{Nodes: v.Nodes, Root: root}, marks: v.marks}
+	return v.moveOn(ctx, root, changedNames{})
+}
+
+// moveOn is moveTo for a view that has come from another. The names that it returns include that earlier move's.
+func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) (view, changedNames, error) {
+	m := move{
+		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, marks: v.marks, relinksFolder: earlier.relinksFolder,
+		all: slices.Clone(earlier.all), lost: slices.Clone(earlier.lost), lostPackages: slices.Clone(earlier.lostPackages),
+	}
 	if err := m.takeDiff(ctx, v.root); err != nil {
 		return view{}, changedNames{}, err
 	}
 	if err := m.followSymlinks(ctx); err != nil {
 		return view{}, changedNames{}, err
 	}
-	changes := changedNames{all: indexfile.NewNames(m.all), lost: indexfile.NewNames(m.lost), lostPackages: m.lostPackages}
+	changes := changedNames{all: indexfile.NewNames(m.all), lost: indexfile.NewNames(m.lost), lostPackages: m.lostPackages, relinksFolder: m.relinksFolder}
 	next := view{v.Guard, v.Source, &catalog{root: root, marks: m.marks, layout: v.layout, damage: v.damage}}
 	if !m.movesIndexes && !v.incomplete && !v.primaryNames.Intersects(changes.all) {
 		return next, changes, nil

@@ -125,7 +125,7 @@ func (g *Guard) Compare(ctx context.Context, source Source, before, after object
 
 // Carry follows a step onto another tree, with work that depends only on how that differs from its first.
 // after is that tree with the step's changes. It returns a [Fault] for a name which the two break between them, if names is set.
-// The step that it returns can check all but names.
+// The step that it returns can check all but names, until [Step.Then] has been called.
 func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (*Step, error) {
 	from, _, err := s.before.moveTo(ctx, before)
 	if err != nil {
@@ -139,7 +139,19 @@ func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (
 		return nil, err
 	}
 	to.catalogs.add(after, to.catalog)
-	return &Step{before: from, after: to}, nil
+	return &Step{before: from, after: to, changes: s.changes}, nil
+}
+
+// Then returns the step that goes on from this one's second tree to a third. It reads only how those two differ.
+func (s *Step) Then(ctx context.Context, source Source, after object.ID) (*Step, error) {
+	from, between := s.before, s.after
+	from.Source, between.Source = source, source
+	to, changes, err := between.moveOn(ctx, after, s.changes)
+	if err != nil {
+		return nil, err
+	}
+	to.catalogs.add(after, to.catalog)
+	return &Step{before: from, after: to, changes: changes}, nil
 }
 
 // Restamped returns the step to a tree that differs from its second only in stamps.

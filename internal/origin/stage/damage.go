@@ -11,7 +11,10 @@ import (
 func Without(stage state.Stage, paths []string) state.Stage {
 	lost := map[string]bool{}
 	for _, path := range paths {
-		_, beneath, _ := strings.Cut(path, "/")
+		folder, beneath, _ := strings.Cut(path, "/")
+		if folder == preparedDir { // which can be made again
+			continue
+		}
 		revision, _, _ := strings.Cut(beneath, "/")
 		lost[revision] = true
 	}

@@ -7,7 +7,7 @@
 //	conditions/REVISION  a file, if it has one: its [commit.Condition], in JSON
 //	copies/REVISION      likewise: each [commit.Copied]
 //
-// Mirrors get only the second, which has no path in it. A revision is never rewritten, and which
+// Mirrors get only the second, which has no path in it, until the stage is prepared: see [Objects.Prepare]. A revision is never rewritten, and which
 // of them count is up to the state. So landing or dropping some needs no new tree, and no room.
 package stage
 
@@ -184,7 +184,11 @@ func (o Objects) Extend(ctx context.Context, stage state.Stage, added []Revision
 	if err != nil {
 		return state.StageTrees{}, err
 	}
-	return o.extend(ctx, stage, added, spread, put)
+	trees, err := o.extend(ctx, stage, added, spread, put)
+	if err != nil || stage.Prepared == (state.Preparation{}) {
+		return trees, err
+	}
+	return o.extendPrepared(ctx, stage, trees.Tree, added, put)
 }
 
 func (o Objects) extend(ctx context.Context, stage state.Stage, added []Revision, spread manifest.Entry, put func(object.Object) error) (state.StageTrees, error) {

@@ -67,6 +67,33 @@ type StageTrees struct {
 	Tree object.ID `json:"tree,omitzero"`
 	// Content is the part of Tree that mirrors fetch.
 	Content object.ID `json:"content,omitzero"`
+	// Prepared, unless zero, says that Content has the tree of a landing. It needs [Version8].
+	Prepared Preparation `json:"prepared,omitzero"`
+}
+
+// A Preparation describes the tree that would land a stage's revisions from First to Last.
+type Preparation struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	// The changes were applied to version Base, under Stamp, and then carried over later versions.
+	Base  uint64 `json:"base"`
+	Stamp int64  `json:"stamp"`
+}
+
+// IsPrepared reports whether the stage has the tree that would land just its revisions.
+func (s Stage) IsPrepared() bool { return s.IsPreparedAt(s.Last) }
+
+// IsPreparedAt is IsPrepared for the revisions up to one.
+func (s Stage) IsPreparedAt(last uint64) bool {
+	return len(s.Revisions) > 0 && s.Prepared.First == s.Revisions[0].Number && s.Prepared.Last == last
+}
+
+// latestStamp returns the latest that a prepared tree gives to a file, or 0.
+func (all Stages) latestStamp() (stamp int64) {
+	for _, stage := range all.Open {
+		stamp = max(stamp, stage.Prepared.Stamp)
+	}
+	return stamp
 }
 
 // A Revision is one publish to a stage.
@@ -158,7 +185,7 @@ func (all Stages) Trees() (trees []object.ID) {
 func (all Stages) Spreading() (spreading []checkpoint.Stage) {
 	for _, stage := range all.Open {
 		if stage.Spreading {
-			spreading = append(spreading, checkpoint.Stage{Name: stage.Name, Revision: stage.Last, Content: stage.Content, Size: stage.Size()})
+			spreading = append(spreading, checkpoint.Stage{Name: stage.Name, Revision: stage.Last, Content: stage.Content, Size: stage.Size(), Prepared: stage.IsPrepared()})
 		}
 	}
 	return spreading

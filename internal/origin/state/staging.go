@@ -77,6 +77,9 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 	if stage.Last != g.Last || stage.Tree != g.From || g.Takedowns != s.takedowns.Serial {
 		return Result{Err: ErrStale}
 	}
+	if p := g.To.Prepared; p != stage.Prepared && p.Stamp > max(now.Unix(), s.Head().Stamp)+maxStampLead { // the clock was set back
+		return Result{Err: ErrStale}
+	}
 	for _, a := range g.Additions {
 		_, decided := s.decision(a.By, a.ID, a.Name)
 		if decided || s.missedOldID(a.By, a.ID, a.Name, a.Segments) || (a.Refusal == nil && s.MayPublish(a.By) != nil) {

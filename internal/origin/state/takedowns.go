@@ -67,7 +67,7 @@ func (s *State) addOrder(by credential.Identity, t Takedown) error {
 		return ErrStale
 	}
 	t.Order.ID = uint64(len(s.takedowns.Orders)) + 1
-	t.Order.Stamp = s.Head().Stamp
+	t.Order.Stamp = max(s.Head().Stamp, s.Staged.latestStamp())
 	orders := slices.Concat(s.takedowns.Orders, []trust.Order{t.Order})
 	if t.Replaces != 0 {
 		orders[t.Replaces-1].Lifted = true

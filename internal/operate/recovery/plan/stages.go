@@ -130,8 +130,11 @@ func (d *decision) keepStage(stage state.Stage) (_ state.Stage, questions []Ques
 		if len(stage.Revisions) == 0 {
 			return stage, []Question{p.lose(what)}
 		}
-		questions = append(questions, p.lose(fmt.Sprint("revisions ", lost, " of ", what)))
-		stage.StageTrees, stage.ValidFrom = damage.Rest, stage.Last+1
+		stage.StageTrees = damage.Rest
+		if len(lost) > 0 { // or else only its prepared tree was damaged
+			questions = append(questions, p.lose(fmt.Sprint("revisions ", lost, " of ", what)))
+			stage.ValidFrom = stage.Last + 1
+		}
 	}
 	stages, name, err := p.Unmirrored.Stages.Restore(stage)
 	if err != nil {

@@ -1,0 +1,238 @@
+package origin_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+// rebuild returns enough files to be rehearsed, by their long names, and some more.
+func rebuild(more files) files {
+	all := maps.Clone(more)
+	for i := range 400 {
+		all[fmt.Sprintf("pool/%d/%s/%s%d", i%7, strings.Repeat("d", 250), strings.Repeat("f", 240), i)] = "rebuilt"
+	}
+	return all
+}
+
+func spreadRebuild(t *testing.T, c *cluster, more files) control.StageRevision {
+	t.Helper()
+	at := stageFiles(t, c.Client(c.AdminKey), "s", rebuild(more))
+	testrepo.Must(control.SpreadStage.Do(t.Context(), c.Client(c.AdminKey), at))
+	awaitPrepared(t, c, at)
+	return at
+}
+
+// awaitPrepared returns the stage as mirrors are told of it.
+func awaitPrepared(t *testing.T, c *cluster, at control.StageRevision) (prepared checkpoint.Stage) {
+	t.Helper()
+	chain := testrepo.Must(c.Repo.Chain())
+	testcluster.Eventually(t, func() error {
+		signed, err := c.Leader().Reader().Checkpoint(t.Context(), chain, nil)
+		if err != nil {
+			return err
+		}
+		stages := testrepo.Must(signed.Stages())
+		if len(stages) != 1 || !stages[0].Prepared || stages[0].Revision != at.Revision {
+			return fmt.Errorf("the stages are %+v", stages)
+		}
+		prepared = stages[0]
+		return nil
+	})
+	return prepared
+}
+
+func modified(t *testing.T, c *cluster, version uint64, path string) time.Time {
+	t.Helper()
+	c.Leader().AwaitVersion(version)
+	response, err := http.Head(fmt.Sprintf("%s/v/%d/%s", c.Leader().URL, version, path))
+	check(t, err)
+	defer response.Body.Close()
+	return testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
+}
+
+func TestAPreparationOutlastsFixesAdditionsAndItsLeader(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		first := c.Publish(files{"pool/old": "1"})
+		testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"pool/old": "2"}}.Send(t.Context(), client))
+		spreadRebuild(t, c, files{})
+		prepared := time.Now()
+		time.Sleep(time.Minute)
+		c.Publish(files{"pool/3/fix": "1"})
+		old := c.Leader()
+		old.Stop()
+		c.Publish(files{"pool/3/fix": "2"})
+		old.Start()
+		at := stageFiles(t, client, "s", files{"pool/straggler": "late"})
+		awaitPrepared(t, c, at)
+		c.Publish(files{"other": "1"})
+
+		landed := testrepo.Must(change{Request: request{FromStage: at}, Files: files{"index": "own"}}.Send(t.Context(), client))
+		wantFiles(t, old, landed.Version, rebuild(files{"pool/old": "2", "pool/3/fix": "2", "other": "1", "index": "own", "pool/straggler": "late"}))
+		if got := modified(t, c, landed.Version, "pool/old"); got.After(prepared.Add(2*time.Second)) || !got.After(modified(t, c, first, "pool/old")) {
+			t.Errorf("a replaced file has the time %v, and was prepared at %v", got, prepared)
+		}
+		if got := modified(t, c, landed.Version, "index"); got.Before(prepared.Add(time.Minute)) || landed.Changed != 1 {
+			t.Errorf("the landing's own file has the time %v, and it changed %d", got, landed.Changed)
+		}
+	})
+}
+
+func TestAPreparedFileIsNewerThanOneThatCameAndWent(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		at := spreadRebuild(t, c, files{"f": "staged"})
+		time.Sleep(time.Minute)
+		between := c.Publish(files{"f": "passing"})
+		c.Publish(nil, "f")
+		landed := testrepo.Must(landStage(t, c.Client(c.AdminKey), at))
+		if was, is := modified(t, c, between, "f"), modified(t, c, landed.Version, "f"); !is.After(was) {
+			t.Errorf("its time went from %v to %v", was, is)
+		}
+	})
+}
+
+func TestAPreparedStageIsRefusedAsAnyOtherIs(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*testing.T, *cluster)
+		prefixes  []string
+		want      error
+	}{
+		"conflict":   {meanwhile: func(_ *testing.T, c *cluster) { c.Publish(files{"f": "other"}) }, want: fail.ErrConflict},
+		"narrow key": {meanwhile: func(*testing.T, *cluster) {}, prefixes: []string{"pool"}, want: control.ErrDenied},
+		"take-out": {want: fail.ErrConflict, meanwhile: func(t *testing.T, c *cluster) {
+			out := request{Stage: "s", Overwrite: true, Intent: &control.Intent{TakesOut: true}}
+			testrepo.Must(change{Request: out, Delete: []string{"f"}}.Send(t.Context(), c.Client(c.AdminKey)))
+		}},
+		"revert": {want: fail.ErrConflict, meanwhile: func(t *testing.T, c *cluster) {
+			testrepo.Must(change{Request: request{Revert: c.Publish(files{"f": "other"})}}.Send(t.Context(), c.Client(c.AdminKey)))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, cl *cluster) {
+				cl.Publish(files{"first": "version"})
+				lander := cl.Client(cl.Grant(credential.Publisher, "lander", c.prefixes...))
+				at := spreadRebuild(t, cl, files{"f": "staged"})
+				c.meanwhile(t, cl)
+				_, err := landStage(t, lander, at)
+				wantError(t, err, c.want)
+			})
+		})
+	}
+}
+
+func TestALargeStageWinsAConflictOnlyWithOverwrite(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"first": "version"})
+		at := spreadRebuild(t, c, files{"f": "staged"})
+		time.Sleep(time.Minute)
+		fix := c.Publish(files{"f": "fix"})
+		testrepo.Must(change{Request: request{FromStage: at, Overwrite: true, DryRun: true}}.Send(t.Context(), client))
+		_, err := landStage(t, client, at)
+		wantError(t, err, fail.ErrConflict)
+		landed := testrepo.Must(change{Request: request{FromStage: at, Overwrite: true}}.Send(t.Context(), client))
+		wantFiles(t, c.Nodes[0], landed.Version, files{"f": "staged"})
+		if was, is := modified(t, c, fix, "f"), modified(t, c, landed.Version, "f"); !is.After(was) {
+			t.Errorf("its time went from %v to %v", was, is)
+		}
+	})
+}
+
+func TestMirrorsAreGivenEachFileOfAPreparedStageOnce(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "1"})
+		content := awaitPrepared(t, c, spreadRebuild(t, c, files{})).Content
+		_, body := get(c.Nodes[0].URL + "/objects/" + content.String())
+		node := testrepo.Must(manifest.Decode([]byte(body)))
+		if len(node.Entries) != 1 || node.Entries[0].Size != 1+400*uint64(len("rebuilt")) {
+			t.Errorf("the content has %+v", node.Entries)
+		}
+	})
+}
+
+func TestATakedownReachesAPreparedTreeThatIsNewerThanTheHead(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client, bad := c.Client(c.AdminKey), noise(7, 900_000)
+		c.Publish(files{"first": "version"})
+		time.Sleep(time.Minute)
+		at := spreadRebuild(t, c, files{"bad": bad})
+		time.Sleep(uploadsLinger)
+		order := testrepo.Must(control.TakeDown.Do(t.Context(), client, control.Takedown{Path: "bad", Stage: at, Reason: "bad"}))
+		if since := time.Since(time.Unix(order.Stamp, 0)); since > time.Minute {
+			t.Errorf("the order covers only entries that are %v old", since)
+		}
+		wantErased(t, c, bad[:64])
+		_, err := landStage(t, client, at)
+		wantError(t, err, fail.ErrTakenDown)
+		check(t, c.Admin.Lift(t.Context(), order.ID))
+		wantFiles(t, follower(c), c.Publish(files{"again": bad}), files{"again": bad})
+	})
+}
+
+func TestARehearsalDisclosesNothingOfAnEmbargo(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"first": "version"})
+		at := stageFiles(t, client, "s", rebuild(files{"f": "secret"}))
+		testrepo.Must(change{Request: request{FromStage: at, DryRun: true}}.Send(t.Context(), client))
+		time.Sleep(time.Minute)
+		wantPrivate(t, c.Nodes[0], object.Sum([]byte("secret")))
+		asked := time.Now().Truncate(time.Second)
+		if got := modified(t, c, testrepo.Must(landStage(t, client, at)).Version, "f"); got.Before(asked) {
+			t.Errorf("its time, %v, tells when it was staged", got)
+		}
+	})
+}
+
+func TestALandingSkipsOnlyWhatWasReadLatelyAndMirrorsHold(t *testing.T) {
+	for name, c := range map[string]struct{ mirrorHolds, rotsInStraggler, replacedLater, skips bool }{
+		"held":                {mirrorHolds: true, skips: true},
+		"not held":            {},
+		"an earlier revision": {mirrorHolds: true, replacedLater: true},
+		"a later build":       {mirrorHolds: true, rotsInStraggler: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, cl *cluster) {
+				client, big, node := cl.Client(cl.AdminKey), noise(1, 900_000), cl.Nodes[0]
+				version := cl.Publish(files{"first": "version"})
+				mirror := newStandIn(t, cl, "m", node, honestly)
+				at := spreadRebuild(t, cl, files{"big": big})
+				report := fleet.Report{URL: mirror.url, Version: version}
+				if c.mirrorHolds {
+					report.Stages = map[string]fleet.StageProgress{"s": {Held: at.Revision}}
+				}
+				if c.replacedLater {
+					later := testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"big": "small"}}.Send(t.Context(), client))
+					report.Stages["s"] = fleet.StageProgress{Held: later.Staged.Revision}
+				}
+				if c.rotsInStraggler {
+					big = noise(2, 900_000)
+					at = stageFiles(t, client, "s", files{"later": big})
+				}
+				for range 10 { // until it is listed, and all has been read
+					testrepo.Must(mirror.client.CheckIn(t.Context(), report))
+					time.Sleep(time.Second)
+				}
+				rot(t, node, big[:64])
+				if _, err := (change{Request: request{FromStage: at, DryRun: true}}).Send(t.Context(), client); (err == nil) != c.skips {
+					t.Errorf("the landing gave %v", err)
+				}
+			})
+		})
+	}
+}
