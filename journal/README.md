@@ -48,6 +48,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [quick-failover](quick-failover.md) | What does losing a leader in mid-upload cost? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
+| | [landing-ahead](landing-ahead.md) | How does a release of 250 GB land in a second? |
 | | [slow-publish](slow-publish.md) | How does a stage keep a publish's rules while the head moves? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
 | | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |

@@ -22,6 +22,8 @@
 //	adminService    keys, grants, members, takedowns and searches of the record
 //	registrar       takes mirrors' check-ins
 //	lateReader      takes in checkpoints from before a recovery
+//	preparer        rehearses the landing of each large stage that spreads
+//	readAhead       reads such a stage back, so that its landing need not
 //	returner        gets what a recovery missed from old nodes and mirrors, as a stage
 //	announcer       signs heartbeats and the mirror list
 //	expirer         counts the time that expires versions
