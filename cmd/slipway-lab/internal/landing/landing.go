@@ -1,5 +1,5 @@
 // Package landing times a large stage from its spread until a mirror serves it, on an origin that has a full-sized
-// tree and a long history. Three nodes and the mirror share this machine, and fixes are published throughout.
+// tree and a long history. The nodes and the mirror share this machine, and fixes are published throughout.
 package landing
 
 import (
@@ -28,6 +28,7 @@ import (
 type Options struct {
 	Binary           string
 	Seed             uint64
+	Nodes            int
 	Files, Staged    int
 	Size, StagedSize units.Bytes
 	Versions, Jobs   int
@@ -68,9 +69,13 @@ func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	if err := r.makeTemplates(); err != nil {
 		return err
 	}
+	var origins []string
+	for i := range o.Nodes {
+		origins = append(origins, fmt.Sprintf("127.0.0.%d:7000", i+1))
+	}
 	r.cluster, err = cluster.Init(ctx, cluster.Options{
 		Binary: o.Binary, Dir: r.dir, Logs: cmp.Or(o.Out, r.dir), Retention: retention,
-		Origins: []string{"127.0.0.1:7000", "127.0.0.2:7000", "127.0.0.3:7000"},
+		Origins: origins,
 	})
 	if err != nil {
 		return err
@@ -124,7 +129,7 @@ func (r *run) start(ctx context.Context) error {
 	if r.client, err = control.Open(repo, r.cluster.Key, 5*time.Minute); err != nil {
 		return err
 	}
-	if r.mirror, err = r.cluster.AddMirror(ctx, "mirror", "127.0.0.4:8000", nil); err != nil {
+	if r.mirror, err = r.cluster.AddMirror(ctx, "mirror", "127.0.0.9:8000", nil); err != nil {
 		return err
 	}
 	return r.mirror.Start()
