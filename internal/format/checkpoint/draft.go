@@ -57,9 +57,7 @@ func (d *Draft) Add(all Contents) {
 	}
 	d.raise(idsFrom, all.IDsFrom)
 	d.AddOldIDs(all.OldIDs)
-	for _, id := range all.IDs {
-		d.AddID(id)
-	}
+	d.AddID(all.IDs...)
 	d.raise(endingsFrom, all.EndingsFrom)
 	for _, e := range all.Endings {
 		d.AddEnding(e)
@@ -89,19 +87,30 @@ func (d *Draft) AddVersion(v Version) {
 	d.push(versions, v.encode())
 }
 
-// AddID adds a publish that has landed.
-func (d *Draft) AddID(id ID) {
-	dropped := d.push(ids, id.encode())
-	if dropped == "" {
-		return
+// AddID adds publishes that have landed.
+func (d *Draft) AddID(added ...ID) {
+	blocks := map[int]*[filterBlock]byte{} // a large landing displaces many ids into each
+	for _, id := range added {
+		dropped := d.push(ids, id.encode())
+		if dropped == "" {
+			continue
+		}
+		old := readID(&reader{data: []byte(dropped)})
+		if !d.keepsOldIDs {
+			d.raise(idsFrom, old.Version+1)
+			continue
+		}
+		for at, bit := range probes(old.Key(), old.Doubtful) {
+			block := blocks[at/filterBlock]
+			if block == nil {
+				block = new([filterBlock]byte)
+				blocks[at/filterBlock] = block
+			}
+			block[at%filterBlock] |= bit
+		}
 	}
-	old := readID(&reader{data: []byte(dropped)})
-	if !d.keepsOldIDs {
-		d.raise(idsFrom, old.Version+1)
-		return
-	}
-	for at, bit := range probes(old.Key(), old.Doubtful) {
-		d.mergeOldIDs(at, []byte{bit})
+	for number, block := range blocks {
+		d.mergeOldIDs(number*filterBlock, block[:])
 	}
 }
 

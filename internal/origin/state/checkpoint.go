@@ -153,9 +153,7 @@ func (s *State) signChanges(c Command) error {
 	if changed.tag != nil {
 		draft.SetTag(*changed.tag)
 	}
-	for _, id := range byVersion(append(idsOf(changed.landed), s.Requests.idsSince(changed.requestsFrom)...)) {
-		draft.AddID(id)
-	}
+	draft.AddID(byVersion(append(idsOf(changed.landed), s.Requests.idsSince(changed.requestsFrom)...))...)
 	for _, edit := range s.edits {
 		if edit.forgotten {
 			draft.ForgetGrant(edit.Key)
