@@ -78,8 +78,8 @@ func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Hea
 // maxOverruled bounds the changes that carry holds in memory.
 const maxOverruled = 10_000
 
-// carry moves a preview to another head, with work that follows the difference. It gives up if that has a quiet path, or a
-// folder which the stage names, and at any error, which making the preview again will meet if it matters.
+// carry moves a preview to another head, with work that follows the difference. It gives up if that has a path which is or
+// becomes quiet, or a folder which the stage names, and at any error, which making the preview again will meet if it matters.
 func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put func(object.Object) error) bool {
 	if kept, _ := o.Store.Whole(p.Root.Tree); !kept || p.Head == head.Tree {
 		return kept
@@ -87,7 +87,6 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 	nodes := o.Store.Nodes()
 	base, preview := manifest.Tree{Nodes: nodes, Root: p.Head}, manifest.Tree{Nodes: nodes, Root: p.Root.Tree}
 	var overruled []manifest.Change
-	var nowQuiet []string
 	for c, err := range manifest.Diff(ctx, nodes, p.Head, head.Tree) {
 		if err != nil || p.quiet.covers(c.Path) || len(overruled) > maxOverruled {
 			return false
@@ -99,10 +98,10 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 		if own.Same(c.Old) || !areFiles(own, c.Old, c.New) || !allHaveFolder(ctx, nodes, manifest.Parent(c.Path), p.Head, p.Root.Tree, head.Tree) {
 			continue
 		}
-		overruled = append(overruled, c)
-		if own.Same(c.New) {
-			nowQuiet = append(nowQuiet, c.Path)
+		if own.Same(c.New) { // it and its folders need the head's stamps, which a request's base is compared with
+			return false
 		}
+		overruled = append(overruled, c)
 	}
 	if len(overruled) > 0 { // the stage wins there, so the graft is not told that those paths have changed
 		placed, err := base.Place(ctx, listed(overruled), head.Stamp, put)
@@ -116,9 +115,6 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 		return false
 	}
 	p.Root, p.Head = root, head.Tree
-	for _, path := range nowQuiet {
-		p.quiet.add(path)
-	}
 	return true
 }
 

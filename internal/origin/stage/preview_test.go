@@ -120,6 +120,12 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 				if carried.quiet.has(c.Path) != fresh.quiet.has(c.Path) {
 					t.Errorf("seed %d: only one has %s as quiet", seed, c.Path)
 				}
+				find := func(tree object.ID) manifest.Entry {
+					return testrepo.Must(manifest.Tree{Nodes: o.nodes(), Root: tree}.Find(ctx, c.Path))
+				}
+				if own, published := find(carried.Root.Tree), find(head.Tree); isLeaf(own) && own.Same(published) && own.Stamp != published.Stamp {
+					t.Errorf("seed %d: %s is as in the head, but has stamp %d, not %d", seed, c.Path, own.Stamp, published.Stamp)
+				}
 			}
 			if carried.Root.Count != fresh.Root.Count || carried.hidesHead != fresh.hidesHead {
 				t.Errorf("seed %d: got %+v, want %+v", seed, carried, fresh)
