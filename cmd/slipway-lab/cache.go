@@ -28,6 +28,8 @@ the ranks and always held the top files.`,
 	flags.Float64SliceVar(&o.Skews, "skew", []float64{0.8, 1, 1.2}, "Zipf `exponents`")
 	flags.Float64Var(&o.Traffic, "traffic", 5, "how many `times` the tree's size each run reads")
 	flags.IntVar(&o.Runs, "runs", 3, "how many runs each skew gets")
+	flags.BoolVar(&o.Listed, "listed", false, "list the cache beside two mirrors, and install through a redirector")
+	flags.IntVar(&o.Kills, "kills", 0, "with --listed, count the installs that break when the cache or a mirror is killed, so many `times` each")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return serving.RunCache(cmd.Context(), o, cmd.OutOrStdout())
 	}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,6 +36,9 @@ type CacheOptions struct {
 	Runs  int
 	// Traffic is how many times the tree's size a run reads.
 	Traffic float64
+	// Listed reads through a redirector, which has two mirrors beside the cache. After each run, each kind is then killed Kills times.
+	Listed bool
+	Kills  int
 }
 
 const (
@@ -82,7 +86,7 @@ func RunCache(ctx context.Context, o CacheOptions, out io.Writer) (err error) {
 	}
 	for left := int(o.Size); left > 0; {
 		size := 1 + int(float64(o.Size)/float64(o.Files)*min(math.Exp(1.5*rand.NormFloat64()-1.125), 200)) // log-normal
-		f, err := b.newFile(size)
+		f, err := b.newFile(fmt.Sprintf("pool/%d/%x", rand.N(200), rand.Uint64()), size)
 		if err != nil {
 			return err
 		}
@@ -92,10 +96,18 @@ func RunCache(ctx context.Context, o CacheOptions, out io.Writer) (err error) {
 	if err := b.publish(ctx, b.files); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "%d files in %v\n%6s%12s%12s%12s%8s%10s%10s\n", len(b.files), o.Size, "skew", "from empty", "last half", "best fixed", "MB/s", "CPU s/GB", "peak MiB")
+	run, columns := b.run, fmt.Sprintf("%12s%8s%10s%10s", "best fixed", "MB/s", "CPU s/GB", "peak MiB")
+	if o.Listed {
+		fleet, err := b.startListedFleet(ctx)
+		if err != nil {
+			return err
+		}
+		run, columns = fleet.run, fmt.Sprintf("%15s", "of all bytes")
+	}
+	fmt.Fprintf(out, "%d files in %v\n%6s%12s%12s%s\n", len(b.files), o.Size, "skew", "from empty", "last half", columns)
 	for _, skew := range o.Skews {
 		for range o.Runs {
-			if err := b.run(ctx, skew, out); err != nil {
+			if err := run(ctx, skew, out); err != nil {
 				return err
 			}
 		}
@@ -103,10 +115,10 @@ func RunCache(ctx context.Context, o CacheOptions, out io.Writer) (err error) {
 	return nil
 }
 
-func (b *cacheBench) newFile(size int) (summedFile, error) {
+func (b *cacheBench) newFile(name string, size int) (summedFile, error) {
 	content := make([]byte, size)
 	_, _ = cryptorand.Read(content) // never fails
-	f := summedFile{fmt.Sprintf("pool/%d/%x.deb", rand.N(200), rand.Uint64()), size, sha256.Sum256(content)}
+	f := summedFile{fmt.Sprintf("%s_%x_all.deb", name, rand.Uint32()), size, sha256.Sum256(content)}
 	path := filepath.Join(b.tree, f.path)
 	return f, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 }
@@ -127,7 +139,8 @@ func (b *cacheBench) replaceSome(ctx context.Context) error {
 		if err := os.Remove(filepath.Join(b.tree, files[i].path)); err != nil {
 			return err
 		}
-		f, err := b.newFile(files[i].size)
+		name, _, _ := strings.Cut(files[i].path, "_")
+		f, err := b.newFile(name, files[i].size)
 		if err != nil {
 			return err
 		}
@@ -136,7 +149,16 @@ func (b *cacheBench) replaceSome(ctx context.Context) error {
 	return b.publish(ctx, files)
 }
 
-func (b *cacheBench) run(ctx context.Context, skew float64, out io.Writer) error {
+// zipfTraffic is one run's.
+type zipfTraffic struct {
+	draw func() (rank int)
+	// perRound is how many reads go with each publish.
+	perRound  int
+	bestFixed float64
+}
+
+// newTraffic draws the files' ranks anew.
+func (b *cacheBench) newTraffic(skew float64) zipfTraffic {
 	rand.Shuffle(len(b.files), func(i, j int) { b.files[i], b.files[j] = b.files[j], b.files[i] })
 	odds := make([]float64, len(b.files)) // of this rank or a better one
 	var total, traffic, bestHits float64
@@ -150,49 +172,63 @@ func (b *cacheBench) run(ctx context.Context, skew float64, out io.Writer) error
 			bestHits = traffic
 		}
 	}
-	draw := func() int { return sort.SearchFloat64s(odds, rand.Float64()*total) }
-	requests := int(b.Traffic * float64(b.Size) / (traffic / total) / cachePublishes)
+	return zipfTraffic{
+		draw:     func() int { return sort.SearchFloat64s(odds, rand.Float64()*total) },
+		perRound: int(b.Traffic * float64(b.Size) / (traffic / total) / cachePublishes), bestFixed: traffic / (traffic - bestHits),
+	}
+}
 
+func (b *cacheBench) run(ctx context.Context, skew float64, out io.Writer) error {
+	traffic := b.newTraffic(skew)
 	cache := b.cluster.AddCache("cache", mirrorAddress, "--size", strconv.FormatUint(uint64(b.Size/10), 10)+"B")
 	defer os.RemoveAll(cache.Data)
 	defer cache.Kill()
 	if err := cache.Serve(ctx, mirrorAddress); err != nil {
 		return err
 	}
-	var half, end counters
 	began := time.Now()
+	half, end, err := b.play(ctx, cache.URL, traffic.perRound, func(ctx context.Context) error {
+		_, err := b.read(ctx, b.web, cache.URL, traffic.draw())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	usage := cache.Usage()
+	fmt.Fprintf(out, "%6.2f%12.2f%12.2f%12.2f%8.0f%10.2f%10d\n", skew, end.Sent/end.Fetched, (end.Sent-half.Sent)/(end.Fetched-half.Fetched),
+		traffic.bestFixed, end.Sent/1e6/time.Since(began).Seconds(), usage.CPU.Seconds()/end.Sent*1e9, usage.PeakRSS>>20)
+	return nil
+}
+
+// play does a job so many times beside each publish, and returns a cache's counters after half of them and after all.
+func (b *cacheBench) play(ctx context.Context, cache string, times int, job func(context.Context) error) (half, end counters, _ error) {
 	for round := range cachePublishes {
 		group, reading := errgroup.WithContext(ctx)
 		group.SetLimit(cacheReaders + 1)
 		group.Go(func() error { return b.replaceSome(reading) })
-		for range requests {
-			group.Go(func() error { return b.read(reading, cache.URL, draw()) })
+		for range times {
+			group.Go(func() error { return job(reading) })
 		}
-		if err := errors.Join(group.Wait(), end.read(ctx, b.web, cache.URL)); err != nil {
-			return err
+		if err := errors.Join(group.Wait(), end.read(ctx, b.web, cache)); err != nil {
+			return half, end, err
 		}
 		if round < cachePublishes/2 {
 			half = end
 		}
 	}
-	usage := cache.Usage()
-	fmt.Fprintf(out, "%6.2f%12.2f%12.2f%12.2f%8.0f%10.2f%10d\n", skew, end.Sent/end.Fetched, (end.Sent-half.Sent)/(end.Fetched-half.Fetched),
-		traffic/(traffic-bestHits), end.Sent/1e6/time.Since(began).Seconds(), usage.CPU.Seconds()/end.Sent*1e9, usage.PeakRSS>>20)
-	return nil
+	return half, end, nil
 }
 
-func (b *cacheBench) read(ctx context.Context, cache string, rank int) error {
+// read checks the file of a rank in the newest version, and returns its size. A redirector is asked for that version by number, since it may not offer it yet.
+func (b *cacheBench) read(ctx context.Context, web *http.Client, server string, rank int) (size int, _ error) {
 	b.mu.RLock()
 	version, f := b.version, b.files[rank]
 	b.mu.RUnlock()
-	got, err := cluster.Get(ctx, b.web, fmt.Sprintf("%s/v/%d/%s", cache, version, f.path))
-	if err != nil {
-		return err
+	got, err := cluster.Get(ctx, web, fmt.Sprintf("%s/v/%d/%s", server, version, f.path))
+	if err == nil && sha256.Sum256(got) != f.sum {
+		err = errWrong
 	}
-	if sha256.Sum256(got) != f.sum {
-		return errWrong
-	}
-	return nil
+	return len(got), err
 }
 
 type counters struct {
