@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/mirror"
 	"github.com/harborline/slipway/internal/read/cache"
 	"github.com/harborline/slipway/internal/serve/host"
 )
@@ -19,13 +20,16 @@ const missTimeout = 10 * time.Second
 
 func newCacheCommand() *cobra.Command {
 	var c cache.Config
+	var advertise mirror.URL
 	cmd := &cobra.Command{
 		Use:   "cache --data DIR --listen ADDR --size SIZE",
 		Short: "Serve the repository from a small disk, fetching what is asked for",
 		Long: `Serve what a mirror serves, from a disk that is smaller than the tree. Files are
 fetched and verified when they are first asked for, and those used most are kept.
 
-A cache needs no key, and no client is sent to it: name it with --mirror.
+Anyone may run a cache, and name it to clients with --mirror. With a mirror's
+--key and --advertise it is listed, and redirectors send it readers of popular files.
+
 What it can't get within --timeout, by default 10s, is answered with 503.`,
 		Example: `  slipway cache --data /var/cache/slipway --listen :8080 --size 50GB`,
 		Args:    cobra.NoArgs,
@@ -35,6 +39,9 @@ What it can't get within --timeout, by default 10s, is answered with 503.`,
 	flags.Var(&c.Size, "size", "the most disk to use, such as 50GB")
 	flags.StringArrayVar(&c.Sources, "source", nil, "fetch only from the server at this `URL`; repeat it for more, in order")
 	addHostFlags(flags)
+	flags.Var(&advertise, "advertise", "the cache's public address, path prefix included")
+	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, such as 200Mbit")
+	addQuotaFlags(flags, &c.MonthlyLimit, &c.KeepFree)
 	addPortFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		hangups := catchHangups()
@@ -53,12 +60,16 @@ What it can't get within --timeout, by default 10s, is answered with 503.`,
 		if c.Repo, err = config.LoadRepo(path); err != nil {
 			return err
 		}
+		c.Key, c.Advertise = shared.key, string(advertise)
+		if c.Key == "" && advertise != "" {
+			c.Key = mirrorKeyInEnvironment(advertise)
+		}
 		c.Logger = newLogger()
 		c.Timeout = missTimeout
 		if cmd.Flags().Changed("timeout") {
 			c.Timeout = timeout()
 		}
-		h, err := host.New(host.Config{Ports: ports, Logger: c.Logger})
+		h, err := host.New(host.Config{Advertise: c.Advertise, Ports: ports, Logger: c.Logger})
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ var (
 	// commandsThatServe give files by the routes that packages serve and origin probe, or as tested in package mount.
 	commandsThatServe   = []string{"cache", "mount", "origin", "redirector", "up"}
 	commandsWithNoFiles = strings.Split("check-indexes,cmp,cp,diff,found,grant,grants,immutable,immutable add,init,log,ls,mv,pin,publish,recover,revoke,rotate,"+
-		"status,tag,takedown,verify,version,watch,grant resume,hook,hook apt,hook dnf,hook pacman,list-ahead,setup,repo,repo refresh,"+
+		"health,relist,unlist,status,tag,takedown,verify,version,watch,grant resume,hook,hook apt,hook dnf,hook pacman,list-ahead,setup,repo,repo refresh,"+
 		"member,member add,member remove,member vouch,stage,stage close,stage drop,stage open,stage remove,stage resume,stage show,stage spread", ",")
 )
 

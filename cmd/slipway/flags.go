@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,7 +36,7 @@ func addSharedFlags(root *cobra.Command) {
 // checkSharedFlags keeps an unset shell variable from turning a command to the environment's repository, key or state.
 func checkSharedFlags(cmd *cobra.Command) error {
 	for _, name := range []string{"repo", "key", "state"} {
-		variable := "SLIPWAY_" + strings.ToUpper(name)
+		variable := variableOf(name)
 		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" && os.Getenv(variable) != "" {
 			return fmt.Errorf("--%s is empty; leave it out to use $%s", name, variable)
 		}

@@ -55,6 +55,12 @@ func describeGrant(l *lister, grant grantRow) string {
 	if grant.Suspended {
 		text += "  (suspended)"
 	}
+	if grant.Cache {
+		text += "  (used by a cache)"
+	}
+	if grant.Unlisted {
+		text += "  (unlisted)"
+	}
 	if limits := grant.Limits(); limits != "" {
 		text += "  (" + limits + ")"
 	}

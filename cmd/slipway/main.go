@@ -52,7 +52,11 @@ func run(args []string) int {
 	argsValid := false
 	root := newRoot()
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		var err error
+		if slices.Contains(servers, cmd.Name()) && cmd.Name() != "mount" {
+			err = takeEnvironment(cmd)
+		}
+		err = errors.Join(err, checkFlagValues(cmd), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		if slices.Contains(servers, cmd.Name()) {
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 		} else {
@@ -81,7 +85,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{Use: "slipway", Long: overview, Version: thisBuild().Version, SilenceErrors: true, SilenceUsage: true}
 	addSharedFlags(root)
 	for _, command := range commands {
-		root.AddCommand(command())
+		root.AddCommand(checkSettings(command()))
 	}
 	return root
 }

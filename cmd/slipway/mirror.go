@@ -84,6 +84,8 @@ func addMirrorFlags(flags *pflag.FlagSet, c *mirror.Config) {
 	flags.Var(&c.DownloadLimit, "download-limit", "the most to download, such as 50Mbit")
 	flags.Var(&c.UploadLimit, "upload-limit", "the most to upload, to clients and mirrors together")
 	flags.Var(&c.DiskLimit, "disk-limit", "stop syncing, and keep serving, at this size, such as 600GB")
+	addQuotaFlags(flags, &c.MonthlyLimit, &c.KeepFree)
+	flags.Var(&c.SyncHours, "sync-hours", "fetch new versions only in these local hours, such as 22:00-06:00; takedowns never wait")
 	flags.Var(&c.Memory, "memory", "the memory to use, such as 4GB; the default, 200MiB, holds 2,000 downloads")
 	flags.Var(&c.Drain, "drain", "how long downloads may go on after SIGTERM; 5s by default")
 	flags.StringVar(&c.Seed, "seed", c.Seed, "an existing copy of the tree, in this `folder`, to take the first version's files from")
@@ -112,20 +114,20 @@ func mirrorSettings(configFile string, given *pflag.FlagSet) (c mirror.Config, e
 	c.Repo = cmp.Or(shared.repo, c.Repo, os.Getenv("SLIPWAY_REPO"))
 	c.Key = cmp.Or(shared.key, c.Key)
 	if c.Key == "" {
-		c.Key = mirrorKeyInEnvironment(c)
+		c.Key = mirrorKeyInEnvironment(c.Advertise)
 	}
 	return c, errors.Join(err, parseRepeated(given, "source", &c.Source), applyServingFlags(given, &c.Settings))
 }
 
 // mirrorKeyInEnvironment passes over an admin's or a publisher's key, which is there for other commands.
-func mirrorKeyInEnvironment(c mirror.Config) string {
+func mirrorKeyInEnvironment(advertise mirror.URL) string {
 	path := os.Getenv("SLIPWAY_KEY")
 	key, err := credential.Load(path)
 	if err != nil || key.Role == credential.Mirror { // the mirror reports a fault, if it needs a key
 		return path
 	}
-	if c.Advertise != "" {
-		newLogger().Warn("SLIPWAY_KEY is not a mirror's key, so this mirror stays out of the fleet; give --key one from slipway grant mirror", "role", key.Role)
+	if advertise != "" {
+		newLogger().Warn("SLIPWAY_KEY is not a mirror's key, so this server stays out of the fleet; give --key one from slipway grant mirror", "role", key.Role)
 	}
 	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/serve"
 )
 
@@ -21,8 +22,15 @@ func addPortFlags(flags *pflag.FlagSet) {
 	addProxyFlag(flags)
 	flags.String("access-log", "", "append a line for each request to this `file`, or - for standard output")
 	flags.String("name", "", "what the status page calls this server")
-	flags.String("sponsor", "", "who provides this server, for its status page")
-	flags.String("contact", "", "where to report a problem, for its status page")
+	flags.String("sponsor", "", "who provides this server, for its status page and the origin's page of sponsors")
+	flags.String("country", "", "where this server is, as a two-letter `code`, for that page")
+	flags.String("contact", "", "where to report a problem, for its status page and the repository's admin")
+}
+
+// addQuotaFlags adds the limits that mirrors and caches share.
+func addQuotaFlags(flags *pflag.FlagSet, monthlyLimit, keepFree *units.Bytes) {
+	flags.Var(monthlyLimit, "monthly-limit", "the most to send and fetch in a calendar month, such as 2TB; fewer readers are sent, so that it lasts")
+	flags.Var(keepFree, "keep-free", "leave this much of the disk to others, such as 50GB")
 }
 
 func addProxyFlag(flags *pflag.FlagSet) {
@@ -34,6 +42,11 @@ func applyServingFlags(flags *pflag.FlagSet, s *serve.Settings) error {
 	for name, setting := range map[string]*string{"access-log": &s.AccessLog, "name": &s.Name, "sponsor": &s.Sponsor, "contact": &s.Contact} {
 		if flags.Changed(name) {
 			*setting = flags.Lookup(name).Value.String()
+		}
+	}
+	if flags.Changed("country") {
+		if err := s.Country.UnmarshalText([]byte(flags.Lookup("country").Value.String())); err != nil {
+			return fail.As(fail.ErrUsage, "--country: %w", err)
 		}
 	}
 	if flags.Changed("redirect-by-hash") {

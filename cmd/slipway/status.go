@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -20,18 +21,26 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/serve/pages"
 )
 
 func init() { register(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	var goal admin.Goal
+	var filter fleetFilter
 	cmd := &cobra.Command{
 		Use:   "status [--wait N | --wait-stage NAME] [--fraction F] [--deadline TIME]",
 		Short: "Show the origin's members, and each mirror's version and lag",
-		Args:  cobra.NoArgs,
+		Long: `Show the origin's members, and every mirror and cache that has a key.
+
+It needs no key. With the admin's or a registrar's, a filtered list and --json
+also have each server's contact.`,
+		Example: `  slipway status --state silent --state never
+  slipway status --release 0.7`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := checkGoal(cmd, goal); err != nil {
+			if err := cmp.Or(checkGoal(cmd, goal), filter.check()); err != nil {
 				return err
 			}
 			file, err := repoPath()
@@ -54,11 +63,17 @@ func newStatusCommand() *cobra.Command {
 			if status.Role == "" {
 				return err
 			}
-			return errors.Join(err, printResult(cmd, status, describeStatus(status)))
+			var records fleet.Records
+			if err == nil && (filter.isSet() || shared.json) && len(status.Everyone()) > 0 {
+				records = readRecords(cmd, file)
+			}
+			shown := filter.apply(status, records)
+			return errors.Join(err, printResult(cmd, shown, describeStatus(shown, filter.isSet())))
 		},
 	}
 	cmd.Flags().Uint64Var(&goal.Version, "wait", 0, "wait until every running mirror, and at least one, has version `N`")
 	cmd.Flags().StringVar(&goal.Stage.Name, "wait-stage", "", "wait in the same way for the stage with this `NAME`, which must be spreading")
+	filter.addFlags(cmd.Flags())
 	cmd.MarkFlagsMutuallyExclusive("wait", "wait-stage")
 	cmd.Flags().Float64Var(&goal.Fraction, "fraction", 0, "wait only for this share `F` of all mirrors, silent ones included, such as 0.95")
 	cmd.Flags().DurationVar(&goal.Deadline, "deadline", 0, "exit 6 after this `TIME`, and not before (default: after --timeout with no progress)")
@@ -93,7 +108,8 @@ func checkGoal(cmd *cobra.Command, goal admin.Goal) error {
 
 func validFraction(share float64) bool { return 0 < share && share <= 1 }
 
-func describeStatus(s admin.Status) string {
+// describeStatus adds who provides each server, if detailed.
+func describeStatus(s shownStatus, detailed bool) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	row := func(cells ...string) {
@@ -131,15 +147,25 @@ func describeStatus(s admin.Status) string {
 	if len(s.Members) > 0 {
 		row(describeScrubs(s.Members, time.Now()))
 	}
-	if len(s.Mirrors) > 0 {
-		row()
-		row("MIRROR", "VERSION", "LAG", "STATE", "URL", "RELEASE")
+	for _, group := range []struct {
+		heading string
+		servers []shownServer
+	}{{"MIRROR", s.Mirrors}, {"CACHE", s.Caches}, {"ABSENT", s.Absent}} {
+		for i, m := range group.servers {
+			headings, cells := serverCells(m, s.Version, detailed)
+			if i == 0 {
+				row()
+				row(append([]string{group.heading}, headings...)...)
+			}
+			row(append([]string{m.Name}, cells...)...)
+		}
 	}
-	for _, m := range s.Mirrors {
-		row(m.Name, strconv.FormatUint(m.Version, 10), m.Lag.Round(100*time.Millisecond).String(), mirrorState(m, s.Version), cmp.Or(m.URL, "-"), cmp.Or(m.Release, "-"))
-	}
+	servers := slices.Concat(s.Mirrors, s.Caches, s.Absent)
 	var notes []string
-	for _, m := range s.Mirrors {
+	if detailed {
+		notes = append(notes, fmt.Sprintf("%d of %d match", len(servers), len(s.Everyone())))
+	}
+	for _, m := range servers {
 		if m.Problem != "" {
 			notes = append(notes, m.Name+" says: "+m.Problem)
 		}
@@ -157,6 +183,19 @@ func describeStatus(s admin.Status) string {
 	return strings.TrimSuffix(text.String(), "\n")
 }
 
+func serverCells(m shownServer, head uint64, detailed bool) (headings, cells []string) {
+	headings = []string{"VERSION", "LAG", "STATE", "URL", "RELEASE"}
+	cells = []string{strconv.FormatUint(m.Version, 10), m.Lag.Round(100 * time.Millisecond).String(), mirrorState(m.MirrorView, head), m.URL, m.Release}
+	if detailed {
+		headings = append(headings, "UPTIME", "SENT", "COUNTRY", "SPONSOR", "CONTACT")
+		cells = append(cells, pages.Percent(m.Uptime), units.Bytes(m.Sent).String(), m.Country, m.Sponsor, m.Contact)
+	}
+	for i := range cells {
+		cells[i] = cmp.Or(cells[i], "-")
+	}
+	return headings, cells
+}
+
 // describeScrubs says how long rot may have gone unseen on each node.
 func describeScrubs(members []wire.Member, now time.Time) string {
 	var ages []string
@@ -172,14 +211,20 @@ func describeScrubs(members []wire.Member, now time.Time) string {
 
 func mirrorState(m fleet.MirrorView, head uint64) string {
 	switch {
+	case m.State == fleet.Never:
+		return "never checked in"
 	case !m.Alive:
 		return "silent for " + m.Seen.Round(time.Second).String()
+	case m.Withheld && m.Cache:
+		return "can't fetch"
 	case m.Withheld:
 		return "offers no version"
 	case m.Stopped:
 		return "stopped syncing"
 	case m.Unlisted != "":
 		return "unlisted"
+	case m.State == fleet.Resting:
+		return "resting"
 	case m.Version >= head:
 		return "current"
 	case m.Left > 0:

@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/release"
 	"github.com/harborline/slipway/internal/format/checkpoint"
-	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -263,10 +262,10 @@ func (m *Mirror) report() fleet.Report {
 	report.Displaced = state.Displaced.Last().Signed().Note
 	report.Recovery, report.Missed = m.proofOfRecovery(), m.missed.version.Load()
 	report.Stages = m.stager.report()
-	report.Erased = m.complied(state)
-	if report.Erased > 0 && report.Erased == state.Takedowns.Serial {
-		report.ErasedNote = object.Sum(state.Takedowns.Note)
+	if m.complied(state) > 0 {
+		report.Erased, report.ErasedNote = state.Erasure()
 	}
+	m.describeService(&report)
 	m.describeLink(&report)
 	report.Overloaded = m.sources.pool.Overloaded()
 	report.Earlier = map[uint64]time.Duration{}

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/host"
+	"github.com/harborline/slipway/internal/serve/quota"
 )
 
 // Config holds a mirror's settings. Each is also a flag of the mirror command.
@@ -23,6 +24,9 @@ type Config struct {
 	DownloadLimit units.Rate     `toml:"download_limit"`
 	UploadLimit   units.Rate     `toml:"upload_limit"`
 	DiskLimit     units.Bytes    `toml:"disk_limit"`
+	KeepFree      units.Bytes    `toml:"keep_free"`
+	MonthlyLimit  units.Bytes    `toml:"monthly_limit"`
+	SyncHours     quota.Hours    `toml:"sync_hours"`
 	Memory        units.Bytes    `toml:"memory"`
 	Drain         units.Duration `toml:"drain"`
 	Seed          string         `toml:"seed"`
@@ -74,7 +78,7 @@ func (c Config) Validate() error {
 	case c.Seed != "" && inside(c.Seed, c.Data):
 		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
 	}
-	return nil
+	return quota.CheckLimit(c.MonthlyLimit)
 }
 
 // storeMemory is the store's part of the memory, or 0 for its default. More than a GiB gains it nothing.

@@ -43,7 +43,7 @@ var problemTexts = [activities]struct {
 	storing:       {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
 	keepingUp:     {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
 	checkingIn:    {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
-	beingListed:   {"the origin's check of the advertised URL fails, so clients aren't sent here", "the advertised URL passes the origin's check", 5 * time.Second},
+	beingListed:   {"the origin doesn't list the advertised URL, so clients aren't sent here", "the origin lists the advertised URL", 5 * time.Second},
 	owningKey:     {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
 	keepingTags:   {"a tagged version can't be fetched", "all tagged versions are held", 0},
 	hooking:       {"the on_switch command fails, and is being tried again", "the on_switch command has succeeded", 0},

@@ -32,6 +32,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/quota"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
@@ -59,6 +60,11 @@ type Mirror struct {
 	fleet   *membership // nil without a key
 	server  *serve.Server
 	reloads chan Config
+
+	meter     *quota.Meter
+	hours     atomic.Pointer[quota.Hours]
+	quotaNews chan struct{}
+	started   time.Time
 
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
@@ -88,6 +94,11 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 	m.informed = make(chan struct{})
 	m.repairStarved = make(chan struct{}, 1)
 	m.reloads = make(chan Config)
+	if m.meter, err = quota.Open(c.Data, c.MonthlyLimit); err != nil {
+		return nil, err
+	}
+	m.hours.Store(&c.SyncHours)
+	m.quotaNews, m.started = make(chan struct{}, 1), time.Now()
 	m.floor = openFloor(repo.RootKey, c.Data, log)
 	if c.TrustOwnDisk {
 		m.floor.trustDisk()
@@ -111,7 +122,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 		}
 		m.fleet = newMembership(origin)
 	}
-	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit, MemoryBudget: c.storeMemory(), OpenPacks: serve.OpenPacks(), Refetches: !c.Once})
+	m.store, err = store.Open(filepath.Join(c.Data, store.DirName), store.Options{Logger: log, DiskLimit: c.DiskLimit, KeepFree: c.KeepFree, MemoryBudget: c.storeMemory(), OpenPacks: serve.OpenPacks(), Refetches: !c.Once})
 	if err != nil {
 		return nil, err
 	}
@@ -190,6 +201,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	m.server = serve.New(serve.Config{
 		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Hub: m.hub, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
+		Withholds: func() error { return m.meter.Standing().Refusal() },
 		PublicURL: string(m.config.Advertise), ScratchDir: m.config.Data, Memory: m.config.Memory, HTTPS: m.config.HasTLS(), Tuning: m.config.tuning(), Settings: m.config.Settings,
 	})
 	m.log.Info("mirror started", "listen", listener.Addr().String(), "version", m.version())
@@ -206,26 +218,25 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	m.sources.pool.SetRelays(m.config.relays())
 	m.checkpoints.deferring.Store(m.fleet != nil && m.version() == 0 && m.board.State().Checkpoint == nil)
+	fetchers := []func(context.Context){m.follow, m.stager.run, m.takePushes, m.newTagKeeper().run}
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
 		m.resolveDoubt,
 		m.witnesses.run,
-		m.follow,
-		m.stager.run,
+		func(ctx context.Context) { m.fetchBetweenPauses(ctx, fetchers...) },
 		m.followMirrorList,
 		m.fetchCheckpoints,
 		m.watch,
 		m.listenWhileStalled,
 		m.followOffers,
-		m.takePushes,
 		func(ctx context.Context) { m.nodeChecks.run(ctx, m.sources) },
 		m.pollForNews,
 		m.patches.Run,
 		m.enforceTakedowns,
 		m.keepSavingMissed,
 		m.applyReloads,
+		m.countTraffic,
 		m.newHook().run,
-		m.newTagKeeper().run,
 		func(ctx context.Context) { _ = m.board.Run(ctx) }, // what it fails to save is heard again
 		func(ctx context.Context) { m.expirer.run(ctx, m.health) },
 		func(ctx context.Context) { transfer.Repair(ctx, m.store, repairSource{m}, m.log) },
@@ -246,12 +257,12 @@ func (m *Mirror) version() uint64 { return m.board.State().Whole }
 // node is a Mirror as the HTTP reader sees it.
 type node struct{ *Mirror }
 
-// Ready never refuses: a whole version is right for those who name it, however
+// Ready refuses only past the monthly limit: a whole version is right for those who name it, however
 // far behind the mirror is. It only waits after a start, to hear of what
 // was taken down meanwhile.
 func (n node) Ready() error {
 	<-n.informed
-	return nil
+	return n.meter.Standing().Refusal()
 }
 
 func (n node) Hold(version uint64) { n.expirer.hold(version) }
@@ -284,6 +295,8 @@ func (n node) Status() wire.Status {
 	if upkeep := n.store.Upkeep(); upkeep != "" {
 		status.Problems = append(status.Problems, upkeep)
 	}
+	n.meter.Standing().AddTo(&status)
+	status.Paused = n.whyPaused()
 	status.Role = "mirror"
 	status.Name = n.name
 	status.FetchedBytes = n.sources.pool.Received()

@@ -3,7 +3,6 @@ package mirror
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
@@ -56,17 +55,7 @@ func (s *sources) isOrigin(url string) bool {
 // followOrigins has fetches and check-ins go to the origin's present members.
 func (m *Mirror) followOrigins(listed []string) {
 	m.sources.setOrigins(listed)
-	if m.fleet == nil {
-		return
+	if m.fleet != nil {
+		m.fleet.origin.FollowList(listed, m.sources.repo.Origins)
 	}
-	var addresses []string
-	for _, url := range listed {
-		addresses = append(addresses, strings.TrimPrefix(url, "http://"))
-	}
-	for _, address := range m.sources.repo.Origins {
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	m.fleet.origin.SetOrigins(addresses)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/host"
+	"github.com/harborline/slipway/internal/serve/quota"
 )
 
 // defaultDrain leaves a stop within the 10 s that container runtimes allow.
@@ -47,6 +48,10 @@ func (m *Mirror) reload(c Config) error {
 	m.sources.transport.SetLimit(c.DownloadLimit)
 	m.sources.pool.SetLimit(c.DownloadLimit)
 	m.store.SetDiskLimit(c.DiskLimit)
+	m.store.SetKeepFree(c.KeepFree)
+	m.meter.SetLimit(c.MonthlyLimit)
+	m.hours.Store(&c.SyncHours)
+	m.reviewQuota()
 	m.log.Info("reloaded the limits and any certificate")
 	if !reflect.DeepEqual(c.fixed(), m.config.fixed()) {
 		m.log.Warn("other settings have changed too, and take a restart")
@@ -58,5 +63,6 @@ func (m *Mirror) reload(c Config) error {
 func (c Config) fixed() Config {
 	c.UploadLimit, c.DownloadLimit, c.DiskLimit, c.Drain = 0, 0, 0, 0
 	c.Ports = host.Ports{}
+	c.KeepFree, c.MonthlyLimit, c.SyncHours = 0, 0, quota.Hours{}
 	return c
 }

@@ -14,7 +14,7 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 	m.receiver.Run(ctx, m.sources.unmetered, func(absent map[string]bool) []pushdemand.Feeder {
 		state := m.board.State()
 		catchingUp := state.Whole == 0 || (!state.BehindSince.IsZero() && time.Since(state.BehindSince) > feed.KeepFor)
-		if catchingUp || m.sources.transport.Limited() {
+		if catchingUp || m.sources.transport.Limited() || m.isFrugal() {
 			return nil
 		}
 		position, nodes := m.sources.position()

@@ -32,6 +32,7 @@ type announcer struct {
 	replica    *replica
 	register   *fleet.Register
 	originURLs func() []string
+	caches     *cacheLister
 
 	lock          *semaphore.Weighted // a mutex that can be given up on, as it is held while a quorum is asked
 	lastHeartbeat time.Time
@@ -41,7 +42,7 @@ type announcer struct {
 func newAnnouncer(repository string, g *gateway, register *fleet.Register, originURLs func() []string) *announcer {
 	return &announcer{
 		repository: repository, gateway: g, replica: g.replica, register: register, originURLs: originURLs,
-		lock: semaphore.NewWeighted(1),
+		caches: &cacheLister{replica: g.replica, register: register}, lock: semaphore.NewWeighted(1),
 	}
 }
 
@@ -54,8 +55,10 @@ func (a *announcer) announce(ctx context.Context) error {
 	now := time.Now()
 	posted := a.replica.board.State()
 	a.register.SetOrigins(a.originURLs())
+	a.register.SetUnlisted(view(a.replica, (*state.State).UnlistedMirrors))
 	a.register.Published(a.replica.head().Version, now) // in case its publisher left before the commit
 	list, listDue := a.nextList(posted.Mirrors, now)
+	listDue = listDue || !posted.Mirrors.Time.IsZero() && a.caches.due(now)
 	heartbeatOld := posted.HeartbeatNote == nil || now.Sub(a.lastHeartbeat) > heartbeatEvery
 	if heartbeatOld && a.gateway.standing.Check(standing.ConfirmHead) == nil {
 		if err := a.signHeartbeat(ctx, now); err != nil {
@@ -89,6 +92,9 @@ func (a *announcer) signList(ctx context.Context, list trust.MirrorList, now tim
 		return err
 	}
 	a.lastList = now
+	if err := a.caches.sign(signer, list, now); err != nil {
+		return err
+	}
 	return signAndPost(list, signer.SignMirrors, a.replica.board.PostMirrors)
 }
 

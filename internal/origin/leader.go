@@ -135,6 +135,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 
 	duties.Go(func() { l.expirer.run(ctx) })
 	duties.Go(func() { l.registrar.checkMirrors(ctx, register) })
+	duties.Go(func() { l.registrar.records().gather(ctx, register) })
 	duties.Go(func() { l.keepClusterCurrent(ctx) })
 	duties.Go(func() { l.gateway.keepOrdersComplete(ctx) })
 	duties.Go(func() { l.gateway.keepExpiringKeys(ctx, register) })

@@ -167,6 +167,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.leadership.syncWithLeader,
 		reportedTable.saver(n.registrar),
 		relayTable.saver(n.registrar),
+		n.registrar.records().run,
 		n.registrar.late.run,
 		n.housekeeper.run,
 		n.housekeeper.compactLog,
@@ -233,7 +234,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.uploads.stages = newStageReader(n.publishes)
 	n.admin = &adminService{config: c, raft: raft, gateway: n.gateway, replica: r, activity: n.activity, probe: probe, succession: n.succession, publishes: n.publishes, keyChanges: perPublisher{limit: 1}}
-	n.registrar = &registrar{address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
+	n.registrar = &registrar{dir: host.Dir, address: c.Address(), gateway: n.gateway, replica: r, members: members, peers: r.peers}
 	n.registrar.late = &lateReader{gateway: n.gateway, replica: r, shown: make(chan lateOffer, mirrorsSurveyed)}
 	n.registrar.returner = newReturner(n.publishes, n.registrar.late)
 	n.leadership = &leadership{

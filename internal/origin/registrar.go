@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/mirrorcheck"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -45,19 +47,27 @@ type registrar struct {
 	peers    *peer.Clients
 	late     *lateReader
 	returner *returner
+	dir      string // the node's folder
 }
+
+func (r *registrar) records() recordKeeper { return recordKeeper{r, filepath.Join(r.dir, recordsFile)} }
 
 // newRegister returns the register for a new term as leader.
 func (r *registrar) newRegister() *fleet.Register {
 	reported, relays := reportedTable.load(r), relayTable.load(r)
 	granted := r.replica.grantedMirrors()
+	caches := view(r.replica, (*state.State).Caches)
+	maps.DeleteFunc(granted, func(name string, _ bool) bool { return caches[name] })
 	keepGranted(reported, granted)
 	keepGranted(relays, granted)
 	head := r.replica.head().Root
 	if head.Version > 0 {
 		reported = withUnrecorded(reported, granted, head.Version)
 	}
-	return fleet.NewRegister(r.originURLs(), head, reported, relays, time.Now())
+	register := fleet.NewRegister(r.originURLs(), head, reported, relays, time.Now())
+	register.Inherit(r.records().load())
+	register.SetUnlisted(view(r.replica, (*state.State).UnlistedMirrors))
+	return register
 }
 
 // withUnrecorded adds every mirror that has a key to a table that can't tell which keys are in use:
@@ -106,6 +116,9 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	}
 	leader, grant, err := r.gateway.admit(ctx, from, control.MayCheckIn)
 	if err != nil {
+		return fleet.Advice{}, err
+	}
+	if err := r.markKey(leader, from, grant, false); err != nil {
 		return fleet.Advice{}, err
 	}
 	r.gateway.fence.NoteCheckIn(grant.Name, report.Leaving)
@@ -158,5 +171,11 @@ func (r *registrar) serveView(ctx context.Context, _ control.Caller, _ control.N
 		return fleet.View{}, errors.New("the origin has no leader")
 	}
 	preparing := leader.preparing(ctx) // first, so that no stage seems ready without its prepared tree
-	return leader.register.View(time.Now()).WithStages(r.replica.stages().Spreading(), preparing), nil
+	now, granted, caches := time.Now(), r.replica.grantedMirrors(), view(r.replica, (*state.State).Caches)
+	for name := range granted {
+		granted[name] = caches[name]
+	}
+	seen := leader.register.View(now).WithStages(r.replica.stages().Spreading(), preparing)
+	seen.CacheList = leader.announcer.caches.current()
+	return leader.register.WithAbsent(seen, granted, now), nil
 }

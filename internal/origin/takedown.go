@@ -158,7 +158,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		return control.Compliance{}, err
 	}
 	members := s.probe.askAll(ctx)
-	mirrors := leader.register.View(time.Now()).Mirrors
+	mirrors := leader.register.View(time.Now()).Everyone()
 	// The orders are read last, so that no server has had later ones from this origin.
 	orders := view(s.replica, (*state.State).TakedownsNote)
 	stateOf := func(answered bool, erased uint64) control.ComplianceState {
@@ -190,8 +190,13 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 			states[m.Name] = control.Misled
 		}
 	}
+	caches := view(s.replica, (*state.State).Caches)
 	for _, name := range slices.Sorted(maps.Keys(s.replica.grantedMirrors())) {
-		report.Servers = append(report.Servers, control.ServerCompliance{Name: name, Role: "mirror", State: cmp.Or(states[name], control.Silent)})
+		server := control.ServerCompliance{Name: name, Role: "mirror", State: cmp.Or(states[name], control.Silent)}
+		if caches[name] {
+			server.Role = "cache"
+		}
+		report.Servers = append(report.Servers, server)
 	}
 	return report, nil
 }

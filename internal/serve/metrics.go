@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/pages"
 )
@@ -109,13 +110,28 @@ func (s stateCollector) collectFleet(out samples) {
 	if err != nil || !view.Settled {
 		return // no figure is better than a low one
 	}
-	var counts [len(pages.MirrorStates)]int
+	counts, caches, releases := map[fleet.State]int{}, map[fleet.State]int{}, map[string]int{}
 	for _, m := range view.Mirrors {
-		counts[pages.StateOf(m)]++
+		counts[fleet.StateOf(m)]++
 		out.add("fleet_mirror_lag_seconds", "Age of the oldest recent version that the mirror lacks.", m.Lag.Seconds(), "mirror", m.Name)
 	}
-	for state, n := range counts {
-		out.add("fleet_mirrors", "Mirrors that have checked in.", float64(n), "state", pages.MirrorStates[state])
+	for _, c := range view.Caches {
+		caches[c.State]++
+	}
+	for _, m := range view.Everyone() {
+		if m.Alive {
+			releases[m.Release]++
+		}
+	}
+	for _, state := range fleet.States {
+		if state != fleet.Never {
+			out.add("fleet_mirrors", "Mirrors that have checked in.", float64(counts[state]), "state", string(state))
+			out.add("fleet_caches", "Caches that have checked in.", float64(caches[state]), "state", string(state))
+		}
+	}
+	out.add("fleet_absent", "Keys whose mirror or cache never came, or has long been silent.", float64(len(view.Absent)))
+	for release, n := range releases {
+		out.add("fleet_releases", "Running mirrors and caches, by the release that they claim.", float64(n), "release", release)
 	}
 	// The newest version may still be spreading, which would flatter it.
 	if n := len(view.Spreads); n > 1 && view.Spreads[n-2].Reached > 0 {

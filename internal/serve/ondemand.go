@@ -21,6 +21,8 @@ import (
 type Fetcher interface {
 	// Open lets the store's AcquireWhole give a version, or say that it has expired or doesn't exist.
 	Open(ctx context.Context, version uint64) error
+	// NoteRead counts a read of a file by its path.
+	NoteRead(path string)
 	// Want counts a use of each object, and starts to fetch those that the store lacks.
 	Want(ids []object.ID)
 	// Chunks wants the chunks that hold the bytes in [from, to), and yields each once it has come.

@@ -60,6 +60,17 @@ func (s *statusHandler) homePage(w *reply, r *http.Request, _ string) error {
 	})
 }
 
+func (s *statusHandler) sponsorsPage(w *reply, r *http.Request, _ string) error {
+	if s.fleet == nil {
+		return errNoFleet
+	}
+	view, err := s.fleet.get()
+	if err != nil {
+		return unavailable{err}
+	}
+	return s.render(w, r, "sponsors.html", func() (any, error) { return pages.Credit(pageFrame(s.board, "Sponsors", "./"), view), nil })
+}
+
 func (s *statusHandler) versionsPage(w *reply, r *http.Request, _ string) error {
 	before, err := wire.ParseNumber(r.URL.Query(), "before")
 	if err != nil {

@@ -110,7 +110,7 @@ func TestTheFleetShowsItsWorstMirrorsFirst(t *testing.T) {
 }
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
-	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: "m"}}, Spreads: []fleet.SpreadView{{Reached: 1}, {}}}, nil))
+	s := newSite(t, withFleet(fleet.View{Settled: true, Mirrors: []fleet.MirrorView{{Name: "m", Alive: true}}, Spreads: []fleet.SpreadView{{Reached: 1}, {}}}, nil))
 	s.status.Store(&wire.Status{Name: "a:1", Members: []wire.Member{{Name: "1", Address: "a:1"}}})
 	check(s.board.PostHeartbeat(must(s.signer.SignHeartbeat(trust.Heartbeat{Repository: "harborline", KeySeq: 1, Time: time.Now()}))))
 	s.do("/status")

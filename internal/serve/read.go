@@ -60,6 +60,9 @@ func (f *fileHandler) sendPath(w *reply, r *http.Request, root trust.SignedRoot,
 	}
 	if c.file.Kind == manifest.File {
 		defer narrowHold(f.store, root.Version, w.releaseVersion, c.file.Tree)()
+		if f.reader.fetcher != nil && r.Method == http.MethodGet && r.Header["Range"] == nil {
+			f.reader.fetcher.NoteRead(path)
+		}
 		mediaType := c.mediaType()
 		if _, name := manifest.Split(path); name == indexPage && wantsPythonIndex(r) {
 			mediaType = []string{pythonIndex}

@@ -70,9 +70,11 @@ func (h handlers) routes() []route {
 		{"/robots.txt", "robots", http.MethodGet, uplink.Reading, robots},
 		{wire.PathStatus, "status", http.MethodGet, uplink.Monitoring, h.status.statusJSON},
 		{wire.PathFleet, "fleet", http.MethodGet, uplink.Reading, h.status.fleetJSON},
+		{wire.PathCaches, "mirrors", http.MethodGet, uplink.Reading, h.status.cacheList},
 		{"/healthz", "healthz", http.MethodGet, uplink.Monitoring, h.status.healthz},
 		{"/metrics", "metrics", http.MethodGet, uplink.Monitoring, h.metrics.scrape},
 		{"/", "page", http.MethodGet, uplink.Reading, h.status.homePage},
+		{"/sponsors", "page", http.MethodGet, uplink.Reading, h.status.sponsorsPage},
 		{"/versions", "page", http.MethodGet, uplink.Reading, h.status.versionsPage},
 		{"/changes/", "page", http.MethodGet, uplink.Reading, h.status.changesPage},
 	}

@@ -7,7 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/text/language"
+
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
 // Settings are what an operator may choose about the public port of a mirror or
@@ -26,10 +29,11 @@ type Settings struct {
 	// output. It is off by default because it stores clients' addresses and grows
 	// without limit. Turn it on for download counts. See journal/fair-shares.md.
 	AccessLog string `toml:"access_log,omitempty"`
-	// Name, Sponsor and Contact are shown on the status page, as text.
-	Name    string `toml:"name,omitempty"`
-	Sponsor string `toml:"sponsor,omitempty"`
-	Contact string `toml:"contact,omitempty"`
+	// Name, Sponsor and Contact are shown on the status page, as text. A server with a key tells the origin the last two, and Country.
+	Country Country `toml:"country,omitempty"`
+	Name    string  `toml:"name,omitempty"`
+	Sponsor string  `toml:"sponsor,omitempty"`
+	Contact string  `toml:"contact,omitempty"`
 }
 
 // ResolvePaths makes relative paths start from a config file's folder.
@@ -37,6 +41,27 @@ func (s *Settings) ResolvePaths(configFile string) {
 	if s.AccessLog != "" && s.AccessLog != "-" && !filepath.IsAbs(s.AccessLog) {
 		s.AccessLog = filepath.Join(filepath.Dir(configFile), s.AccessLog)
 	}
+}
+
+// Profile returns what a check-in says of the server.
+func (s Settings) Profile() fleet.Profile {
+	return fleet.Profile{Sponsor: s.Sponsor, Country: string(s.Country), Contact: s.Contact}
+}
+
+// Country is a code of ISO 3166, such as NO.
+type Country string
+
+// UnmarshalText reads a code, in either case.
+func (c *Country) UnmarshalText(text []byte) error {
+	region, err := language.ParseRegion(string(text))
+	if len(text) > 0 && (err != nil || len(text) != 2 || !region.IsCountry()) {
+		return fmt.Errorf("%q is not a country: write its two-letter code, such as NO or BR", text)
+	}
+	*c = ""
+	if len(text) > 0 {
+		*c = Country(region.Canonicalize().String())
+	}
+	return nil
 }
 
 // Alias gives a folder of the tree a URL with no version. It is written

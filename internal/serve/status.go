@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -97,9 +98,11 @@ func (s *statusHandler) statusJSON(w *reply, r *http.Request, _ string) error {
 	return w.sendJSON(r, st)
 }
 
+var errNoFleet = refusal{http.StatusNotFound, "only an origin node knows the fleet"}
+
 func (s *statusHandler) fleetJSON(w *reply, r *http.Request, _ string) error {
 	if s.fleet == nil {
-		return refusal{http.StatusNotFound, "only an origin node knows the fleet"}
+		return errNoFleet
 	}
 	body, err := s.fleet.asJSON()
 	if err != nil {
@@ -108,6 +111,21 @@ func (s *statusHandler) fleetJSON(w *reply, r *http.Request, _ string) error {
 	defer s.limits.fleets.hold(body, w)()
 	w.speakProtocol()
 	return w.sendText(r, jsonType, body)
+}
+
+func (s *statusHandler) cacheList(w *reply, r *http.Request, _ string) error {
+	if s.fleet == nil {
+		return errNoFleet
+	}
+	view, err := s.fleet.get()
+	if err == nil && view.CacheList == nil {
+		err = errors.New("the leader is new, and has yet to list the caches")
+	}
+	if err != nil {
+		return unavailable{err}
+	}
+	w.speakProtocol()
+	return w.sendText(r, plainText, view.CacheList)
 }
 
 // fleetCache keeps strangers' page loads from becoming work for the leader. Only an origin node has one.
@@ -137,7 +155,9 @@ func (c *fleetCache) asJSON() ([]byte, error) {
 	if c.refresh(); c.err != nil || c.body != nil {
 		return c.body, c.err
 	}
-	body, err := json.Marshal(c.view)
+	view := c.view
+	view.CacheList = nil
+	body, err := json.Marshal(view)
 	if err != nil {
 		return nil, err
 	}

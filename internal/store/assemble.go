@@ -86,6 +86,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 
 	s.packs.finished.Size = s.options.OpenPacks
 	s.SetDiskLimit(s.options.DiskLimit)
+	s.SetKeepFree(s.options.KeepFree)
 	s.nodes = manifest.NewCache(s.objectReader, budget/2)
 	s.forgetBases(nil)
 }

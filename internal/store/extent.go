@@ -108,4 +108,10 @@ func (c *packCursor) readAhead(item index.Item, bytes uint64) {
 }
 
 // Room is how many more bytes the disk and the limit allow, for a server that keeps files beside the store.
-func (s *Store) Room() int64 { return s.room() }
+func (s *Store) Room() int64 {
+	free, err := s.dir.FS.Free(s.dir.Path)
+	if err != nil {
+		return s.roomUnderLimit()
+	}
+	return min(int64(free)-s.keepFree.Load(), s.roomUnderLimit())
+}

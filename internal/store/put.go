@@ -213,6 +213,9 @@ func (s *Store) admit(size int64) error {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
 	if err == nil {
+		err = s.checkKeepsFree(size)
+	}
+	if err == nil {
 		err = wrapStep("reserve room for clean-up", s.fillReserve())
 	}
 	if s.noteRefusal(err) && !s.full.Swap(true) {

@@ -24,7 +24,8 @@ type diskSpace struct {
 	refs    *refs.List
 
 	reserve    *disk.Reserve
-	diskLimit  atomic.Int64          // 0 for none
+	diskLimit  atomic.Int64 // 0 for none
+	keepFree   atomic.Int64
 	unsavedRun atomic.Int64          // the size of the index run that is being written
 	unwritten  atomic.Int64          // the size of the new objects that are on their way to packs
 	summaries  atomic.Int64          // the size of the packs' summaries
@@ -34,6 +35,24 @@ type diskSpace struct {
 
 // SetDiskLimit replaces [Options.DiskLimit].
 func (sp *diskSpace) SetDiskLimit(limit units.Bytes) { sp.diskLimit.Store(int64(limit)) }
+
+// SetKeepFree replaces [Options.KeepFree].
+func (sp *diskSpace) SetKeepFree(room units.Bytes) {
+	sp.keepFree.Store(int64(min(room, math.MaxInt64/2)))
+}
+
+// checkKeepsFree refuses so many bytes of new objects if they would leave less free than [Options.KeepFree].
+func (sp *diskSpace) checkKeepsFree(size int64) error {
+	keep := sp.keepFree.Load()
+	if keep == 0 {
+		return nil
+	}
+	free, err := sp.dir.FS.Free(sp.dir.Path)
+	if err == nil && int64(free)-size-max(sp.reserveStep()-sp.reserve.Size(), 0) < keep {
+		return fail.As(ErrFull, "the disk has %v free, and keep_free is %v", units.Bytes(free), units.Bytes(keep))
+	}
+	return nil
+}
 
 // room is how many more bytes the disk and the limit allow, as far as is known.
 func (sp *diskSpace) room() int64 {

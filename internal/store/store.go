@@ -75,6 +75,8 @@ type Options struct {
 	Logger *slog.Logger
 	// DiskLimit is the size, reserve included, past which Put refuses new objects; 0 for none.
 	DiskLimit units.Bytes
+	// KeepFree is how much of the file system new objects must leave free. Clean-up may use it.
+	KeepFree units.Bytes
 	// MemoryBudget is shared by the node cache and the index's table. It is
 	// taken only as needed. The default is 32 MiB.
 	MemoryBudget units.Bytes

@@ -8,7 +8,6 @@ import (
 	"encoding"
 	"errors"
 	"io"
-	"os"
 	"reflect"
 	"strings"
 
@@ -30,13 +29,13 @@ func Text(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 }
 
-// ReadFile returns the [Text] of a file of at most [MaxSize] bytes. A file that
+// ReadFile returns the [Text] of a file, or for "env:NAME" of that variable, of at most [MaxSize] bytes. A file that
 // can't be read is a [fail.ErrUsage]. The file's secrets are kept out of the program's messages from then on.
 func ReadFile(path string) ([]byte, error) {
 	if redact.HoldsKey(path) {
 		return nil, fail.As(fail.ErrUsage, "a secret key was given in place of a file's name; save it in a file, and give that file's path")
 	}
-	f, err := os.Open(path)
+	f, err := open(path)
 	if err != nil {
 		return nil, fail.As(fail.ErrUsage, "%w", err)
 	}
@@ -103,6 +102,9 @@ func checkValues(path string, text []byte, settings reflect.Type) error {
 				continue
 			}
 			line := parser.Shape(keys.Node().Raw).Start.Line
+			if err := CheckSetting(name, string(setting.Value().Data)); err != nil {
+				return fail.As(fail.ErrUsage, "%s:%d: %s: %w", path, line, name, err)
+			}
 			unit, ok := reflect.New(field.Type).Interface().(encoding.TextUnmarshaler)
 			if !ok && field.Type.Kind() == reflect.Slice {
 				return fail.As(fail.ErrUsage, "%s:%d: %s is a list: put [ and ] around its value", path, line, name)

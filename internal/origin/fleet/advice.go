@@ -38,7 +38,7 @@ func (r *Register) advise(m *member, report Report, now time.Time) Advice {
 		r.age(now)
 		r.planner.arrange(r.due, roundFor(r.size()), now)
 	}
-	if m.Relay && !n.relay && (m.awaitsCheck() || n.unplaced()) {
+	if m.Relay && !m.barred && !n.relay && (m.awaitsCheck() || n.unplaced()) {
 		r.relayDue = now.Add(checkInSoon)
 	}
 
@@ -88,6 +88,9 @@ func (r *Register) planFor(n *node, spares []string, now time.Time) (plan *Plan,
 // noteUsable tells the planner whether others can fetch from m. A relay that the
 // last leader used stays in use while this one checks it.
 func (r *Register) noteUsable(m *member) {
+	if m.cache {
+		return
+	}
 	n := r.planner.nodes[m.name]
 	inherited := n.relay && m.awaitsCheck() && !m.checks.harmful
 	r.planner.setRelay(n, m.relays() && (m.checks.passed != nil || inherited))

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"strings"
 	"time"
 	"unicode"
@@ -17,6 +18,7 @@ const (
 
 	maxRelease  = 40
 	maxSentence = 200
+	maxProfile  = 120
 	maxLeft     = 1 << 50
 	maxRate     = units.Rate(100e9 / 8)
 	maxHeld     = 10 * 365 * 24 * time.Hour
@@ -47,6 +49,12 @@ func (r Report) bounded() (Report, error) {
 	r.Checkpoint, r.Displaced, r.Recovery = nil, nil, nil
 	r.Release = oneLine(r.Release, maxRelease)
 	r.Problem = oneLine(r.Problem, maxSentence)
+	r.Sponsor, r.Contact = oneLine(r.Sponsor, maxProfile), oneLine(r.Contact, maxProfile)
+	if !IsCountry(r.Country) {
+		r.Country = ""
+	}
+	r.Running = min(max(r.Running, 0), maxHeld)
+	r.Sent = min(r.Sent, math.MaxInt64)
 	r.Stages = boundedStages(r.Stages)
 	r.Left = min(r.Left, maxLeft)
 	r.Held = min(max(r.Held, 0), maxHeld)
@@ -54,6 +62,11 @@ func (r Report) bounded() (Report, error) {
 	r.Site = min(max(r.Site, 0), mostSites-1)
 	r.Link = Link{Down: min(r.Link.Down, maxRate), Up: min(r.Link.Up, maxRate), Sent: min(r.Link.Sent, maxRate)}
 	return r, nil
+}
+
+// IsCountry reports whether text has the form of a country's code.
+func IsCountry(text string) bool {
+	return len(text) == 2 && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == ""
 }
 
 // oneLine returns a printable copy of the start of text, of about limit bytes at most.

@@ -3,6 +3,8 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -69,13 +71,20 @@ type checks struct {
 
 // listed reports whether m may be offered to clients.
 func (m *member) listed(now time.Time) bool {
+	return m.verified(now) && m.takesReaders()
+}
+
+// verified reports whether m is running, and was seen to give the origin's bytes.
+func (m *member) verified(now time.Time) bool {
 	return m.alive(now) && m.checks.passed != nil && m.checks.passed.Compared
 }
 
-// whyUnlisted explains what the checks hold against m, if anything.
+// whyUnlisted explains what the admin or the checks hold against m, if anything.
 func (m *member) whyUnlisted() string {
 	passed := m.checks.passed
 	switch {
+	case m.barred:
+		return unlistedByAdmin
 	case passed == nil:
 		return m.checks.failure
 	case passed.Offered > 0 && !passed.Compared:
@@ -104,7 +113,7 @@ func (m *member) reviseChecks(report Report, now time.Time) {
 			m.checks.failure = "it served wrong bytes at another URL"
 			m.checks.retry = lastRetry
 		}
-	case !m.listed(now) && (restarted || advanced):
+	case !m.verified(now) && (restarted || advanced):
 		m.checks.next = now
 	}
 }
@@ -114,11 +123,11 @@ func (r *Register) DueChecks(limit int, now time.Time) []Check {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var due []Check
-	for _, m := range r.sorted {
+	for _, m := range slices.AppendSeq(slices.Clip(r.sorted), maps.Values(r.caches)) {
 		if len(due) == limit {
 			break
 		}
-		if m.URL != "" && m.alive(now) && !m.checks.running && !now.Before(m.checks.next) {
+		if m.URL != "" && m.alive(now) && !m.Spent && !m.checks.running && !now.Before(m.checks.next) {
 			m.checks.running = true
 			due = append(due, Check{Name: m.name, URL: m.URL, Version: m.Version, Due: r.due})
 		}
@@ -130,7 +139,7 @@ func (r *Register) DueChecks(limit int, now time.Time) []Check {
 func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	m := r.members[check.Name]
+	m := r.find(check.Name)
 	if m == nil {
 		return
 	}
@@ -147,7 +156,7 @@ func (r *Register) Checked(check Check, outcome Outcome, now time.Time) {
 	} else {
 		m.fail(outcome, now)
 		lasting := now.Sub(m.checks.failingSince) >= failingGrace
-		if m.checks.passed != nil && (m.checks.harmful || (lasting && r.mayWithdraw(now))) {
+		if m.checks.passed != nil && (m.checks.harmful || (lasting && (m.cache || r.mayWithdraw(now)))) {
 			m.checks.passed = nil
 			m.checks.withdrawn = true
 		}

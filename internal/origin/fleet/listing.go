@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +38,10 @@ func (r *Register) Mirrors(previous []trust.Mirror, now time.Time) []trust.Mirro
 	cutOff := len(list) == 0
 	for _, old := range previous {
 		m := r.members[old.Name]
-		if r.tooOld[old.Name] || (m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful)) {
+		if r.tooOld[old.Name] || r.unlisted[old.Name] || r.caches[old.Name] != nil {
+			continue
+		}
+		if m != nil && (m.listed(now) || m.URL != old.URL || m.checks.harmful || m.Spent) {
 			continue
 		}
 		undecided := !r.settled(now) && (m == nil || (m.whyUnlisted() == "" && !m.Leaving))
@@ -74,6 +76,17 @@ func (r *Register) fresh(m *member) bool {
 // word can lower its weight. To weigh more than the typical mirror, it must have
 // been seen to send faster by the mirrors that follow it.
 func (r *Register) weights(now time.Time) map[*member]units.Rate {
+	typical := r.typicalRate(now)
+	seen := r.served(now, typical/witnesses)
+	weights := map[*member]units.Rate{}
+	for _, m := range r.sorted {
+		weights[m] = m.weight(typical, seen[m])
+	}
+	return weights
+}
+
+// typicalRate is the median of what the listed mirrors claim.
+func (r *Register) typicalRate(now time.Time) units.Rate {
 	var claims []units.Rate
 	for _, m := range r.sorted {
 		if m.listed(now) {
@@ -81,18 +94,10 @@ func (r *Register) weights(now time.Time) map[*member]units.Rate {
 		}
 	}
 	if len(claims) == 0 {
-		return nil
+		return unmeasuredRate
 	}
 	slices.Sort(claims)
-	typical := claims[(len(claims)-1)/2]
-
-	seen := r.served(now, typical/witnesses)
-	weights := map[*member]units.Rate{}
-	for _, m := range r.sorted {
-		weight := min(cmp.Or(m.claimed, typical), max(typical, seen[m]))
-		weights[m] = 1 << (bits.Len64(uint64(weight)) - 1) // rounded down, so that noise seldom changes the list
-	}
-	return weights
+	return claims[(len(claims)-1)/2]
 }
 
 // served returns the rate at which each relay has been seen to send. No one

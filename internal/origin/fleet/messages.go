@@ -2,7 +2,7 @@
 // decides which mirrors are listed for clients, and gives each a [Plan] of
 // whom to fetch from.
 //
-// All of it is soft state, held by the origin's leader and rebuilt from the
+// All but its [Records] is soft state, held by the origin's leader and rebuilt from the
 // check-ins: losing it costs time only. Mirrors are untrusted, and nothing that
 // they report can change what a client reads. The package has no socket or
 // clock; callers pass the time in. See docs/internals/register.md.
@@ -70,6 +70,18 @@ type Report struct {
 	// Problem is the first of the problems on its own status page.
 	Problem string `json:"problem,omitempty"`
 
+	Profile
+	// Running is how long ago it started, and Sent how many bytes it has sent since.
+	Running time.Duration `json:"running,omitempty"`
+	Sent    uint64        `json:"sent,omitempty"`
+	// Size is a cache's.
+	Size units.Bytes `json:"size,omitempty"`
+	// Throttle is how many times its weight is to be halved, so that its monthly quota lasts.
+	Throttle uint8 `json:"throttle,omitempty"`
+	// Spent says that it wants no new readers this month, and Paused that it fetches no content for now.
+	Spent  bool `json:"spent,omitempty"`
+	Paused bool `json:"paused,omitempty"`
+
 	Link Link `json:"link"`
 	// OriginRTT is the shortest round trip that it has lately had to the origin.
 	// Zero is unknown.
@@ -107,7 +119,7 @@ type Advice struct {
 	// mirror keeps those that it has. They are left out when they haven't changed.
 	Spares []string `json:"sources,omitempty"`
 	// Unlisted says why the mirror's URL is not offered to clients, if that is
-	// because of a check from outside.
+	// because of the admin or a check from outside.
 	Unlisted string `json:"unlisted,omitempty"`
 	// Told is the highest version that the mirror has ever reported.
 	Told uint64 `json:"told"`

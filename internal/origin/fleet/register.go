@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
-// forgetAfter is when a silent mirror leaves the status page.
+// forgetAfter is when a silent mirror no longer counts as one of the fleet. Its record stays.
 const forgetAfter = 7 * 24 * time.Hour
 
 // Register is the leader's record of the fleet. It is safe for concurrent use.
@@ -26,6 +26,10 @@ type Register struct {
 	unheard Told               // mirrors known only from an earlier leader
 	spreads []*spread          // of the latest versions, oldest first
 	due     uint64             // the newest version that every mirror has had time to get
+
+	caches   map[string]*member // by name, which no mirror has
+	records  Records
+	unlisted map[string]bool // by the admin
 
 	planner *planner
 	// tooOld names the mirrors that [Register.Admit] has refused.
@@ -43,6 +47,7 @@ func NewRegister(origins []string, head trust.Root, told Told, memory Memory, no
 	return &Register{
 		planner: planner, started: now, head: head, due: head.Version, origins: origins,
 		members: map[string]*member{}, tooOld: map[string]bool{}, unheard: maps.Clone(told),
+		caches: map[string]*member{}, records: Records{},
 	}
 }
 
@@ -70,6 +75,7 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 		m = r.add(name)
 		r.inherited = r.inherited || report.Advised
 	}
+	r.noteInRecord(name, report, now)
 	r.recordArrival(m.told, report, now)
 	r.recordSources(m, report)
 	m.record(report, intervalFor(r.size()), now)
@@ -77,7 +83,8 @@ func (r *Register) CheckIn(name string, report Report, now time.Time) (Advice, e
 }
 
 func (r *Register) add(name string) *member {
-	m := newMember(name)
+	delete(r.caches, name)
+	m := r.newMember(name)
 	m.told = r.unheard[name]
 	delete(r.unheard, name)
 	r.members[name] = m
@@ -86,10 +93,16 @@ func (r *Register) add(name string) *member {
 	return m
 }
 
-// Forget drops a mirror whose key has been revoked.
+// Forget drops a mirror or a cache whose key has been revoked.
 func (r *Register) Forget(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.forgetMirror(name)
+	delete(r.caches, name)
+	delete(r.records, name)
+}
+
+func (r *Register) forgetMirror(name string) {
 	r.drop(func(m *member) bool { return m.name == name })
 	delete(r.unheard, name)
 	r.planner.forget(name)

@@ -55,15 +55,29 @@ type View struct {
 	Mirrors []MirrorView `json:"mirrors"`
 	Spreads []SpreadView `json:"spreads"`
 	Stages  []StageView  `json:"stages,omitempty"` // that are spreading
+	// Caches and Absent count for no version. The absent have keys, but never came or have long been silent.
+	Caches []MirrorView `json:"caches,omitempty"`
+	Absent []MirrorView `json:"absent,omitempty"`
+	// CacheList is the signed note, on its way from the leader to the node that gives it out.
+	CacheList []byte `json:"cache_list,omitempty"`
 }
 
-// MirrorView is one mirror's state.
+// MirrorView is one mirror's or cache's state.
 type MirrorView struct {
 	Name    string `json:"name"`
 	URL     string `json:"url,omitempty"`
 	Version uint64 `json:"version"`
-	// Withheld is as in its [Report].
+	State   State  `json:"state,omitempty"`
+	Cache   bool   `json:"cache,omitempty"`
+	// Withheld, Spent and Paused are as in its [Report].
 	Withheld bool `json:"withheld,omitempty"`
+	Spent    bool `json:"spent,omitempty"`
+	Paused   bool `json:"paused,omitempty"`
+	// Sponsor and Country are from its [Profile]. Uptime, a share, and Sent are over the last [RecordDays].
+	Sponsor string  `json:"sponsor,omitempty"`
+	Country string  `json:"country,omitempty"`
+	Uptime  float64 `json:"uptime,omitempty"`
+	Sent    uint64  `json:"sent,omitempty"`
 	// Lag is how long ago the oldest recorded version that it lacks was
 	// published, or zero if it is current.
 	Lag time.Duration `json:"lag"`
@@ -79,7 +93,7 @@ type MirrorView struct {
 	// Erased and ErasedNote are as in its [Report].
 	Erased     uint64    `json:"erased,omitempty"`
 	ErasedNote object.ID `json:"-"`
-	// Listed says that it is offered to clients, with that Weight. If a check from
+	// Listed says that it is offered to clients, with that Weight. If the admin or a check from
 	// outside keeps it off the list, Unlisted says why.
 	Listed   bool       `json:"listed"`
 	Weight   units.Rate `json:"weight,omitempty"`
@@ -108,24 +122,21 @@ func (r *Register) View(now time.Time) View {
 	view := View{Settled: r.settled(now)}
 	weights := r.weights(now)
 	for _, m := range r.sorted {
-		v := MirrorView{
-			Name: m.name, URL: m.URL, Version: m.Version, Withheld: m.Withheld, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
-			Stages: m.Stages, Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
-			Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link,
-		}
+		v := r.viewOf(m, weights[m], now)
 		if n := r.planner.nodes[m.name]; n.level < fedLevel {
 			v.Level, v.Rating = n.level, n.rating.rate()
 		} else if m.Relay {
 			v.Rating = n.rating.rate()
 		}
-		if v.Listed {
-			v.Weight = weights[m]
-		}
 		view.Mirrors = append(view.Mirrors, v)
+	}
+	typical := r.typicalRate(now)
+	for _, c := range r.sortedCaches() {
+		view.Caches = append(view.Caches, r.viewOf(c, c.weight(typical, 0), now))
 	}
 	if view.Settled {
 		for name, version := range r.unheard {
-			view.Mirrors = append(view.Mirrors, MirrorView{Name: name, Version: version, Lag: r.lag(version, now), Seen: now.Sub(r.started)})
+			view.Mirrors = append(view.Mirrors, r.withRecord(MirrorView{Name: name, Version: version, Lag: r.lag(version, now), Seen: now.Sub(r.started)}, now))
 		}
 		slices.SortFunc(view.Mirrors, func(a, b MirrorView) int { return strings.Compare(a.Name, b.Name) })
 	} else {
@@ -142,6 +153,18 @@ func (r *Register) View(now time.Time) View {
 		view.Spreads = append(view.Spreads, v)
 	}
 	return view
+}
+
+func (r *Register) viewOf(m *member, weight units.Rate, now time.Time) MirrorView {
+	v := MirrorView{
+		Name: m.name, URL: m.URL, Version: m.Version, Withheld: m.Withheld, Lag: r.lag(m.Version, now), Seen: now.Sub(m.seen), Alive: m.alive(now),
+		Stages: m.Stages, Left: m.Left, Stopped: m.Stopped, Problem: m.Problem, Release: m.Release, Erased: m.Erased, ErasedNote: m.ErasedNote,
+		Listed: m.listed(now), Unlisted: m.whyUnlisted(), Relay: m.Relay, Link: m.Link, Cache: m.cache, Spent: m.Spent, Paused: m.Paused,
+	}
+	if v.Listed {
+		v.Weight = weight
+	}
+	return r.withRecord(v, now)
 }
 
 // lag returns how long ago the oldest known version after that one was published.

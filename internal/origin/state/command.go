@@ -63,6 +63,8 @@ type Command struct {
 	Warrants  []checkpoint.Warrant  `json:"warrants,omitempty"`   // of the caller
 	Settled   *checkpoint.Warrant   `json:"settled,omitempty"`    // of another history's order, which needs no action
 	LatePaths *checkpoint.PathRules `json:"late_paths,omitempty"` // see [State.LatePaths]
+	MarkCache *bool                 `json:"mark_cache,omitempty"` // whether the caller is a cache
+	Listing   *control.Listing      `json:"listing,omitempty"`
 
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`

@@ -189,7 +189,7 @@ func (t *grantTable) grant(by credential.Identity, g control.Grant, checkpointSi
 			return fail.As(fail.ErrConflict, "%q already has a key: revoke it first, or choose another name", g.Name)
 		}
 	}
-	g.Maker = ""
+	g.Maker, g.Cache, g.Unlisted = "", false, false
 	g, err := t.withLimits(g, now)
 	if err != nil {
 		return err
@@ -212,6 +212,7 @@ func (t *grantTable) withLimits(g control.Grant, now time.Time) (control.Grant, 
 		return g, nil
 	}
 	g.AddOnly, g.TTL, g.Expires = earlier.AddOnly, earlier.TTL, earlier.Expires
+	g.Cache, g.Unlisted = earlier.Cache, earlier.Unlisted
 	if granted := g.Expires.Add(-g.Lifetime()); now.Before(granted.Add(-time.Minute)) {
 		return g, fail.As(fail.ErrConflict, "the key of %q may have expired: it was granted at %s, but the origin's clock shows %s; set the clock, or grant a new key",
 			g.Name, granted.Format(time.RFC3339), now.Format(time.RFC3339))
@@ -309,6 +310,9 @@ func (t *grantTable) restoreGrant(from checkpoint.Grant, now time.Time) {
 
 func toCheckpoint(g control.Grant, state checkpoint.GrantState) checkpoint.Grant {
 	hashed := checkpoint.Grant{Key: checkpoint.HashKey(g.Key), State: state, Name: g.Name, Role: string(g.Role), AddOnly: g.AddOnly}
+	if g.Cache && g.Role == credential.Mirror {
+		hashed.Role = cacheRole
+	}
 	if g.TTL != 0 {
 		hashed.TTL, hashed.Expires = g.TTL, g.Expires.Unix()
 	}
@@ -319,7 +323,7 @@ func toCheckpoint(g control.Grant, state checkpoint.GrantState) checkpoint.Grant
 }
 
 func fromCheckpoint(g checkpoint.Grant) control.Grant {
-	restored := control.Grant{Key: g.Key.String(), Name: g.Name, Role: credential.Role(g.Role), AddOnly: g.AddOnly}
+	restored := control.Grant{Key: g.Key.String(), Name: g.Name, Role: roleOf(g), AddOnly: g.AddOnly, Cache: g.Role == cacheRole}
 	if g.TTL != 0 {
 		restored.TTL, restored.Expires = g.TTL, time.Unix(g.Expires, 0).UTC()
 	}

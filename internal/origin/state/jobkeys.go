@@ -60,6 +60,7 @@ func (t *grantTable) grantJob(by credential.Identity, g control.Grant, now time.
 	if err := cmp.Or(checkWithin(maker, g), t.checkRoomForJob(g)); err != nil {
 		return err
 	}
+	g.Cache, g.Unlisted = false, false
 	t.put(grant{Grant: g})
 	t.startCountdown(g, now)
 	return nil

@@ -75,10 +75,11 @@ func (s *State) executeAndRecord(index uint64, c Command) Result {
 	if c.LateGrant != nil {
 		beforeLate = s.allGrants()
 	}
-	stages := s.Staged
+	stages, listings := s.Staged, s.listingActs(c)
 	result := s.execute(c)
 	if result.Err == nil {
 		s.Record.add(index, s.stageActs(c, stages)...)
+		s.Record.add(index, listings...)
 	}
 
 	entry := Entry{Index: index, Act: control.Act{Time: c.Time, By: c.By.Name}}

@@ -130,6 +130,10 @@ func (s *State) execute(c Command) Result {
 		err = s.openStage(c.By, *c.OpenStage)
 	case c.Immutable != nil:
 		err = s.addImmutable(c.By, *c.Immutable)
+	case c.MarkCache != nil:
+		err = s.markCache(c.By, *c.MarkCache)
+	case c.Listing != nil:
+		err = s.setListing(c.By, *c.Listing)
 	case c.Spread != nil:
 		err = s.spreadStage(c.By, *c.Spread)
 	case c.Drop != nil:

@@ -18,7 +18,7 @@ import (
 // SurvivesRecovery reports whether a key may stay in force without the admin's word. A mirror can give only
 // what verifies. But only a clock could say that a key with an end hasn't reached it.
 func SurvivesRecovery(g checkpoint.Grant) bool {
-	return g.Role == string(credential.Mirror) && g.TTL == 0
+	return roleOf(g) == credential.Mirror && g.TTL == 0
 }
 
 func (t *grantTable) restoreGrants(grants []checkpoint.Grant, resumable []string, now time.Time) {

@@ -42,7 +42,7 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 	}
 	for _, g := range s.allGrants() {
 		subject := checkpoint.RevocationSubject(g.Key)
-		allowed[subject] = isAdmin || g.Role == string(credential.Mirror)
+		allowed[subject] = isAdmin || roleOf(g) == credential.Mirror
 		if g.TTL != 0 && s.checkpoint.Signed().Size > roomForBriefWarrants {
 			crowdedOut[subject] = true
 		}
@@ -80,7 +80,7 @@ func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.Pu
 	by := credential.Identity{Role: credential.Admin, Name: recoverer}
 	for _, g := range s.allGrants() {
 		w, has := found.Warrant(checkpoint.RevocationSubject(g.Key))
-		if has && g.State != checkpoint.Revoked && (w.IsBy(admin) || g.Role == string(credential.Mirror) && s.isByRegistrar(w)) {
+		if has && g.State != checkpoint.Revoked && (w.IsBy(admin) || roleOf(g) == credential.Mirror && s.isByRegistrar(w)) {
 			commands = append(commands, Command{By: by, LateGrant: &LateGrant{fromCheckpoint(g), checkpoint.Revoked, &w}})
 		}
 	}

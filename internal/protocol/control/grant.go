@@ -26,6 +26,9 @@ type Grant struct {
 	Expires time.Time `json:"expires,omitzero"`
 	// Maker is the key of the publisher that granted a job's key. The origin sets it.
 	Maker string `json:"maker,omitempty"`
+	// Cache says that a cache last checked in with this mirror's key, and Unlisted that it is to get no readers or followers. The origin sets them.
+	Cache    bool `json:"cache,omitempty"`
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // Lifetime is TTL as a duration.

@@ -33,7 +33,7 @@ type Compliance struct {
 // ServerCompliance is what an origin node or a mirror claims of itself.
 type ServerCompliance struct {
 	Name  string          `json:"name"`
-	Role  string          `json:"role"` // "origin" or "mirror"
+	Role  string          `json:"role"` // "origin", "mirror" or "cache"
 	State ComplianceState `json:"state"`
 	// AwaitsUploads says that a pending node has erased the file, and that an upload from before the order may hold a piece.
 	AwaitsUploads bool `json:"awaits_uploads,omitempty"`

@@ -101,6 +101,9 @@ func (c *Client) Mirrors(ctx context.Context) ([]byte, error) {
 	return c.document(ctx, PathMirrors)
 }
 
+// Caches returns the signed cache list, which only an origin node gives.
+func (c *Client) Caches(ctx context.Context) ([]byte, error) { return c.document(ctx, PathCaches) }
+
 // Watch waits until the server has news for w, or w.Wait has passed.
 func (c *Client) Watch(ctx context.Context, w Watch) (Announcement, error) {
 	var a Announcement

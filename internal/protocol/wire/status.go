@@ -36,6 +36,13 @@ type Status struct {
 	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
 	// LinkFull says that the uplink is full, and readers are being slowed.
 	LinkFull bool `json:"link_full,omitempty"`
+	// MonthBytes is what has been sent and fetched this month, on a server with a MonthlyLimit.
+	MonthBytes   uint64 `json:"month_bytes,omitempty"`
+	MonthlyLimit uint64 `json:"monthly_limit,omitempty"`
+	// Paused says why a mirror fetches no content for now.
+	Paused string `json:"paused,omitempty"`
+	// NoReaders says that a cache should be sent no readers now, as when it can't fetch.
+	NoReaders bool `json:"no_readers,omitempty"`
 	// Damaged counts the objects that failed a check and await repair.
 	Damaged   int    `json:"damaged"`
 	DiskBytes uint64 `json:"disk_bytes"`

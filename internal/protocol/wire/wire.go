@@ -21,6 +21,7 @@ const (
 	PathRoot      = "/roots/"
 	PathKeyList   = "/keys/"
 	PathHeartbeat = "/heartbeat"
+	PathCaches    = "/caches"
 	PathMirrors   = "/mirrors"
 	PathStatus    = "/status"
 	PathFleet     = "/fleet"

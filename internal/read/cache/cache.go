@@ -1,6 +1,7 @@
 // Package cache serves what a mirror serves from a small disk, by fetching what readers ask for.
 //
-// It is a client. It reads through sessions, has no store and no key, and is no part of the fleet.
+// It is a client. It reads through sessions, has no store, and holds no whole version. With a key it checks in, so that
+// redirectors send it readers, but it is never taken for a mirror.
 // Package serve answers the requests. docs/cache.md is the manual.
 //
 // Invariants:
@@ -17,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -38,6 +40,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/serve/quota"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -67,6 +70,13 @@ type Config struct {
 	Size units.Bytes
 	// MostlyLookups lets manifests keep half of Size, for a caller that finds far more files than it reads.
 	MostlyLookups bool
+	// KeepFree is how much of Data's file system to leave to others.
+	KeepFree units.Bytes
+	// MonthlyLimit and UploadLimit are 0 for none.
+	MonthlyLimit units.Bytes
+	UploadLimit  units.Rate
+	// With Key, a mirror's credential file, the cache checks in. With Advertise, its public URL, it is listed too.
+	Key, Advertise string
 	// Sources, if any, are the only servers used, in this order.
 	Sources []string
 	// HTTPS is as in [serve.Config].
@@ -88,6 +98,9 @@ type Cache struct {
 	versions *versions
 	fetcher  *fetcher
 	board    *bulletin.Board
+	meter    *quota.Meter
+	fleet    *membership // nil without a key
+	ahead    *prefetcher // nil unless it is to be listed
 	stop     context.CancelFunc
 	// hearing is held while a checkpoint is fetched for [Cache.Hear].
 	hearing sync.Mutex
@@ -109,6 +122,12 @@ func Open(config Config) (_ *Cache, err error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := &Cache{config: config}
+	if err := quota.CheckLimit(config.MonthlyLimit); err != nil {
+		return nil, err
+	}
+	if c.fleet, err = join(config); err != nil {
+		return nil, err
+	}
 	if c.lock, err = takeFolder(config.Data, config.Repo); err != nil {
 		return nil, err
 	}
@@ -181,6 +200,10 @@ func (c *Cache) load() (err error) {
 		return err
 	}
 	c.objects.remake = c.retakeFolder
+	c.objects.keepFree = int64(min(c.config.KeepFree, math.MaxInt64/4))
+	if c.meter, err = quota.Open(dir, c.config.MonthlyLimit); err != nil {
+		return err
+	}
 	if c.config.MostlyLookups {
 		c.objects.policy.nodeTenths = 5
 	}
@@ -231,6 +254,9 @@ func (c *Cache) loadDocuments(dir string) (err error) {
 	if c.board, err = bulletin.Open(documents, c.reader.Chain()); err != nil {
 		return err
 	}
+	if c.config.Advertise != "" {
+		c.ahead = newPrefetcher(c.fetcher, c.board)
+	}
 	c.obey(context.Background()) // which asks no server, since none has spoken yet
 	return nil
 }
@@ -245,8 +271,9 @@ func (c *Cache) Serve(ctx context.Context, listener net.Listener) error {
 func (c *Cache) ServerConfig() serve.Config {
 	content := content{c.fetcher, c.versions}
 	return serve.Config{
-		Store: content, Fetcher: content, Board: c.board, Node: node{c},
+		Store: content, Fetcher: onDemand{content, c.ahead}, Board: c.board, Node: node{c},
 		Informed: c.versions.informed, Logger: c.config.Logger, Settings: c.config.Settings, HTTPS: c.config.HTTPS,
+		PublicURL: c.config.Advertise, Withholds: node{c}.Ready, Tuning: serve.Tuning{UploadLimit: c.config.UploadLimit},
 	}
 }
 
@@ -267,6 +294,17 @@ func (c *Cache) Run(ctx context.Context, listener net.Listener, server *serve.Se
 	defer cancel()
 	beside.Go(func() { c.follow(ctx, informed) })
 	beside.Go(func() { c.listen(ctx) })
+	counting, stopCounting := context.WithCancel(context.WithoutCancel(ctx)) // after the last response
+	defer stopCounting()
+	beside.Go(func() {
+		c.meter.Run(counting, func() (uint64, uint64) { return server.Sent(), c.fetched() }, func() {}, c.config.Logger)
+	})
+	if c.fleet != nil {
+		beside.Go(func() { c.checkIns(ctx, server) })
+	}
+	if c.ahead != nil {
+		beside.Go(func() { c.ahead.run(ctx, func() bool { return c.meter.Standing().Spent }) })
+	}
 	beside.Go(func() { _ = c.board.Run(ctx) }) // what it can't save is fetched again
 	beside.Go(func() {
 		noPatches := func() error { return nil }
@@ -279,6 +317,9 @@ func (c *Cache) Run(ctx context.Context, listener net.Listener, server *serve.Se
 
 // Close lets the data folder go.
 func (c *Cache) Close() (err error) {
+	if c.fleet != nil {
+		c.fleet.origin.Close()
+	}
 	if c.stop != nil {
 		c.stop()
 		c.fetcher.wait()
@@ -300,7 +341,7 @@ func (c *Cache) report(problem *atomic.Pointer[string], what string, err error) 
 // node is a cache as a [serve.Node].
 type node struct{ *Cache }
 
-func (node) Ready() error { return nil }
+func (n node) Ready() error { return n.meter.Standing().Refusal() }
 
 // Hold has nothing to add, since a session holds its version while it is read.
 func (node) Hold(uint64) {}
@@ -316,20 +357,40 @@ func (n node) Latest(ctx context.Context, fresh bool) (uint64, error) {
 }
 
 func (n node) Status() wire.Status {
-	status := wire.Status{Role: "cache"}
-	if s := n.versions.newest(); s != nil {
-		status.FetchedBytes = s.Received()
-	}
+	standing := n.meter.Standing()
+	status := wire.Status{Role: "cache", FetchedBytes: n.fetched(), Problems: n.problems(), NoReaders: !n.canFetch() || standing.Spent}
+	standing.AddTo(&status)
 	if source := n.source.Load(); source != nil {
 		status.Sources = []string{*source}
 	}
-	for _, problem := range []*string{n.followProblem.Load(), n.eraseProblem.Load()} {
-		if problem != nil {
+	if n.fleet != nil {
+		status.Name = n.fleet.name
+		if problem := n.fleet.problem.Load(); problem != nil {
 			status.Problems = append(status.Problems, *problem)
 		}
 	}
-	if err := n.objects.failure.Load(); err != nil {
-		status.Problems = append(status.Problems, "Files are passed on, but can't be kept: "+(*err).Error())
-	}
 	return status
+}
+
+// fetched counts the bytes of objects since the start.
+func (c *Cache) fetched() uint64 {
+	if s := c.versions.newest(); s != nil {
+		return s.Received()
+	}
+	return 0
+}
+
+func (c *Cache) problems() (problems []string) {
+	for _, problem := range []*string{c.followProblem.Load(), c.eraseProblem.Load()} {
+		if problem != nil {
+			problems = append(problems, *problem)
+		}
+	}
+	if failed := c.fetcher.failed.Load(); failed != nil && c.followProblem.Load() == nil {
+		problems = append(problems, "Files can't be fetched: "+failed.err.Error())
+	}
+	if err := c.objects.failure.Load(); err != nil {
+		problems = append(problems, "Files are passed on, but can't be kept: "+(*err).Error())
+	}
+	return problems
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -33,6 +34,11 @@ type flight struct {
 	err  error // set once done
 }
 
+type failure struct {
+	item fetch.Item
+	err  error
+}
+
 // fetcher brings objects from the sources.
 type fetcher struct {
 	objects  *objects
@@ -41,6 +47,8 @@ type fetcher struct {
 	// ctx outlasts the reader who asked, since others may be waiting.
 	ctx     context.Context
 	running sync.WaitGroup
+	// failed is the last chunk that no source would either give or refuse, until a fetch succeeds.
+	failed atomic.Pointer[failure]
 
 	mu      sync.Mutex
 	flights map[object.ID]*flight
@@ -77,10 +85,25 @@ func (f *fetcher) start(items []fetch.Item, use bool) (last *flight) {
 
 func (fl *flight) end(err error) {
 	if err != nil {
-		incomplete, _ := errors.AsType[*fetch.IncompleteError](err)
-		fl.err = serve.FetchError{Cause: err, Refused: incomplete != nil && incomplete.Refusals > 0 && !session.IsInconclusive(err)}
+		fl.err = serve.FetchError{Cause: err, Refused: isRefusal(err)}
 	}
 	close(fl.done)
+}
+
+func isRefusal(err error) bool {
+	incomplete, _ := errors.AsType[*fetch.IncompleteError](err)
+	return incomplete != nil && incomplete.Refusals > 0 && !session.IsInconclusive(err)
+}
+
+// retry fetches something again after a failure to fetch or to keep, since a listed cache gets no reader who would.
+func (f *fetcher) retry(ctx context.Context) {
+	if failed := f.failed.Load(); failed != nil {
+		err := f.await(ctx, failed.item)
+		if cause, _ := errors.AsType[serve.FetchError](err); err == nil || cause.Refused {
+			f.failed.CompareAndSwap(failed, nil)
+		}
+	}
+	f.objects.saveUnsaved()
 }
 
 func (f *fetcher) fly(items []fetch.Item) {
@@ -96,8 +119,14 @@ func (f *fetcher) fly(items []fetch.Item) {
 			return nil
 		})
 	}
+	if err == nil {
+		f.failed.Store(nil)
+	}
 	for _, item := range items {
 		if !came[item.ID] {
+			if item.Size > 0 && !isRefusal(err) { // a stranger may ask by hash for what never existed
+				f.failed.Store(&failure{item, err})
+			}
 			f.land(item.ID, err)
 		}
 	}

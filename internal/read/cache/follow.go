@@ -72,6 +72,9 @@ func (c *Cache) listen(ctx context.Context) {
 		if c.followProblem.Load() == nil {
 			c.dropContained()
 		}
+		retrying, cancel := context.WithTimeout(ctx, time.Second) // the fetch goes on
+		c.fetcher.retry(retrying)
+		cancel()
 	}
 }
 

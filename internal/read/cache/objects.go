@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/serve"
@@ -44,10 +46,11 @@ var errDiskFull = errors.New("the disk is full")
 // Nothing is synced, because every read checks the hash. A file that a kill, a power cut
 // or a bad disk has spoiled is dropped when it is read, and costs a miss.
 type objects struct {
-	dir    string
-	limit  int64
-	free   func() int64 // bytes on the disk
-	remake func() error // is called if dir has gone
+	dir      string
+	limit    int64
+	free     func() int64 // bytes on the disk
+	keepFree int64        // of those, for others
+	remake   func() error // is called if dir has gone
 	// failure is why the last object wasn't saved, or nil.
 	failure atomic.Pointer[error]
 
@@ -277,6 +280,29 @@ func (o *objects) put(got object.Object, generation uint64, ahead bool) {
 	}
 }
 
+// saveUnsaved tries the disk again after a failure, with an object that is only in memory.
+func (o *objects) saveUnsaved() {
+	if o.failure.Load() == nil {
+		return
+	}
+	o.mu.Lock()
+	_, got, found := o.unsaved.RemoveOldest()
+	generation := o.generation
+	o.mu.Unlock()
+	if !found {
+		o.failure.Store(nil) // the next write will tell
+	} else if verified, err := got.Verify(); err == nil {
+		o.put(verified, generation, false)
+	}
+}
+
+// capacity is how much the folder may hold: its limit, or less on a disk that others have filled.
+func (o *objects) capacity() units.Bytes {
+	_, used := o.usage()
+	room := uint64(max(used+o.free()-keptFree-o.keepFree, 1))
+	return units.Bytes(min(uint64(o.limit), 1<<(bits.Len64(room)-1))) // rounded down, so that the signed list seldom changes
+}
+
 func memoryCost(o object.Object) int { return len(o.Data) + 256 }
 
 func (o *objects) save(e *entry, record object.Record, generation uint64) (saved bool) {
@@ -328,7 +354,7 @@ func (o *objects) write(e *entry, data []byte, generation uint64) error {
 // makeRoom evicts until the limit and the disk have room for so many more bytes. The caller holds writing.
 func (o *objects) makeRoom(bytes int64) bool {
 	_, used := o.usage()
-	return o.evict(max(used+bytes-o.limit, bytes+keptFree-o.free()))
+	return o.evict(max(used+bytes-o.limit, bytes+keptFree+o.keepFree-o.free()))
 }
 
 // evict deletes so many bytes, and reports whether there were as many. The caller holds writing.

@@ -22,7 +22,15 @@ import (
 	"github.com/harborline/slipway/internal/store"
 )
 
-// content is a [serve.Store] and its [serve.Fetcher].
+// onDemand is a [serve.Fetcher].
+type onDemand struct {
+	content
+	ahead *prefetcher
+}
+
+func (o onDemand) NoteRead(path string) { o.ahead.NoteRead(path) }
+
+// content is a [serve.Store].
 type content struct {
 	*fetcher
 	*versions

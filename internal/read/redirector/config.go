@@ -29,6 +29,8 @@ type Settings struct {
 	// Data and Size place the cache.
 	Data string      `toml:"data"`
 	Size units.Bytes `toml:"size"`
+	// KeepFree is how much of Data's file system to leave to others.
+	KeepFree units.Bytes `toml:"keep_free"`
 	// GeoIP is a database of countries in MaxMind's format.
 	GeoIP     string `toml:"geoip"`
 	HTTPSOnly bool   `toml:"https_only"`

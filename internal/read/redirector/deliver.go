@@ -137,6 +137,7 @@ func (d *deliverer) cameByHTTPS(r *request) bool {
 // choose returns the mirror for a download, unless there is none, or the client's last one seems to have failed it.
 func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) {
 	download := d.download(r, from)
+	download.MayCache = !r.isHead() && r.Header["Range"] == nil
 	tracked := r.kind == packageFile && !r.isHead()
 	if earlier, again := d.retries.last(r.key, r.path); tracked && again {
 		// After an update it is another install, or another machine's.
@@ -156,7 +157,7 @@ func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) 
 	}
 	holders := d.mirrors.Choose(r.Context(), download, 1)
 	if len(holders) == 0 && download.Avoid != nil {
-		download.Avoid = nil
+		download.Avoid, download.MayCache = nil, false
 		holders = d.mirrors.Choose(r.Context(), download, 1)
 	}
 	if len(holders) == 0 {

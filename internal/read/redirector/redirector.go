@@ -8,6 +8,7 @@
 //	deliver.go, retries.go          whether to redirect, serve or refuse
 //	offer.go, history.go            the newest version on offer; the older ones, and what they had
 //	visit, peers                    where a visit ends; how several redirectors agree on that
+//	parts                           which popular files each cache is sent readers for
 //	pool                            which mirrors are alive and have a file
 //
 // Invariants:
@@ -104,7 +105,10 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.manifests = r.cache.NewManifests(manifestMemory)
 	var running context.Context
 	running, r.stop = context.WithCancel(context.Background())
-	r.mirrors = pool.New(running, pool.Config{Reader: r.cache.Reader(), Manifests: r.manifests, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger})
+	r.mirrors = pool.New(running, pool.Config{
+		Reader: r.cache.Reader(), Manifests: r.manifests, Heard: r.cache.Hear, GeoIP: geo, Logger: c.Logger,
+		CacheListFile: filepath.Join(dir, "caches"),
+	})
 	r.group = peers.New(peers.Config{
 		URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
@@ -136,7 +140,7 @@ func (r *Redirector) openCache() (dir string, err error) {
 	}
 	r.cache, err = cache.Open(cache.Config{
 		Repo: r.Repository, Data: cmp.Or(r.Data, filepath.Join(dir, "cache")), StateDir: state, Size: cmp.Or(r.Size, DefaultSize),
-		MostlyLookups: true, Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
+		KeepFree: r.KeepFree, MostlyLookups: true, Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
 		Settings: serve.Settings{TrustedProxies: r.TrustedProxies, AccessLog: r.AccessLog},
 	})
 	return dir, err

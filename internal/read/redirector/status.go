@@ -29,6 +29,7 @@ type report struct {
 	// Mirrors counts the live ones that have Version or a later one, and Behind the other live ones.
 	Mirrors  int      `json:"mirrors"`
 	Behind   int      `json:"mirrors_behind"`
+	Caches   int      `json:"caches"` // that can take readers
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems,omitempty"`
 }
@@ -58,7 +59,9 @@ func (s *statusHandler) report() report {
 	}
 	absent, noIndex := s.group.Health()
 	r.Healthy = r.Version != 0 && readable && noIndex == nil
-	r.Problems = slices.Concat(s.Node.Status().Problems, absent, s.server.HostProblems(), s.mirrors.Problems())
+	var failedCaches []string
+	r.Caches, failedCaches = s.mirrors.Caches()
+	r.Problems = slices.Concat(s.Node.Status().Problems, absent, s.server.HostProblems(), s.mirrors.Problems(), failedCaches)
 	if noIndex != nil {
 		r.Problems = append(r.Problems, "No index can be given: "+noIndex.Error())
 	}

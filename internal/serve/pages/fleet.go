@@ -7,57 +7,23 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
-// MirrorState sorts mirrors by how much they need an operator, most first.
-type MirrorState int
-
-const (
-	silent MirrorState = iota
-	stopped
-	unlisted
-	behind
-	current
-)
-
-// MirrorStates has each state's name.
-var MirrorStates = [...]string{silent: "silent", stopped: "stopped", unlisted: "unlisted", behind: "behind", current: "current"}
-
-func (s MirrorState) String() string { return MirrorStates[s] }
-
-// StateOf says how a mirror is doing.
-func StateOf(m fleet.MirrorView) MirrorState {
-	switch {
-	case !m.Alive:
-		return silent
-	case m.Stopped:
-		return stopped
-	case m.Unlisted != "":
-		return unlisted
-	case m.Lag > 0 || m.Left > 0 || m.Version == 0 || m.Withheld:
-		return behind
-	}
-	return current
-}
-
 // FleetSummary is a fleet.View arranged for the page.
 type FleetSummary struct {
 	Err     error
 	Settled bool
+	// Mirrors and Caches count those that are of the fleet. All has the absent too.
+	Mirrors, Caches int
 	// All is in name order, so that a mirror keeps its place in the grid.
-	All []mirrorRow
+	All []fleet.MirrorView
 	// Worst and Rest are all the mirrors again, those in most trouble first.
-	Worst, Rest []mirrorRow
+	Worst, Rest []fleet.MirrorView
 	Counts      []stateCount
 	Chart       *spreadChart
 	Stages      []fleet.StageView
 }
 
-type mirrorRow struct {
-	fleet.MirrorView
-	State MirrorState
-}
-
 type stateCount struct {
-	State MirrorState
+	State fleet.State
 	N     int
 }
 
@@ -67,18 +33,19 @@ const worstShown = 12
 // Summarize arranges a view, or the failure to get one.
 func Summarize(view fleet.View, err error) *FleetSummary {
 	sum := &FleetSummary{Err: err, Settled: view.Settled, Chart: chartSpreads(view.Spreads), Stages: view.Stages}
-	var counts [len(MirrorStates)]int
-	for _, m := range view.Mirrors {
-		sum.All = append(sum.All, mirrorRow{m, StateOf(m)})
-		counts[StateOf(m)]++
+	sum.All, sum.Mirrors, sum.Caches = view.Everyone(), len(view.Mirrors), len(view.Caches)
+	counts := map[fleet.State]int{}
+	for i, m := range sum.All {
+		sum.All[i].State = fleet.StateOf(m) // a leader on release 0.7.0 gives none
+		counts[sum.All[i].State]++
 	}
-	for state, n := range slices.Backward(counts[:]) {
-		if n > 0 {
-			sum.Counts = append(sum.Counts, stateCount{MirrorState(state), n})
+	for _, state := range slices.Backward(fleet.States) {
+		if counts[state] > 0 {
+			sum.Counts = append(sum.Counts, stateCount{state, counts[state]})
 		}
 	}
-	sorted := slices.SortedStableFunc(slices.Values(sum.All), func(a, b mirrorRow) int {
-		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(b.Lag, a.Lag))
+	sorted := slices.SortedStableFunc(slices.Values(sum.All), func(a, b fleet.MirrorView) int {
+		return cmp.Or(cmp.Compare(slices.Index(fleet.States, a.State), slices.Index(fleet.States, b.State)), cmp.Compare(b.Lag, a.Lag))
 	})
 	fold := min(len(sorted), worstShown)
 	sum.Worst = sorted[:fold]

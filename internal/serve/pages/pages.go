@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/dustin/go-humanize"
 
 	"github.com/harborline/slipway/internal/base/units"
@@ -25,6 +27,8 @@ var templates = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("").Funcs(template.FuncMap{
 		"bytes":   humanize.Bytes,
 		"count":   func(n uint64) string { return humanize.Comma(int64(n)) },
+		"plural":  func(n int, noun string) string { return english.Plural(n, noun, "") },
+		"percent": Percent,
 		"span":    Span,
 		"seconds": func(s float64) string { return Span(time.Duration(s * float64(time.Second))) },
 		"rate":    func(perSecond float64) units.Rate { return units.Rate(perSecond) },

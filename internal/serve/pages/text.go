@@ -2,6 +2,7 @@ package pages
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -48,3 +49,6 @@ func Visible(name string) string {
 	}
 	return strconv.Quote(name)
 }
+
+// Percent writes a share, rounded down so that only the whole is 100%.
+func Percent(share float64) string { return fmt.Sprintf("%.1f%%", math.Floor(share*1000+1e-6)/10) }

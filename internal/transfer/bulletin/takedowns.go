@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
@@ -180,4 +181,12 @@ func (b *Board) Enforce(ctx context.Context, sweepPatches func() error, report f
 		_, _ = b.Wait(waiting, func(s *State) bool { return s.Takedowns.Serial > serial })
 		cancel()
 	}
+}
+
+// Erasure returns what a check-in says of takedowns: [State.Erased], and the hash of that note if it is still the latest.
+func (s *State) Erasure() (serial uint64, note object.ID) {
+	if s.Erased > 0 && s.Erased == s.Takedowns.Serial {
+		note = object.Sum(s.Takedowns.Note)
+	}
+	return s.Erased, note
 }

@@ -34,6 +34,8 @@ type Download struct {
 	Avoid *Mirror
 	// Recency is how lately the mirror must have answered.
 	Recency Recency
+	// MayCache says that one cache will do. The download is then counted towards its file's popularity.
+	MayCache bool
 }
 
 // A Holder is a mirror, and a version there that has a download.
@@ -52,6 +54,11 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 	s := search{Pool: p, Download: d, serial: p.Reader.KnownTakedowns().Serial}
 	requested := time.Now()
 	recency, deadline := p.budget.grant(d.Recency, requested), requested.Add(chooseWithin)
+	if d.MayCache {
+		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, recency, requested) && cache.samples.admit(cache, d) {
+			return []Holder{cache}
+		}
+	}
 	var tried []*Mirror
 	for m := range p.members.Load().regions.candidates(p.GeoIP.find(d.Client), d.Seed) {
 		version := s.versionOn(ctx, m)

@@ -20,6 +20,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/read/cache"
+	"github.com/harborline/slipway/internal/read/redirector/parts"
+
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -38,9 +41,11 @@ type Config struct {
 	Reader    *session.Reader
 	Manifests Manifests
 	// Heard is given each announcement, once the reader has any takedowns and keys that it tells of.
-	Heard  func(context.Context, *wire.Client, wire.Announcement)
-	GeoIP  *GeoIP
-	Logger *slog.Logger
+	Heard func(context.Context, *wire.Client, wire.Announcement)
+	GeoIP *GeoIP
+	// CacheListFile keeps the signed list of caches, for a start while the origin is down.
+	CacheListFile string
+	Logger        *slog.Logger
 }
 
 // A Pool is the listed mirrors, and the origin's nodes, which are watched but never chosen.
@@ -48,6 +53,7 @@ type Pool struct {
 	Config
 	members atomic.Pointer[members]
 	budget  probeBudget
+	caches  caches
 	// news has a value after a server's state has changed, and relist after the list or a place may have.
 	news, relist chan struct{}
 	running      context.Context
@@ -66,6 +72,8 @@ type members struct {
 func New(ctx context.Context, c Config) *Pool {
 	p := &Pool{Config: c, running: ctx, news: make(chan struct{}, 1), relist: make(chan struct{}, 1)}
 	p.members.Store(&members{})
+	p.caches.parts = parts.New(cache.AheadAfter)
+	p.caches.byURL.Store(&map[string]*listedCache{})
 	return p
 }
 
@@ -82,6 +90,7 @@ func signal(c chan<- struct{}) {
 // Run watches the servers that are listed, and no others, until the pool stops.
 func (p *Pool) Run() {
 	defer p.work.Wait()
+	p.work.Go(p.followCaches)
 	watched := map[string]*Mirror{}
 	for p.running.Err() == nil {
 		next := &members{listedAt: p.Reader.ListedAt(), weights: map[*Mirror]float64{}, regions: regions{}}

@@ -1,0 +1,53 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/harborline/slipway/internal/base/fail"
+)
+
+// environmentPrefix marks a file's name that stands for a variable's text, as in env:MIRROR_KEY.
+const environmentPrefix = "env:"
+
+// open opens a file, or the variable that its name stands for.
+func open(path string) (io.ReadCloser, error) {
+	name, isVariable := strings.CutPrefix(path, environmentPrefix)
+	if !isVariable {
+		return os.Open(path)
+	}
+	text := os.Getenv(name)
+	if text == "" {
+		return nil, fmt.Errorf("%s stands for the text of $%s, which is not set", path, name)
+	}
+	return io.NopCloser(strings.NewReader(text)), nil
+}
+
+var (
+	urlForm  = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
+	zeroForm = regexp.MustCompile(`^\s*[0.]+\s*[a-zA-Z/]*\s*$`)
+)
+
+// CheckSetting refuses a value that would parse, and not do what was meant. The name is a flag's, or a config file's.
+func CheckSetting(name, value string) error {
+	switch name = strings.ReplaceAll(name, "-", "_"); {
+	case strings.HasSuffix(name, "_limit") && zeroForm.MatchString(value):
+		return errors.New("a limit can't be zero: leave it out for no limit, or set sync_hours to pause fetching")
+	case slices.Contains([]string{"data", "seed", "state", "output"}, name):
+		return CheckLocal(value)
+	}
+	return nil
+}
+
+// CheckLocal refuses a URL in place of a path, from which a folder such as "s3:" would be made.
+func CheckLocal(path string) error {
+	if scheme := urlForm.FindString(path); scheme != "" {
+		return fail.As(fail.ErrUsage, "%s... is a URL, and this takes a path on this machine", scheme)
+	}
+	return nil
+}

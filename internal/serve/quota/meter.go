@@ -1,0 +1,122 @@
+// Package quota holds a volunteer's server to a monthly limit on traffic, and to its hours for syncing.
+// See journal/quotas.md.
+package quota
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/durable"
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/protocol/wire"
+)
+
+const (
+	// FileName is that of the month's count, in a server's data folder.
+	FileName = "traffic.json"
+
+	countEvery = 100 * time.Millisecond
+	// The count is saved after saveEvery, or after a part in saveShare of the limit if that is sooner. A kill loses no more.
+	saveEvery = 10 * time.Second
+	saveShare = 1000
+)
+
+// A Meter counts a server's traffic while it has a limit.
+type Meter struct {
+	path     string
+	limit    atomic.Uint64
+	standing atomic.Pointer[Standing]
+	retuned  chan struct{}
+	ledger   ledger // which belongs to Run
+}
+
+// Open reads the count in a data folder. A limit of 0 is none.
+func Open(dir string, limit units.Bytes) (*Meter, error) {
+	m := &Meter{path: filepath.Join(dir, FileName), retuned: make(chan struct{}, 1)}
+	if err := durable.ReadJSON(m.path, &m.ledger); err != nil && !errors.Is(err, fs.ErrNotExist) && limit > 0 {
+		return nil, fmt.Errorf("the month's traffic can't be read; delete %s to count from zero: %w", m.path, err)
+	}
+	m.limit.Store(uint64(limit))
+	m.count(0, 0)
+	return m, nil
+}
+
+// SetLimit replaces the limit.
+func (m *Meter) SetLimit(limit units.Bytes) {
+	m.limit.Store(uint64(limit))
+	select {
+	case m.retuned <- struct{}{}:
+	default:
+	}
+}
+
+// Standing returns that of a moment ago.
+func (m *Meter) Standing() Standing { return *m.standing.Load() }
+
+func (m *Meter) count(sent, fetched uint64) (s Standing) {
+	if limit := m.limit.Load(); limit > 0 {
+		s = m.ledger.add(sent, fetched, units.Bytes(limit), time.Now())
+	}
+	m.standing.Store(&s)
+	return s
+}
+
+// Run counts and saves until ctx ends. traffic returns the totals since the process started, and changed is called
+// when there is news for the origin.
+func (m *Meter) Run(ctx context.Context, traffic func() (sent, fetched uint64), changed func(), log *slog.Logger) {
+	var sent, fetched uint64
+	saved, savedAt, failing := m.ledger.Used, time.Now(), false
+	for ctx.Err() == nil {
+		var tick <-chan time.Time
+		if m.limit.Load() > 0 {
+			tick = time.After(countEvery)
+		}
+		select {
+		case <-tick:
+		case <-m.retuned:
+		case <-ctx.Done():
+		}
+		nowSent, nowFetched := traffic()
+		before, s := m.Standing(), m.count(nowSent-min(sent, nowSent), nowFetched-min(fetched, nowFetched))
+		sent, fetched = nowSent, nowFetched
+		if s.Spent != before.Spent || s.Exhausted != before.Exhausted {
+			log.Info(cmp.Or(s.Problem(), "there is room under the monthly limit again"))
+			changed()
+		}
+		due := ctx.Err() != nil || time.Since(savedAt) >= saveEvery || !failing && m.ledger.Used-saved > uint64(s.Limit)/saveShare
+		if m.ledger.Used == saved || !due {
+			continue
+		}
+		err := durable.WriteJSON(m.path, m.ledger)
+		if err == nil {
+			saved = m.ledger.Used
+		} else if !failing {
+			log.Warn("the month's traffic can't be saved, so a restart would forget some of it", "cause", err)
+		}
+		savedAt, failing = time.Now(), err != nil
+	}
+}
+
+// AddTo puts the standing into a server's status.
+func (s Standing) AddTo(status *wire.Status) {
+	status.MonthlyLimit, status.MonthBytes = uint64(s.Limit), uint64(s.Used)
+	if problem := s.Problem(); problem != "" {
+		status.Problems = append(status.Problems, problem)
+	}
+}
+
+// CheckLimit refuses a monthly limit that has surely lost its unit.
+func CheckLimit(limit units.Bytes) error {
+	if limit > 0 && limit < 1e5 {
+		return fail.As(fail.ErrUsage, "a monthly limit of %v serves nobody: give it a unit, as in 2TB", limit)
+	}
+	return nil
+}
