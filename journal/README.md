@@ -127,6 +127,9 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [takedowns](takedowns.md) | How is a file erased from signed, whole versions, and where does a record live that never stops growing? |
 | | [export](export.md) | How are plain trees kept whole with no root, FUSE or store? |
 | | [cache](cache.md) | What should a small disk keep? |
+| | [listed-caches](listed-caches.md) | How can a small cache carry a mirror's share of the readers? |
+| | [quotas](quotas.md) | How does a monthly limit last the month? |
+| | [fleet-records](fleet-records.md) | Where does the origin keep what it knows of each volunteer? |
 | | [redirector](redirector.md) | How does a download link last, and never splice? |
 | | [immutable](immutable.md) | Which paths may be resumed blindly? |
 | | [visits](visits.md) | Where does a visit end? |
