@@ -30,7 +30,7 @@ func (m *Mirror) awaitPlanIfNew(ctx context.Context) {
 // awaitTurn holds back a first copy that would all come from the origin, while that is rationing copies.
 //
 // The origin never refuses a mirror that has no relay. But when a whole fleet starts, check-ins time out, and each
-// mirror that then helped itself would slow down the others' further. See journal/cold-fleet.md.
+// mirror that then helped itself would slow down the others' further. See journal/fixed-costs.md.
 func (m *Mirror) awaitTurn(ctx context.Context) {
 	if m.version() > 0 || m.isFed() {
 		return
