@@ -18,6 +18,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [disk-layout](disk-layout.md) | How are a file's chunks kept together, and the index in memory? |
 | | [update-reads](update-reads.md) | How do an update's reads follow only what changed? |
 | | [huge-stores](huge-stores.md) | What grows with the packs, objects and versions? |
+| | [upkeep-at-size](upkeep-at-size.md) | How do the scrub, a lost index and a recount keep up with 25 TB? |
 | Origin | [consensus-library](consensus-library.md) | Which Raft library? |
 | | [recovery-watch](recovery-watch.md) | How does `recover` notice a majority that still works? |
 | | [declared-intent](declared-intent.md) | When does a missing file mean a deletion? |
@@ -48,6 +49,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [quick-failover](quick-failover.md) | What does losing a leader in mid-upload cost? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
+| | [many-revisions](many-revisions.md) | How does a stage take 100,000 jobs? |
 | | [landing-ahead](landing-ahead.md) | How does a release of 250 GB land in a second? |
 | | [slow-publish](slow-publish.md) | How does a stage keep a publish's rules while the head moves? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
@@ -80,6 +82,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [content-patches](content-patches.md) | How do three stanzas of a gzip index cost kilobytes, and who waits for the patch? |
 | | [patch-windows](patch-windows.md) | How are ten indexes, and gzip files of any size, patched in time? |
 | | [zstd-patches](zstd-patches.md) | How do patches see through zstd? |
+| | [xz-patches](xz-patches.md) | How do slow mirrors get patches for xz, at no cost to fast ones? |
 | | [long-transfers](long-transfers.md) | How does a gigabyte flow down the tree and keep off the origin? |
 | | [mesh](mesh.md) | What replaces the tree on long, lossy paths, and what did each change gain? |
 | | [holders](holders.md) | What replaces the mesh, and what did each change gain? |

@@ -48,3 +48,5 @@ It now waits for a quarter of the time that the whole files would take.
 - At 10 Mbit/s, behind that busy origin, the mirror took whole files: 65 s. Where the break-even lies wasn't measured.
 - A fast link that is metered has no setting of its own.
 - Ten xz lists reach a gigabit mirror after 8 s on three cores, where 0.7.0 took 0.9. That is so with slow patches or without. The origin spends 19 s of CPU, most likely in unpacking them [to judge the tree](resulting-tree.md).
+  No other decoder would cure that. For 20 MB of Debian's list on a busy host, ours took 0.70 s of CPU, a Go port of XZ Embedded 0.50 to 0.60, and `xz -d` itself 0.36. At our rate ten lists of 50 MB take 17 s, which fits.
+  So we kept the decoder and the check. `xz` takes over 30 s to make each of those lists, and a publisher who minds can ship gzip or zstd beside it, which the origin reads instead.
