@@ -91,6 +91,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [uplinks](uplinks.md) | What paces a long transfer, and how can weak relays help? |
 | | [fix-during-stage](fix-during-stage.md) | Why was a fix slow while a stage spread? |
 | | [lean-relays](lean-relays.md) | Where do a relay's CPU and a cold start's copies go? |
+| | [unhurried-reads](unhurried-reads.md) | How can a long transfer cost a mirror less CPU? |
+| | [fixed-costs](fixed-costs.md) | What does one more mirror cost the origin, in sockets and cold copies? |
 | | [who-feeds-whom](who-feeds-whom.md) | Cells, or holders and feeders? |
 | | [relay-ratings](relay-ratings.md) | How is a relay's strength learnt and remembered? |
 | | [one-machine-fleet](one-machine-fleet.md) | Why are 600 mirrors on one machine slower with the mesh, and why is that kept? |
