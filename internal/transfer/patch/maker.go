@@ -59,6 +59,7 @@ type Maker struct {
 type job struct {
 	from, to  object.ID
 	cancel    context.CancelFunc
+	landed    chan struct{} // closed once it is committed
 	planned   chan struct{} // closed once plan is set
 	plan      plan
 	made      chan struct{} // closed once result is set
@@ -92,9 +93,6 @@ func (m *Maker) Close() {
 // Prepare begins the patch to a tree that is whole in the store, and likely to be
 // the next version. It returns at once.
 func (m *Maker) Prepare(from, to object.ID) {
-	if runtime.GOMAXPROCS(0) == 1 {
-		return // the commit needs the core
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.jobFor(from, to, false)
@@ -114,6 +112,9 @@ func (m *Maker) Committed(from object.ID, root trust.Root, signer trust.Signer) 
 	}
 	if j == nil {
 		return
+	}
+	if !j.committed {
+		close(j.landed)
 	}
 	j.committed = true
 	j.expiry.Stop()
@@ -139,7 +140,7 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	j := &job{from: from, to: to, cancel: cancel, planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
+	j := &job{from: from, to: to, cancel: cancel, landed: make(chan struct{}), planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
 	m.jobs = append(m.jobs, j)
 	m.running.Go(func() {
 		m.work(ctx, j)
@@ -161,6 +162,12 @@ func (m *Maker) work(ctx context.Context, j *job) {
 	close(j.planned)
 	if err == nil {
 		m.forecast(j)
+	}
+	if runtime.GOMAXPROCS(0) == 1 { // the commit needs the core
+		select {
+		case <-j.landed:
+		case <-ctx.Done():
+		}
 	}
 	if len(j.plan.pairs) > 0 {
 		w := m.beginWriting()
