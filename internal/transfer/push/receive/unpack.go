@@ -16,7 +16,10 @@ import (
 // headStart is how long after its version a bundle's key may come: the origin announces first, and may then have yet to code.
 const headStart = 300 * time.Millisecond
 
-var errIncomplete = errors.New("the rest of the bundle won't come")
+var (
+	errIncomplete = errors.New("the rest of the bundle won't come")
+	errVoid       = errors.New("a takedown has come since the bundle was made")
+)
 
 // Unpack stores the objects that are pushed of the versions above after, up to and including through,
 // as they arrive. It returns once no more will come, and adds their sizes to fetched.
@@ -79,6 +82,9 @@ func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if a.receiver.hub.Void(a.bundle.Bundle) {
+			return errVoid
 		}
 		o, err := record.Verify()
 		if err == nil {
