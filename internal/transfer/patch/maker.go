@@ -59,7 +59,7 @@ type Maker struct {
 type job struct {
 	from, to  object.ID
 	cancel    context.CancelFunc
-	landed    chan struct{} // closed once it is committed
+	landed    chan struct{} // unless nil, holds up the making until it is committed
 	planned   chan struct{} // closed once plan is set
 	plan      plan
 	made      chan struct{} // closed once result is set
@@ -113,7 +113,7 @@ func (m *Maker) Committed(from object.ID, root trust.Root, signer trust.Signer) 
 	if j == nil {
 		return
 	}
-	if !j.committed {
+	if !j.committed && j.landed != nil {
 		close(j.landed)
 	}
 	j.committed = true
@@ -140,7 +140,10 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	j := &job{from: from, to: to, cancel: cancel, landed: make(chan struct{}), planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
+	j := &job{from: from, to: to, cancel: cancel, planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
+	if !committed && runtime.GOMAXPROCS(0) == 1 { // the commit needs the core
+		j.landed = make(chan struct{})
+	}
 	m.jobs = append(m.jobs, j)
 	m.running.Go(func() {
 		m.work(ctx, j)
@@ -163,7 +166,7 @@ func (m *Maker) work(ctx context.Context, j *job) {
 	if err == nil {
 		m.forecast(j)
 	}
-	if runtime.GOMAXPROCS(0) == 1 { // the commit needs the core
+	if j.landed != nil {
 		select {
 		case <-j.landed:
 		case <-ctx.Done():
