@@ -162,7 +162,7 @@ func (s StageView) Advice() string {
 		text = fmt.Sprintf("landing it now would leave %d of the %d running mirrors behind, with %.0f%% of the readers' capacity, %s",
 			s.Behind, s.Behind+s.Holding, math.Ceil(100*s.BehindShare), s.howLongBehind())
 	case s.Preparing == 0:
-		return "it can land now, and would leave no running mirror behind"
+		return "landing it now would leave no running mirror behind"
 	}
 	if s.Preparing > 0 && text != "" {
 		text += "; "

@@ -19,7 +19,7 @@ func TestTheAdviceSaysWhomALandingWouldLeaveBehind(t *testing.T) {
 		preparing time.Duration
 		want      string
 	}{
-		{MirrorView{}, 0, "it can land now, and would leave no running mirror behind"},
+		{MirrorView{}, 0, "landing it now would leave no running mirror behind"},
 		{holding, time.Second, "the origin is still preparing its landing, which would be slower until then"},
 		{fetching, 0, leaves + "for up to 1m0s"},
 		{mirror(100, StageProgress{NoRoom: true}), 0, leaves + "until they have room"},
