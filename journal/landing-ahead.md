@@ -45,8 +45,24 @@ A large stage that wasn't prepared is rehearsed by its landing. So there is one 
 Release 0.6.0 believed a background reading for a day, and [landed rot](bugs/unseen-damage-in-a-stage-lands.md) that no server could repair. Now a reading counts for six hours, and only for revisions that half of the listed mirrors hold.
 The marks are the leader's alone, and in memory. Putting them in the log would spare a new leader one reading, but it would then trust a majority that may have changed.
 
+## Measured
+
+The benchmark of 200,000 small files ran three times, alternately, on a quiet machine. The figures are the seconds until the mirror serves the landing.
+
+| Cores | Before | After | Slowest fix before |
+|---|---|---|---|
+| 16 | 21.4, 18.3, 17.8 | 0.3, 0.2, 0.2 | 2.5 to 3.6 s |
+| 3 | 36.9, 33.1, 28.4 | 0.3, 0.4, 0.3 | 4.0 to 6.6 s |
+
+The landing now ends before that script's first fix, so [the lab's runs](../docs/internals/performance.md#a-large-landing) time those. The work has moved and not gone: on four busy cores the stage is ready 14 s after it is spread.
+The reading, the rehearsal and its spread were built together, and weren't timed apart.
+
+A landing of 100,000 jobs with ids also puts those in the checkpoint, while the log waits. Merging them into the filter a block at a time took that from 1.1 s of CPU to 0.5 s.
+
 ## What is left
 
 - A symlink to a folder that changes in every version ends each rehearsal. The landing then takes the old path.
 - `--when-spread` takes it too, since it sends its changes again and lands no stage.
-- A landing's own index is parsed and checked when it arrives, and its list of paths is then made by comparing the trees.
+- A landing's own index is parsed and checked when it arrives, and its list of paths is then made by comparing the trees. With 200,000 new records that took 5 s.
+- After the landing, each node spends over 3 s of CPU on looking for a patch among files that mirrors hold already. The mirror doesn't wait for it.
+- At full size the mirror took 1.8 s after the acknowledgement, while a compiler shared its cores. In a smaller run it used little CPU, so we guess at reads of a cold index.
