@@ -50,7 +50,7 @@ type publishService struct {
 }
 
 // probeHold is how long a caller that looks for the leader is kept waiting for an election to end.
-const probeHold = 300 * time.Millisecond
+const probeHold = 600 * time.Millisecond
 
 // answerProbe fails unless this node leads. A farm that was refused at once would keep the voters busy with asking again.
 func (s *publishService) answerProbe(ctx context.Context) error {
@@ -59,21 +59,27 @@ func (s *publishService) answerProbe(ctx context.Context) error {
 	for {
 		_, led := s.members.RemoteLeader()
 		if led || s.gateway.leader.Load() != nil || !s.members.Status().Proven {
-			return s.gateway.checkLeads()
+			return s.withLeaderID(s.gateway.checkLeads())
 		}
-		if !delay.For(ctx, probeHold/30) {
-			return s.fence.WithDoubt(s.gateway.checkLeads())
+		if !delay.For(ctx, probeHold/100) {
+			return s.fence.WithDoubt(s.withLeaderID(s.gateway.checkLeads()))
 		}
 	}
+}
+
+// withLeaderID adds the leader's ID to an error that names its address.
+func (s *publishService) withLeaderID(err error) error {
+	leader := s.gateway.raft.Status().Leader
+	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(leader).Address {
+		retry.LeaderID = strconv.FormatUint(leader.ID, 10)
+	}
+	return err
 }
 
 // leads serves [control.Leads], with what a publisher needs to confirm its leader.
 func (s *publishService) leads(ctx context.Context, _ control.Caller, _ control.None) (control.Leadership, error) {
 	err := s.answerProbe(ctx)
 	status := s.gateway.raft.Status()
-	if retry, ok := errors.AsType[*control.RetryError](err); ok && retry.Leader != "" && retry.Leader == peer.ToPublic(status.Leader).Address {
-		retry.LeaderID = strconv.FormatUint(status.Leader.ID, 10)
-	}
 	keys := s.replica.keys()
 	reply := control.Leadership{Epoch: keys.Latest().Epoch()}
 	if err := s.fence.CheckInTouch(); err != nil {

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type attempt struct {
 	callBegan    time.Time // when the search for a leader did
 	http         http.RoundTripper
 	distances    *distances
+	canvass      *canvass
 	ids          *sync.Map // takes the name of whoever answers, by address
 	replyTimeout time.Duration
 	advanced     func()
@@ -73,6 +75,11 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	began := time.Now()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		TLSHandshakeStart: func() { a.distances.note(cmp.Or(a.via, a.node), time.Since(began)) },
+		TLSHandshakeDone: func(state tls.ConnectionState, err error) {
+			if leader, named := endorsedIn(state); named && err == nil {
+				a.canvass.note(cmp.Or(a.via, a.node), statement{vote: vote{id: leader}})
+			}
+		},
 		GotConn: func(httptrace.GotConnInfo) {
 			connected.Store(true)
 			heard()

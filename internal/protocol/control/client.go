@@ -33,6 +33,7 @@ type Client struct {
 	wide          sync.Map              // of *wideUpload, likewise
 	tenures       sync.Map              // of *tenure, by node
 	distances     distances
+	canvass       canvass
 
 	news         inquirer
 	close        context.CancelFunc

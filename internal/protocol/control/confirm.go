@@ -73,16 +73,16 @@ func (v votes) count(listed int, trustJoining bool) *vote {
 // admin, whose repo.toml is the newest, and who must be able to remove such nodes again.
 func (c *Client) TrustJoining() { c.trustJoining.Store(true) }
 
-// confirm returns a [RetryError] if the origins name another leader than the attempt's node. See poll for likely.
-func (c *Client) confirm(try *attempt, likely string) (*vote, error) {
+// confirm returns a [RetryError] if the origins name another leader than the attempt's node.
+func (c *Client) confirm(try *attempt) (*vote, error) {
 	if len(*c.origins.Load()) == 1 { // that node has named this one, or is it
 		return &vote{address: try.node}, nil
 	}
-	leader, err := c.poll(try.ctx, likely)
+	leader, err := c.poll(try.ctx, try.node)
 	if err != nil {
 		return nil, err
 	}
-	if leader.agrees(vote{address: try.node, id: c.idOf(try.node)}) {
+	if leader.agrees(c.voteFor(try.node)) {
 		return leader, nil
 	}
 	c.turnTo(leader)
@@ -104,7 +104,7 @@ func (c *Client) turnTo(leader *vote) {
 }
 
 // poll asks all the origins at once, and returns as soon as most of them agree. So a silent one costs nothing.
-// If a node is likely to lead, the others are first asked to endorse it.
+// A node that has just named the likely leader need not be asked.
 func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 	origins := *c.origins.Load()
 	ctx, done := context.WithTimeout(parent, c.scaled(c.timeout))
@@ -113,6 +113,9 @@ func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 	var mu sync.Mutex
 	named := votes{}
 	var leader *vote
+	// A likely leader that has named itself is left alone, with its connection idle, unless the others don't bear it out.
+	inDoubt, doubt := context.WithCancel(ctx)
+	defer doubt()
 	note := func(node string, said vote) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -123,26 +126,24 @@ func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 		leader = named.count(len(origins), c.trustJoining.Load())
 		if leader != nil {
 			done()
+		} else if len(named) == len(origins) || (!said.isBlank() && !said.agrees(c.voteFor(likely))) {
+			doubt()
 		}
 	}
-	// A likely leader that has named itself is not asked again until another node has had its say.
-	heardOther, hearOther := context.WithCancel(ctx)
-	defer hearOther()
 	var asking sync.WaitGroup
 	for _, node := range origins {
 		asking.Go(func() {
-			if id := c.idOf(likely); id != "" && node != likely {
-				note(node, search.askIfFollows(ctx, node, id))
-				hearOther()
+			said := c.canvass.latest(node)
+			if !said.isRecent() || !said.agrees(c.voteFor(likely)) {
+				said = search.askForVote(ctx, node, said.serial)
 			}
-			for ; ctx.Err() == nil; search.pause(ctx, shortestPause) {
-				said := search.askForVote(ctx, node)
-				note(node, said)
-				if node != likely {
-					hearOther()
-				} else if said.address == node {
-					<-heardOther.Done()
+			for ctx.Err() == nil {
+				note(node, said.vote)
+				if node == likely && said.agrees(c.voteFor(likely)) {
+					<-inDoubt.Done()
 				}
+				search.pause(ctx, shortestPause)
+				said = search.askForVote(ctx, node, said.serial)
 			}
 		})
 	}
@@ -156,34 +157,7 @@ func (c *Client) poll(parent context.Context, likely string) (*vote, error) {
 	return leader, nil
 }
 
-// askForVote is askWhoLeads whose call runs on when ctx ends. Cancelling it would close a connection that is about to be needed.
-func (s *leaderSearch) askForVote(ctx context.Context, node string) vote {
-	said := make(chan vote, 1)
-	go func() { said <- s.askWhoLeads(s.attempt(s.client.news.running, route{node: node})) }()
-	select {
-	case v := <-said:
-		return v
-	case <-ctx.Done():
-		return vote{}
-	}
-}
-
-// askWhoLeads returns a node's vote, which is empty if it gives none.
-func (s *leaderSearch) askWhoLeads(try *attempt) vote {
-	var reply Leadership
-	err := try.post(string(Leads), noFields(), &reply)
-	if err == nil {
-		s.client.Learn(reply.KeyList)
-		proof, genuine := s.client.news.open(reply.KeyList)
-		return vote{address: try.node, id: s.client.idOf(try.node), recovered: genuine && proof.Epoch() > 0, joining: reply.Joining}
-	}
-	retry, elsewhere := errors.AsType[*RetryError](err)
-	if !elsewhere || try.ctx.Err() != nil {
-		return vote{}
-	}
-	s.noteFailure(try, err)
-	return vote{address: retry.Leader, id: retry.LeaderID}
-}
+func (c *Client) voteFor(node string) vote { return vote{address: node, id: c.idOf(node)} }
 
 // idOf returns the name in the credential that last answered at an address, or "".
 func (c *Client) idOf(node string) string {

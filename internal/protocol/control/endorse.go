@@ -1,57 +1,36 @@
 package control
 
 import (
-	"context"
 	"crypto/tls"
-	"net/http/httptrace"
 	"slices"
-	"sync/atomic"
+	"strings"
 )
 
-// Asking a far node who leads takes three round trips. So a client also puts the question in its TLS
-// handshake, by offering an application protocol that names the leader. A node that follows that leader
-// chooses the protocol, and hangs up. That takes two round trips, beside the commit, and is the node's word as of that moment.
+// Asking a far node who leads takes three round trips. So a follower also names its leader in every TLS
+// handshake, in the status that is stapled to its certificate. That takes two, and is signed with the
+// rest of the handshake, so it is the node's word as of that moment.
 
-// followsProtocol, followed by a leader's ID, is the name of that protocol.
-const followsProtocol = "slipway-follows-"
+// followsStatus, followed by a leader's ID, is that status.
+const followsStatus = "slipway-follows-"
 
 // Endorsing returns a server's settings with which it endorses the leader whose ID followed gives, unless that is "".
 func Endorsing(secure *tls.Config, followed func() string) *tls.Config {
 	endorsing := secure.Clone()
-	endorsing.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if len(hello.SupportedProtos) == 0 {
-			return secure, nil
-		}
+	endorsing.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		leader := followed()
-		if leader == "" || !slices.Contains(hello.SupportedProtos, followsProtocol+leader) {
+		if leader == "" {
 			return secure, nil
 		}
-		agreed := secure.Clone()
-		agreed.NextProtos = []string{followsProtocol + leader}
-		return agreed, nil
+		stapled := secure.Clone()
+		stapled.Certificates = slices.Clone(secure.Certificates)
+		stapled.Certificates[0].OCSPStaple = []byte(followsStatus + leader)
+		return stapled, nil
 	}
 	return endorsing
 }
 
-// askIfFollows is [leaderSearch.askWhoLeads] on a new connection, whose handshake may endorse a leader.
-func (s *leaderSearch) askIfFollows(ctx context.Context, node, leaderID string) vote {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var endorsed atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, err error) {
-		if err == nil && state.NegotiatedProtocol == followsProtocol+leaderID {
-			endorsed.Store(true)
-			cancel()
-		}
-	}})
-	try := s.attempt(ctx, route{node: node})
-	transport := s.client.http.Clone()
-	try.http = transport
-	transport.TLSClientConfig.NextProtos = append([]string{followsProtocol + leaderID, "http/1.1"}, transport.TLSClientConfig.NextProtos...)
-	defer transport.CloseIdleConnections()
-	said := s.askWhoLeads(try)
-	if endorsed.Load() {
-		return vote{id: leaderID}
-	}
-	return said
+// endorsedIn returns the ID of the leader that a server has named in a handshake.
+func endorsedIn(state tls.ConnectionState) (leaderID string, named bool) {
+	leaderID, named = strings.CutPrefix(string(state.OCSPResponse), followsStatus)
+	return leaderID, named && !state.DidResume // which would repeat an earlier one's
 }

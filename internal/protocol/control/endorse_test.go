@@ -52,7 +52,7 @@ func TestAnEndorsementCountsOnlyFromAListedNodeThatFollowsTheLeaderNow(t *testin
 	})
 }
 
-func TestALeaderIsAskedOnceWhileItsFollowersHaveYetToAnswer(t *testing.T) {
+func TestALeaderIsNotAskedAgainWhileItsFollowersHaveYetToAnswer(t *testing.T) {
 	simulate(t, func(t *testing.T, f fixture) {
 		var asked atomic.Int64
 		mux := http.NewServeMux()
@@ -64,11 +64,11 @@ func TestALeaderIsAskedOnceWhileItsFollowersHaveYetToAnswer(t *testing.T) {
 		client := f.client(time.Minute, f.serveAs("9", mux), f.frozen(), f.frozen())
 		go func() { _, _ = client.Begin(t.Context()) }()
 		time.Sleep(firstReplyTimeout / 2)
-		if asked.Load() != 1 {
+		if asked.Load() != 0 { // its ticket is its word
 			t.Errorf("it was asked %d times", asked.Load())
 		}
 		time.Sleep(firstReplyTimeout)
-		if asked.Load() == 1 {
+		if asked.Load() == 0 {
 			t.Error("it was never asked again, though it may have been recovered")
 		}
 	})
@@ -79,7 +79,7 @@ func TestAVoidCredentialEndorsesNobody(t *testing.T) {
 		removed := f.serveFollowing("4", "9", http.NewServeMux())
 		client := f.client(time.Minute, removed)
 		client.http.TLSClientConfig = must(f.admin.ClientTLS(credential.WithoutNode(f.admin.CertificatePEM(), "4")))
-		if vote := client.newLeaderSearch(string(Leads)).askIfFollows(t.Context(), removed, "9"); vote.id != "" {
+		if vote := client.newLeaderSearch(string(Leads)).askForVote(t.Context(), removed, 0); vote.id != "" {
 			t.Errorf("it voted for %s", vote.id)
 		}
 	})

@@ -30,7 +30,7 @@ var (
 type RetryError struct {
 	Reason string
 	Leader string // the leader's public HOST:PORT, if known
-	// LeaderID is the name in the leader's credential. Only a reply to [Leads] has it.
+	// LeaderID is the name in the leader's credential. Only a reply to [Leads] or [Begin] has it.
 	LeaderID string
 	// Proposed is set if the request reached the log, so that it may yet land.
 	Proposed bool

@@ -62,7 +62,7 @@ func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, lea
 		if err := c.refuseLoneFounder(ticket); err != nil {
 			return err
 		}
-		named, unconfirmed := c.confirm(try, try.node)
+		named, unconfirmed := c.confirm(try)
 		if err := cmp.Or(unconfirmed, err); err != nil { // a refusal too is believed only from the leader
 			return err
 		}

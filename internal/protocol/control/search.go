@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -114,7 +113,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 	if parent.Err() != nil {
 		return parent.Err()
 	}
-	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", timeout, s.reason)
+	return fail.As(fail.ErrUnavailable, "the origin made no progress for %v: %v", timeout, s.lastReason())
 }
 
 // find asks all the nodes at once, so that a dead one costs nothing, and any
@@ -123,6 +122,10 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 func (s *leaderSearch) find(ctx context.Context) *route {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
+	probing := ctx
+	if s.client.publishes.Load() { // it is about to need the other nodes' votes
+		probing = s.client.news.running
+	}
 	var leader atomic.Pointer[route]
 	var asking sync.WaitGroup
 	var asked, unreachable sync.Map // of routes
@@ -133,14 +136,18 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 		}
 		asking.Go(func() {
 			for ; ctx.Err() == nil; s.pause(ctx, searchPause) {
-				try := s.attempt(ctx, to)
-				var reply json.RawMessage
-				err := try.post(s.probe, bytes.NewReader(s.fields), &reply)
-				retry, elsewhere := errors.AsType[*RetryError](err)
+				try := s.attempt(probing, to)
+				var result probeResult
+				select {
+				case result = <-s.startProbe(try):
+				case <-ctx.Done():
+					return
+				}
+				retry, elsewhere := errors.AsType[*RetryError](result.err)
 				// Only the leader gets as far as refusing a call, and it never refuses Leads.
-				if err == nil || (!elsewhere && s.probe != string(Leads)) {
+				if result.err == nil || (!elsewhere && s.probe != string(Leads)) {
 					if leader.CompareAndSwap(nil, &to) {
-						s.reply, s.replier = reply, to
+						s.reply, s.replier = result.reply, to
 					}
 					found()
 					return
@@ -148,7 +155,6 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 				if ctx.Err() != nil || to.via != "" {
 					continue
 				}
-				s.noteFailure(try, err)
 				if !try.answered {
 					unreachable.Store(to, true)
 				}
@@ -174,7 +180,7 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	defer s.mu.Unlock()
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
 	return &attempt{
-		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances,
+		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, canvass: &s.client.canvass,
 		route: to, replyTimeout: silence, tenure: context.Background(), advanced: func() {}, late: func(context.Context) {},
 	}
 }

@@ -68,7 +68,7 @@ func (c *Client) awaitSuccessor(ctx context.Context, leader string) (next *vote)
 			return
 		}
 		named[node] = said
-		if most := named.count(len(origins), false); most != nil && !most.agrees(vote{address: leader, id: c.idOf(leader)}) {
+		if most := named.count(len(origins), false); most != nil && !most.agrees(c.voteFor(leader)) {
 			next = most
 			found()
 		}
@@ -79,8 +79,9 @@ func (c *Client) awaitSuccessor(ctx context.Context, leader string) (next *vote)
 			continue
 		}
 		asking.Go(func() {
-			for ; ctx.Err() == nil; search.pause(ctx, watchEvery) {
-				note(node, search.askForVote(ctx, node))
+			for said := c.canvass.latest(node); ctx.Err() == nil; search.pause(ctx, watchEvery) {
+				said = search.askForVote(ctx, node, said.serial)
+				note(node, said.vote)
 			}
 		})
 	}

@@ -120,9 +120,12 @@ func (c *Client) vet(try *attempt) (*vetting, error) {
 	if last := c.vetted.Load(); last != nil && last.node == try.node && time.Since(last.at) < vettingLife {
 		return last, nil
 	}
-	named, err := c.confirm(try, "")
+	named, err := c.confirm(try)
 	if err != nil {
 		return nil, err
+	}
+	if said := c.canvass.latest(try.node); said.isRecent() && said.leadership != nil {
+		return c.accept(try, named, said.leadership.Epoch, said.doubt)
 	}
 	var reply Leadership
 	if err := try.post(string(Leads), noFields(), &reply); err != nil {
