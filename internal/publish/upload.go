@@ -34,6 +34,8 @@ type uploader struct {
 	begin      func() (control.Ticket, error)
 	sent       *atomic.Uint64
 	dispatched atomic.Bool
+	flushed    atomic.Bool
+	asker      asker
 	slots      chan struct{} // one for each batch in flight
 	onSlow     func(control.Ticket)
 
@@ -133,6 +135,7 @@ func (l *batcher) Leaf(id object.ID, firstOfFile bool) {
 // flush merges what is left in the batchers, which must be idle, and starts sending it. It
 // drops their leaf hints, since the request itself is about to follow.
 func (u *uploader) flush() error {
+	u.flushed.Store(true)
 	var last *batcher
 	for _, l := range u.batchers {
 		switch {
@@ -165,14 +168,12 @@ func (l *batcher) dispatch() error {
 	l.dispatched.Store(true)
 	l.work.Go(func() error {
 		defer func() { <-l.slots }()
-		ticket, err := l.begin()
-		if err == nil {
-			err = l.send(ticket.ID, b)
-		}
+		ticket, err := l.send(b)
 		if err != nil {
 			return err
 		}
-		if leaves := b.leaves; len(leaves) > 0 {
+		// From afar, a late hint would take the one open connection just as the request needs it.
+		if leaves := b.leaves; len(leaves) > 0 && (!l.flushed.Load() || !l.asker.isFar()) {
 			go func() { _ = l.origin.HintLeaves(l.hintCtx, ticket.ID, leaves) }() // failing does no harm
 		}
 		if !b.kept {
@@ -184,28 +185,27 @@ func (l *batcher) dispatch() error {
 }
 
 // send asks the origin which of a batch's objects it lacks, and uploads those.
-func (u *uploader) send(request string, b *batch) error {
+func (u *uploader) send(b *batch) (control.Ticket, error) {
 	batch, ids := u.dropDuplicates(b.objects)
 	defer u.release(ids)
 	if len(ids) == 0 {
-		return nil
+		return u.begin()
 	}
-	prepare := func(wanted []object.ID) []object.Record {
-		records := u.compress(batch, wanted)
-		b.kept = u.resender.keep(records)
-		return records
-	}
+	call, ask := u.origin.UploadInAnyOrder, u.missing
 	if b.unasked {
-		return u.upload(request, prepare(ids))
+		call, ask = u.origin.Upload, func(ids []object.ID) ([]object.ID, error) { return ids, nil }
 	}
-	missing, err := u.origin.Missing(u.ctx, request, ids)
+	missing, err := ask(ids)
 	if err != nil {
-		return err
+		return control.Ticket{}, err
 	}
-	if len(missing) == 0 {
-		return nil
+	ticket, err := u.begin()
+	if err != nil || len(missing) == 0 {
+		return ticket, err
 	}
-	return u.uploadBy(u.origin.UploadInAnyOrder, request, prepare(missing))
+	records := u.compress(batch, missing)
+	b.kept = u.resender.keep(records)
+	return ticket, u.uploadBy(call, ticket.ID, records)
 }
 
 // upload sends records in their order.
