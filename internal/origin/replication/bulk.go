@@ -18,9 +18,9 @@ import (
 const BulkCall control.PieceCall = "/v1/peer/piece"
 
 const (
-	// bulkLanes move 10 MB in about seven round trips at 0.5% loss. From twiceFrom away, a follower has twice as many.
-	bulkLanes = 96
-	twiceFrom = 110 * time.Millisecond
+	// bulkLanes move 10 MB in two round trips, and a third for what is lost. On a link that so many crowd, leastLanes are tried next.
+	bulkLanes  = 288
+	leastLanes = 96
 	// Once maxBulk bytes wait for one follower's lanes, further batches are fetched.
 	maxBulk = 32 << 20
 	// After lanes have failed or crowded their link, a follower that stays in touch has none for a while.
@@ -59,9 +59,11 @@ func (l *Leader) RunBulk(ctx context.Context) {
 func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
 	ctx, cancel := l.Members.Until(ctx, func(s consensus.Status) bool { return !reachable(s, to.ID) })
 	defer cancel()
+	lanes := bulkLanes
 	for rest := firstRest; ctx.Err() == nil; rest = min(2*rest, longestRest) {
 		opened := time.Now()
-		l.keepLanesOpen(ctx, to)
+		l.keepLanesOpen(ctx, to, lanes)
+		lanes = leastLanes
 		if time.Since(opened) > longestRest {
 			rest = firstRest
 		}
@@ -70,11 +72,7 @@ func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
 }
 
 // keepLanesOpen returns when they have been given up, or ctx has ended.
-func (l *Leader) keepLanesOpen(ctx context.Context, to consensus.Member) {
-	lanes := bulkLanes
-	if l.roundTrip(to.ID) >= twiceFrom {
-		lanes *= 2
-	}
+func (l *Leader) keepLanesOpen(ctx context.Context, to consensus.Member, lanes int) {
 	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", lanes)}
 	l.bulk.Store(to.ID, route)
 	defer l.bulk.Delete(to.ID)

@@ -50,7 +50,7 @@ var shares = [classes]share{
 	Mirror:    {6144, 8192, 8},    // each keeps one
 	Publisher: {1024, 4096, 4096}, // each command opens seven, and a farm may have one key
 	Admin:     {512, 4096, 4096},
-	Member:    {960, 960, 480},
+	Member:    {1280, 1280, 640},
 	Stream:    {64, 64, 16},
 }
 

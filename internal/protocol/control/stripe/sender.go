@@ -14,6 +14,8 @@ const (
 	timeout = 2 * time.Second
 	// maxCopies bounds how often a unit goes again for being late.
 	maxCopies = 2
+	// coldAfter is the idle time after which TCP has shrunk a lane's window again.
+	coldAfter = 500 * time.Millisecond
 	// keepOpenEvery is well within a server's patience with an idle connection.
 	keepOpenEvery = 45 * time.Second
 	// sparesAtOnce bounds the handshakes of lanes that nothing waits for. Hundreds together would hold up a new leader's first publishes.
@@ -63,9 +65,9 @@ type Sender struct {
 
 type lane struct {
 	Conn
-	units   int // how many seem to cross it in one round trip
-	keepDue time.Time
-	unbind  func() bool
+	units  int // how many seem to cross it in one round trip
+	used   time.Time
+	unbind func() bool
 }
 
 type blob struct {
@@ -86,6 +88,7 @@ type flight struct {
 	copies   int // how many late flights led to this one
 	sent     time.Time
 	lost     bool
+	twinDue  bool // the unit at again has gone once, and is to go twice
 }
 
 // NewSender returns a sender whose lanes close when ctx ends.
@@ -126,7 +129,7 @@ func (s *Sender) KeepOpen() {
 	s.update(func() {
 		s.spares = s.maxLanes - s.lanes
 		s.idle = slices.DeleteFunc(s.idle, func(l *lane) bool {
-			due := time.Now().After(l.keepDue)
+			due := time.Since(l.used) > keepOpenEvery
 			if due {
 				go s.carry(l, Piece{}, func(bool, error) {})
 			}
@@ -175,7 +178,7 @@ func (f *flight) skipArrived() bool {
 func (f *flight) mayBeCopied() bool { return f.copies < maxCopies && f.again < f.to }
 
 // patience is how long a piece may take before it is late.
-func (s *Sender) patience() time.Duration { return max(s.fastest*3/2, s.typical*5/4) }
+func (s *Sender) patience() time.Duration { return max(s.fastest, s.typical) * 5 / 4 }
 
 // nextFlight chooses a lane's work: what was lost, else what is new, else what is late.
 func (s *Sender) nextFlight(l *lane) *flight {
@@ -184,7 +187,10 @@ func (s *Sender) nextFlight(l *lane) *flight {
 	}
 	if len(s.queue) > 0 {
 		b := s.queue[0]
-		share := 1 + 2*s.backlog/s.lanes // so that the last units are spread over all the lanes
+		if time.Since(l.used) > coldAfter {
+			l.units = 1
+		}
+		share := 1 + 4*s.backlog/s.lanes // so that the last units are spread over all the lanes
 		f := &flight{blob: b, from: b.next, to: min(b.next+min(l.units, share), len(b.arrived))}
 		s.backlog -= f.to - f.from
 		if b.next = f.to; b.next == len(b.arrived) {
@@ -194,10 +200,20 @@ func (s *Sender) nextFlight(l *lane) *flight {
 	}
 	for _, f := range s.flights {
 		if s.fastest > 0 && time.Since(f.sent) >= s.patience() && f.skipArrived() && f.mayBeCopied() {
-			return f.repeat(f.copies + 1)
+			return f.copyLate(len(s.idle) > s.lanes/2)
 		}
 	}
 	return nil
+}
+
+// copyLate is repeat for a late flight. With lanes to spare each unit goes twice, since among dozens of single copies one is usually lost again.
+func (f *flight) copyLate(twice bool) *flight {
+	next := f.repeat(f.copies + 1)
+	if f.twinDue = twice && !f.twinDue; f.twinDue {
+		f.again--
+		next.copies = maxCopies // its twin stands for both
+	}
+	return next
 }
 
 // repeat returns a flight for the next unit that has yet to go again.
@@ -247,12 +263,13 @@ func (s *Sender) carry(l *lane, p Piece, landed func(whole bool, err error)) {
 			return
 		}
 		s.trouble = max(s.trouble-1, 0)
-		l.keepDue = time.Now().Add(keepOpenEvery)
+		l.used = time.Now()
 		s.idle = append(s.idle, l)
 	})
 }
 
 // measure learns from the time that a flight took. A lane's pieces grow while they cross in one round trip.
+// They grow by a third, since the window does not keep up with doubling.
 func (s *Sender) measure(l *lane, f *flight) {
 	took := max(time.Since(f.sent), time.Millisecond)
 	if s.fastest == 0 {
@@ -262,7 +279,7 @@ func (s *Sender) measure(l *lane, f *flight) {
 	s.typical += (took - s.typical) / 16
 	switch {
 	case took < s.fastest*3/2:
-		l.units = min(max(l.units, 2*(f.to-f.from)), maxUnits)
+		l.units = min(max(l.units, (4*(f.to-f.from)+2)/3), maxUnits)
 	case took > s.fastest*5/2:
 		l.units = max(l.units/2, 1)
 	}
