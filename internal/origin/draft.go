@@ -186,7 +186,12 @@ func (d *draft) store(ctx context.Context) error {
 		return err
 	})
 	storing.Go(func() error {
-		err := d.leader.uploads.forwarders.get(d.upload).SendTree(ctx, d.tree(), d.unsentNodes, d.on.Takedowns.Serial)
+		forwarder := d.leader.uploads.forwarders.get(d.upload)
+		send := forwarder.SendTree
+		if d.landing == nil && !d.bulky && d.result.NewBytes <= replication.AheadBytes && d.mayGoAhead() {
+			send = forwarder.SendTreeAhead
+		}
+		err := send(ctx, d.tree(), d.unsentNodes, d.on.Takedowns.Serial)
 		if err != nil && d.replica.store.Stats().Damaged > 0 {
 			return d.blameDamage(ctx, err)
 		}

@@ -145,11 +145,9 @@ func (p *publication) prepare(ctx context.Context) error {
 }
 
 // prepareSmall reports whether the request's content is sound, and little enough to travel beside its entry.
-// It leaves anything doubtful to prepareLarge, and so does an origin that is short of room: an entry that the
-// followers can't store would block the log, and with it the expiry that could make some.
-// So does a damaged store: a follower may have taken the head without that object, and can seal no tree that has it.
+// It leaves anything doubtful to prepareLarge.
 func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr error) {
-	if p.reusesContent() || !p.succession.QuorumHasAmpleRoom() || p.replica.store.Stats().Damaged > 0 {
+	if !p.mayGoAhead() {
 		return false, nil
 	}
 	defer p.activity.begin()()
@@ -162,6 +160,13 @@ func (p *publication) prepareSmall(ctx context.Context) (small bool, checkErr er
 	}
 	p.draft.unsentContent = content
 	return true, nil
+}
+
+// mayGoAhead reports whether the request's entry may be proposed before a quorum has its content. Not on an origin that is short
+// of room: an entry that the followers can't store would block the log, and with it the expiry that could make some.
+// Nor with a damaged store: a follower may have taken the head without that object, and can seal no tree that has it.
+func (p *publication) mayGoAhead() bool {
+	return !p.reusesContent() && p.succession.QuorumHasAmpleRoom() && p.replica.store.Stats().Damaged == 0
 }
 
 // listContent returns the objects of the request's files, if they are few and the store has them all.

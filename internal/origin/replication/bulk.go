@@ -98,13 +98,14 @@ func (l *Leader) Push(ids []object.ID) {
 	l.Pusher.Push(ids)
 	for _, m := range l.chain() {
 		if route := l.bulkTo(m.ID); route != nil && route.waiting.Load() == 0 {
-			l.pushBulk(route, ids)
+			l.pushBulk(route, ids, nil)
 		}
 	}
 }
 
 // pushBulk sends objects over a follower's lanes, as far as there is room. It doesn't wait.
-func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID) {
+// The departures may be nil.
+func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID, counted *departures) {
 	l.Go(func() {
 		buffer := object.BorrowBuffer()
 		var records []object.Record
@@ -121,7 +122,36 @@ func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID) {
 		}
 		buffer.Return()
 		l.MakeRoom(size)
-		route.SendRecords(route.Context(), records)
+		route.SendRecords(route.Context(), records, counted.add)
 		route.waiting.Add(-int64(size))
 	})
+}
+
+// departures counts the objects of one upload that have left on a follower's lanes.
+type departures struct {
+	count   atomic.Int64
+	changed chan struct{} // has room for one token
+}
+
+func (d *departures) add(count int) {
+	if d == nil {
+		return
+	}
+	d.count.Add(int64(count))
+	select {
+	case d.changed <- struct{}{}:
+	default:
+	}
+}
+
+// await reports whether so many have left before ctx ends.
+func (d *departures) await(ctx context.Context, count int) bool {
+	for d.count.Load() < int64(count) {
+		select {
+		case <-d.changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }

@@ -31,6 +31,8 @@ const (
 	maxInFlight = 48
 	// An upload's first pushedBytes go to far followers unasked, over lanes that are open already.
 	pushedBytes = 16 << 20
+	// AheadBytes is the most new content for [Forwarder.SendTreeAhead]. The log waits for what a follower turns out to lack of that.
+	AheadBytes = 2 * pushedBytes
 	// All uploads to stages together have a batch in flight to a follower for each stagedEvery of its round trip, within these limits.
 	// Each takes a connection both ways, and with the lanes they must fit in a member's share of the port.
 	stagedEvery = 800 * time.Microsecond
@@ -184,6 +186,7 @@ type Forwarder struct {
 	pending Batch              // not yet full
 	windows map[uint64]*window // by follower
 	bytes   int                // so far
+	objects int                // likewise
 	// pushTo are the followers to whom the pending batch is pushed as it fills, and unpushed is its latest part.
 	pushTo   map[uint64]*bulkRoute
 	unpushed Batch
@@ -194,6 +197,7 @@ type window struct {
 	inFlight *semaphore.Weighted
 	owed     *semaphore.Weighted // those in flight, and those that wait for a turn or for the follower before
 	pushed   []object.ID         // of the batches that took the lanes; guarded by the forwarder's mu
+	departed departures          // of those, and of the tree's nodes
 	failed   atomic.Bool
 }
 
@@ -242,6 +246,7 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 		f.pushTo = f.choosePushed()
 	}
 	f.bytes += stored.Bytes
+	f.objects += len(stored.IDs)
 	f.pending.Add(stored.Bytes, stored.IDs...)
 	f.unpushed.Add(stored.Bytes, stored.IDs...)
 	enough := BatchBytes
@@ -299,7 +304,7 @@ func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
 func (f *Forwarder) push() {
 	for follower, route := range f.pushTo {
 		f.window(follower).pushed = append(f.window(follower).pushed, f.unpushed.IDs...)
-		f.leader.pushBulk(route, f.unpushed.IDs)
+		f.leader.pushBulk(route, f.unpushed.IDs, &f.window(follower).departed)
 	}
 	f.unpushed = Batch{}
 }
@@ -401,6 +406,7 @@ func (f *Forwarder) window(follower uint64) *window {
 		// A batch takes two round trips: the request, and the fetch within it.
 		size := int64(2 * f.leader.roundTrip(follower).Seconds() * linkRate / BatchBytes)
 		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(min(max(size, minInFlight), maxInFlight)), owed: semaphore.NewWeighted(maxBacklog)}
+		f.windows[follower].departed.changed = make(chan struct{}, 1)
 	}
 	return f.windows[follower]
 }
@@ -411,23 +417,45 @@ func (f *Forwarder) window(follower uint64) *window {
 // It returns nil once enough followers for a quorum hold the tree. The others
 // go on for a little after ctx ends.
 func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
+	return f.sendTree(ctx, Request{Tree: tree, Takedowns: takedowns}, newNodes, false)
+}
+
+// SendTreeAhead is SendTree for a tree that has little new content besides the upload, to followers that have room.
+// A far follower counts as soon as all of that is on its way, so that the entry crosses with the last of it, and not a round trip later.
+func (f *Forwarder) SendTreeAhead(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {
+	return f.sendTree(ctx, Request{Tree: tree, Takedowns: takedowns}, newNodes, true)
+}
+
+func (f *Forwarder) sendTree(ctx context.Context, common Request, newNodes []object.ID, ahead bool) error {
 	leader := f.leader.Members.Self
 	sending := withGrace(f.term, ctx)
 	chain, needed := f.leader.quorum()
-	last, total := f.stopBatches(), f.size()
-	objects := slices.Concat(last.IDs, newNodes)
+	last := f.stopBatches()
+	bytes, objects := f.size()
+	common.Upload, common.UploadBytes, common.Objects = f.upload, uint64(bytes), slices.Concat(last.IDs, newNodes)
 
 	results := make(chan bool, len(chain))
 	failures := make(chan error, len(chain))
 	from := []uint64{leader}
 	for _, m := range chain {
-		request := Request{Upload: f.upload, Objects: objects, Pushed: f.pushedTo(m.ID), Tree: tree, UploadBytes: total, From: from, Takedowns: takedowns}
-		if len(request.Pushed) > 0 {
+		var once sync.Once
+		report := func(holds bool) { once.Do(func() { results <- holds }) }
+		request := common
+		pushed, departed := f.pushedTo(m.ID)
+		request.Pushed, request.From = pushed, from
+		if len(pushed) > 0 {
 			request.PushedBytes = last.Bytes
 		}
 		if route := f.leader.bulkTo(m.ID); route != nil && len(newNodes) <= PushNodes {
-			f.leader.pushBulk(route, newNodes)
-			request.Pushed = slices.Concat(request.Pushed, newNodes)
+			f.leader.pushBulk(route, newNodes, departed)
+			request.Pushed = slices.Concat(pushed, newNodes)
+			if ahead && objects > 0 && len(pushed) == objects {
+				go func() {
+					if departed.await(sending, len(request.Pushed)) {
+						report(true)
+					}
+				}()
+			}
 		}
 		from = []uint64{m.ID, leader}
 		go func() {
@@ -439,7 +467,7 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 			if err != nil {
 				failures <- err
 			}
-			results <- err == nil
+			report(err == nil)
 		}()
 	}
 	if peer.AwaitQuorum(ctx, results, len(chain), needed) {
@@ -452,16 +480,16 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	return &control.RetryError{Reason: reason} // the followers' errors are not this node's disk's
 }
 
-func (f *Forwarder) size() uint64 {
+func (f *Forwarder) size() (bytes, objects int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return uint64(f.bytes)
+	return f.bytes, f.objects
 }
 
-func (f *Forwarder) pushedTo(follower uint64) []object.ID {
+func (f *Forwarder) pushedTo(follower uint64) ([]object.ID, *departures) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.window(follower).pushed
+	return f.window(follower).pushed, &f.window(follower).departed
 }
 
 // stopBatches returns the objects that are in no batch yet. The backlog gets a moment

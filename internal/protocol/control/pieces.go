@@ -46,7 +46,8 @@ func (c PieceCall) Open(ctx context.Context, client *Client, node, request strin
 }
 
 // SendRecords returns those of the records that may not have been stored.
-func (l Lanes) SendRecords(ctx context.Context, records []object.Record) (unsent []object.Record) {
+// It tells onTheirWay, unless that is nil, how many more have left in full.
+func (l Lanes) SendRecords(ctx context.Context, records []object.Record, onTheirWay func(count int)) (unsent []object.Record) {
 	var sending errgroup.Group
 	failed := make(chan []object.Record, len(records))
 	var blob []byte
@@ -59,7 +60,11 @@ func (l Lanes) SendRecords(ctx context.Context, records []object.Record) (unsent
 		data, some := blob, records[first:i+1]
 		blob, first = nil, i+1
 		sending.Go(func() error {
-			if l.Send(ctx, data) != nil {
+			var left func()
+			if onTheirWay != nil {
+				left = func() { onTheirWay(len(some)) }
+			}
+			if l.Send(ctx, data, left) != nil {
 				failed <- some
 			}
 			return nil

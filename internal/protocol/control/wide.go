@@ -136,5 +136,5 @@ func sendOver(lanes Lanes, try *attempt, records []object.Record) (unsent []obje
 			go try.late(sending)
 		}
 	}()
-	return lanes.SendRecords(sending, records)
+	return lanes.SendRecords(sending, records, nil)
 }

@@ -71,13 +71,14 @@ type lane struct {
 }
 
 type blob struct {
-	name    string
-	data    []byte
-	next    int    // the first unit that has not been sent
-	arrived []bool // by unit
-	flights int
-	ended   bool
-	outcome chan error
+	name     string
+	data     []byte
+	next     int    // the first unit that has not been sent
+	arrived  []bool // by unit
+	flights  int
+	ended    bool
+	outcome  chan error
+	onItsWay func()
 }
 
 // A flight is a piece on its way, or a lost one with units that have yet to go again.
@@ -104,8 +105,9 @@ func NewSender(ctx context.Context, maxLanes int, dial func(context.Context) (Co
 func (s *Sender) Context() context.Context { return s.ctx }
 
 // Send returns once the receiver has used a blob of 1 to MaxBlob bytes. Copies may be read after that, so it must never change.
-func (s *Sender) Send(ctx context.Context, data []byte) error {
-	b := &blob{name: rand.Text(), data: data, arrived: make([]bool, unitsIn(len(data))), outcome: make(chan error, 1)}
+// It calls onItsWay, unless that is nil, once no part of the blob waits for a lane.
+func (s *Sender) Send(ctx context.Context, data []byte, onItsWay func()) error {
+	b := &blob{name: rand.Text(), data: data, arrived: make([]bool, unitsIn(len(data))), outcome: make(chan error, 1), onItsWay: onItsWay}
 	s.update(func() {
 		s.queue = append(s.queue, b)
 		s.backlog += len(b.arrived)
@@ -195,6 +197,9 @@ func (s *Sender) nextFlight(l *lane) *flight {
 		s.backlog -= f.to - f.from
 		if b.next = f.to; b.next == len(b.arrived) {
 			s.queue = s.queue[1:]
+			if b.onItsWay != nil {
+				b.onItsWay()
+			}
 		}
 		return f
 	}

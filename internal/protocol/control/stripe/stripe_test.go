@@ -73,7 +73,7 @@ func (p *path) sendAll(t *testing.T) (took time.Duration, _ error) {
 	for i := range outcomes {
 		sending.Go(func() {
 			data := noise(i, 8*unit+i*500)
-			outcomes[i] = s.Send(ctx, data)
+			outcomes[i] = s.Send(ctx, data, nil)
 			if uses, used := p.used.Load(string(data)); outcomes[i] == nil && (!used || uses.(*atomic.Int64).Load() != 1) {
 				t.Errorf("blob %d was not used once", i)
 			}
@@ -140,7 +140,7 @@ func (forgetful) Close() error                              { return nil }
 
 func TestABlobThatTheReceiverLosesFails(t *testing.T) {
 	s := NewSender(t.Context(), 4, func(context.Context) (Conn, error) { return forgetful{}, nil })
-	if err := s.Send(t.Context(), noise(1, 5*unit)); !errors.Is(err, errLost) {
+	if err := s.Send(t.Context(), noise(1, 5*unit), nil); !errors.Is(err, errLost) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -214,7 +214,7 @@ func TestSpareLanesOpenAFewAtATimeUnlessABlobNeedsThem(t *testing.T) {
 		time.Sleep(roundTrip / 2)
 		unasked := p.dialed.Load()
 		for i := range 8 {
-			go func() { _ = s.Send(t.Context(), noise(i, 8*unit)) }()
+			go func() { _ = s.Send(t.Context(), noise(i, 8*unit), nil) }()
 		}
 		time.Sleep(roundTrip / 4)
 		needed := p.dialed.Load()
