@@ -15,6 +15,7 @@ import (
 type asker struct {
 	mu     sync.Mutex
 	ids    []object.ID
+	bytes  int
 	closed bool
 
 	answered chan struct{} // made by the first to join, which asks
@@ -24,7 +25,7 @@ type asker struct {
 }
 
 // join reports whether some objects are now part of the first question, and whether they are its first.
-func (a *asker) join(ids []object.ID) (joined, first bool) {
+func (a *asker) join(ids []object.ID, bytes int) (joined, first bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.closed || len(a.ids)+len(ids) > control.MaxIDs {
@@ -34,23 +35,24 @@ func (a *asker) join(ids []object.ID) (joined, first bool) {
 		a.answered = make(chan struct{})
 	}
 	a.ids = append(a.ids, ids...)
+	a.bytes += bytes
 	return true, first
 }
 
-func (a *asker) close() []object.ID {
+func (a *asker) close() (_ []object.ID, bytes int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = true
-	return a.ids
+	return a.ids, a.bytes
 }
 
 // isFar reports whether the first answer took as long as a far leader's would.
 func (a *asker) isFar() bool { return time.Duration(a.took.Load()) >= control.Far }
 
 // missing returns those of some objects that the origin lacks, in their order.
-func (u *uploader) missing(ids []object.ID) ([]object.ID, error) {
+func (u *uploader) missing(ids []object.ID, bytes int) ([]object.ID, error) {
 	a := &u.asker
-	joined, first := a.join(ids)
+	joined, first := a.join(ids, bytes)
 	if first {
 		a.err = u.askFirstQuestion()
 		close(a.answered)
@@ -69,9 +71,12 @@ func (u *uploader) missing(ids []object.ID) ([]object.ID, error) {
 func (u *uploader) askFirstQuestion() error {
 	a := &u.asker
 	ticket, err := u.begin()
-	ids := a.close()
+	ids, bytes := a.close()
 	if err != nil {
 		return err
+	}
+	if !u.bases.keeping { // the link is not known to be slow
+		u.origin.ExpectUpload(ticket.ID, bytes)
 	}
 	began := time.Now()
 	missing, err := u.origin.Missing(u.ctx, ticket.ID, ids)

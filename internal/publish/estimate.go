@@ -38,6 +38,8 @@ func (p *Publisher) newEstimate(ctx context.Context, work *errgroup.Group, begin
 	return e, u
 }
 
+func (e *estimate) ExpectUpload(string, int) {}
+
 func (e *estimate) Missing(ctx context.Context, _ string, ids []object.ID) (uncounted []object.ID, _ error) {
 	lacking, err := e.unpublished(ctx, ids)
 	e.mu.Lock()

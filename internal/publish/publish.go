@@ -63,6 +63,7 @@ type Origin interface {
 
 // A Receiver is the part of an [Origin] that takes content. A dry run has an [estimate] in its place.
 type Receiver interface {
+	ExpectUpload(request string, bytes int)
 	Missing(ctx context.Context, request string, ids []object.ID) ([]object.ID, error)
 	Upload(ctx context.Context, request string, records []object.Record) error
 	UploadInAnyOrder(ctx context.Context, request string, records []object.Record) error

@@ -191,13 +191,13 @@ func (u *uploader) send(b *batch) (control.Ticket, error) {
 	if len(ids) == 0 {
 		return u.begin()
 	}
-	call, ask := u.origin.UploadInAnyOrder, u.missing
-	if b.unasked {
-		call, ask = u.origin.Upload, func(ids []object.ID) ([]object.ID, error) { return ids, nil }
-	}
-	missing, err := ask(ids)
-	if err != nil {
-		return control.Ticket{}, err
+	call, missing := u.origin.Upload, ids
+	if !b.unasked {
+		var err error
+		if missing, err = u.missing(ids, len(b.memory)); err != nil {
+			return control.Ticket{}, err
+		}
+		call = u.origin.UploadInAnyOrder
 	}
 	ticket, err := u.begin()
 	if err != nil || len(missing) == 0 {

@@ -40,6 +40,7 @@ type attempt struct {
 	replyTimeout time.Duration
 	advanced     func()
 	late         func(context.Context) // see [whenLate]
+	suspected    func()                // a keep-alive is overdue, which a busy uplink doesn't explain
 	tenure       context.Context       // its end ends the wait for a reply
 
 	// These tell of the last post.
@@ -65,7 +66,10 @@ func (a *attempt) post(path string, body io.Reader, out any) error {
 	defer replied()
 	stay := context.AfterFunc(a.tenure, func() { cancel(errReplaced) })
 	defer stay()
-	inTime := whenLate(waiting, a.late)
+	inTime := whenLate(waiting, func(overdue context.Context) {
+		a.suspected()
+		a.late(overdue)
+	})
 	heard := func() {
 		inTime()
 		silent.Reset(a.replyTimeout)

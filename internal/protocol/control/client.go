@@ -31,6 +31,7 @@ type Client struct {
 	ids           sync.Map              // see idOf
 	issuers       sync.Map              // the node that each open request began at or last went to, by id
 	wide          sync.Map              // of *wideUpload, likewise
+	predialed     sync.Map              // of connections for lanes, by address
 	tenures       sync.Map              // of *tenure, by node
 	distances     distances
 	canvass       canvass

@@ -33,7 +33,7 @@ func (c PieceCall) Open(ctx context.Context, client *Client, node, request strin
 	transport := client.http.Clone()
 	transport.TLSClientConfig.DynamicRecordSizingDisabled = true // or a lane's first piece would take twice the packets
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := client.http.DialContext(ctx, network, address)
+		conn, err := client.dialLane(ctx, network, address)
 		if socket, isTCP := conn.(*net.TCPConn); isTCP {
 			_ = socket.SetLinger(0) // or lanes that are given up would go on crowding a slow link
 		}

@@ -85,6 +85,7 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		try.advanced = func() { stalled.Reset(timeout) }
 		tenure := c.tenureOf(try.node)
 		try.tenure = tenure
+		try.suspected = func() { c.expectNewLeader(try.node) }
 		try.late = func(overdue context.Context) {
 			c.news.askLate(try.node)
 			c.watch(overdue, try.node, tenure)
@@ -97,7 +98,9 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 		if ctx.Err() != nil {
 			break
 		}
-		c.leader.CompareAndSwap(node, nil)
+		if c.leader.CompareAndSwap(node, nil) && !try.timedOut { // which may be the uplink's doing
+			c.expectNewLeader(try.node)
+		}
 		s.noteFailure(try, err)
 		// Work that a node ends again and again with a refusal, and no other node to try, is no progress.
 		if try.answered && retry.Leader == "" && !retry.Proposed {
@@ -181,7 +184,7 @@ func (s *leaderSearch) attempt(ctx context.Context, to route) *attempt {
 	silence := s.client.scaled(firstReplyTimeout) + time.Duration(s.timeouts)*firstReplyTimeout/4
 	return &attempt{
 		ctx: ctx, callBegan: s.began, http: s.client.http, ids: &s.client.ids, distances: &s.client.distances, canvass: &s.client.canvass,
-		route: to, replyTimeout: silence, tenure: context.Background(), advanced: func() {}, late: func(context.Context) {},
+		route: to, replyTimeout: silence, tenure: context.Background(), advanced: func() {}, suspected: func() {}, late: func(context.Context) {},
 	}
 }
 

@@ -56,6 +56,32 @@ func (w *wideUpload) turnTo(c *Client, to route) {
 	w.bytes = 0
 }
 
+// ExpectUpload says that a request may be about to upload so many bytes.
+func (c *Client) ExpectUpload(request string, bytes int) {
+	found, widened := c.wide.Load(request)
+	leader := c.leader.Load()
+	if widened && leader != nil && leader.via == "" {
+		found.(*wideUpload).predial(c, leader.node, bytes)
+	}
+}
+
+// expectNewLeader prepares for the uploads so far to go again, to any of the other nodes.
+func (c *Client) expectNewLeader(lost string) {
+	c.eachWide(func(w *wideUpload) {
+		for _, node := range *c.origins.Load() {
+			if node != lost && w.bytes <= mostWide {
+				w.predial(c, node, w.bytes)
+			}
+		}
+	})
+}
+
+func (w *wideUpload) predial(c *Client, node string, bytes int) {
+	if c.distances.to(node) >= Far && bytes >= leastWide {
+		c.predial(w.during, node, min(w.maxLanes, stripe.LanesFor(bytes)))
+	}
+}
+
 // worthwhile needs mu.
 func (w *wideUpload) worthwhile(c *Client, to route) bool {
 	return to.via == "" && c.distances.to(to.node) >= Far && w.bytes >= leastWide && w.bytes <= mostWide

@@ -28,3 +28,6 @@ type Piece struct {
 }
 
 func unitsIn(bytes int) int { return (bytes + unit - 1) / unit }
+
+// LanesFor returns how many lanes a [Sender] would open for so many bytes, if it had no limit.
+func LanesFor(bytes int) int { return max(unitsIn(bytes)/2, 1) }
