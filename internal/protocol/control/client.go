@@ -29,7 +29,7 @@ type Client struct {
 	peer          bool                  // leader is one node for good, whether or not it leads
 	inDoubt       sync.Map              // ids of requests that were sent whole and not answered
 	ids           sync.Map              // see idOf
-	issuers       sync.Map              // the node that each open request began at or last went to, by id
+	holders       sync.Map              // the one node that has had all of each open request's calls, by id; "" before the first
 	wide          sync.Map              // of *wideUpload, likewise
 	predialed     sync.Map              // of connections for lanes, by address
 	tenures       sync.Map              // of *tenure, by node

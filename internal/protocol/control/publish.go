@@ -36,25 +36,24 @@ func (c *Client) BeginNamed(ctx context.Context, name string) (Ticket, error) {
 // BeginWith opens a publish. It lasts while ctx does.
 func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error) {
 	c.publishes.Store(true)
-	ticket, leader, err := c.begin(ctx, opening)
+	ticket, err := c.begin(ctx, opening)
 	if err != nil {
 		return Ticket{}, err
 	}
 	c.news.keySeq.Store(ticket.KeySeq)
-	c.issuers.Store(ticket.ID, leader)
-	context.AfterFunc(ctx, func() { c.issuers.Delete(ticket.ID) })
+	c.holders.Store(ticket.ID, "")
+	context.AfterFunc(ctx, func() { c.holders.Delete(ticket.ID) })
 	c.widen(ctx, ticket)
 	return ticket, nil
 }
 
 // begin looks for the leader, if it must, with the call itself.
-func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, leader string, err error) {
+func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, err error) {
 	s := c.newLeaderSearch(string(Begin))
 	if s.fields, err = json.Marshal(opening); err != nil {
-		return Ticket{}, "", err
+		return Ticket{}, err
 	}
 	err = s.retry(ctx, func(try *attempt) error {
-		leader = try.node
 		ticket, err = s.takeTicket(try)
 		if _, again := errors.AsType[*RetryError](err); again {
 			return err
@@ -70,15 +69,23 @@ func (c *Client) begin(ctx context.Context, opening Opening) (ticket Ticket, lea
 		return err
 	})
 	if err != nil {
-		return Ticket{}, "", err
+		return Ticket{}, err
 	}
-	return ticket, leader, nil
+	return ticket, nil
 }
 
-// forgetIssuer has the open requests take a node for a new leader, since it may have restarted.
-func (c *Client) forgetIssuer(node string) {
-	for request := range c.issuers.Range {
-		c.issuers.CompareAndDelete(request, node)
+// noteUpload notes a node that may have, or keep, some of a request's objects.
+func (c *Client) noteUpload(request, node string) {
+	c.holders.CompareAndSwap(request, "", node)
+	if holder, _ := c.holders.Load(request); holder != node {
+		c.holders.Delete(request)
+	}
+}
+
+// forgetHolder has the open requests take a node for a new leader, since it may have restarted.
+func (c *Client) forgetHolder(node string) {
+	for request := range c.holders.Range {
+		c.holders.CompareAndDelete(request, node)
 	}
 }
 
@@ -136,10 +143,10 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		heeded = heedAll
 	}
 	var last *attempt
-	defer c.issuers.Delete(request.ID)
+	defer c.holders.Delete(request.ID)
 	err = c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error {
 		last = try
-		if leader, _ := c.issuers.Swap(request.ID, try.node); try.node != leader && request.OnNewLeader != nil {
+		if holder, _ := c.holders.Swap(request.ID, try.node); holder != try.node && holder != "" && request.OnNewLeader != nil {
 			moment, cancel := context.WithTimeout(try.ctx, try.replyTimeout)
 			defer cancel()
 			request.OnNewLeader(moment)

@@ -193,7 +193,7 @@ func (s *leaderSearch) noteFailure(try *attempt, err error) {
 		s.client.news.inquire(try, retry.Doubt) // so that a silent member's time passes during the election
 	}
 	if !try.answered {
-		s.client.forgetIssuer(try.node)
+		s.client.forgetHolder(try.node)
 	}
 	if !try.timedOut {
 		s.client.forgetLanes(try.node)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ type vetting struct {
 
 // guard runs send, which makes the call at path, with the checks that such a call needs.
 func (c *Client) guard(try *attempt, path string, send func() error) error {
-	call, _, _ := strings.Cut(path, "?")
+	call, query, _ := strings.Cut(path, "?")
 	if call == string(Rotate) { // which hands over a secret
 		leader, err := c.vet(try)
 		if err != nil {
@@ -57,6 +58,12 @@ func (c *Client) guard(try *attempt, path string, send func() error) error {
 		if _, err := c.vet(try); err != nil {
 			return err
 		}
+		err := send()
+		if err == nil || call != missingPath {
+			fields, _ := url.ParseQuery(query) // this package wrote it
+			c.noteUpload(fields.Get("id"), try.node)
+		}
+		return err
 	}
 	return send()
 }
@@ -93,7 +100,7 @@ func (c *Client) change(try *attempt, heeded heed, send func() error) error {
 
 // FindTrueOrigin returns once the client's calls go to the true origin. It is for reads on which a change will be based.
 func (c *Client) FindTrueOrigin(ctx context.Context) error {
-	if _, _, err := c.begin(ctx, Opening{}); errors.Is(err, fail.ErrUnavailable) { // one that has stopped publishing still takes other changes
+	if _, err := c.begin(ctx, Opening{}); errors.Is(err, fail.ErrUnavailable) { // one that has stopped publishing still takes other changes
 		return err
 	}
 	return c.newLeaderSearch(string(Leads)).retry(ctx, func(try *attempt) error { return c.requireTrueOrigin(try, heedAll) })
