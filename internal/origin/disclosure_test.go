@@ -56,7 +56,7 @@ var callProbes = map[string]callProbe{
 var callsWithNoFiles = strings.Fields(`backup/inventory backup/roots begin check-in fence foretell found grant grant2
 	grants/expired grants/list grants/suspended immutable keys late late/wanted leads left-behind members members/add members/remove members/vouch missing
 	peer/ peer/check-stage peer/clock peer/contact peer/echo peer/fast peer/fetch peer/fit peer/fleet peer/log peer/piece peer/push peer/read-back
-	peer/relay peer/relays peer/room peer/room-with peer/root peer/shown peer/takedowns peer/told
+	peer/relay peer/relays peer/resend peer/room peer/room-with peer/root peer/shown peer/takedowns peer/told
 	piece pledge publish publish2 publish3 publish4 rebuild record renew revoke revoke2 rotate settle stage/drop stage/open stage/read stage/resume stage/spread stages
 	tag takedowns takedowns/add takedowns/lift unpublished upload warrants
 	cache/check-in fleet/records listing peer/records peer/records/saved`)

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -59,6 +60,8 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 	board := l.replica.board
 	warn := warnOnce(l.replica.log, "can't free the versions that have expired")
 	lastCurrent := time.Now()
+	lanes := standby{run: l.replicator.RunBulk}
+	defer lanes.stop()
 	for delay.For(ctx, min(l.expirer.tickEvery()/2, announceEvery)) {
 		leader, remote := l.members.RemoteLeader()
 		if !remote {
@@ -71,6 +74,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 			continue
 		}
 		l.raft.SetSuccessor(leader.ID, news.Successor)
+		lanes.set(ctx, news.Successor == l.members.Self)
 		l.replica.leases.Renew(news.Uploads)
 		// Either note is refused if this node has yet to apply a rotation, and comes again.
 		posted := board.State()
@@ -86,5 +90,30 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 		}
 		cramped := time.Since(lastCurrent) > crampedFor && l.replica.isCramped(news.Stored)
 		warn(ctx, l.replica.expireAhead(news.Retained, cramped, l.raft.Unapplied))
+	}
+}
+
+// A standby runs something while this node is the leader's successor. It isn't safe for concurrent use.
+type standby struct {
+	run     func(context.Context)
+	cancel  context.CancelFunc // nil unless it runs
+	running sync.WaitGroup
+}
+
+func (s *standby) set(ctx context.Context, wanted bool) {
+	switch {
+	case !wanted:
+		s.stop()
+	case s.cancel == nil:
+		ctx, s.cancel = context.WithCancel(ctx)
+		s.running.Go(func() { s.run(ctx) })
+	}
+}
+
+func (s *standby) stop() {
+	if s.cancel != nil {
+		s.cancel()
+		s.running.Wait()
+		s.cancel = nil
 	}
 }

@@ -36,19 +36,19 @@ type bulkRoute struct {
 	waiting atomic.Int64 // bytes
 }
 
-// RunBulk keeps lanes open to the far followers, until ctx ends.
+// RunBulk keeps lanes open to the far followers, until ctx ends. The leader's successor runs it too, so that they
+// are ready when it takes over. Two runs share their lanes.
 func (l *Leader) RunBulk(ctx context.Context) {
 	var routes sync.WaitGroup
 	defer routes.Wait()
-	var served sync.Map // of followers' IDs
 	for ; ctx.Err() == nil; delay.For(ctx, redialEvery) {
 		for _, m := range l.chain() {
-			if l.roundTrip(m.ID) < peer.Far {
+			if l.roundTrip(m.ID) < peer.Far || m.ID == l.Members.Status().Leader.ID {
 				continue
 			}
-			if _, already := served.LoadOrStore(m.ID, true); !already {
+			if _, already := l.served.LoadOrStore(m.ID, true); !already {
 				routes.Go(func() {
-					defer served.Delete(m.ID)
+					defer l.served.Delete(m.ID)
 					l.serveBulk(ctx, m)
 				})
 			}
@@ -106,25 +106,27 @@ func (l *Leader) Push(ids []object.ID) {
 // pushBulk sends objects over a follower's lanes, as far as there is room. It doesn't wait.
 // The departures may be nil.
 func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID, counted *departures) {
-	l.Go(func() {
-		buffer := object.BorrowBuffer()
-		var records []object.Record
-		size := 0
-		for _, id := range ids {
-			record, err := l.Pusher.Store.Record(id, buffer[:])
-			if err != nil || route.waiting.Load() >= 2*maxBulk {
-				break // the follower's fetch gets the rest, or reports the failure
-			}
-			record.Data = slices.Clone(record.Data)
-			records = append(records, record)
-			size += len(record.Data)
-			route.waiting.Add(int64(len(record.Data)))
+	l.Go(func() { l.sendBulk(route.Context(), route, ids, counted) })
+}
+
+func (l *Leader) sendBulk(ctx context.Context, route *bulkRoute, ids []object.ID, counted *departures) {
+	buffer := object.BorrowBuffer()
+	var records []object.Record
+	size := 0
+	for _, id := range ids {
+		record, err := l.Pusher.Store.Record(id, buffer[:])
+		if err != nil || route.waiting.Load() >= 2*maxBulk {
+			break // the follower's fetch gets the rest, or reports the failure
 		}
-		buffer.Return()
-		l.MakeRoom(size)
-		route.SendRecords(route.Context(), records, counted.add)
-		route.waiting.Add(-int64(size))
-	})
+		record.Data = slices.Clone(record.Data)
+		records = append(records, record)
+		size += len(record.Data)
+		route.waiting.Add(int64(len(record.Data)))
+	}
+	buffer.Return()
+	l.MakeRoom(size)
+	route.SendRecords(ctx, records, counted.add)
+	route.waiting.Add(-int64(size))
 }
 
 // departures counts the objects of one upload that have left on a follower's lanes.

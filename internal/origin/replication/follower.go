@@ -139,6 +139,7 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 		return err
 	}
 	f.Inbox.Await(ctx, pushWait, request.Pushed...)
+	f.finishPush(ctx, request)
 	unlock()
 	_ = f.fetchObjects(ctx, request, pool) // the tree may not need them all, and its fetch says if it does
 	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {

@@ -90,6 +90,7 @@ type Leader struct {
 
 	backlog  atomic.Int64 // the batches that have yet to reach the end of the chain
 	bulk     sync.Map     // of *bulkRoute, by follower
+	served   sync.Map     // the followers for whom a run keeps lanes, or lets them rest
 	staged   sync.Map     // of *semaphore.Weighted, by follower and rough size
 	progress sync.Map     // of *progress, by follower
 }
