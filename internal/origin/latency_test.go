@@ -402,3 +402,52 @@ func TestANewLeaderForwardsWhatItHoldsOfAnUpload(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarPublishIsProposedWhileItsLastPiecesCross(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		c.Leader().Distance(roundTrip / 2)
+		time.Sleep(20 * time.Second) // for the leader to notice
+		client := c.Client(c.AdminKey)
+		fix := files{"fix": noise(1, 1_500_000)}
+		job := change{Request: request{ID: begin(t, client)}, Files: fix}
+		began := time.Now()
+		outcome := testrepo.Must(job.Send(t.Context(), client))
+		if took := time.Since(began); took > roundTrip {
+			t.Errorf("it took %v", took)
+		}
+		c.Leader().Wipe()
+		wantFiles(t, c.Leader(), outcome.Version, fix)
+	})
+}
+
+func TestLanesThatTurnOutNeedlessSendNoBytes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		client, sent := countingClientAt(t, c, func(string) time.Duration { return roundTrip })
+		id := begin(t, client)
+		_, before, _ := sent.count()
+		client.ExpectUpload(id, 10_000_000)
+		time.Sleep(10 * time.Second)
+		if conns, after, _ := sent.count(); conns < someLanes || after != before {
+			t.Errorf("it sent %d bytes over %d connections", after-before, conns)
+		}
+	})
+}
+
+func TestLanesThatWereExpectedNeedNotConnect(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		client := clientAt(t, c, func(string) time.Duration { return roundTrip })
+		records, _, err := change{Files: files{"g": noise(1, 1_000_000)}}.Build()
+		check(t, err)
+		id := begin(t, client)
+		client.ExpectUpload(id, 1_000_000)
+		time.Sleep(roundTrip)
+		began := time.Now()
+		check(t, client.UploadInAnyOrder(t.Context(), id, records))
+		if took := time.Since(began); took >= roundTrip {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -1,12 +1,14 @@
 package origin_test
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -66,4 +68,55 @@ func TestALeaderWithUnevenHeartbeatsIsSlowToBlameItsLinks(t *testing.T) {
 			t.Error("it still leads behind a black hole")
 		}
 	})
+}
+
+// The farther follower's own requests would take over a minute.
+func TestANewLeaderFinishesTheLastOnesPushToTheFartherFollower(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		followers := otherNodes(c, leader)
+		near, far := followers[0], followers[1]
+		leader.DelayFrom(far, roundTrip)
+		near.DelayFrom(far, roundTrip)
+		time.Sleep(30 * time.Second) // for both to notice
+		far.Throttle(10_000)
+		leader.StallLargeWritesTo(far)
+		fix := files{"fix": noise(1, 1_500_000)}
+		version := c.Publish(fix)
+		time.Sleep(roundTrip) // for the request that names what was pushed
+		leader.Stop()
+		began := time.Now()
+		c.Publish(files{"next": "one"})
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("the next publish took %v", took)
+		}
+		wantFiles(t, far, version, fix)
+	})
+}
+
+func TestARequestGoesNoSecondTimeToALeaderThatHadAllOfItsUpload(t *testing.T) {
+	for _, sentToTheFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(sentToTheFirst), func(t *testing.T) {
+			simulate(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "first"})
+				time.Sleep(time.Second) // for all to be proven
+				client := c.Client(c.AdminKey)
+				records, changes, err := change{Files: files{"g": "one", "h": "two"}}.Build()
+				check(t, err)
+				id := begin(t, client)
+				if sentToTheFirst {
+					check(t, client.Upload(t.Context(), id, records[:1]))
+				}
+				c.Leader().Stop()
+				testrepo.Must(client.Missing(t.Context(), id, []object.ID{records[0].ID}))
+				check(t, client.Upload(t.Context(), id, records))
+				resent := false
+				testrepo.Must(client.Publish(t.Context(), request{ID: id, OnNewLeader: func(context.Context) { resent = true }}, testcluster.Sequence(changes)))
+				if resent != sentToTheFirst {
+					t.Errorf("resent is %v", resent)
+				}
+			})
+		})
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
@@ -95,6 +97,46 @@ func TestAPublishThatBeginsAtARemovedNodeGoesOnToTheOrigin(t *testing.T) {
 		must(client.Begin(t.Context()))
 		if outcome, err := client.Publish(t.Context(), Request{}, nil); err != nil || outcome.Version != 8 {
 			t.Errorf("%+v, %v", outcome, err)
+		}
+	})
+}
+
+// A far follower's word takes two round trips in the search's own handshake, and three in any reply.
+func TestTheSearchForALeaderAlsoConfirmsIt(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		silent := http.NewServeMux()
+		Begin.Handle(silent, func(ctx context.Context, _ Caller, _ None) (Ticket, error) {
+			<-ctx.Done()
+			return Ticket{}, ctx.Err()
+		})
+		leader := f.endorsedLeader()
+		client := f.client(time.Minute, leader, f.serveFollowing("2", "9", silent), f.frozen())
+		var dials atomic.Int64
+		client.http.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			if address == config.ControlAddr(leader) {
+				time.Sleep(80 * time.Millisecond)
+			} else {
+				time.Sleep(150 * time.Millisecond)
+			}
+			return f.network.Dial(ctx, network, address)
+		}
+		began := time.Now()
+		must(client.Begin(t.Context()))
+		if took := time.Since(began); took > 150*time.Millisecond || dials.Load() != 3 {
+			t.Errorf("it took %v, and %d connections", took, dials.Load())
+		}
+	})
+}
+
+func TestAnOldEndorsementConfirmsNobody(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		leader, follower := f.endorsedLeader(), f.frozen()
+		client := f.client(time.Minute, leader, follower, f.frozen())
+		client.canvass.note(follower, statement{vote: vote{id: "9"}})
+		time.Sleep(statementLife)
+		if _, err := client.Begin(t.Context()); !errors.Is(err, fail.ErrUnavailable) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -89,6 +89,11 @@ func (n *Node) DelayFrom(other *Node, roundTrip time.Duration) {
 // StallLargeWrites holds up each write of over a packet for 2 s, as a loss would, on the connections that this node made before a time.
 func (n *Node) StallLargeWrites(madeBefore time.Time) { n.stallBefore.Store(&madeBefore) }
 
+// StallLargeWritesTo is that for all of its connections to one other node.
+func (n *Node) StallLargeWritesTo(other *Node) {
+	n.stallTo.Store(new(config.ControlAddr(other.Address)))
+}
+
 // packet is the most that a shared link lets through at once.
 const packet = 1500
 
@@ -123,11 +128,16 @@ func (l *link) Read(b []byte) (int, error) {
 	return n, err
 }
 
+func (l *link) stalls() bool {
+	before, to := l.from.stallBefore.Load(), l.from.stallTo.Load()
+	return (before != nil && l.made.Before(*before)) || (to != nil && *to == l.to)
+}
+
 func (l *link) Write(b []byte) (int, error) {
 	if _, cut := l.from.cuts.Load(l.to); cut || (l.from.LosesLargeWrites.Load() && len(b) > 2*packet) {
 		return len(b), nil
 	}
-	if before := l.from.stallBefore.Load(); before != nil && l.made.Before(*before) && len(b) > packet {
+	if len(b) > packet && l.stalls() {
 		time.Sleep(2 * time.Second)
 	}
 	distance := time.Duration(l.from.distance.Load())

@@ -46,6 +46,7 @@ type Node struct {
 	stop        func(cause error)
 	running     atomic.Bool
 	cuts        sync.Map // the addresses that it can't reach
+	stallTo     atomic.Pointer[string]
 	stallBefore atomic.Pointer[time.Time]
 	// LosesLargeWrites stands for an MTU black hole on the connections that it makes.
 	LosesLargeWrites atomic.Bool

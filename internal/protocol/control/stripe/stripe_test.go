@@ -114,6 +114,26 @@ func TestBadLanesDoNotSetThePace(t *testing.T) {
 	}
 }
 
+func TestALostCopyCostsNothingWhileLanesAreIdle(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var tries atomic.Int64
+		p := &path{cross: func(ctx context.Context, _ int64, p Piece) error {
+			if p.Offset == unit && tries.Add(1) <= 2 { // the piece, and then a copy
+				return wait(ctx, time.Hour)
+			}
+			return wait(ctx, roundTrip)
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		s := NewSender(ctx, 32, p.dial)
+		s.OpenAll()
+		began := time.Now()
+		if err := s.Send(ctx, noise(1, 4*unit), nil); err != nil || time.Since(began) > 5*roundTrip/2 {
+			t.Errorf("%v after %v", err, time.Since(began))
+		}
+	})
+}
+
 func TestASlowLinkIsGivenUpSoon(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		p := &path{cross: func(ctx context.Context, _ int64, _ Piece) error { return wait(ctx, 3*time.Second) }}
