@@ -61,6 +61,9 @@ type Sender struct {
 	trouble int
 	// These are the least time that a piece has taken, and a moving average. They are zero until one has arrived.
 	fastest, typical time.Duration
+	// landed is when a piece last arrived, and gap is a moving average of the time between two. overtaking is when the newest of them was sent.
+	landed, overtaking time.Time
+	gap                time.Duration
 }
 
 type lane struct {
@@ -165,7 +168,7 @@ func (s *Sender) update(change func()) {
 		s.open(s.lanes + 1)
 	}
 	if i := slices.IndexFunc(s.flights, (*flight).mayBeCopied); i >= 0 && len(s.idle) > 0 && s.fastest > 0 {
-		s.timer.Reset(s.patience() - time.Since(s.flights[i].sent))
+		s.timer.Reset(time.Until(s.lateAt(s.flights[i])))
 	}
 }
 
@@ -179,8 +182,15 @@ func (f *flight) skipArrived() bool {
 
 func (f *flight) mayBeCopied() bool { return f.copies < maxCopies && f.again < f.to }
 
-// patience is how long a piece may take before it is late.
-func (s *Sender) patience() time.Duration { return max(s.fastest, s.typical) * 5 / 4 }
+// lateAt says when a flight counts as lost. While pieces of its own age still arrive, it is only queued behind them on a slow link.
+func (s *Sender) lateAt(f *flight) time.Time {
+	due := f.sent.Add(max(s.fastest, s.typical) * 5 / 4)
+	quiet := s.landed.Add(max(s.fastest/4, 4*s.gap))
+	if overtaken := s.overtaking.Sub(f.sent) > s.typical/2; overtaken || due.After(quiet) {
+		return due
+	}
+	return quiet
+}
 
 // nextFlight chooses a lane's work: what was lost, else what is new, else what is late.
 func (s *Sender) nextFlight(l *lane) *flight {
@@ -204,7 +214,7 @@ func (s *Sender) nextFlight(l *lane) *flight {
 		return f
 	}
 	for _, f := range s.flights {
-		if s.fastest > 0 && time.Since(f.sent) >= s.patience() && f.skipArrived() && f.mayBeCopied() {
+		if s.fastest > 0 && !time.Now().Before(s.lateAt(f)) && f.skipArrived() && f.mayBeCopied() {
 			return f.copyLate(len(s.idle) > s.lanes/2)
 		}
 	}
@@ -279,6 +289,13 @@ func (s *Sender) measure(l *lane, f *flight) {
 	took := max(time.Since(f.sent), time.Millisecond)
 	if s.fastest == 0 {
 		s.fastest, s.typical = took, took
+	}
+	if s.landed.After(f.sent) { // or the lanes were idle
+		s.gap += (time.Since(s.landed) - s.gap) / 4
+	}
+	s.landed = time.Now()
+	if f.sent.After(s.overtaking) {
+		s.overtaking = f.sent
 	}
 	s.fastest = min(s.fastest, took)
 	s.typical += (took - s.typical) / 16

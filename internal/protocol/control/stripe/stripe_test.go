@@ -134,6 +134,25 @@ func TestALostCopyCostsNothingWhileLanesAreIdle(t *testing.T) {
 	})
 }
 
+func TestPiecesThatQueueOnASlowLinkGoOnlyOnce(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		const units, each = 60, 24 * time.Millisecond // 4 Mbit/s
+		var sent atomic.Int64
+		began := time.Now()
+		p := &path{cross: func(ctx context.Context, _ int64, p Piece) error {
+			through := sent.Add(int64(unitsIn(len(p.Data))))
+			return wait(ctx, time.Until(began.Add(roundTrip+time.Duration(through)*each)))
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		s := NewSender(ctx, 96, p.dial)
+		s.OpenAll()
+		if err := s.Send(ctx, noise(1, units*unit), nil); err != nil || sent.Load() != units {
+			t.Errorf("%v after %d units", err, sent.Load())
+		}
+	})
+}
+
 func TestASlowLinkIsGivenUpSoon(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		p := &path{cross: func(ctx context.Context, _ int64, _ Piece) error { return wait(ctx, 3*time.Second) }}
