@@ -73,13 +73,17 @@ func (l *Leader) serveBulk(ctx context.Context, to consensus.Member) {
 
 // keepLanesOpen returns when they have been given up, or ctx has ended.
 func (l *Leader) keepLanesOpen(ctx context.Context, to consensus.Member, lanes int) {
-	route := &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", lanes)}
+	route := l.openRoute(ctx, to, lanes)
 	l.bulk.Store(to.ID, route)
 	defer l.bulk.Delete(to.ID)
 	for route.Context().Err() == nil {
 		route.KeepOpen()
 		delay.For(route.Context(), keepOpenEvery)
 	}
+}
+
+func (l *Leader) openRoute(ctx context.Context, to consensus.Member, lanes int) *bulkRoute {
+	return &bulkRoute{Lanes: BulkCall.Open(ctx, l.Clients.Control(to), peer.ToPublic(to).Address, "", lanes)}
 }
 
 // bulkTo returns a follower's lanes, or nil if it has none or they are too busy.

@@ -13,9 +13,9 @@ import (
 )
 
 // When a leader is lost, the farther follower often lacks the end of a publish that the nearer has. The next leader
-// commits nothing until that has arrived, and to fetch it over new connections takes seconds. Its lanes are open already.
+// commits nothing until that has arrived, and to fetch it over new connections takes seconds. So it is pushed over lanes.
 
-// ResendCall asks a new leader to push those of some objects that it has. It returns once they have arrived, or at once if there are no lanes.
+// ResendCall asks a new leader to push those of some objects that it has. It returns once they have arrived.
 const ResendCall control.Call[[]object.ID, control.None] = "/v1/peer/resend"
 
 const (
@@ -27,11 +27,16 @@ const (
 
 // Resend answers a [ResendCall].
 func (l *Leader) Resend(ctx context.Context, from control.Caller, ids []object.ID) (none control.None, _ error) {
-	follower, _ := strconv.ParseUint(from.Name, 10, 64) // or it has no lanes
-	// Only a leader knows that the caller is still a member.
-	if route := l.bulkTo(follower); route != nil && l.Members.Status().Leader.ID == l.Members.Self {
-		l.sendBulk(ctx, route, slices.DeleteFunc(ids, func(id object.ID) bool { return !l.Pusher.Store.Holds(id) }), nil)
+	id, _ := strconv.ParseUint(from.Name, 10, 64) // or it is no member
+	follower, known := l.Members.Lookup(id)
+	if !known || l.Members.Status().Leader.ID != l.Members.Self { // only a leader knows that it still is one
+		return none, nil
 	}
+	route := l.bulkTo(id)
+	if route == nil { // this node wasn't the successor
+		route = l.openRoute(ctx, follower, leastLanes)
+	}
+	l.sendBulk(ctx, route, slices.DeleteFunc(ids, func(id object.ID) bool { return !l.Pusher.Store.Holds(id) }), nil)
 	return none, nil
 }
 
