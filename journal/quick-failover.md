@@ -83,6 +83,8 @@ But a black hole leaves heartbeats even. While they are uneven it now takes 30 f
 
 ## What is left
 
+[The next round](far-publish.md) took these up.
+
 A traced publish with the near node dead takes 1.92 s, and a failover is that plus the election.
 
 | Step | Seconds |

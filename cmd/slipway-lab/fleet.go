@@ -42,8 +42,10 @@ func newFleetCommand() *cobra.Command {
 	flags.BoolVar(&o.Nginx, "nginx", false, "have mirrors reach each other through nginx, with TLS")
 	flags.StringVar(&o.OldBinary, "old-binary", "", "the `path` of an earlier release, for some of the mirrors")
 	flags.Float64Var(&o.OldShare, "old-share", 0.5, "the share of the mirrors that run --old-binary")
+	flags.BoolVar(&o.Strikes.InUpload, "kill-in-upload", false, "make that span as long as the publish before took to be acknowledged")
+	flags.BoolVar(&o.Strikes.Follower, "kill-follower", false, "with --kill-every, strike a follower in the leader's place")
 	flags.BoolVar(&o.Strikes.SpareLeader, "spare-leader", false, "with --kill-every, strike only the relays")
-	flags.BoolVar(&o.Strikes.StallLeader, "stall-leader", false, "with --kill-every, stop the leader with SIGSTOP instead")
+	flags.BoolVar(&o.Strikes.StallLeader, "stall-leader", false, "with --kill-every, stop the leader, or that follower, with SIGSTOP instead")
 	signal := flags.String("kill-signal", "KILL", "KILL, or STOP to make the relays stall instead")
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
@@ -52,6 +54,9 @@ func newFleetCommand() *cobra.Command {
 		o.Strikes.Stall = *signal == "STOP"
 		if !o.Strikes.Stall && *signal != "KILL" {
 			return errors.New("--kill-signal must be KILL or STOP")
+		}
+		if o.Strikes.Follower && o.Origins < 3 {
+			return errors.New("--kill-follower needs three or more --origins")
 		}
 		if min(o.Bad.Tricklers, o.Bad.Withholders, o.Bad.Liars) < 0 {
 			return errors.New("a number of bad relays can't be negative")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Strikes struct {
 	// Within is the span after a publish is due in which its strike falls, at
 	// random, so that strikes meet the upload, the commit and the spread alike.
 	Within      time.Duration
+	InUpload    bool // the span is instead the time in which the last publish was acknowledged
+	Follower    bool // strike a follower in the leader's place
 	Stall       bool // pause the relays instead, so that their connections stay open
 	StallLeader bool // and the leader too
 	SpareLeader bool // strike only the relays
@@ -52,7 +55,11 @@ func newStriker(o Strikes, site *Site, c *cluster.Cluster, mirrors []*cluster.Se
 func (s *striker) onSchedule(ctx context.Context, r *lag.Record) error {
 	outage := time.Duration(s.Every) * r.Schedule.Interval / 2
 	for n := r.Schedule.Warmup; s.Every > 0 && n < len(r.Publishes); n += s.Every {
-		after := time.Duration(s.random.Float64() * float64(s.Within))
+		span := s.Within
+		if s.InUpload && n > 0 {
+			span = r.AcknowledgedAfter(ctx, n-1)
+		}
+		after := time.Duration(s.random.Float64() * float64(span))
 		if !delay.For(ctx, time.Until(r.Publishes[n].Due.Add(after))) {
 			return nil
 		}
@@ -64,17 +71,21 @@ func (s *striker) onSchedule(ctx context.Context, r *lag.Record) error {
 	return nil
 }
 
-// strike takes the leader and a tenth of the relays away, during a publish, until the outage or ctx ends.
+// strike takes an origin node and a tenth of the relays away, during a publish, until the outage or ctx ends.
 func (s *striker) strike(ctx context.Context, r *lag.Record, publish int, outage time.Duration) error {
 	leader, err := s.cluster.Leader(ctx)
 	if err != nil {
 		return err
 	}
+	node := leader
+	if followers := slices.DeleteFunc(slices.Clone(s.cluster.Origins), func(n *cluster.Server) bool { return n == leader }); s.Follower {
+		node = followers[s.random.IntN(len(followers))]
+	}
 	s.random.Shuffle(len(s.relays), func(i, j int) { s.relays[i], s.relays[j] = s.relays[j], s.relays[i] })
 	chosen := s.relays[:(len(s.relays)+9)/10]
 	var victims []*cluster.Server
 	if !s.SpareLeader {
-		victims = append(victims, leader)
+		victims = append(victims, node)
 	}
 	for _, i := range chosen {
 		victims = append(victims, s.mirrors[i])
@@ -87,7 +98,7 @@ func (s *striker) strike(ctx context.Context, r *lag.Record, publish int, outage
 	var names []string
 	for _, victim := range victims {
 		names = append(names, victim.Name)
-		if (s.Stall && victim != leader) || (s.StallLeader && victim == leader) {
+		if (s.Stall && victim != node) || (s.StallLeader && victim == node) {
 			victim.Pause()
 		} else {
 			killing.Go(victim.Kill)

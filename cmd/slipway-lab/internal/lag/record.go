@@ -100,6 +100,15 @@ func NewRecord(s Schedule, state standin.State, mirrors []roster.Mirror) *Record
 	return r
 }
 
+// AcknowledgedAfter waits for a publish's acknowledgement, and returns how long after it was due that came. It is 0 if ctx ends first.
+func (r *Record) AcknowledgedAfter(ctx context.Context, publish int) time.Duration {
+	if !r.Origin.Await(ctx, publish+1) {
+		return 0
+	}
+	times, _ := r.Origin.snapshot()
+	return times[publish].Sub(r.Publishes[publish].Due)
+}
+
 // Strike notes that during a publish the lab killed these mirrors, until the
 // given time. A dead mirror's own lag is reported apart from the others'.
 func (r *Record) Strike(publish int, mirrors []int, until time.Time) {

@@ -1,0 +1,89 @@
+# Should a publisher send to every node at once?
+
+The commit is part of every lag, and with nodes in three regions 10 MB missed [six targets](quick-failover.md). The plan was for publishers to send to every node, encrypted until the leader is confirmed.
+We counted round trips first. Most of the time was in steps that waited for each other, so those were shortened, and then sending to every node was built on top and compared. It lost.
+
+    slipway-lab farm --congestion reno --loss-percent 0.3 small routine leader-lost kill-leader freeze-leader restart-two
+
+## The floor
+
+The publisher is beside the leader. The near follower is 80 ms away and the far one 150, and they are 120 apart.
+A cold connection carried 12, 24, 36 and then 48 kB in successive round trips. So 10 MB takes four over 96 lanes and two over 288, and a lost piece adds 1.25.
+
+| Path | Steps, in seconds | Floor |
+|---|---|---|
+| Small | A follower's handshake 0.16, the log 0.08, the processes 0.025 | 0.27 |
+| 10 MB | Handshake 0.16, upload 0.05, 3.25 round trips to the near follower with the entry beside the last | 0.5 |
+| Near node dead | The far node's handshake 0.30, `missing` 0.08, lanes' handshakes 0.08, upload 0.42, the end of the relay 0.3 | 1.2 |
+| Leader killed | The kill, at up to 0.5; the election 0.45; `missing` 0.13; what is left to upload and relay, up to 0.8 | 1.6 |
+| Frozen | The same, and 0.5 to notice | 2.1 |
+
+So the targets of 0.25 and 1.0 are below this design's floor. The first needs the leader confirmed in one round trip, and [endorsements that the leader passes on](bugs/new-endorsement-needs-no-address.md) let removed nodes pass for the origin.
+
+## Results
+
+Old and new ran alternately, three times each, with 19 farms side by side on 32 cores, of which they used 18. Each strike fell at random in the first or second half of a publish's usual time, and a few just after its end.
+Every acknowledgement was checked, and no command had to be run again.
+
+| Seconds: median; worst | Before | Now | Also to every node, from the start | Also to every node, once the leader is lost | Target for the worst |
+|---|---|---|---|---|---|
+| No fault, after a rest (the farms' medians) | 0.75 to 1.03; 1.78 | 0.54 to 0.73; 1.84 | 0.66 to 0.86; 1.81 | 0.55 to 0.67; 0.97 | 0.55, **missed** |
+| No fault, back to back (the runs' medians) | 0.80 to 1.00; 1.61 | 0.64 to 0.78; 1.03 | 0.69 to 0.72; 1.06 | 0.63 to 0.64; 0.85 | |
+| 20 kB | 0.30 to 0.37; 0.43 | 0.29 to 0.34; 0.39 | | | 0.25, **missed** |
+| Near node dead | 2.00 to 2.27; 3.11 | 1.45 to 1.47; 2.44 | 1.38 to 1.39; 1.47 | 1.40 to 1.44; 1.54 | 1.0, **missed** |
+| Leader killed; 24 strikes, and 18 | 2.7; 3.51 | 1.9; 3.82 | 1.9; 2.71 | 1.8; 2.57 | 2, **missed** |
+| Leader frozen; 24, and 12 | 2.9; 3.96 | 2.1; 2.83 | 2.1; 2.97 | 2.3; 2.72 | 2.5, **missed** |
+| Two restart; 18 | 2.7; 4.48 | 2.3; 4.63 | | | 4, **missed** once |
+
+Three kills took 3.4 to 3.8 s, and the rest at most 2.15. The likely cause is a new leader with no lanes to finish the push, since the lab moves its nodes between regions just before a strike.
+With the successor's lanes switched off, the worst of eight late kills took 3.24 s. Such a leader now opens some, and it took 2.23. That fix came after the table.
+
+### Each step
+
+These are rough: medians of 3 to 6 publishes, on four cores of a busy machine. Each adds to the one above.
+
+| Seconds | No fault | Near node dead | Killed |
+|---|---|---|---|
+| Before | 0.86 | 1.94 | 2.6 |
+| The search for the leader also confirms it | 0.77 to 0.87 | 1.67 | 2.2 |
+| One `missing` for the waiting batches; 288 lanes, slower growth, lost pieces sent twice | 0.69 | 1.49 | |
+| The entry crosses with the last pieces; lanes connect early | 0.57 | 1.44 | 2.2, at worst 3.7 |
+| The successor keeps lanes and finishes the push; no needless resend | 0.61 | | 1.7, at worst 2.3 |
+
+- **Confirming.** The search cancelled its probes, and the confirmation then made new connections: 0.75 s after an election. Both now share one set of questions, and a follower names its leader in every handshake.
+  The name is stapled to its certificate, since the client can't offer an ID that it has yet to learn.
+- **Pieces** doubled, but the third size took two round trips nearly always. And of 30 single copies of lost pieces, one is lost again more often than not.
+- **A late kill was the worst.** The near follower had the entry and the far one lacked its last megabyte, which it fetched over a cold connection. The new leader could commit nothing for 1.7 s.
+- **An early entry** can hold up the log, so it has the small publishes' conditions on room, and a limit of 32 MB of new files.
+
+## Sending to every node
+
+[The prototype](experiments/far-publish/send-to-every-node.patch) gives followers a call for pieces. From the start, it opens lanes to every node before it has a ticket, and copies whatever the confirmed leader is sent.
+
+It has no encryption, because that would gain it nothing. A lane to a follower opens no sooner than that follower's handshake confirms the leader, so nothing could have left earlier.
+Encryption could only let a near leader forward during those 0.16 s. But the publisher can't ask what is missing before then, so it would send all of an edited index. That was not built.
+
+The medians after a fault are the same, since the publisher's cold lanes to the far node are no quicker than the successor's open ones. With no fault it is slower, and it sends three copies, which a slow uplink would have to detect first.
+Its worst kills were better, for the reason that has since been fixed. So it stays out.
+
+## What it costs
+
+| One run each, of 2 to 4 publishes | Before | Now |
+|---|---|---|
+| 1 MB from 150 ms, at 1 Mbit/s | 13.0 s | 12.9 s |
+| The same at 4 Mbit/s | 4.5, 4.7 s | 4.2, 9.0 s |
+| 10 MB, with nodes on links of 100 Mbit/s | 2.2 s | 2.5 s |
+
+The 4 Mbit/s upload is at the edge of [giving its lanes up](bugs/far-publisher-on-a-slow-uplink-loses-time.md), and the old build has taken 8.3 s there too.
+**A wrong guess** was that copies could simply go sooner. At 4 Mbit/s both publishes then took 8.6 s. A piece now counts as lost only once later ones have overtaken it, or the link has gone quiet.
+Early lanes send nothing but TCP's handshake until they are needed, and none open on a link that is known to be slow.
+
+## A paused leader
+
+A plain publish beside a paused leader took 4.5 s in 4 of 10 simulated runs. In those a voter that had just started won the election. It had never been in touch with the paused node, so it could not excuse that absence as young.
+Such a node now asks its peers when they last missed nobody.
+
+## Not explained
+
+`faults --uploads --far --afar`, seed 57112, on a busy host: a follower of five was killed during an import, which then waited 6.2 s while other publishes took one. A traced run was too starved to tell why.
+A guess is the 4 s for which a follower waits for pushed objects. The old build waited 5.5 s with seed 57101.
