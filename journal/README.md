@@ -47,6 +47,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [far-uploads](far-uploads.md) | Why is an upload to a far leader slow, and what would more connections gain? |
 | | [failover](failover.md) | Why did losing a far leader take 8 s, and why does a silent node cost 2? |
 | | [quick-failover](quick-failover.md) | What does losing a leader in mid-upload cost? |
+| | [far-publish](far-publish.md) | Should a publisher send to every node at once? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
 | | [many-revisions](many-revisions.md) | How does a stage take 100,000 jobs? |

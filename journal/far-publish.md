@@ -83,7 +83,11 @@ Early lanes send nothing but TCP's handshake until they are needed, and none ope
 A plain publish beside a paused leader took 4.5 s in 4 of 10 simulated runs. In those a voter that had just started won the election. It had never been in touch with the paused node, so it could not excuse that absence as young.
 Such a node now asks its peers when they last missed nobody.
 
+## Fault runs
+
+`faults --uploads --far --afar --for 14s`, seeds 57107 to 57124, ran alternately on both builds, six at a time on 32 cores. The old one broke the limit of 5 s in four seeds, at up to 6.3 s. The new one broke no promise, and waited 4.6 s at most.
+
 ## Not explained
 
-`faults --uploads --far --afar`, seed 57112, on a busy host: a follower of five was killed during an import, which then waited 6.2 s while other publishes took one. A traced run was too starved to tell why.
-A guess is the 4 s for which a follower waits for pushed objects. The old build waited 5.5 s with seed 57101.
+`faults --uploads --far --afar`, seed 57112, for the full 20 s on a busy host, failed on the new build: a follower of five was killed during an import, which then waited 6.2 s while other publishes took one. A traced run was too starved to tell why.
+A guess is the 4 s for which a follower waits for pushed objects.
