@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/progress"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 func init() { register(newHealthCommand) }
@@ -41,8 +43,9 @@ server that $SLIPWAY_LISTEN describes. Exit 6 if it isn't healthy.`,
 			}
 			defer response.Body.Close()
 			if response.StatusCode != http.StatusOK {
-				reason, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status will do
-				return fail.As(fail.ErrUnavailable, "%s gave %s: %s", url, response.Status, progress.Printable(strings.TrimSpace(string(reason))))
+				body, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status will do
+				reason := cmp.Or(response.Header.Get(wire.HeaderReason), strings.TrimSpace(string(body)))
+				return fail.As(fail.ErrUnavailable, "%s gave %s: %s", url, response.Status, progress.Printable(reason))
 			}
 			return printResult(cmd, map[string]bool{"healthy": true}, "healthy")
 		},

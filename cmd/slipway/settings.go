@@ -52,10 +52,37 @@ func takeEnvironment(cmd *cobra.Command) (err error) {
 			values = strings.FieldsFunc(values[0], func(r rune) bool { return r == ',' || r == '\n' })
 		}
 		for _, value := range values {
-			if problem := cmd.Flags().Set(flag.Name, strings.TrimSpace(value)); problem != nil {
+			problem := cmd.Flags().Set(flag.Name, strings.TrimSpace(value))
+			if problem != nil && flag.Value.Type() == "bool" {
+				err = errors.Join(err, fmt.Errorf("$%s must be true or false", variable))
+			} else if problem != nil {
 				err = errors.Join(err, fmt.Errorf("$%s: %w", variable, problem))
 			}
 		}
 	})
+	// They aren't refused: Kubernetes sets SLIPWAY_PORT and the like for a service of that name.
+	if unread := unreadVariables(cmd); len(unread) > 0 {
+		newLogger().Warn("these variables are ignored, since this server has no such settings", "names", strings.Join(unread, " "), "see", cmd.CommandPath()+" --help")
+	}
 	return err
+}
+
+// otherVariables stand for no server's flag, but may well be in its environment.
+var otherVariables = []string{"SLIPWAY_MARK_DIR", "SLIPWAY_VERSION", "SLIPWAY_PREVIOUS", "SLIPWAY_PREVIOUS_VERSION", "SLIPWAY_PRUNE"}
+
+// unreadVariables returns the names of the variables that look like cmd's settings, and aren't.
+func unreadVariables(cmd *cobra.Command) (names []string) {
+	known := slices.Clone(otherVariables)
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		variable := variableOf(flag.Name)
+		known = append(known, variable, strings.TrimPrefix(flag.Value.String(), "env:"), strings.TrimPrefix(os.Getenv(variable), "env:"))
+	})
+	for _, entry := range os.Environ() {
+		name, value, _ := strings.Cut(entry, "=")
+		if value != "" && strings.HasPrefix(name, variableOf("")) && !slices.Contains(known, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

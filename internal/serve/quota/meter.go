@@ -5,12 +5,15 @@ package quota
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/durable"
@@ -27,11 +30,14 @@ const (
 	// The count is saved after saveEvery, or after a part in saveShare of the limit if that is sooner. A kill loses no more.
 	saveEvery = 10 * time.Second
 	saveShare = 1000
+	// paddedSize is more than any count takes, so that writing one over another leaves nothing behind.
+	paddedSize = 256
 )
 
 // A Meter counts a server's traffic while it has a limit.
 type Meter struct {
 	path     string
+	replace  func(path string, value any) error
 	limit    atomic.Uint64
 	standing atomic.Pointer[Standing]
 	retuned  chan struct{}
@@ -40,7 +46,7 @@ type Meter struct {
 
 // Open reads the count in a data folder. A limit of 0 is none.
 func Open(dir string, limit units.Bytes) (*Meter, error) {
-	m := &Meter{path: filepath.Join(dir, FileName), retuned: make(chan struct{}, 1)}
+	m := &Meter{path: filepath.Join(dir, FileName), replace: durable.WriteJSON, retuned: make(chan struct{}, 1)}
 	if err := durable.ReadJSON(m.path, &m.ledger); err != nil && !errors.Is(err, fs.ErrNotExist) && limit > 0 {
 		return nil, fmt.Errorf("the month's traffic can't be read; delete %s to count from zero: %w", m.path, err)
 	}
@@ -95,7 +101,7 @@ func (m *Meter) Run(ctx context.Context, traffic func() (sent, fetched uint64), 
 		if m.ledger.Used == saved || !due {
 			continue
 		}
-		err := durable.WriteJSON(m.path, m.ledger)
+		err := m.save()
 		if err == nil {
 			saved = m.ledger.Used
 		} else if !failing {
@@ -103,6 +109,24 @@ func (m *Meter) Run(ctx context.Context, traffic func() (sent, fetched uint64), 
 		}
 		savedAt, failing = time.Now(), err != nil
 	}
+}
+
+// save replaces the count's file. A server goes on sending while its disk is full, so then it writes
+// over the file instead, which is less than a sector and takes no new space.
+func (m *Meter) save() error {
+	if err := m.replace(m.path, m.ledger); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	data, err := json.Marshal(m.ledger)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(m.path, os.O_WRONLY, 0)
+	if err != nil {
+		return fmt.Errorf("the disk is full: %w", err)
+	}
+	_, err = fmt.Fprintf(file, "%-*s", paddedSize, data)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // AddTo puts the standing into a server's status.

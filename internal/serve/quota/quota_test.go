@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,6 +77,23 @@ func TestTheCountOutlastsAKill(t *testing.T) {
 			t.Error("a damaged count was taken for zero")
 		}
 	})
+}
+
+func TestTheCountIsSavedOnAFullDisk(t *testing.T) {
+	dir := t.TempDir()
+	m, _ := Open(dir, 1e9)
+	m.count(1e6, 0)
+	if err := m.save(); err != nil {
+		t.Fatal(err)
+	}
+	m.replace = func(path string, _ any) error { return &os.PathError{Op: "write", Path: path, Err: syscall.ENOSPC} }
+	m.count(2e8, 0)
+	if err := m.save(); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := Open(dir, 1e9); err != nil || again.Standing().Used != 201e6 {
+		t.Errorf("a second process finds %+v, %v", again, err)
+	}
 }
 
 func TestHours(t *testing.T) {
