@@ -158,6 +158,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
 | | [holders-on-real-machines](holders-on-real-machines.md) | Do holders beat the mesh with 600 real mirrors, and does release day hold there? |
 | | [release-day](release-day.md) | What shows only when a release, fixes, clients and faults come together? |
+| | [crossing-stages-and-patches](crossing-stages-and-patches.md) | Do prepared landings, patches, summaries and jobs' keys outlast faults? |
 | | [load-backlog](load-backlog.md) | Why did the lab's clients queue until memory ran out? |
 | | [real-input](real-input.md) | Does the main job work on real packages? |
 | | [internet-lab](internet-lab.md) | How is lag measured over long, lossy paths, and how strong is the swarm? |
