@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 // A TagKeeper is a [Node] that may hold tagged versions beyond their retention.
@@ -53,7 +55,10 @@ func (v *versionGate) findTag(ctx context.Context, name string) (checkpoint.Tag,
 	if err := v.node.Ready(); err != nil {
 		return checkpoint.Tag{}, nil, unavailable{err}
 	}
-	signed := v.soundCheckpoint()
+	signed, err := v.checkpointFor(ctx, name)
+	if err != nil {
+		return checkpoint.Tag{}, nil, err
+	}
 	if tag, known := signed.Tag(name); known {
 		return tag, signed, nil
 	}
@@ -63,16 +68,39 @@ func (v *versionGate) findTag(ctx context.Context, name string) (checkpoint.Tag,
 		}
 		return checkpoint.Tag{}, nil, refusal{http.StatusConflict, fmt.Sprintf("this server knows no tag %.80q; another may", name)}
 	}
-	signed = v.soundCheckpoint()
+	if signed, err = v.checkpointFor(ctx, name); err != nil {
+		return checkpoint.Tag{}, nil, err
+	}
 	if tag, known := signed.Tag(name); known {
 		return tag, signed, nil
 	}
 	return checkpoint.Tag{}, nil, refusal{http.StatusNotFound, fmt.Sprintf("there is no tag %.80q", name)}
 }
 
+// tagSaveWait is how long a request waits for a mirror's disk to take a new tag.
+const tagSaveWait = 5 * time.Second
+
+// checkpointFor returns the checkpoint by which to answer for a name. A mirror first waits until what that says of
+// the name is on its disk, or a restart would take the answer back. Other servers can ask again after a restart.
+func (v *versionGate) checkpointFor(ctx context.Context, name string) (*checkpoint.Checkpoint, error) {
+	lasts := func(state *bulletin.State) bool {
+		tag, known := soundCheckpoint(state).Tag(name)
+		return !known || state.HasSaved(tag)
+	}
+	if state := v.board.State(); lasts(state) || v.node.Status().Role != "mirror" {
+		return soundCheckpoint(state), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tagSaveWait)
+	defer cancel()
+	state, err := v.board.Wait(ctx, lasts)
+	if err != nil {
+		return nil, unavailable{fmt.Errorf("this server has yet to save the tag %s; another may have it", name)}
+	}
+	return soundCheckpoint(state), nil
+}
+
 // soundCheckpoint returns the server's, unless its key has retired, as a stolen one would have.
-func (v *versionGate) soundCheckpoint() *checkpoint.Checkpoint {
-	state := v.board.State()
+func soundCheckpoint(state *bulletin.State) *checkpoint.Checkpoint {
 	if state.Checkpoint.Position().KeySeq < state.Chain.Seq() {
 		return nil
 	}

@@ -86,8 +86,11 @@ func (c *Checkpoint) tagsAfter(changes []record) ([]Tag, error) {
 }
 
 // SortTags puts tags in order of version, and then of name.
-func SortTags(list []Tag) {
-	slices.SortFunc(list, func(a, b Tag) int { return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Name, b.Name)) })
+func SortTags(list []Tag) { slices.SortFunc(list, CompareTags) }
+
+// CompareTags is the order of [SortTags].
+func CompareTags(a, b Tag) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Name, b.Name))
 }
 
 // Tags returns all that were ever made, as [SortTags] leaves them. The caller must not change them.

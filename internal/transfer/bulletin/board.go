@@ -66,6 +66,8 @@ type State struct {
 	Displaced  Displaced
 	// Erased is the serial of the last Takedowns whose bytes have left the disk.
 	Erased uint64
+	// savedTags are those of the last Checkpoint to become durable.
+	savedTags []checkpoint.Tag
 	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
 	undecided uint64
 	// Changed is closed when the Board has a later State.
@@ -91,6 +93,8 @@ type Board struct {
 	showing   sync.Mutex            // orders reach the store and the state in one sequence
 	noted     trust.SignedTakedowns // the orders as their note has them
 	admin     ed25519.PublicKey     // see [Board.KeepWarrantedOrders]
+
+	syncing sync.Mutex // held while a checkpoint is made durable
 
 	withdrawing sync.Mutex      // held while orders are saved
 	withdrawn   trust.Takedowns // the orders that the store has

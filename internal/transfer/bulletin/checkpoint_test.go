@@ -203,3 +203,29 @@ func TestACheckpointIsSavedThoughItsVersionNeverComes(t *testing.T) {
 		check(<-ended)
 	})
 }
+
+func TestATagIsSavedWithoutWaitingForAVersion(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		_, o := newBoard()
+		d := openDisk(t, vfs.NewCrashableMem())
+		b := must(Open(d, o.first))
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { ended <- b.Run(ctx) }()
+		synctest.Wait()
+		awaited := o.next(b, nil, publishing(o.root(1)))
+		check(b.AdoptCheckpoint(awaited))
+		synctest.Wait()
+		if d.afterPowerCut(t, o).Checkpoint != nil {
+			t.Error("a version's checkpoint has a sync of its own")
+		}
+		tag := checkpoint.Tag{Name: "release", Version: checkpoint.Version{Number: 1, Root: o.root(1).ID()}}
+		check(b.AdoptCheckpoint(o.next(b, awaited, checkpoint.Contents{Tags: []checkpoint.Tag{tag}})))
+		synctest.Wait()
+		if !b.State().HasSaved(tag) || !d.afterPowerCut(t, o).HasSaved(tag) {
+			t.Error("the tag is not on disk")
+		}
+		stop()
+		check(<-ended)
+	})
+}

@@ -162,11 +162,26 @@ func (b *Board) saveCheckpoint() error {
 	if err := b.SaveKeyLists(); err != nil {
 		return err
 	}
-	if b.State().Checkpoint == nil {
+	b.syncing.Lock()
+	defer b.syncing.Unlock()
+	c := b.State().Checkpoint // or a later one is written
+	if c == nil {
 		return nil
 	}
 	if err := errors.Join(b.saved.write(b, true), b.store.SyncMeta()); err != nil {
 		return fmt.Errorf("save the checkpoint: %w", err)
 	}
+	if !slices.Equal(b.State().savedTags, c.Tags()) {
+		b.update(func(s *State) bool {
+			s.savedTags = c.Tags()
+			return true
+		})
+	}
 	return nil
+}
+
+// HasSaved reports whether a restart would leave a tag as it is.
+func (s *State) HasSaved(tag checkpoint.Tag) bool {
+	i, found := slices.BinarySearchFunc(s.savedTags, tag, checkpoint.CompareTags)
+	return found && s.savedTags[i] == tag
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	if err := b.saved.load(s, chain); err != nil {
 		return nil, err
 	}
-	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced(), Changed: b.changed})
+	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced(), savedTags: b.saved.held.Tags(), Changed: b.changed})
 	if err := b.loadTakedowns(); err != nil {
 		return nil, err
 	}
@@ -162,7 +163,8 @@ func (b *Board) Run(ctx context.Context) error {
 	}
 }
 
-// saveCheckpoints makes each new checkpoint durable, until ctx ends.
+// saveCheckpoints makes each new checkpoint durable, until ctx ends. One that changes
+// a tag doesn't wait for its version, since readers wait for it.
 func (b *Board) saveCheckpoints(ctx context.Context) {
 	var durable *checkpoint.Checkpoint
 	for {
@@ -172,7 +174,7 @@ func (b *Board) saveCheckpoints(ctx context.Context) {
 		}
 		head := s.Checkpoint.Signed().Version
 		waiting, cancel := context.WithTimeout(ctx, commitWait)
-		_, _ = b.Wait(waiting, func(s *State) bool { return s.Whole >= head })
+		_, _ = b.Wait(waiting, func(s *State) bool { return s.Whole >= head || !slices.Equal(s.savedTags, s.Checkpoint.Tags()) })
 		cancel()
 		if b.saveCheckpoint() == nil {
 			durable = s.Checkpoint
