@@ -2,6 +2,8 @@ package indexfile
 
 import (
 	"bufio"
+	"errors"
+	"hash/maphash"
 	"io"
 	"path"
 	"slices"
@@ -35,6 +37,49 @@ func Search(name string, plain io.Reader, paths map[string]bool) string {
 		}
 	}
 	return ""
+}
+
+// maxMentions keeps [Mentions] within about 40 MB.
+const maxMentions = 1 << 20
+
+var mentionSeed = maphash.MakeSeed()
+
+// Mentions remembers the last names of the words in some texts, so that they need not be searched in vain.
+type Mentions struct {
+	hashes     map[uint64]struct{}
+	incomplete bool // a text was unreadable, or had too many words
+}
+
+// Add reads a text.
+func (m *Mentions) Add(plain io.Reader) {
+	if m.hashes == nil {
+		m.hashes = map[uint64]struct{}{}
+	}
+	words := bufio.NewScanner(plain)
+	words.Split(splitWords)
+	for !m.incomplete && words.Scan() && utf8.Valid(words.Bytes()) {
+		if word := words.Bytes(); len(word) >= minName {
+			m.hashes[hashLastName(string(word))] = struct{}{}
+			m.incomplete = len(m.hashes) == maxMentions
+		}
+	}
+	if err := words.Err(); err != nil && !errors.Is(err, bufio.ErrTooLong) { // where Search stops too
+		m.incomplete = true
+	}
+}
+
+// MayName reports whether [Search] could find any of some paths in those texts.
+func (m *Mentions) MayName(paths map[string]bool) bool {
+	for name := range paths {
+		if _, found := m.hashes[hashLastName(name)]; found || m.incomplete {
+			return true
+		}
+	}
+	return false
+}
+
+func hashLastName(name string) uint64 {
+	return maphash.String(mentionSeed, path.Base(path.Clean(name)))
 }
 
 func splitWords(data []byte, atEnd bool) (advance int, word []byte, _ error) {

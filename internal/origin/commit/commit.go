@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -167,13 +168,16 @@ type Commit struct {
 	deletes pathSet
 	// slowIndexes says that judging its indexes has once taken longer than a turn allows.
 	slowIndexes bool
+	// mentions are those of the restored texts in textsRead.
+	mentions  indexfile.Mentions
+	textsRead map[object.ID]bool
 	// controlsStage says that the grant has been found to cover all of a rehearsed stage.
 	controlsStage bool
 }
 
 // New prepares a request.
 func New(store Store, request Request) *Commit {
-	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes())}
+	c := &Commit{Request: request, store: store, nodes: Retained(store.Nodes()), textsRead: map[object.ID]bool{}}
 	if request.Intent != nil {
 		c.intent = *request.Intent
 	}

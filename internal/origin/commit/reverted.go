@@ -54,8 +54,8 @@ func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, ch
 			deleted[c.Path] = true
 		}
 	}
-	if len(deleted) == 0 {
-		return nil
+	if len(deleted) == 0 || !t.mentionsIn(ctx, texts).MayName(deleted) {
+		return ctx.Err()
 	}
 	for _, text := range texts {
 		content, stop := t.indexSource().Open(ctx, text.Entry)
@@ -66,4 +66,17 @@ func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, ch
 		}
 	}
 	return ctx.Err()
+}
+
+// mentionsIn reads each text once for a request. To do so for each version that deletes a file would outlast every turn.
+func (t *transaction) mentionsIn(ctx context.Context, texts []manifest.Item) *indexfile.Mentions {
+	for _, text := range texts {
+		if !t.textsRead[text.Sum] {
+			t.textsRead[text.Sum] = true
+			content, stop := t.indexSource().Open(ctx, text.Entry)
+			t.mentions.Add(indexfile.Open(content))
+			stop()
+		}
+	}
+	return &t.mentions
 }
