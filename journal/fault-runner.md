@@ -252,3 +252,21 @@ So the inferred cause does occur on 0.6.0, though no read met it here. The origi
 | A Go test deleted a failure's history | It was in the test's own folder. | It stays, and the output has the last 10 s. | |
 
 Seed 850031 was run again on one core. It had no false violation, but two publishes waited 7.1 and 9.4 s, which is over the limit even without the hiccups.
+
+## A tag that a kill took back, and a revert that kept missing its turn
+
+`--stages` seeds 41 to 44 ran on `ae93b4d2`, two at a time on four cores of a busy machine. Seeds 41 and 43 failed.
+
+**Seed 43.** A mirror gave `tag-2`, was killed 160 ms later, and said 409 for it after its restart. It came back on version 29, and 30 and 31 had been published since the tag.
+A checkpoint waited up to 1 s to share its version's sync, but was served at once. Now one that changes a tag is saved without that wait, and a mirror answers for a name only when what it says is on disk.
+Versions, and relays' passing on of checkpoints, wait for nothing new. To save each checkpoint before adopting it would have put a sync into every hop.
+`TestAMirrorSaysOfATagOnlyWhatItHasSaved` and `TestATagIsSavedWithoutWaitingForAVersion` each failed before the fix.
+
+**Seed 41.** A revert of two package lists waited 6.8 s, while over 20 versions landed. It ended in a conflict that arose only near the end, so until then it was being overtaken. The origin logs nothing about turns,
+so a build that timed each step ran seeds 8101 to 8103. Two reverts of large texts took over 3 s to judge. One then spent 3.1 s in a turn of 0.1 s.
+A revert searches its texts for the names of deleted files, and did so afresh whenever a version that deleted something overtook it. It now reads them once.
+`TestARevertReadsItsTextsOnceHoweverOftenItIsOvertaken` counts the reads. That this is what held up seed 41 is inferred, not seen.
+
+| Build | Flags | Seeds | Result |
+|---|---|---|---|
+| `401460e7`, with the tags' fix and the timings | `--stages`, three at a time beside a compiler, on four cores | 8101 to 8103 | **All failed**, with 10 stalls of up to 11.2 s and 46 s of hiccups. No other promise was broken |
