@@ -90,12 +90,13 @@ type Demand struct {
 	lacking []int // by group
 	short   int   // groups that lack any
 	// allowance is how much more the origin may take from relays.
-	allowance int
-	bytes     int // of new shreds
-	rescuedAt time.Time
-	lastNew   time.Time
-	samples   []sample // one for each tick
-	calledAt  int      // the tick at which the standby was called, or 0
+	allowance    int
+	bytes        int // of new shreds
+	starvedUntil time.Time
+	rescuedAt    time.Time
+	lastNew      time.Time
+	samples      []sample // one for each tick
+	calledAt     int      // the tick at which the standby was called, or 0
 
 	estimate    float64 // see [Demand.timeLeft]
 	estimatedAt time.Time
@@ -175,7 +176,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.heard || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.heard || (f.Origin && d.starved(now)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	// What comes before an answer could, or in the first half of the time that is left, is on its way already.

@@ -134,3 +134,29 @@ func TestAHolderTakesFromTheOriginWhatNoFellowHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderThatIsShortOfCPUSparesTheOrigin(t *testing.T) {
+	layout := shred.LayoutOf(10e6)
+	shares := Divide(shred.AllSlots, []int{1, 1})
+	d := New(layout, []Feeder{{Slots: shares[0], Lanes: 2, Holder: 1, Origin: true}, {Slots: shares[1], Lanes: 2, Holder: 2}}, time.UnixMilli(0))
+	for index := range layout.Count() {
+		if layout.In(shares[0], index) {
+			d.Got(0, index, true, time.UnixMilli(100))
+		}
+	}
+	now := time.UnixMilli(0)
+	for range 30 {
+		if now = now.Add(4 * Tick); d.Review(relayRate, now) || len(d.Rebalance(0, now)) > 0 {
+			t.Fatalf("after %d ms it gave up, or asked the origin", now.UnixMilli())
+		}
+	}
+	asked := 0
+	for range 30 {
+		now = now.Add(Tick)
+		d.Review(relayRate, now)
+		asked += len(d.Rebalance(0, now))
+	}
+	if asked == 0 {
+		t.Error("with CPU to spare, it still didn't ask")
+	}
+}

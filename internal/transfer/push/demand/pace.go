@@ -17,6 +17,8 @@ const (
 	leastPace              = FastFrom * 3 / 4
 	// The standby is called when the push has run for standbyTicks at under standbyShare of the link.
 	standbyTicks, standbyShare = 3, 0.6
+	// A review that is over a tick late shows that the host is short of CPU, for starvedFactor times as long.
+	starvedFactor, longestStarved = 8, 3 * time.Second
 	// measurable is the least time in which a push shows the link's rate.
 	measurable = 150 * time.Millisecond
 )
@@ -39,7 +41,13 @@ func (d *Demand) pace(ticks int) (_ units.Rate, known bool) {
 
 // Review takes the push's pace on a link of that rate, and reports whether it should be given up.
 func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
+	if late := now.Sub(d.samples[len(d.samples)-1].at) - Tick; late > Tick {
+		d.starvedUntil = later(d.starvedUntil, now.Add(min(starvedFactor*late, longestStarved)))
+	}
 	d.samples = append(d.samples, sample{now, d.bytes})
+	if d.starved(now) {
+		return now.Sub(d.lastNew) > 2*longestStarved
+	}
 	d.disinherit(now)
 	d.rescue(now)
 	link = min(link, relayRate)
@@ -48,6 +56,17 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	}
 	pace, known := d.pace(stallTicks)
 	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, leastPace)
+}
+
+// starved reports whether the mirror has lately been kept from running. Its feeders then only look slow, and may be
+// as short of CPU themselves. Asking for more, or giving up what has come, would only add to everyone's work.
+func (d *Demand) starved(now time.Time) bool { return now.Before(d.starvedUntil) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func (d *Demand) hasStandby() bool {
