@@ -12,8 +12,8 @@ A prototype that pushed small pieces with parity stayed at 1.1 s, but it was tol
 
 | Package | Job |
 |---|---|
-| `format/shred` | Layout, parity and proofs. It takes any bytes, so they may later be encrypted. |
-| `transfer/push/bundle` | What the origin puts in a version's bundle |
+| `format/shred` | Layout, parity and proofs. It takes any bytes. |
+| `transfer/push/bundle` | What the origin puts in a version's bundle, and when it gives out the key |
 | `transfer/push/feed` | Bundles in memory, and the queue for each follower |
 | `transfer/push/demand` | Which feeder owes which shred, with no socket or clock |
 | `transfer/push/receive` | Lanes, verifying, and storing the objects |
@@ -24,9 +24,9 @@ A prototype that pushed small pieces with parity stayed at 1.1 s, but it was tol
 | Objects are stored as the bundle's start fills in | Hashing and writing hide behind the transfer, and mirrors that ask this one needn't wait for its end | Storing after decoding, as the prototype did |
 | Each node makes the same bundle and signs it itself | No log entry and no cluster version. If nodes differ, a holder keeps the first note, and asks for what it then lacks. | The leader alone, whose loss would stop it |
 | The note names the takedowns that it obeys | A shred doesn't say which objects it holds, so any later order voids the whole bundle | Mapping shreds to objects |
-| An origin node takes over a relay's shreds only after 0.2 s, and up to its own share | Relays are always a hop behind it. Unbounded, 48 starved holders could take a copy each. | The prototype's one rule for all |
+| The origin makes up for a relay only after 0.2 s, and with up to twice a holder's share | Relays are always a hop behind it. Unbounded, 48 starved holders could take a copy each. | The prototype's one rule for all |
 | Pushed bytes and times go into the pool's records | The origin rates relays by what followers report, and would otherwise learn nothing from routine changes | |
-| Manifest nodes and patches keep their own ways, beside the push | Nodes come with the announcement, before the bundle is coded. A patch may not be made yet, and nodes that waited for it differently would differ. | Putting them in the bundle, which is untried |
+| Manifest nodes and patches keep their own ways, beside the push | Nodes come with the announcement, before the bundle is coded. A patch may not be made yet, and nodes that waited for it differently would differ. | Putting them in the bundle. That is untried: a small change with a patched index has a p99 of 0.39 s on real machines without it. |
 
 ## Measurements
 
@@ -125,3 +125,84 @@ The prototype clamped each receive window to the link's rate. Without that, a 10
 **The question.** With 24 mirrors a relay feeds three others and the lab shares their cores. At full size a region's gigabit relays each send 3.5 copies through uplinks of about 45 MB/s, and the push
 sends a third more bytes and takes half as much CPU again. Does it still beat asking there, quiet and with a tenth of the relays frozen? And does spreading during the commit pay when a commit takes 0.3 s?
 One machine can't say: it runs out of cores at about 48 mirrors, and its commits take 0.07 s. The tail is in `asia`, so the smallest fleet that answers keeps all of that region and a quarter of the others.
+
+**The answer: the push wins.** 238 mirrors ran on 104 machines with 251 cores, by [these scripts](experiments/coded-push), with CUBIC and 32,000 sessions an hour. The programs took turns on the same data.
+A turn has 12 publishes and about 2,000 pairs. "Frozen" stops another tenth of the relays for 4 s in every 8, and counts the others. No session failed in the turns with the last two builds.
+
+| s from due, each turn | Asking | Pushed, the last two builds |
+|---|---|---|
+| Quiet: p50 | 1.48, 1.48, 1.50 | 1.25, 1.26, 1.24 |
+| p99 | 1.94, 2.01, 2.02 | **1.61, 1.63, 1.49** |
+| Frozen: p50 | 1.62, 1.54, 1.68 | 1.32, 1.33, 1.37, 1.33 |
+| p99 | 2.97, 3.78, 3.75 | **1.75, 1.77, 2.01, 1.88** |
+| The worst pair | 3.9, 4.0, 4.0 | 2.7, 3.9, **5.4**, 3.2 |
+| Small: p50; p99 | 0.49; 1.08 | 0.25; **0.39** |
+| The origin's copies, quiet | 3.6 | 4.5 to 4.9 |
+| Copies into a 100 Mbit/s mirror, with headers | 1.07 | 1.26 to 1.28 |
+| CPU a publish, s: gigabit relay; leaf | 0.33 to 0.36; 0.17 to 0.18 | 0.43 to 0.46; 0.21 to 0.22 |
+| Memory, MiB: gigabit relay; leaf | 121 to 125; 71 | 167 to 175; 129 to 136 |
+
+The targets were 1.5 s, 1.15 times that when frozen, and 0.6 s for a small change. The last is met, and the others are missed by up to 0.13 s and 0.3 s. A frozen leader wasn't timed: the script failed to find it.
+
+Each build had one turn of each kind, so small differences mean nothing.
+
+| Build, in order | Quiet p50; p99 | Frozen p99 | The origin's copies |
+|---|---|---|---|
+| Pushed after the commit | 1.41; 1.75 | | 7.7 |
+| Pushed during it | 1.29; 1.89, of which one slow host made the tail | 1.67 | 7.1 |
+| Shreds are taken over only if parity won't bring enough sooner, and unmeasured links are pushed to | 1.28; 1.60 | 2.03 | 6.6 |
+| An origin node leaves another's last few shreds alone | 1.28; 1.61 | 1.82 | 6.5 |
+| A holder is judged by its fellows, and not by the origin | 1.27; **2.38** | **2.90** | 4.7 |
+| The origin sends a stuck holder all that it lacks, and slots stay put | 1.25; 1.61 | 1.75, 1.77 | 4.9 |
+
+- **The origin's copies were blamed wrongly twice.** They came from holders that took their fellows for laggards, since the origin is always a hop ahead.
+- **That waste hid a fault.** Without it, all of `eu` stopped a few shreds short in one publish. Its holders seemed to differ about who they were, and since slots were dealt in turn, one change moved nearly all of them.
+  Each then expected a shred from another, and they passed the debts round without end, so that the estimate of the time left never called the origin in.
+- **What is left of the frozen tail** is mirrors with two or three silent feeders out of four. The live one is still receiving its own slots, so it never runs out of work, and the push is given up at 0.6 s.
+  [Dealing out the silent ones' shreds](experiments/coded-push/disinherit-feeders.patch) cures that in a unit test, but the simulator's p99 went from 1.45 s to 1.53 with frozen relays, and from 1.61 to 1.77 with tricklers. It was left out.
+
+### The roofline
+
+| A 100 Mbit/s mirror in `asia`, s | Floor | Median |
+|---|---|---|
+| From due until the origin has the tree, and has coded it | 0.1, for the upload | About 0.22 |
+| The path, through a holder and a feeder | 0.115 | The same |
+| The bytes: 726 shreds with their headers | 0.85 | 0.97: it takes 765, as the six groups fill unevenly |
+| Decoding, checking the last objects, and the commit | 0.03 | 0.06 |
+
+So the median is within 0.25 s of the floor, and half of that comes before the push. The region's relays send 4.8 copies each, which also takes about 0.85 s, so faster links alone would gain little.
+
+A leaf needs about 45 ms of CPU: 15 to hash twice, 10 to decode, 9 for its sockets, 6 to write and 3 to decrypt. By `perf`, hashing is 15% of all that the servers do, waking and scheduling 20%, reading lanes 13%, writing them 13%, allocation 8% and decoding 6%.
+No part is large enough to have been worth cutting yet, and **the push costs a quarter more CPU than asking.**
+
+## Spreading during the commit
+
+It gained 0.12 s at the median on real machines, where a commit takes 0.25 s. Nodes in three regions should gain more, and weren't timed.
+
+| Choice | Why | Instead of |
+|---|---|---|
+| The key follows from the online key, the version's number and the bytes | Every node comes to the same one, with no log entry and no cluster version. Other bytes never share it. | A random key that is committed with the entry |
+| A node gives out the key only if the committed version calls for exactly the same blobs | Those are public by then, so no bookkeeping about refusals, groups or rebases can leak anything | Tying the key to a request |
+| The key goes down the lanes, in a signed note | It comes from every feeder, where an announcement has one connection, and a relay of 0.7.0 would drop a new field | The announcement |
+| One guess for each version, and none for 10 s after a wrong one | Overlapping publishes would each push bytes in vain | |
+
+## A fleet that is short of CPU
+
+With 90 mirrors on one core the origin sent 12.5 copies, where eight are allowed. Every holder took its fellows for laggards, made up for them from the origin, gave up, and asked for its share again.
+Now a mirror whose own timer runs late neither turns to the origin nor gives up, unless nothing has come for 6 s. That made it 5.8 copies.
+
+## What it could replace
+
+The push of plain parts to distant holders remains, for those that take no shreds. [Deleting it](experiments/coded-push/delete-plain-push.patch) works, but the simulator's fault tests then
+keep their limits on bytes only with all pushing off, and a holder that asks took 3.1 s beside a frozen origin node, where 2 are allowed. So it waits until shreds count in the origin's ration.
+
+The scheduler's rules for hedges, laggards and the end of a transfer were each switched off in turn, in the simulator: 60 mirrors, four seeds, and a fifth of the gigabit relays at fault.
+
+| p99, s | All rules | No endgame | No hedges | No laggards | No standby |
+|---|---|---|---|---|---|
+| Pushed: quiet; frozen | 1.13; 1.16 | 1.04; 1.31 | 1.02; 1.08 | 1.05; 1.34 | 1.10; 1.12 |
+| Asked for: quiet; frozen | 1.85; 1.87 | **2.41**; 2.10 | 1.78; **2.45** | 2.03; 2.37 | 1.88; 1.89 |
+| Asked for, with tricklers: 10 MB; 100 MB | 3.8; 11.9 | 3.6; 11.3 | 3.7; 11.0 | **6.0; 19.7** | 3.3; 10.3 |
+
+A pushed change needs none of them. But mirrors with no key, a limit or a stalled push still ask, as all do beyond 16 MiB, and the first three each save those half a second or more. So they stay.
+The standby is for a lone weak holder, which these fleets lacked. [A push that meets trouble](bugs/push-in-trouble-costs-copies.md) costs the origin more than asking did.

@@ -1,7 +1,7 @@
 // Package fleetsim simulates an origin and its mirrors on a clock of its own. The
 // same options give the same result.
 //
-// Every mirror runs the real [schedule.Scheduler], and the origin the real
+// Every mirror runs the real [schedule.Scheduler] and [demand.Demand], and the origin the real
 // [fleet.Register]. Links, TCP, and the code that joins those two to the network
 // are models. Left out are clients, disks, CPU time, manifests and the publish
 // itself, so a lag counts from the acknowledgement. See docs/internals/lab.md.
@@ -72,6 +72,9 @@ func Internet(n int) []Spec {
 // Options describes a fleet.
 type Options struct {
 	Mirrors []Spec
+	// Shreds has changes pushed as shreds, as the product does. Otherwise only holders are pushed to, in plain
+	// parts, as when the relays or the origin run 0.7.0, or pushes have stalled.
+	Shreds bool
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
 	// Stalls is the share of all bursts that are held up for 0.2 to 1.6 s, as by repeated timeouts on a real host.
@@ -256,6 +259,10 @@ func (f *Fleet) Publish(bytes int) (added int) {
 		node.newest = number
 		node.whole = number
 		f.announce(node)
+	}
+	if f.options.Shreds {
+		f.pushShreds(first)
+		return added
 	}
 	for _, m := range f.mirrors {
 		m.push(f.objects[first:])

@@ -57,6 +57,9 @@ type mirror struct {
 	streams []*connection // on which the origin pushes
 	idle    map[*host][]*connection
 	wakeAt  time.Time
+
+	lanes    []*connection
+	arrivals []*arrival
 }
 
 // walk is a mirror's way through the versions' objects, or the stages'.
@@ -263,6 +266,9 @@ func (m *mirror) announcer() *host {
 func (m *mirror) hear(version uint64) {
 	if version > m.newest && !m.gone() {
 		m.newest = version
+		if m.options.Shreds {
+			m.expectBundles()
+		}
 		m.announce(&m.host)
 		m.advance()
 		m.step()
@@ -274,7 +280,7 @@ func (m *mirror) advance() {
 	if !m.started {
 		return
 	}
-	if w := m.walks[schedule.Normal]; w.jobs == 0 && w.planned == m.versions[m.target].objects {
+	if m.hasTarget() {
 		for ; m.whole < m.target; m.whole++ {
 			m.switches = append(m.switches, m.elapsed)
 			if m.elapsed > m.promptAt {
@@ -285,8 +291,18 @@ func (m *mirror) advance() {
 		m.wakeParked()
 		m.target = m.newest
 	}
-	m.want(schedule.Batch{Version: m.target}, m.versions[m.target].objects)
+	if !m.awaitsPush() {
+		m.want(schedule.Batch{Version: m.target}, m.versions[m.target].objects)
+		if m.options.Shreds && m.hasTarget() && m.whole < m.target { // it was all pushed
+			m.advance()
+		}
+	}
 	m.want(schedule.Batch{Priority: schedule.Staging}, m.stage.end)
+}
+
+func (m *mirror) hasTarget() bool {
+	w := m.walks[schedule.Normal]
+	return w.jobs == 0 && w.planned == m.versions[m.target].objects
 }
 
 // want adds batches like that one, of the objects before end that the mirror lacks, until enough are under way.

@@ -116,6 +116,7 @@ type connection struct {
 	recovered         time.Duration // losses before then have been answered
 	closed            bool
 	arrived           func(bytes int)
+	drained           func() // unless nil, is called when it has room for more
 }
 
 func (f *Fleet) connect(from, to *host) *connection {
@@ -223,5 +224,7 @@ func (c *connection) acknowledged(packets int) {
 	default:
 		c.window += float64(packets) / c.window
 	}
-	c.fill()
+	if c.fill(); c.unsent == 0 && c.drained != nil {
+		c.drained()
+	}
 }

@@ -96,6 +96,9 @@ func (f *Fleet) Connections() (origin, busiest int) {
 		for _, stream := range m.streams {
 			note(m, stream.from, 1)
 		}
+		for _, lane := range m.lanes {
+			note(m, lane.from, 1)
+		}
 		for _, source := range m.followed {
 			note(m, source, 1)
 		}
