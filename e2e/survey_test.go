@@ -61,7 +61,10 @@ func (d *disaster) loseDisk() {
 func (d *disaster) recover(succeeds bool, says, flags string) {
 	d.t.Helper()
 	node := d.origin.Nodes[0]
-	out, err := d.try("slipway recover --watch 0 --data %s --config %s %s", node.Dir, node.ConfigFile, flags)
+	if !strings.Contains(flags, "--data ") {
+		flags += " --data " + node.Dir
+	}
+	out, err := d.try("slipway recover --watch 0 --config %s %s", node.ConfigFile, flags)
 	if (err == nil) != succeeds || !strings.Contains(out, says) {
 		d.t.Fatalf("recover %s: %v, and not %q:\n%s", flags, err, says, out)
 	}
