@@ -60,7 +60,7 @@ func TestEveryRoleWorksThroughAnOutboundProxy(t *testing.T) {
 	s.serve("slipway mirror --data leaf --key keys/leaf.key --no-relay --listen %s --advertise http://%s 2>leaf.log", mirror, named(mirror))
 	s.sh("mkdir tree; echo hello >tree/file; slipway publish tree")
 
-	s.awaitOutput(`"version":1,"state":"current"`, "curl -fs http://%s/fleet", origin) // it has checked in
+	s.awaitOutput(`"version":1,"lag":0`, "curl -fs http://%s/fleet", origin) // it has checked in
 	s.sh(`curl -fs http://%s/fleet | grep -q '"relay":false'`, origin)
 	stopOrigin()
 	s.sh("slipway get --state reader --mirror http://%s -o got; diff -r tree got", named(mirror))

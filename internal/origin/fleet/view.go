@@ -67,8 +67,11 @@ type MirrorView struct {
 	Name    string `json:"name"`
 	URL     string `json:"url,omitempty"`
 	Version uint64 `json:"version"`
-	State   State  `json:"state,omitempty"`
-	Cache   bool   `json:"cache,omitempty"`
+	// Lag is how long ago the oldest recorded version that it lacks was
+	// published, or zero if it is current.
+	Lag   time.Duration `json:"lag"`
+	State State         `json:"state,omitempty"`
+	Cache bool          `json:"cache,omitempty"`
 	// Withheld, Spent and Paused are as in its [Report].
 	Withheld bool `json:"withheld,omitempty"`
 	Spent    bool `json:"spent,omitempty"`
@@ -78,9 +81,6 @@ type MirrorView struct {
 	Country string  `json:"country,omitempty"`
 	Uptime  float64 `json:"uptime,omitempty"`
 	Sent    uint64  `json:"sent,omitempty"`
-	// Lag is how long ago the oldest recorded version that it lacks was
-	// published, or zero if it is current.
-	Lag time.Duration `json:"lag"`
 	// Seen is how long ago it checked in, and Alive whether that is recent.
 	Seen    time.Duration `json:"seen"`
 	Alive   bool          `json:"alive"`
