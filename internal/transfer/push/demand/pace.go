@@ -54,6 +54,9 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(cmp.Or(link, relayRate)) && d.calledAt == 0 && d.hasStandby() {
 		d.calledAt = len(d.samples)
 	}
+	if pace, known := d.pace(stallTicks / 2); known && pace < leastPace && d.allSending(now) {
+		return true // so it is the link that is slow
+	}
 	pace, known := d.pace(stallTicks)
 	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, leastPace)
 }
@@ -67,6 +70,20 @@ func later(a, b time.Time) time.Time {
 		return a
 	}
 	return b
+}
+
+// allSending reports whether there are several feeders, and none that owes shreds has fallen silent.
+func (d *Demand) allSending(now time.Time) bool {
+	sending := 0
+	for i := range d.feeders {
+		if f := &d.feeders[i]; f.owed > 0 && !f.Absent {
+			if f.silence(now) >= memory {
+				return false
+			}
+			sending++
+		}
+	}
+	return sending >= enoughFeeders
 }
 
 func (d *Demand) hasStandby() bool {

@@ -297,3 +297,14 @@ func TestAWrongGuessGivesWayToItsVersionsBundle(t *testing.T) {
 		}
 	})
 }
+
+func TestASyncThatTriesAgainDoesNotWaitForABundle(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder, mirror := w.start(), w.start()
+		w.unpack(mirror, 2, nil)
+		w.follow(mirror, fleet.Plan{Feeders: planned(1, feeder)})
+		if _, took := w.unpack(mirror, 2, nil); took > 0 {
+			w.Errorf("it waited %v", took)
+		}
+	})
+}
