@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
@@ -33,6 +34,25 @@ func TestAFrozenOriginNodeHardlyDelaysShreds(t *testing.T) {
 	expectPushed(t, f.Spread(Routine, time.Minute, 0), 1500*ms)
 }
 
+func TestShredsDoNotFillALinkThatHasSlowedTwice(t *testing.T) {
+	for _, rate := range []units.Rate{10 * mbit, mbit} {
+		relay := Spec{Link: 10 * Fast, Relay: true}
+		f := New(Options{Mirrors: []Spec{relay, relay, relay, {Link: 10 * Fast}}, Shreds: true, Loss: 1, Seed: 1})
+		f.Run(10 * time.Second)
+		for range 2 {
+			f.Spread(Routine, time.Minute, 10*time.Second)
+		}
+		f.SlowDown(3, rate)
+		took := f.Spread(Routine, 5*time.Minute, 0).Lag(1)
+		floor := time.Duration(Routine / float64(rate) * float64(time.Second))
+		received := float64(f.mirrors[3].received) / Routine
+		t.Logf("at %v it took %v for a floor of %v, and %.2f times the bytes", rate, took, floor, received)
+		if took > floor*12/10+5*time.Second || received > 1.1 {
+			t.Fail()
+		}
+	}
+}
+
 // wastedPush ends a test of a push that meets trouble. The limit is the one that is met without shreds.
 // Past the ceiling, things have got worse.
 func wastedPush(t *testing.T, what string, got, limit, ceiling float64) {
@@ -45,20 +65,6 @@ func wastedPush(t *testing.T, what string, got, limit, ceiling float64) {
 		fault = fmt.Errorf("%s came to %.2f; the limit is %.2f", what, got, limit)
 	}
 	testbug.Known(t, "push-in-trouble-costs-copies", fault)
-}
-
-func TestKnownShredsWasteLittleOfALinkThatHasSlowed(t *testing.T) {
-	relay := Spec{Link: 10 * Fast, Relay: true}
-	f := New(Options{Mirrors: []Spec{relay, relay, relay, {Link: 10 * Fast}}, Shreds: true, Loss: 1, Seed: 1})
-	f.Run(10 * time.Second)
-	for range 2 {
-		f.Spread(Routine, time.Minute, 10*time.Second)
-	}
-	f.SlowDown(3, 10*mbit)
-	if took := f.Spread(Routine, 5*time.Minute, 0).Lag(1); took > 14*time.Second {
-		t.Fatalf("it took %v, for a floor of 8 s", took)
-	}
-	wastedPush(t, "what it received", float64(f.mirrors[3].received)/Routine, 1.1, 1.2)
 }
 
 func TestKnownShredsSpareTheOriginWhenMostRelaysTurnBad(t *testing.T) {
