@@ -66,8 +66,8 @@ Another model, which wrote none of the changes, read those from `4fc38d72` on.
 
 | Weaker | Change |
 |---|---|
-| `fleetsim`: a starved fleet, most relays turning bad, a link that has slowed | They keep their limits of 8 copies, 6.5 copies and 1.1 times the bytes only with the push off, which no origin can choose. As shipped they give 13.1, 11.1 and 1.13, and are [known bugs](bugs/push-in-trouble-costs-copies.md) with ceilings. The product got worse, so no test could mend this. |
-| `fleetsim`: a routine change, a frozen origin node | The origin may send 27% more, for parity. Their times are tighter. |
+| `fleetsim`: a starved fleet, most relays turning bad, a link that has slowed | Their text is unchanged, but they run without shreds, and the origin now pushes those. So their limits of 8 copies, 6.5 copies and 1.1 times the bytes no longer hold the product. Their twins in `shreds_test.go` give up to 13, 11.1 and 1.13, and are [known bugs](bugs/push-in-trouble-costs-copies.md) with ceilings. The product got worse, so no test could mend this. |
+| `fleetsim`: a frozen origin node | Its twin with shreds lets the origin send 27% more, for parity, and allows less time. |
 | `TestOneGoodFeederIsEnough`, `TestHoldersDivideTheShares…`, `TestMostSlotsStayPut…` | New tests whose bounds were loosened to fit the code: from 50 to 200 ms, from 50 to 100 ms, and from 0.8 to 0.75 of the slots, where one holder gives 0.78. No document promises the tighter figures. |
 | The dying mirror's two rows for apt | Neither has default settings together with free timing, in which apt can hang by itself. Both still catch the redirector's fault: with `97ec53bc` taken out, the row with held requests hung in 2 runs of 6, and the one with no delay failed in 6 of 11. With it, each passed 5 of 5. |
 
@@ -75,8 +75,9 @@ Another model, which wrote none of the changes, read those from `4fc38d72` on.
 |---|---|
 | The drills' operator (`4fc38d72`) | It gives up a mirror only if the refusal names just one, which the script took away or made lie. |
 | The lanes' tests (`35853413`), a publish at a paused leader | Stricter: no plain resend, and 3.5 s in eight rounds where 4.7 s was allowed once |
-| `mirror/push_test.go` | The same limits, for shreds. The tests of the older push went with its code, and `origin/shreds_test.go` has their embargo and takedown. |
+| `mirror/push_test.go` | The same limits, once with shreds and once without |
 | A leader on 0.6.0 (`59c42145`) | Its test went with the code. A publish in doubt must now stay in doubt. |
+| `TestALeaderIsNotAskedAgain…` | It allows no first question where it wanted one, and still wants the later one. |
 | `dfd34e63` | It changes no test. |
 
 The redirector's own parser of plain GETs was read beside net/http, and no wrong answer was found. It differs in sniffing no `Content-Type`, in sending a short body of no stated length in chunks, and in not saying `Connection: close` during a stop.

@@ -90,6 +90,34 @@ A recovery that loses a version or a revision also forgets what that protected. 
 | Those four, mended | `6a15a059` | 2,058 | Passed |
 | Random faults, seeds 8201 and 8202 | `fcdbdd5c` | 215 | Passed, with a longest wait of 3.9 s |
 
+### The push, prepared landings and far uploads
+
+By another model, which wrote none of them. The patch gained the load `pushes`. It publishes files with a mark in their bytes and their names, decrypts every server's lanes from the format's page alone,
+and searches the mirrors' folders, logs and memory for the marks. A run fails unless mirrors relay early bundles, and each search finds files that did land.
+
+| Promise | Checked by |
+|---|---|
+| A publish that is refused, conflicts or loses its leader discloses only its size and time | Outside. The fault `commits` stops the leader as it pushes a bundle without its key. |
+| A dry run, a stage or an embargo is never pushed, and no name in it reaches a mirror | Outside, also beside a large stage that is prepared |
+| A server that knows of a takedown sends no earlier bundle | Outside, with a new lane at a server that refuses the file |
+| Nor does it store any more of one | **It did,** if it was already unpacking. Found by reading, and fixed: `TestNothingMoreOfABundleIsStoredAfterATakedown`. |
+| A prepared stage lands whole, and undoes no fix that came meanwhile | Outside |
+| Its files' times; the push's speed, copies and memory; lying feeders | **Not in the record:** the packages' own tests |
+
+| Seed | Commit | Faults | Acknowledged | Early bundles; those never opened | Result |
+|---|---|---|---|---|---|
+| 8301 | `e6c9c918` | Commits, with nodes 40 ms apart | 299 | 55; 8 | Passed |
+| 8302 | `e6c9c918` | Returns, storms: three faults, two recoveries | 353 | 183; 5 | Passed |
+| 8303 | `17688701` | Lasting | 1,140 | 591; 10 | Passed. Its stages were too small to be prepared. |
+| 8304 | `180fc4a5` | Commits, 40 ms | 193 | 64; 10 | Passed |
+| 8305 | `37ebbcff` | Commits, leaders' deaths, 40 ms, large files | 439 | 89; 11 | Passed |
+| 8306 | `136747cb` | Mild, 40 ms, with the limits of 5 and 10 s | 450 | Not tapped | Passed |
+| 8307 | `ac93dba0` | Upgrade from 0.7.0 | 6 | | The recorder, which gave 0.7.0 a newer command |
+| 8308 | `f427575d` | Upgrade from 0.7.0, then commits | 663 | 136; 5 | Passed |
+
+Over 750 marked files were never to land, and none was found. Leaders were stopped at an early bundle 15 times, and eight prepared stages landed. No server gave a bundle after its takedown in 41 tries, but only in 11 was it seen to have had it.
+The runs were short, on three cores of a busy machine. The new rules were tried on forged records, and not with a bug planted in the product.
+
 ## 0.6.0
 
 The outside recorder shares no code with the lab, and was written for 0.5.0. Its disks can be ext4 or XFS, on which a power cut loses what wasn't synced.
