@@ -270,3 +270,16 @@ A revert searches its texts for the names of deleted files, and did so afresh wh
 | Build | Flags | Seeds | Result |
 |---|---|---|---|
 | `401460e7`, with the tags' fix and the timings | `--stages`, three at a time beside a compiler, on four cores | 8101 to 8103 | **All failed**, with 10 stalls of up to 11.2 s and 46 s of hiccups. No other promise was broken |
+| `136747cb` | `--stages --uploads` | 8201, 8206, 8208 | Passed |
+| `136747cb` | `--uploads` | 8202, 8207 | Passed |
+| `136747cb` | `--stages`; none; `--far --uploads` | 8203; 8204; 8205 | Passed |
+| `136747cb`, with the timings | `--far --afar --uploads`, two at a time on four busy cores | 57112 to 57115 | **57112 failed**: three publishes waited 6.3 to 6.8 s, with 1.1 s of hiccups each. The others passed |
+
+Seeds 8201 to 8208 ran one at a time. None had a stall excused, and the longest wait was 2.7 s.
+
+**Seed 57112 is not explained.** It had [failed before](far-publish.md#not-explained), and was run to trace that. This time the waits came in the 9 s after the lead was handed to the publishers' nearest node, with every node up.
+The new leader held none of those three requests for as long as 1 s, so the time went before their last calls. In the first failure the lead also moved, but at the end of the wait.
+No follower waited the full 4 s for pushed objects, which was the guess.
+
+**A run in CI** on a machine with a load of 230 had 14 stalls, and a gap of 35 s. For 67 s the recorder itself was stopped for 70% of the time, `GET /latest` took up to 5 s, and the nodes lost each other with no fault on.
+Once the load lifted, the waiting publishes ended within a second, and later ones took 0.1 s.
