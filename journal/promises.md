@@ -114,8 +114,9 @@ and searches the mirrors' folders, logs and memory for the marks. A run fails un
 | 8306 | `136747cb` | Mild, 40 ms, with the limits of 5 and 10 s | 450 | Not tapped | Passed |
 | 8307 | `ac93dba0` | Upgrade from 0.7.0 | 6 | | The recorder, which gave 0.7.0 a newer command |
 | 8308 | `f427575d` | Upgrade from 0.7.0, then commits | 663 | 136; 5 | Passed |
+| 8311 to 8313 | `c54377bf` | Storms; commits, 40 ms; lasting. One or two faults each. | 734 | 368; 14 | Passed |
 
-Over 750 marked files were never to land, and none was found. Leaders were stopped at an early bundle 15 times, and eight prepared stages landed. No server gave a bundle after its takedown in 41 tries, but only in 11 was it seen to have had it.
+In the runs up to 8308, over 750 marked files were never to land, and none was found. Leaders were stopped at an early bundle 15 times, and eight prepared stages landed. No server gave a bundle after its takedown in 41 tries, but only in 11 was it seen to have had it.
 The runs were short, on three cores of a busy machine. The new rules were tried on forged records, and not with a bug planted in the product.
 
 ## 0.6.0
