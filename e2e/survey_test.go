@@ -62,7 +62,7 @@ func (d *disaster) recover(succeeds bool, says, flags string) {
 	d.t.Helper()
 	node := d.origin.Nodes[0]
 	if !strings.Contains(flags, "--data ") {
-		flags += " --data " + node.Dir
+		flags = "--data " + node.Dir + " " + flags
 	}
 	out, err := d.try("slipway recover --watch 0 --config %s %s", node.ConfigFile, flags)
 	if (err == nil) != succeeds || !strings.Contains(out, says) {
