@@ -29,6 +29,7 @@ type bundle struct {
 type stock struct {
 	has           []bool
 	subscriptions []*subscription
+	passed        int // the most that one of them has been sent
 }
 
 // pushShreds sends the first of a version's new objects, from that one on, to the mirrors that have lanes.
@@ -129,6 +130,7 @@ type subscription struct {
 	lanes   []*lane // the one that has been idle longest comes first
 	wanted  []bool
 	queue   []int
+	sent    int
 	paced   time.Duration
 	pacing  bool
 	stopped bool
@@ -164,6 +166,8 @@ func (s *subscription) pump() {
 		if rate := s.feeders[s.feeder].Rate; rate > 0 {
 			s.paced = s.elapsed + time.Duration(float64(s.ShredSize())/float64(rate)*float64(time.Second))
 		}
+		s.sent++
+		s.stocks[s.source].passed = max(s.stocks[s.source].passed, s.sent)
 		l := s.lanes[free]
 		s.lanes = append(slices.Delete(s.lanes, free, free+1), l)
 		l.shreds, s.queue = append(l.shreds, s.queue[0]), s.queue[1:]
@@ -238,11 +242,15 @@ func (a *arrival) reviewLater(link units.Rate) {
 		if a.ended || a.gone() {
 			return
 		}
+		a.demand.Passed(a.stocks[&a.host].passed)
 		stalled := a.demand.Review(link, a.now())
 		if stalled || a.size >= tellingSize {
 			a.scheduler.SawRate(float64(a.demand.Rate()))
 		}
 		if stalled {
+			if a.demand.Clogged() {
+				a.scheduler.YieldOrigin(a.now())
+			}
 			for _, lane := range a.lanes {
 				lane.closed = true
 			}

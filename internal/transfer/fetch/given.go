@@ -38,3 +38,6 @@ func (p *Pool) SawRate(rate units.Rate) {
 func (p *Pool) ExpectPush(length time.Duration) {
 	p.update(func(now time.Time) { p.scheduler.ExpectPush(length, now) })
 }
+
+// YieldOrigin is [schedule.Scheduler.YieldOrigin].
+func (p *Pool) YieldOrigin() { p.update(p.scheduler.YieldOrigin) }

@@ -112,7 +112,7 @@ func (c *choice) noteLoad(source *Source) {
 
 // hoping reports whether a job's objects may yet come from a relay.
 func (c *choice) hoping(job *Job) bool {
-	awaitingTurn := c.rationing != 0 && c.canWait(job)
+	awaitingTurn := (c.rationing != 0 || c.supply.yielding) && c.canWait(job)
 	return job.spreading() && c.ordinary != 0 && (!c.supply.rescuing || awaitingTurn)
 }
 
@@ -132,6 +132,8 @@ func (c *choice) refusable(w *Want) bool {
 func (c *choice) origins(w *Want) sourceSet {
 	origins := c.lastResorts &^ (w.refused | w.job.abandoned)
 	switch {
+	case c.supply.yielding && c.canWait(w.job):
+		return 0
 	case c.rationing == 0 || !c.refusable(w):
 		return origins
 	case w.held:

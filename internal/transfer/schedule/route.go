@@ -41,9 +41,9 @@ type Routes struct {
 // routing is all that an object's route depends on, apart from its own history.
 // When that changes, every object that has yet to be asked for is routed again.
 type routing struct {
-	revision                                      int // of the routes and sources
-	backedOff, stalled, rationing                 sourceSet
-	undersupplied, hedgesFail, cutOff, preempting bool
+	revision                                                int // of the routes and sources
+	backedOff, stalled, rationing                           sourceSet
+	undersupplied, hedgesFail, cutOff, yielding, preempting bool
 }
 
 // SetRoutes replaces the routes. Requests under way run on, unless the mirror has moved up:
@@ -58,7 +58,7 @@ func (s *Scheduler) SetRoutes(r Routes) {
 
 // routeAll puts in line, for a relay or for the origin, the objects that are in no line or the wrong one.
 func (s *Scheduler) routeAll(c *choice) {
-	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.undersupplied(), s.hedgesFail(), s.supply.cutOff(), s.preempting()}
+	next := routing{s.revision, c.backedOff, c.stalled & c.ordinary, c.rationing, s.supply.undersupplied(), s.hedgesFail(), s.supply.cutOff(), s.supply.yielding, s.preempting()}
 	changed := next != s.routing
 	s.routing = next
 	for _, job := range s.jobs {

@@ -35,6 +35,8 @@ const (
 	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
 	// Later on, a full uplink can make a peer as silent.
 	frozenAfter = patience + widening
+	// yieldFor is long enough for the holders that work to fetch a change, and for the others to find them.
+	yieldFor = 5 * time.Second
 )
 
 // supply decides when the origin is asked for what other sources should give.
@@ -68,6 +70,10 @@ type supply struct {
 	rescuingFor, crawled time.Duration
 	rescued              int // bytes that the origin has given since then
 
+	// yielding says that it is before yieldsUntil. See [Scheduler.YieldOrigin].
+	yielding    bool
+	yieldsUntil time.Time
+
 	// usual is the link's best rate. Sources that all trickle look just like a link that has
 	// slowed, so it falls only once the origin has had its turn.
 	usual float64
@@ -75,10 +81,13 @@ type supply struct {
 	outrun float64
 }
 
+// YieldOrigin has a holder that can't pass objects on ask only its peers for a while, if any of them answers.
+func (s *Scheduler) YieldOrigin(now time.Time) { s.supply.yieldsUntil = now.Add(yieldFor) }
+
 // advance counts the time since the last call, as time spent waiting or not.
 func (s *supply) advance(now time.Time, waiting bool) {
 	elapsed := now.Sub(s.updatedAt)
-	s.updatedAt = now
+	s.updatedAt, s.yielding = now, now.Before(s.yieldsUntil)
 	// Credit lessens the deficit up to twice as fast as waiting adds to it.
 	spent := min(s.credit, 2*min(elapsed, maxCredit))
 	s.credit -= spent
@@ -118,7 +127,7 @@ func (s *supply) fed(bytes int, worth float64, link *window) {
 
 // startAfresh forgets all waiting so far.
 func (s *supply) startAfresh() {
-	*s = supply{widenFrom: s.widenFrom, updatedAt: s.updatedAt, usual: s.usual}
+	*s = supply{widenFrom: s.widenFrom, updatedAt: s.updatedAt, usual: s.usual, yielding: s.yielding, yieldsUntil: s.yieldsUntil}
 }
 
 // hear notes that an ordinary source is alive.

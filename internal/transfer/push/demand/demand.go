@@ -92,6 +92,7 @@ type Demand struct {
 	// allowance is how much more the origin may take from relays.
 	allowance    int
 	bytes        int // of new shreds
+	passed       int // see [Demand.Passed]
 	starvedUntil time.Time
 	rescuedAt    time.Time
 	lastNew      time.Time

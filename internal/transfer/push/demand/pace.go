@@ -48,8 +48,10 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	if d.starved(now) {
 		return now.Sub(d.lastNew) > 2*longestStarved
 	}
-	d.disinherit(now)
-	d.rescue(now)
+	if !d.Clogged() {
+		d.disinherit(now)
+		d.rescue(now)
+	}
 	link = min(link, relayRate)
 	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(cmp.Or(link, relayRate)) && d.calledAt == 0 && d.hasStandby() {
 		d.calledAt = len(d.samples)

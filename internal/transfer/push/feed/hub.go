@@ -36,7 +36,11 @@ type Bundle struct {
 	// Dropped is closed when the hub lets it go.
 	Dropped chan struct{}
 	note    atomic.Pointer[trust.SignedBundle]
+	passed  atomic.Int64
 }
+
+// Passed returns the most shreds that any one subscription has been sent.
+func (b *Bundle) Passed() int { return int(b.passed.Load()) }
 
 // Note returns the one with the key, if that has come.
 func (b *Bundle) Note() trust.SignedBundle { return *b.note.Load() }

@@ -86,6 +86,7 @@ type delivery struct {
 	notes  int     // how many more lanes are to send its note, even with no shreds
 	states []state // by shred
 	queue  []uint16
+	sent   int64
 }
 
 // offer queues a shred if it is wanted and the server has it, and reports whether it did.
@@ -125,5 +126,7 @@ func (d *delivery) take() []byte {
 	index := int(d.queue[0])
 	d.queue = d.queue[1:]
 	d.states[index] = unwanted
+	d.sent++
+	d.passed.Store(max(d.passed.Load(), d.sent))
 	return d.Shreds.Get(index)
 }

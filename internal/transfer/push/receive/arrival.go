@@ -116,6 +116,9 @@ func (a *arrival) run() {
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took, "shreds", given)
 		r.rest.stalled(time.Now())
+		if a.demand.Clogged() {
+			r.pool.YieldOrigin()
+		}
 		for _, l := range a.links {
 			if !l.absent.Load() {
 				l.close() // or what is in its sockets would hold up the sync
@@ -168,6 +171,7 @@ func (a *arrival) review(link units.Rate) (stalled bool, _ units.Rate) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
+	a.demand.Passed(a.bundle.Passed())
 	stalled = a.demand.Review(link, now)
 	for feeder := range a.links {
 		a.rebalance(feeder, now)
