@@ -67,13 +67,12 @@ func wastedPush(t *testing.T, what string, got, limit, ceiling float64) {
 	testbug.Known(t, "push-in-trouble-costs-copies", fault)
 }
 
-func TestKnownShredsSpareTheOriginWhenMostRelaysTurnBad(t *testing.T) {
+func TestShredsSpareTheOriginWhenMostRelaysTurnBad(t *testing.T) {
 	t.Parallel()
 	specs := make([]Spec, 13)
 	for i := range specs {
 		specs[i] = Spec{Link: 10 * Fast, Relay: i < 10}
 	}
-	var copies float64
 	for _, fault := range []Fault{Trickling, Withholding} {
 		for seed := range uint64(6) {
 			f := New(Options{Mirrors: specs, Shreds: true, Loss: 1, Trickle: 200e3, ObjectSize: 160e3, Seed: seed})
@@ -81,13 +80,11 @@ func TestKnownShredsSpareTheOriginWhenMostRelaysTurnBad(t *testing.T) {
 			for i := range 7 {
 				f.SetFault(i, fault)
 			}
-			r := f.Spread(Routine, 2*time.Minute, 0)
-			if copies = max(copies, r.Copies); r.Lag(1) > 7*time.Second {
-				t.Fatalf("with seed %d it took %v", seed, r.Lag(1))
+			if r := f.Spread(Routine, 2*time.Minute, 0); r.Lag(1) > 7*time.Second || r.Copies > 6.5 {
+				t.Errorf("with fault %d and seed %d it took %v, and the origin sent %.2f copies", fault, seed, r.Lag(1), r.Copies)
 			}
 		}
 	}
-	wastedPush(t, "the origin's copies", copies, 6.5, 13)
 }
 
 func TestKnownShredsSpareTheOriginInAStarvedFleet(t *testing.T) {

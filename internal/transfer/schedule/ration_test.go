@@ -147,3 +147,13 @@ func TestTheNextInRankClaimsDeadHoldersSharesAtOnce(t *testing.T) {
 		c.expect(len(asked) > 0 && asked[0].InShare == claims, "behind %d dead holders it made %d requests, or claimed wrongly", dead, len(asked))
 	}
 }
+
+func TestAMirrorThatYieldsLeavesTheOriginAloneOnlyForAWhile(t *testing.T) {
+	b, _, _ := mirror(t)
+	b.YieldOrigin(b.now)
+	b.await(1, 100)
+	refused, insisted := b.refusing(yieldFor - time.Second)
+	b.expect(refused == 0 && !insisted, "it asked %d times; insisted: %v", refused, insisted)
+	refused, _ = b.refusing(2 * time.Second)
+	b.expect(refused > 0, "it is still waiting")
+}

@@ -105,7 +105,7 @@ type Demand struct {
 
 // New returns the demand for a bundle that begins now.
 func New(layout shred.Layout, feeders []Feeder, now time.Time) *Demand {
-	d := &Demand{layout: layout, short: layout.Groups, lastNew: now, rescuedAt: now, samples: []sample{{at: now}}}
+	d := &Demand{layout: layout, short: layout.Groups, passed: layout.Count(), lastNew: now, rescuedAt: now, samples: []sample{{at: now}}}
 	for _, feeder := range feeders {
 		d.feeders = append(d.feeders, debtor{Feeder: feeder, busySince: now})
 	}

@@ -36,10 +36,10 @@ type Bundle struct {
 	// Dropped is closed when the hub lets it go.
 	Dropped chan struct{}
 	note    atomic.Pointer[trust.SignedBundle]
-	passed  atomic.Int64
+	passed  atomic.Int64 // changed under the hub's lock
 }
 
-// Passed returns the most shreds that any one subscription has been sent.
+// Passed returns the most shreds that have left for any one subscription.
 func (b *Bundle) Passed() int { return int(b.passed.Load()) }
 
 // Note returns the one with the key, if that has come.

@@ -21,6 +21,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A batch is what a lane sends in one write.
 type batch struct {
+	of     *delivery
 	note   trust.SignedBundle
 	shreds [][]byte
 	due    time.Time
@@ -103,7 +104,18 @@ func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *trust.B
 		frames = wire.AppendFrame(frames, wire.FrameShred, shred)
 	}
 	*buffer = frames
-	return send(frames)
+	if err := send(frames); err != nil {
+		return err
+	}
+	h.countSent(b)
+	return nil
+}
+
+func (h *Hub) countSent(b batch) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	b.of.sent += int64(len(b.shreds))
+	b.of.passed.Store(max(b.of.passed.Load(), b.of.sent))
 }
 
 func (h *Hub) take(s *subscription, several bool) (_ batch, found bool) {
@@ -118,7 +130,7 @@ func (h *Hub) take(s *subscription, several bool) (_ batch, found bool) {
 	if several {
 		count = min(count+len(d.queue)/(2*s.lanes), maxBatch)
 	}
-	b := batch{note: d.Note(), due: s.pace(count*d.Shreds.ShredSize(), time.Now())}
+	b := batch{of: d, note: d.Note(), due: s.pace(count*d.Shreds.ShredSize(), time.Now())}
 	for range count {
 		b.shreds = append(b.shreds, d.take())
 	}

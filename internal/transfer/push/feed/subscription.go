@@ -86,7 +86,7 @@ type delivery struct {
 	notes  int     // how many more lanes are to send its note, even with no shreds
 	states []state // by shred
 	queue  []uint16
-	sent   int64
+	sent   int64 // shreds that have left
 }
 
 // offer queues a shred if it is wanted and the server has it, and reports whether it did.
@@ -126,7 +126,5 @@ func (d *delivery) take() []byte {
 	index := int(d.queue[0])
 	d.queue = d.queue[1:]
 	d.states[index] = unwanted
-	d.sent++
-	d.passed.Store(max(d.passed.Load(), d.sent))
 	return d.Shreds.Get(index)
 }

@@ -308,3 +308,26 @@ func TestASyncThatTriesAgainDoesNotWaitForABundle(t *testing.T) {
 		}
 	})
 }
+
+func TestAHolderThatPassesNothingOnTakesOnlyItsShareFromTheOrigin(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := w.start(), []*server{w.start(), w.start(), w.start()}
+		plan := fleet.Plan{Holders: planned(1, holders...)}
+		for i, holder := range holders {
+			if i > 0 {
+				holder.tamper.Store(new(freeze))
+			}
+			plan.Self = plan.Holders[i].Place
+			w.follow(holder, plan, origin)
+		}
+		var sent atomic.Int64
+		origin.tamper.Store(new(func(_ context.Context, frames []byte) { sent.Add(int64(len(frames))) }))
+		ids := w.push(2, w.online, origin)
+		for _, s := range holders {
+			w.wantPushed(s, 2, ids, 12*tick)
+		}
+		if sent.Load() > 4.5e6 { // the three shares, and two more for the holder that works
+			w.Errorf("of a bundle of 2 MB, the origin sent %d bytes", sent.Load())
+		}
+	})
+}
