@@ -326,7 +326,7 @@ func TestAHolderThatPassesNothingOnTakesOnlyItsShareFromTheOrigin(t *testing.T) 
 		for _, s := range holders {
 			w.wantPushed(s, 2, ids, 12*tick)
 		}
-		if sent.Load() > 4.5e6 { // the three shares, and two more for the holder that works
+		if sent.Load() > 3.9e6 { // the three shares, and what the holder that works lacks
 			w.Errorf("of a bundle of 2 MB, the origin sent %d bytes", sent.Load())
 		}
 	})
