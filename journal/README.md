@@ -169,6 +169,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [newcomer](newcomer.md) | Where does the manual lead a new reader astray? |
 | | [crossing-volunteer-features](crossing-volunteer-features.md) | Do caches, quotas, HTTPS and peers survive faults, used from the manual? |
+| | [manual-by-depth](manual-by-depth.md) | How does the manual stay short for a newcomer, and lose no rule? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [changed-tests-0.8](changed-tests-0.8.md) | Are 0.8.0's changed tests as strict as before? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
