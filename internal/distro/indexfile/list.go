@@ -70,6 +70,7 @@ func (r Record) HasOtherSum() bool { return r.kind == otherSum }
 type part struct {
 	records []Record
 	names   []Name // the steps of their paths
+	digest  uint64 // the sum of their hashes
 	bytes   int
 
 	chunk   chunk   // if [ReadChunks] made it
@@ -105,6 +106,7 @@ func (p *part) addSignature(of *File) {
 func (p *part) addRecord(r Record) {
 	p.addNames(r.Name)
 	p.records = append(p.records, r)
+	p.digest += maphash.Comparable(seed, r)
 	p.bytes += recordBytes + len(r.Name)
 }
 
@@ -157,6 +159,15 @@ func ReadList(format Format, plain io.Reader, earlier *List) (*List, error) {
 
 // Bytes is about how much memory the list takes.
 func (l *List) Bytes() int { return l.bytes }
+
+// Digest is the same for lists that name the same files, whatever their text and its order. It holds only within one process.
+func (l *List) Digest() uint64 {
+	digest := maphash.String(seed, l.Primary) + maphash.Comparable(seed, l.Recognized)
+	for _, p := range l.parts {
+		digest += p.digest
+	}
+	return digest
+}
 
 // Records yields them in no particular order.
 func (l *List) Records() iter.Seq[Record] { return l.Without(nil) }

@@ -48,7 +48,10 @@ func openXZ(packed *bufio.Reader, left *int64) (io.Reader, error) {
 	const checkAt = 7
 	r := &xzReader{packed: countingReader{from: packed}, left: left}
 	header, err := r.packed.take(xz.HeaderLen)
-	if err != nil || !xz.ValidHeader(header) {
+	if err != nil {
+		return nil, err
+	}
+	if !xz.ValidHeader(header) {
 		return nil, ErrCompression
 	}
 	r.checkSize = map[byte]int{xz.CRC32: 4, xz.CRC64: 8, xz.SHA256: 32}[header[checkAt]]

@@ -63,6 +63,23 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 	})
 }
 
+func TestEveryFormOfAnIndexCounts(t *testing.T) {
+	const pool, a, b = "pool/a= pool/b= ", "=Filename:pool/a ", "=Filename:pool/b "
+	const old, channel = pool + "Packages.gz" + a + "Packages.xz" + a, `={"packages":{"%s":{}}} `
+	database := pacmanDatabase(t, "a.db", "")
+	runOnBase(t, []row{
+		{name: "they agree", base: pool, send: "Packages.gz" + a + "Packages.xz" + a, want: "+Packages.gz +Packages.xz"},
+		{name: "they differ, and both hold", base: pool, send: "Packages.gz" + a + "Packages.xz" + b, want: "+Packages.gz +Packages.xz"},
+		{name: "the slower is wrong", base: "pool/a=", send: "Packages.gz" + a + "Packages.xz" + b, want: `"Packages.xz" names "pool/b"`},
+		{name: "the slower is wrong in an update", base: old, send: "Packages.gz" + b + "Packages.xz=Filename:pool/c", want: `"Packages.xz" names "pool/c"`},
+		{name: "the slower is cut off", base: pool, send: "Packages.gz" + a + "Packages.xz=\xfd7zXZ\x00", want: `"Packages.xz" can't be read`},
+		{name: "only the slower names what goes", base: pool + "Packages.gz" + a + "Packages.xz" + b, send: "-pool/b", want: `"Packages.xz" names "pool/b"`},
+		{name: "the slower was wrong already", base: "pool/a= Packages.gz" + a + "Packages.xz" + b, send: "Packages.xz=Version:2,Filename:pool/b", want: "~Packages.xz"},
+		{name: "conda", base: "a=", send: fmt.Sprintf("repodata.json"+channel+"repodata.json.zst"+channel, "a", "b"), want: `"repodata.json.zst" names "b"`},
+		{name: "pacman's list of contents is spared", base: "os/a.pkg=", send: database + " os/core.files.tar.xz=\xfd7zXZ\x00", want: "+os/core.db +os/core.files.tar.xz"},
+	})
+}
+
 func TestAPackageWithOtherBytesOfTheSameSizeIsFound(t *testing.T) {
 	sum := object.Sum([]byte("1")).String()
 	for name, c := range map[string]struct{ list, lands string }{

@@ -25,7 +25,7 @@ func (g *Guard) Find(ctx context.Context, source Source, root object.ID, matches
 		if found == "" {
 			continue
 		}
-		if known, err := v.summarize(ctx, index, nil); known.recognized || err != nil {
+		if known, err := v.summarize(ctx, index); known.recognized || err != nil {
 			return found, err
 		}
 	}

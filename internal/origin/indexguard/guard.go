@@ -24,6 +24,7 @@ import (
 // The caches' sizes. What falls out of them is read again.
 const (
 	keptCatalogs  = 16
+	keptMeanings  = 1 << 16
 	keptListBytes = 192 << 20 // two million packages
 	keptNameBytes = 96 << 20  // seven million
 )
@@ -47,12 +48,13 @@ type Guard struct {
 	latest   atomic.Pointer[catalog]
 	warmed   *catalog
 
-	lists *cache[content, *parsed]
-	names *cache[content, summary]
+	meanings *cache[content, meaning]
+	lists    *cache[meaning, *parsed]
+	names    *cache[meaning, summary]
 
 	surveying *semaphore.Weighted
 	parsing   keylock.Set[content]
-	parsers   *semaphore.Weighted // of large files, so that no small one waits for them
+	parsers   *semaphore.Weighted // of large files, so that no small one waits for them. No request may take the last.
 }
 
 // New returns a guard that remembers nothing yet.
@@ -60,10 +62,11 @@ func New() *Guard {
 	return &Guard{
 		warmed:    &catalog{layout: &layout{}},
 		catalogs:  newCache[object.ID](keptCatalogs, func(*catalog) int { return 1 }),
-		lists:     newCache[content](keptListBytes, func(p *parsed) int { return entryBytes + p.Bytes() }),
-		names:     newCache[content](keptNameBytes, func(s summary) int { return entryBytes + 8*cap(s.names) }),
+		meanings:  newCache[content](keptMeanings, func(meaning) int { return 1 }),
+		lists:     newCache[meaning](keptListBytes, func(p *parsed) int { return entryBytes + p.Bytes() }),
+		names:     newCache[meaning](keptNameBytes, func(s summary) int { return entryBytes + 8*cap(s.names) }),
 		surveying: semaphore.NewWeighted(1),
-		parsers:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		parsers:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) + 1)),
 	}
 }
 
@@ -203,7 +206,10 @@ func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
 	earlier := view{g, source, g.warmed}
 	g.warmed = v.catalog
 	for _, index := range v.indexes {
-		_, _ = v.summarize(ctx, index, earlier.listAt(ctx, index.place)) // a request that needs it meets the same error
+		last := earlier.listAt(ctx, index.place)
+		for _, f := range index.needed() {
+			_, _ = v.summarizeForm(ctx, index.format, f, last) // a request that needs it meets the same error
+		}
 	}
 	return ctx.Err()
 }
@@ -225,7 +231,7 @@ func (v view) listAt(ctx context.Context, at place) *indexfile.List {
 		return nil
 	}
 	for _, f := range index.forms {
-		if list, found := v.lists.get(contentOf(index.format, f.Entry)); found && list.Recognized && !v.isWithdrawn(ctx, f.Item) {
+		if list, found := v.knownList(index.format, f); found && list.Recognized && !v.isWithdrawn(ctx, f.Item) {
 			return list.List
 		}
 	}

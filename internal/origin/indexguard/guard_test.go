@@ -1,6 +1,7 @@
 package indexguard
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -154,6 +155,26 @@ func TestWorkFollowsTheChange(t *testing.T) {
 		if err := m.check(t, guard, root, next); err != nil || m.gets > 10 || m.loads > 100 || whole < 100 {
 			t.Errorf("%s gave %v, and read %d of %d chunks and %d nodes", name, err, m.gets, whole, m.loads)
 		}
+	}
+}
+
+func TestFormsThatAgreeAreKeptOnceAndOneThatDiffersIsJudged(t *testing.T) {
+	t.Parallel()
+	m, guard := newMemory(), New()
+	root := m.set(t, m.set(t, object.ID{}, "pool/main/other.deb", m.file("")), ".slipwaypartial", m.file("lib*"))
+	withForms := func(root object.ID, text, inXZ []byte) object.ID {
+		root = m.set(t, root, "Packages", m.file(string(text)))
+		root = m.set(t, root, "Packages.gz", m.file(string(testindex.Gzip(text))))
+		return m.set(t, root, "Packages.xz", m.file(string(testindex.XZ(inXZ))))
+	}
+	text, edited := testindex.Text(1, 500), testindex.Text(1, 500, 7)
+	agreeing := withForms(root, text, text)
+	if err := m.check(t, guard, root, agreeing); err != nil || guard.lists.values.Len() != 1 {
+		t.Errorf("got %v, and %d lists are kept", err, guard.lists.values.Len())
+	}
+	differing := withForms(agreeing, edited, bytes.Replace(edited, []byte("/lib400."), []byte("/gone."), 1))
+	if err := m.check(t, guard, agreeing, differing); !strings.Contains(fmt.Sprint(err), `"Packages.xz" names "pool/main/gone.deb"`) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -45,10 +45,22 @@ type index struct {
 	forms []form
 }
 
+// needed returns the forms by which a client may fetch packages. pacman only searches NAME.files, which is ten times as long as NAME.db.
+func (i *index) needed() []form {
+	if at := slices.IndexFunc(i.forms, func(f form) bool { return listsContents(f.readAt) }); at > 0 {
+		return i.forms[:at]
+	}
+	return i.forms
+}
+
+func listsContents(name string) bool { return strings.Contains(path.Base(name), ".files") }
+
 // A form has a file's real path, and the one at which readers find it.
 type form struct {
 	readAt string
 	manifest.Item
+	// hasOthers says that its index has more forms.
+	hasOthers bool
 }
 
 // A place is what an index keeps from one version to the next.
@@ -98,10 +110,13 @@ func (v view) layOut(ctx context.Context) (*layout, error) {
 			}
 			realPaths[base] = cmp.Or(folder.Path, ".")
 		}
-		l.add(place{scope{e.format, realPaths[base], flat}, stemOf(e.format, e.path)}, form{e.path, e.file})
+		l.add(place{scope{e.format, realPaths[base], flat}, stemOf(e.format, e.path)}, form{readAt: e.path, Item: e.file})
 	}
 	for _, index := range l.indexes {
 		slices.SortStableFunc(index.forms, func(a, b form) int { return cmp.Compare(costOf(a.readAt), costOf(b.readAt)) })
+		for i := range index.forms {
+			index.forms[i].hasOthers = len(index.forms) > 1
+		}
 		if index.format == indexfile.Repomd {
 			if err := v.addPrimary(ctx, l, index); err != nil {
 				return nil, err
@@ -128,7 +143,7 @@ func (l *layout) add(at place, f form) {
 
 // addPrimary adds the list that a repomd.xml names. Older ones may lie beside it, and count for nothing.
 func (v view) addPrimary(ctx context.Context, l *layout, repomd *index) error {
-	said, err := v.summarize(ctx, repomd, nil)
+	said, err := v.summarize(ctx, repomd)
 	if _, unavailable := errors.AsType[*UnavailableError](err); unavailable {
 		l.incomplete, err = true, nil
 	}
@@ -142,7 +157,7 @@ func (v view) addPrimary(ctx context.Context, l *layout, repomd *index) error {
 	name := path.Join(repomd.base, said.primary)
 	file, err := resolve(ctx, v.tree(), name)
 	if file.Kind == manifest.File {
-		l.add(place{scope{format: indexfile.Primary, base: repomd.base}, repomd.stem}, form{name, *detach(file)})
+		l.add(place{scope{format: indexfile.Primary, base: repomd.base}, repomd.stem}, form{readAt: name, Item: *detach(file)})
 	}
 	return err
 }
@@ -162,7 +177,7 @@ func costOf(name string) int {
 	if indexfile.HasUnreadCompression(name) {
 		cost = len(indexfile.Compressions)
 	}
-	if strings.Contains(path.Base(name), ".files") {
+	if listsContents(name) {
 		cost += 2 * len(indexfile.Compressions)
 	}
 	return cost

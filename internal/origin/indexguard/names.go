@@ -22,13 +22,15 @@ func (s *Step) CheckNames(ctx context.Context) error {
 		return s.after.damage
 	}
 	var checks []func() error
+	cores := newShare()
 	for _, whole := range s.after.indexes {
 		fresh, kept := s.split(whole)
 		if fresh != nil {
-			checks = append(checks, func() error { return s.excuse(s.checkFresh(ctx, fresh), fresh, true) })
+			earlier := s.before.listAt(ctx, fresh.place) // before new lists push it out of memory
+			checks = append(checks, func() error { return s.checkFresh(ctx, fresh, earlier, cores) })
 		}
 		if kept != nil && s.mayMatterTo(kept) {
-			checks = append(checks, func() error { return s.excuse(s.checkKept(ctx, kept), kept, false) })
+			checks = append(checks, func() error { return s.checkKept(ctx, kept, cores) })
 		}
 	}
 	return inParallel(checks)
@@ -37,10 +39,15 @@ func (s *Step) CheckNames(ctx context.Context) error {
 // ReadNew parses the second tree's new indexes, and judges nothing. Otherwise the next request would have to.
 func (s *Step) ReadNew(ctx context.Context) error {
 	var reads []func() error
+	cores := newShare()
 	for _, whole := range s.after.indexes {
 		if fresh, _ := s.split(whole); fresh != nil {
+			earlier := s.before.listAt(ctx, fresh.place)
 			reads = append(reads, func() error {
-				_, _ = s.after.summarize(ctx, fresh, s.before.listAt(ctx, fresh.place)) // whoever needs it meets the same error
+				cores.readForms(fresh, func(f form) (*parsed, error) { // whoever needs one meets the same error
+					_, err := s.after.summarizeForm(ctx, fresh.format, f, earlier)
+					return nil, err
+				})
 				return ctx.Err()
 			})
 		}
@@ -92,12 +99,10 @@ func (s *Step) mayMatterTo(index *index) bool {
 	if len(s.suspects(index)) == 0 {
 		return false
 	}
-	for _, f := range index.forms {
-		if known, found := s.after.names.get(contentOf(index.format, f.Entry)); !found || known.recognized {
-			return !found || known.names.Intersects(s.suspects(index))
-		}
-	}
-	return false
+	return slices.ContainsFunc(index.needed(), func(f form) bool {
+		known, found := s.after.knownSummary(index.format, f)
+		return !found || known.names.Intersects(s.suspects(index))
+	})
 }
 
 // excuse lets an index pass that the store lacks, if it need not have it or the step takes nothing from its archive.
@@ -117,17 +122,29 @@ func (s *Step) takesFrom(folder string) bool {
 	return slices.ContainsFunc(s.changes.lostPackages, func(dir string) bool { return folder == "." || manifest.Within(dir, folder) })
 }
 
-func (s *Step) checkFresh(ctx context.Context, index *index) error {
-	for _, f := range index.forms {
+func (s *Step) checkFresh(ctx context.Context, index *index, earlier *indexfile.List, cores share) error {
+	forms := cores.readForms(index, func(f form) (*parsed, error) {
 		if err := s.after.mayRead(ctx, f); err != nil && !s.after.isWithdrawn(ctx, f.Item) {
+			return nil, err
+		}
+		return s.after.read(ctx, index.format, f, earlier)
+	})
+	hasRead := slices.ContainsFunc(forms, func(f readForm) bool { return f.err != nil || (f.list.Recognized && f.list.unreadable == nil) })
+	for _, f := range forms {
+		if f.err == nil && hasRead && errors.Is(f.list.unreadable, indexfile.ErrCompression) {
+			continue
+		}
+		if f.err == nil {
+			f.err = s.checkFreshList(ctx, index, f.form, f.list, earlier)
+		}
+		if err := s.excuse(f.err, index, true); err != nil {
 			return err
 		}
 	}
-	earlier := s.before.listAt(ctx, index.place)
-	list, from, err := s.after.read(ctx, index, earlier)
-	if err != nil {
-		return err
-	}
+	return nil
+}
+
+func (s *Step) checkFreshList(ctx context.Context, index *index, from form, list *parsed, earlier *indexfile.List) error {
 	if list.unreadable != nil {
 		if exempt, err := s.after.newExemptions(ctx).has(from.readAt); exempt || err != nil {
 			return err
@@ -146,7 +163,7 @@ func (s *Step) checkFresh(ctx context.Context, index *index) error {
 	if err == nil {
 		err = c.lookUp(list.Without(earlier), false)
 	}
-	if err == nil && earlier != nil && s.after.remember(contentOf(index.format, from.Entry), list).names.Intersects(s.suspects(index)) {
+	if err == nil && earlier != nil && s.after.remember(list).names.Intersects(s.suspects(index)) {
 		err = c.lookUp(mentioning(list.List, s.suspects(index)), false)
 	}
 	if err == nil {
@@ -158,15 +175,26 @@ func (s *Step) checkFresh(ctx context.Context, index *index) error {
 	return c.verdict()
 }
 
-func (s *Step) checkKept(ctx context.Context, index *index) error {
-	known, err := s.after.summarize(ctx, index, nil)
-	if err != nil || !known.names.Intersects(s.suspects(index)) {
-		return err
+func (s *Step) checkKept(ctx context.Context, index *index, cores share) error {
+	forms := cores.readForms(index, func(f form) (*parsed, error) {
+		known, err := s.after.summarizeForm(ctx, index.format, f, nil)
+		if err != nil || !known.names.Intersects(s.suspects(index)) {
+			return nil, err
+		}
+		return s.after.read(ctx, index.format, f, nil)
+	})
+	for _, f := range forms {
+		if f.err == nil {
+			f.err = s.checkKeptList(ctx, index, f.form, f.list)
+		}
+		if err := s.excuse(f.err, index, false); err != nil {
+			return err
+		}
 	}
-	list, from, err := s.after.read(ctx, index, nil)
-	if err != nil {
-		return err
-	}
+	return nil
+}
+
+func (s *Step) checkKeptList(ctx context.Context, index *index, from form, list *parsed) error {
 	c, err := s.newCheck(ctx, index, from, list.List)
 	if err == nil {
 		err = c.lookUp(mentioning(list.List, s.suspects(index)), true)
@@ -303,21 +331,20 @@ func (c *check) verdict() error {
 }
 
 func (c *check) forgive(earlier *index, names indexfile.Names) error {
-	for _, f := range earlier.forms {
-		alone := &index{earlier.place, []form{f}}
-		known, err := c.before.summarize(c.ctx, alone, nil)
+	for _, f := range earlier.needed() {
+		known, err := c.before.summarizeForm(c.ctx, earlier.format, f, nil)
 		if err == nil && known.names.Intersects(names) {
-			err = c.forgiveForm(alone, names)
+			err = c.forgiveForm(earlier, f, names)
 		}
-		if _, unavailable := errors.AsType[*UnavailableError](err); !unavailable && (err != nil || known.recognized) {
+		if _, unavailable := errors.AsType[*UnavailableError](err); !unavailable && (err != nil || len(c.broken) == 0) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *check) forgiveForm(earlier *index, names indexfile.Names) error {
-	list, _, err := c.before.read(c.ctx, earlier, nil)
+func (c *check) forgiveForm(earlier *index, f form, names indexfile.Names) error {
+	list, err := c.before.read(c.ctx, earlier.format, f, nil)
 	if err != nil {
 		return err
 	}

@@ -26,10 +26,18 @@ func contentOf(format indexfile.Format, file manifest.Entry) content {
 	return content{format, ref.ID}
 }
 
+// A meaning is what a content names. An index's forms should all have the same, and are then kept and judged once.
+type meaning struct {
+	digest uint64
+	// unreadable is set instead for a content that can't be read.
+	unreadable content
+}
+
 // A parsed file is an index, an unreadable one, or else a file that only has such a name.
 type parsed struct {
 	*indexfile.List
 	unreadable error
+	meaning    meaning
 }
 
 // A summary is the little that is needed to tell whether a change can matter to an index.
@@ -49,65 +57,64 @@ func (v view) isWithdrawn(ctx context.Context, file manifest.Item) bool {
 }
 
 // summarize returns the summary of the first form that is an index.
-func (v view) summarize(ctx context.Context, index *index, earlier *indexfile.List) (summary, error) {
+func (v view) summarize(ctx context.Context, index *index) (summary, error) {
 	for _, f := range index.forms {
-		s, found := v.names.get(contentOf(index.format, f.Entry))
-		if !found {
-			if v.isWithdrawn(ctx, f.Item) {
-				continue
-			}
-			list, err := v.parse(ctx, index.format, f, earlier)
-			if err != nil {
-				return summary{}, err
-			}
-			s = v.remember(contentOf(index.format, f.Entry), list)
-		}
-		if s.recognized {
-			return s, nil
+		if s, err := v.summarizeForm(ctx, index.format, f, nil); err != nil || s.recognized {
+			return s, err
 		}
 	}
 	return summary{}, nil
 }
 
-func (g *Guard) remember(c content, list *parsed) summary {
-	s, found := g.names.get(c)
+func (v view) summarizeForm(ctx context.Context, format indexfile.Format, f form, earlier *indexfile.List) (summary, error) {
+	if s, found := v.knownSummary(format, f); found {
+		return s, nil
+	}
+	list, err := v.read(ctx, format, f, earlier)
+	if err != nil {
+		return summary{}, err
+	}
+	return v.remember(list), nil
+}
+
+func (g *Guard) knownSummary(format indexfile.Format, f form) (summary, bool) {
+	if m, found := g.meanings.get(contentOf(format, f.Entry)); found {
+		return g.names.get(m)
+	}
+	return summary{}, false
+}
+
+func (g *Guard) knownList(format indexfile.Format, f form) (*parsed, bool) {
+	if m, found := g.meanings.get(contentOf(format, f.Entry)); found {
+		return g.lists.get(m)
+	}
+	return nil, false
+}
+
+func (g *Guard) remember(list *parsed) summary {
+	s, found := g.names.get(list.meaning)
 	if !found {
 		s = summary{list.Recognized, list.Names(), list.Primary}
-		g.names.add(c, s)
+		g.names.add(list.meaning, s)
 	}
 	return s
 }
 
-// read returns the first form that is an index. Failing that it returns one that can't be read, or else an empty list.
-func (v view) read(ctx context.Context, index *index, earlier *indexfile.List) (best *parsed, from form, _ error) {
-	best = &parsed{List: &indexfile.List{}}
-	for _, f := range index.forms {
-		if v.isWithdrawn(ctx, f.Item) {
-			continue
-		}
-		list, err := v.parse(ctx, index.format, f, earlier)
-		if err != nil || list.Recognized {
-			return list, f, err
-		}
-		if best.unreadable == nil && list.unreadable != nil {
-			best, from = list, f
-		}
+// read returns a form's list, which is empty if the file has been taken down.
+func (v view) read(ctx context.Context, format indexfile.Format, f form, earlier *indexfile.List) (*parsed, error) {
+	if v.isWithdrawn(ctx, f.Item) {
+		return &parsed{List: &indexfile.List{}}, nil
 	}
-	return best, from, nil
-}
-
-// parse reads a file, unless its list is in memory.
-func (v view) parse(ctx context.Context, format indexfile.Format, f form, earlier *indexfile.List) (*parsed, error) {
-	key := contentOf(format, f.Entry)
-	if list, found := v.lists.get(key); found {
+	if list, found := v.knownList(format, f); found {
 		return list, nil
 	}
+	key := contentOf(format, f.Entry)
 	unlock, err := v.parsing.Lock(ctx, key)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	if list, found := v.lists.get(key); found {
+	if list, found := v.knownList(format, f); found {
 		return list, nil
 	}
 	if f.Size > smallFile {
@@ -118,15 +125,20 @@ func (v view) parse(ctx context.Context, format indexfile.Format, f form, earlie
 	}
 	file := v.open(ctx, f.Entry)
 	defer file.stop()
-	list := file.parse(format, f.readAt, earlier)
+	list := file.parse(format, f, earlier)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case file.err != nil:
 		return nil, &UnavailableError{Path: f.readAt, Err: file.err}
+	case list.unreadable != nil:
+		list.meaning.unreadable = key
+	default:
+		list.meaning.digest = list.Digest()
 	}
-	v.lists.add(key, list)
-	v.remember(key, list)
+	v.lists.add(list.meaning, list)
+	v.remember(list)
+	v.meanings.add(key, list.meaning)
 	return list, nil
 }
 
@@ -174,25 +186,26 @@ func (r *fileReader) Read(p []byte) (int, error) {
 	return n, r.err
 }
 
-func (r *fileReader) parse(format indexfile.Format, name string, earlier *indexfile.List) *parsed {
+// parse reads a plain list by its chunks only if it has no other form. They share one list, and the others couldn't reuse its parts.
+func (r *fileReader) parse(format indexfile.Format, f form, earlier *indexfile.List) *parsed {
 	const magicBytes = 8
 	raw := bufio.NewReader(r)
 	start, _ := raw.Peek(magicBytes) // the next read meets any error again
 	var list *indexfile.List
 	var err, undecoded error
-	if format == indexfile.AptList && !indexfile.IsCompressed(start) {
+	if format == indexfile.AptList && !f.hasOthers && !indexfile.IsCompressed(start) {
 		list, err = r.parseChunks(earlier)
 	} else {
 		plain := indexfile.Open(raw)
 		list, err = indexfile.ReadList(format, plain, earlier)
-		if format != indexfile.Pacman || indexfile.Stem(name) != name { // any program's file may end in .db
+		if format != indexfile.Pacman || indexfile.Stem(f.readAt) != f.readAt { // any program's file may end in .db
 			undecoded = plain.Err
 		}
 	}
 	if !list.Recognized {
 		err = undecoded
 	}
-	return &parsed{list, err}
+	return &parsed{List: list, unreadable: err}
 }
 
 func (r *fileReader) parseChunks(earlier *indexfile.List) (*indexfile.List, error) {

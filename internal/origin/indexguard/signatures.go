@@ -27,8 +27,8 @@ func (s *Step) CheckSignatures(ctx context.Context) error {
 		if kept.Kind != manifest.File || kept.Sum != old.Sum || s.after.Withdrawn(kept.Entry) {
 			continue
 		}
-		alone := &index{place{scope: scope{format: e.format}}, []form{{e.path, e.file}}}
-		known, err := s.after.summarize(ctx, alone, nil)
+		alone := &index{place{scope: scope{format: e.format}}, []form{{readAt: e.path, Item: e.file}}}
+		known, err := s.after.summarize(ctx, alone)
 		if err := s.excuse(err, alone, true); err != nil {
 			return err
 		}

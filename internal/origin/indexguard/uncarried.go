@@ -38,7 +38,7 @@ func (s *Step) hasNoPool(ctx context.Context, index *index, list *indexfile.List
 	if earlier == nil || s.before.isWithdrawn(ctx, earlier.forms[0].Item) {
 		return !s.Delayed, nil
 	}
-	known, err := s.before.summarize(ctx, earlier, nil)
+	known, err := s.before.summarize(ctx, earlier)
 	return err == nil && len(known.names) > 0, ctx.Err()
 }
 

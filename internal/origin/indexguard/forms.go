@@ -1,0 +1,48 @@
+package indexguard
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+)
+
+// A share bounds the large files that one request reads at once.
+type share chan struct{}
+
+func newShare() share { return make(share, runtime.GOMAXPROCS(0)) }
+
+// A readForm has a form's list, or else the reason why the store can't give it.
+type readForm struct {
+	form
+	list *parsed
+	err  error
+}
+
+// readForms reads an index's forms side by side, since clients differ in which they take.
+// It leaves out each for which read returns nothing, and each that means the same as a quicker one.
+func (s share) readForms(index *index, read func(form) (*parsed, error)) (distinct []readForm) {
+	forms := index.needed()
+	all := make([]readForm, len(forms))
+	var reading sync.WaitGroup
+	for i, f := range slices.Backward(forms) { // the slowest first
+		isLarge := f.Size > smallFile
+		if isLarge {
+			s <- struct{}{}
+		}
+		reading.Go(func() {
+			list, err := read(f)
+			all[i] = readForm{f, list, err}
+			if isLarge {
+				<-s
+			}
+		})
+	}
+	reading.Wait()
+	for _, f := range all {
+		isRepeated := func(other readForm) bool { return other.err == nil && other.list.meaning == f.list.meaning }
+		if f.err != nil || (f.list != nil && !slices.ContainsFunc(distinct, isRepeated)) {
+			distinct = append(distinct, f)
+		}
+	}
+	return distinct
+}
