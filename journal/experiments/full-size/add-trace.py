@@ -118,3 +118,4 @@ edit(lab + "schedule.go",
 edit(lab + "watched.go",
      ('"io"\n', '@"os"\n'),
      ("\t\tdefer remote.Close()\n", '@fmt.Fprintln(os.Stderr, "offset", w.names[i], remote.Offset().Microseconds())\n'))
+edit("cmd/slipway-lab/internal/process/process.go", ('"PATH=" + os.Getenv("PATH")', '@, "SLIPWAY_TRACE=" + os.Getenv("SLIPWAY_TRACE")'))

@@ -36,6 +36,7 @@ start() { # PORT
   SLIPWAY_KEY='' "$slipway" "${args[@]}" --data "$work/$1" --listen ":$1" >>"$root/trace/$1.log" 2>&1 </dev/null &
   echo $! >"$root/running/$1"
 }
+grant() { "$slipway" grant mirror "$name-$1-$at" -o "$work/$1.key" --timeout "$2" >/dev/null; }
 start_watched() {
   start "$1"
   "$lab" watch --mirror "http://127.0.0.1:$1" --pid-file "$root/running/$1" ${node:+--peer "$(paste -sd, <<<"$origins")"} >>"$root/trace/watch.log" 2>&1 </dev/null &
@@ -65,21 +66,21 @@ step_use() { # SETUP PROGRAM: end all servers, and start that origin
 step_import() { # flags for `slipway-lab tree`. The mirrors get their keys meanwhile.
   if [ "$role" = publisher ]; then
     cp "setups/$setup/founding.token" "$work"
-    "$slipway" status >/dev/null
+    "$slipway" grant auditor founder -o "$work/founder.key" >/dev/null
     "$lab" tree "$@" >"$work/tree.tar" && "$slipway" publish --tar "$work/tree.tar" && rm "$work/tree.tar"
   fi
   sleep 3
-  for port in $(ports); do "$slipway" grant mirror "$name-$port" -o "$work/$port.key" --timeout 60s >/dev/null; done
+  for port in $(ports); do grant "$port" 10s & done
 }
 step_mirrors() {
   for port in $(ports); do
-    (until [ -s "$work/$port.key" ]; do sleep 0.5; done; start_watched "$port") &
+    ({ [ -s "$work/$port.key" ] || grant "$port" 60s; } && start_watched "$port") &
   done
 }
 step_redirectors() { [ "$role" != redirector ] || start 8000; }
 step_count() { # the bytes that an origin node has sent and its sockets, and what a mirror holds
   [ -z "$node" ] || echo "sent $(awk -v d="$device:" '$1 == d { print $10 }' /proc/net/dev), sockets $(ss -Htn state established | wc -l)"
-  [ -z "$(ports)" ] || echo "holds $(du -sb "$work/8080" | cut -f1), version $(curl -sm 2 http://127.0.0.1:8080/latest)"
+  [ ! -e "$work/8080" ] || echo "holds $(du -sb "$work/8080" | cut -f1), version $(curl -sm 2 http://127.0.0.1:8080/latest)"
   [ "$role" != publisher ] || "$slipway" status --json | gzip >"$results/status-$at.json.gz"
 }
 step_clients() { # RUN SECONDS SESSIONS-AN-HOUR [FLAG...]
@@ -113,8 +114,7 @@ step_strike() { # SIGNAL WHOM AFTER FOR [EVERY TIMES]: WHOM has any of leader, r
 }
 step_pack() { # move the traces, samples and logs so far to the results
   cd "$root/trace" || return
-  rm -f "$results"/trace-*.tar.xz
-  tar -c . | xz -3 >"$results/trace-$at.tar.xz"
+  tar -c . 2>/dev/null | xz -3 >"$results/trace-$at.tar.xz"
   truncate -s 0 ./*
 }
 
