@@ -38,11 +38,19 @@ That is what [the guide](../docs/redirector.md) says of a mirror. A sponsor's ma
 - `SLIPWAY_MONTLY_LIMIT=2TB` was ignored in silence, where the same slip in a flag is refused. A server now warns. It doesn't refuse, because Kubernetes sets such variables for a service named `slipway`.
 - `slipway health` printed no reason for a 503, and `SLIPWAY_NO_RELAY=yes` got a message from Go's parser.
 
+## Traced later
+
+- **503 for an expired version.** A cache, and so a redirector, fetched every object through the newest version's session, and heard of an expiry only when it renewed a hold. That waits a whole retention longer while the session's mirror refuses, as one does at its monthly limit.
+  Meanwhile a miss looked like a failure of the sources. The resting mirror was a wrong lead: the fault needs none. A miss that the sources refuse is now asked again through its own version's session, which finds a holder or gives 410.
+  Using that session first would save a round, but every miss in an old version would then wait for a hold, and one reader's expiry would fail another's fetch of the same object.
+- **A cache's `/latest` stayed behind** while every mirror rested. A pin is content with a mirror's version for ten minutes, even if that mirror says that it is behind. A cache that has been told of a version for 10 s now asks for it by number, which reaches the origin.
+  Asking at once would send every cache to the origin in the second that a version takes to spread.
+- **`unlist` and the records** were lost with the origin's disks. An unlisted mirror then got readers again in silence, and nothing could give a dead mirror's contact. [Both are now in backups](fleet-records.md#where-the-records-live).
+- **A frozen cache** made apt wait out a timeout for one package after another. That is apt's doing, and a frozen mirror does the same. With a plain HTTP server that redirected to a socket that never answered, apt 2.6 took all six redirects within 10 ms, and then waited two timeouts for each: 12 s with a timeout of 1 s and no retries.
+  So no request reaches a redirector after the freeze. Only holding each redirect back until the package before it had arrived would help, and a redirector can't know that.
+
 ## What remains
 
-- A cache frozen in mid-install made apt wait out a timeout for one package after another. With twelve packages and a timeout of 5 s, it was stopped after 60 s. apt seems to collect its redirects first, so a frozen mirror should do the same.
-- While every mirror was resting or full, the cache's `/latest` stayed a version behind the origin for over a minute. It gave the new version's files when asked.
-- A redirector gave 503, not 410, for a version that the origin had expired. A resting mirror still had it, and another was at its monthly limit. Later it gave 410. The cause wasn't traced.
 - A mirror that was catching up at 195 MB/s fetched 107 MB under a limit of 30 MB. Against a real limit, that half second is nothing.
 - For its first seconds, a recovered origin's `status` left out a key that had never checked in. Then it called that `silent`, not `never`.
 - `unlist` with a mirror's key says that it "may not grant or revoke keys".

@@ -29,6 +29,19 @@ type Fetcher interface {
 	Chunks(ctx context.Context, file manifest.Entry, from, to uint64) iter.Seq2[manifest.Chunk, error]
 }
 
+type versionKey struct{}
+
+// ForVersion tells a cache which version a read is of, so that it can look for that version's holders.
+func ForVersion(ctx context.Context, version uint64) context.Context {
+	return context.WithValue(ctx, versionKey{}, version)
+}
+
+// VersionRead returns the version that [ForVersion] named, or 0.
+func VersionRead(ctx context.Context) uint64 {
+	version, _ := ctx.Value(versionKey{}).(uint64)
+	return version
+}
+
 // NotFetched is an object that a cache doesn't have now.
 type NotFetched object.ID
 

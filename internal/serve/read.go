@@ -51,6 +51,9 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 
 // sendPath sends the file or the listing that a path leads to.
 func (f *fileHandler) sendPath(w *reply, r *http.Request, root trust.SignedRoot, path string) error {
+	if f.reader.fetcher != nil {
+		r = r.WithContext(ForVersion(r.Context(), root.Version))
+	}
 	c, err := f.open(r.Context(), root, path)
 	defer f.close(&c)
 	sum := c.file.Sum

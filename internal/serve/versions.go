@@ -24,6 +24,11 @@ const expiredText = `version %d has expired. Pin a newer one, fetch its indexes 
   pacman:  slipway pin --for pacman (as in your set-up), then pacman -Syu
   scripts: export SLIPWAY_VERSION=$(slipway pin)`
 
+// Expired returns the error that tells a client that a version has expired.
+func Expired(version uint64) error {
+	return refusal{http.StatusGone, fmt.Sprintf(expiredText, version)}
+}
+
 // parseNumber reads a number in a path. Each has one spelling, so that a cache
 // keeps one copy.
 func parseNumber(text string) (uint64, error) {
@@ -77,7 +82,7 @@ func (v *versionGate) acquireHeld(version uint64) (root trust.SignedRoot, releas
 	}
 	switch {
 	case errors.Is(err, fail.ErrExpired):
-		err = refusal{http.StatusGone, fmt.Sprintf(expiredText, version)}
+		err = Expired(version)
 	case errors.Is(err, store.ErrNotHeld):
 		err = refusal{http.StatusConflict, fmt.Sprintf("this server doesn't hold version %d; another may", version)}
 	case errors.Is(err, fail.ErrUnavailable):

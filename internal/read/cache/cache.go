@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Bytes are checked against their hash when they arrive, and each time that they are read from disk.
-//   - An object is fetched once, however many are waiting for it.
+//   - An object is fetched once, however many are waiting for it, unless the newest version's servers lack it.
 //   - What can't be had is a 503. Only a verified manifest gives a 404.
 //   - A read of what is cached never waits for a read of what isn't.
 //   - Every object at hand came from a source that obeyed all the takedowns that the cache has.

@@ -51,3 +51,41 @@ func TestAMissEndsInTimeThoughAMirrorGoesOnAnswering(t *testing.T) {
 		}
 	})
 }
+
+// The cache learns of an expiry when it next renews its hold, or later if its mirror is down or at its monthly limit.
+func TestAMissInAnOldVersionGivesItsFileOrSaysThatItHasExpired(t *testing.T) {
+	for name, c := range map[string]struct {
+		mirror func(*testrepo.Server)
+		want   int
+	}{
+		"expired everywhere":       {func(m *testrepo.Server) { m.Expire(1) }, http.StatusGone},
+		"its mirror refuses":       {func(m *testrepo.Server) { m.Break(refuse) }, http.StatusGone},
+		"an unlisted mirror rests": {func(*testrepo.Server) {}, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(_ *testing.T, s *site) {
+				mirror, other := s.NewMirror(), s.NewMirror()
+				s.Publish(testrepo.Files{"a": "one", "small": "one too", "large": testrepo.Binary(1, 1<<20), "dir/c": "c"}, mirror)
+				s.List(mirror)
+				s.start()
+				s.wantFile("/v/1/a", "one")
+				s.Publish(testrepo.Files{"small": "two", "large": "two", "dir/c": "two"}, other)
+				s.List(other)
+				other.Take(s.Head)
+				if name == "expired everywhere" {
+					mirror.Take(s.Head)
+				}
+				s.Origin.Expire(1)
+				c.mirror(mirror)
+				s.wantFile("/v/2/a", "one")
+				for _, path := range []string{"small", "large", "dir/c"} {
+					settle()
+					s.wantStatus("/v/1/"+path, c.want)
+				}
+				if status := (node{s.cache}).Status(); status.NoReaders || status.Problems != nil {
+					t.Errorf("the cache takes itself for broken: %q", status.Problems)
+				}
+			})
+		})
+	}
+}

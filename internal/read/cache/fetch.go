@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/read/session"
@@ -32,6 +33,8 @@ type flight struct {
 	uses int
 	done chan struct{}
 	err  error // set once done
+	// lacking says that the servers of the newest version have answered that they don't have it.
+	lacking bool
 }
 
 type failure struct {
@@ -86,6 +89,8 @@ func (f *fetcher) start(items []fetch.Item, use bool) (last *flight) {
 func (fl *flight) end(err error) {
 	if err != nil {
 		fl.err = serve.FetchError{Cause: err, Refused: isRefusal(err)}
+		incomplete, _ := errors.AsType[*fetch.IncompleteError](err)
+		fl.lacking = incomplete != nil && incomplete.Refusals > 0
 	}
 	close(fl.done)
 }
@@ -151,10 +156,32 @@ func (f *fetcher) await(ctx context.Context, item fetch.Item) error {
 	}
 	select {
 	case <-fl.done:
-		return fl.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if fl.lacking {
+		if s, _ := f.versions.get(serve.VersionRead(ctx)); s != nil && s != f.versions.newest() {
+			return f.fetchOld(ctx, s, item)
+		}
+	}
+	return fl.err
+}
+
+// fetchOld fetches an object that the newest version's servers lack. Only its own version's session
+// can find a mirror that still has that, or learn that it has expired since its hold was last renewed.
+func (f *fetcher) fetchOld(ctx context.Context, s *session.Session, item fetch.Item) error {
+	generation := f.objects.currentGeneration()
+	err := s.Fetch(ctx, []fetch.Item{item}, func(o object.Object) error {
+		f.objects.put(o, generation, item.Size > 0)
+		return nil
+	})
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, fail.ErrExpired):
+		return serve.Expired(s.Root().Version)
+	}
+	return serve.FetchError{Cause: err, Refused: isRefusal(err)}
 }
 
 func itemOf(chunk manifest.Chunk) fetch.Item { return fetch.Item{ID: chunk.ID, Size: int(chunk.Size)} }

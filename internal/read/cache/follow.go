@@ -23,6 +23,8 @@ const (
 	askEvery = 5 * time.Second
 	// leastPause spaces the rounds while a server fails, or tells of news that it doesn't have.
 	leastPause = 200 * time.Millisecond
+	// mirrorsGet is how long the mirrors have to fetch a version, before the cache takes it from the origin.
+	mirrorsGet = 10 * time.Second
 	// carryFor is the longest that a new version waits for [fetcher.carryOver].
 	carryFor = 2 * time.Second
 )
@@ -31,10 +33,11 @@ const (
 // It calls informed after each round.
 func (c *Cache) follow(ctx context.Context, informed func()) {
 	var news wire.Announcement
+	var heard heardOf
 	for ctx.Err() == nil {
 		_ = c.retakeFolder() // the next write reports it
 		c.objects.yieldRoom()
-		source, err := c.refresh(ctx)
+		source, err := c.refresh(ctx, heard)
 		informed()
 		if ctx.Err() == nil {
 			c.report(&c.followProblem, "No source is answering, so only what is cached can be read, and takedowns may be missed", err)
@@ -42,6 +45,9 @@ func (c *Cache) follow(ctx context.Context, informed func()) {
 		next := time.Now().Add(leastPause)
 		if err == nil {
 			news = c.watch(ctx, source, news)
+			if root, err := c.reader.Chain().OpenRoot(news.Root); err == nil {
+				heard = heard.after(root.Version, c.board.State().Whole)
+			}
 		} else {
 			next = next.Add(time.Second)
 		}
@@ -49,10 +55,35 @@ func (c *Cache) follow(ctx context.Context, informed func()) {
 	}
 }
 
+// heardOf is the newest version that a source has told of, and since when the cache has been behind.
+type heardOf struct {
+	newest uint64
+	// first is the version that was heard of at that time.
+	first uint64
+	since time.Time
+}
+
+func (h heardOf) after(newest, offered uint64) heardOf {
+	if h.first <= offered {
+		h.first, h.since = newest, time.Now()
+	}
+	h.newest = newest
+	return h
+}
+
 // refresh offers the newest version that a source has, and returns that source. Takedowns come first.
-func (c *Cache) refresh(ctx context.Context) (source *wire.Client, err error) {
+func (c *Cache) refresh(ctx context.Context, heard heardOf) (source *wire.Client, err error) {
 	c.obey(ctx) // a pin may take seconds
 	s, err := c.reader.Pin(ctx)
+	// A pin is content with a mirror's version for ten minutes, and every mirror may be resting.
+	if err == nil && s.Root().Version < heard.first && time.Since(heard.since) >= mirrorsGet {
+		asking, cancel := context.WithTimeout(ctx, askEvery)
+		defer cancel()
+		if newer, err := c.reader.At(asking, max(heard.first, heard.newest)); err == nil {
+			_ = s.Close() // never fails
+			s = newer
+		}
+	}
 	c.obey(ctx)
 	if err != nil {
 		return nil, err

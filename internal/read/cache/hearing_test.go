@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -58,4 +59,20 @@ func (w withoutSerial) WriteHeader(status int) {
 func (w withoutSerial) Write(p []byte) (int, error) {
 	w.Header().Del(wire.HeaderWithheld)
 	return w.ResponseWriter.Write(p)
+}
+
+func TestAVersionThatNoMirrorFetchesIsTakenFromTheOrigin(t *testing.T) {
+	simulate(t, func(_ *testing.T, s *site) {
+		resting := s.NewMirror()
+		s.Publish(testrepo.Files{"x": "one"}, resting)
+		s.List(resting)
+		s.start()
+		s.wantFile("/latest", "1\n")
+		resting.HearOf(s.Publish(testrepo.Files{"x": "two"}))
+		time.Sleep(mirrorsGet - time.Second)
+		s.wantFile("/latest", "1\n")
+		settle()
+		s.wantFile("/latest", "2\n")
+		s.wantFile("/v/2/x", "two")
+	})
 }

@@ -37,7 +37,7 @@ func (m *Manifests) Tree(root trust.SignedRoot) manifest.Tree {
 
 // Find follows symlinks, and gives an absent entry for a path that leads nowhere.
 func (m *Manifests) Find(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error) {
-	tree := m.Tree(root)
+	ctx, tree := serve.ForVersion(ctx, root.Version), m.Tree(root)
 	entry, err := tree.Find(ctx, path)
 	if err != nil || entry.Kind == manifest.File {
 		return entry, err

@@ -631,6 +631,21 @@ func TestAnExpiredVersionEndsItsVisitsAndGivesNoPackage(t *testing.T) {
 	})
 }
 
+func TestAVersionThatOnlyARefusingMirrorMayHaveIsGone(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.wantStatus(http.StatusFound, "/v/1/pool/app_1.deb")
+		s.release(s.a)
+		s.List(s.a)
+		s.b.Break(refuse) // as at its monthly limit
+		s.a.Expire(1)
+		s.Origin.Expire(1)
+		settle()
+		s.wantStatus(http.StatusGone, "/v/1/pool/app_1.deb")
+	})
+}
+
 func TestReadersAreRedirectedAcrossARotation(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()

@@ -88,6 +88,9 @@ func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (f
 	if from.root, err = t.offer.root(ctx, version); err == nil {
 		from.entry, err = t.manifests.Find(ctx, from.root, r.path)
 	}
+	if serve.IsGone(err) {
+		err = unreadable(version, err)
+	}
 	return from, err
 }
 
