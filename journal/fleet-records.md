@@ -17,6 +17,8 @@ In the test, a leader whose copy is a day old still gets 30 days' uptime and tra
 
 `unlist` is a decision, and must not come undone with a leader, so it goes through the log. It isn't in the checkpoint, whose grants 0.7.0's mirrors must still parse.
 
+At first a backup had neither, so the loss of every disk lost both for good. The unlisted keys now travel with the audit log and the stages, and the records beside them, at about 1 MB for 600 servers. An auditor may take backups but not see contacts, so that backup has none.
+
 ## Absent servers are kept apart
 
 `--wait --fraction` counts every mirror in the view, and scripts count `mirrors` in the JSON. With unused keys among those, a fleet that had granted ahead would never reach its fraction. So they are in `absent`, and caches in `caches`.

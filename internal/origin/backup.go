@@ -33,8 +33,16 @@ func (s *adminService) readInventory(ctx context.Context, from control.Caller, _
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAudit); err != nil {
 		return inventory, err
 	}
+	leader := s.gateway.leader.Load()
+	if leader == nil {
+		return inventory, errNotLeader
+	}
+	inventory.Fleet = leader.register.Records()
 	var unmirrored state.Unmirrored
 	signed := view(s.replica, func(s *state.State) *checkpoint.Checkpoint {
+		if _, err := s.Authorize(from.Identity, control.MayGrantMirrors); err != nil {
+			inventory.Fleet.DropContacts()
+		}
 		inventory.KeyLists = state.Lists(s.Chain())
 		for _, root := range s.Roots() {
 			inventory.Versions = append(inventory.Versions, root.Version)

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -138,4 +139,17 @@ func (s *adminService) setListing(ctx context.Context, from control.Caller, list
 	}
 	defer release()
 	return control.None{}, s.execute(ctx, from, control.MayGrantMirrors, state.Command{Listing: &listing})
+}
+
+// AddFleetRecords merges a backup's records into the folder's own.
+func (f *Folder) AddFleetRecords(records fleet.Records) error {
+	if len(records) == 0 {
+		return nil
+	}
+	path := filepath.Join(f.dir, recordsFile)
+	var own fleet.Records
+	if durable.ReadJSON(path, &own) == nil { // a node would do without a damaged file too
+		records.Merge(own)
+	}
+	return durable.WriteJSON(path, records)
 }

@@ -82,7 +82,7 @@ func (r *Reader) Verify(ctx context.Context, report func(store.Problem)) error {
 // Holdings returns the backup's signed notes, and the state that no checkpoint has.
 func (r *Reader) Holdings(context.Context) (recovery.Holdings, error) {
 	origin := r.folder.contents.Origin
-	held := recovery.Holdings{KeyLists: origin.KeyLists, Checkpoint: origin.Checkpoint, Mirrors: origin.Mirrors, Earlier: r.folder.contents.Earlier}
+	held := recovery.Holdings{KeyLists: origin.KeyLists, Checkpoint: origin.Checkpoint, Mirrors: origin.Mirrors, Earlier: r.folder.contents.Earlier, Fleet: origin.Fleet}
 	for _, root := range r.store.Versions() {
 		held.Roots = append(held.Roots, root.Note)
 	}

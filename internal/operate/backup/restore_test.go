@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/operate/recovery"
 	"github.com/harborline/slipway/internal/operate/recovery/plan"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -297,4 +298,36 @@ func rotIndex(t *testing.T, dir string, id object.ID) string {
 	}
 	t.Fatal("the index lacks the object")
 	return ""
+}
+
+func TestUnlistingsAndTheFleetsRecordsComeBack(t *testing.T) {
+	for role, contact := range map[credential.Role]string{credential.Admin: "ops@example.org", credential.Auditor: ""} {
+		simulate(t, 1, func(t *testing.T, r *rig) {
+			version := r.Publish(files{"index": "1"})
+			for _, name := range []string{"oslo", "bergen"} {
+				report := fleet.Report{Version: 1, Profile: fleet.Profile{Sponsor: "Uni", Contact: "ops@example.org"}, Running: time.Hour, Sent: 1000, Leaving: true}
+				must(r.Client(r.Grant(credential.Mirror, name)).CheckIn(t.Context(), report))
+			}
+			if err := r.Admin.SetListing(t.Context(), control.Listing{Names: []string{"oslo"}, Unlisted: true}); err != nil {
+				t.Fatal(err)
+			}
+			if role != credential.Admin {
+				r.options.Origin = r.Client(r.Grant(role, "backups"))
+			}
+			r.update(version)
+			r.restore("silent-mirrors")
+			time.Sleep(2 * time.Minute) // for which a new leader waits for mirrors before it calls them silent
+
+			var view fleet.View
+			if err := r.Leader().Reader().Fleet(t.Context(), &view); err != nil || len(view.Everyone()) != 2 {
+				t.Fatalf("the fleet is %+v, %v", view, err)
+			}
+			records := must(r.Admin.Records(t.Context()))
+			for _, m := range view.Everyone() {
+				if want := (fleet.Profile{Sponsor: "Uni", Contact: contact}); (m.Unlisted != "") != (m.Name == "oslo") || m.Sent != 1000 || records[m.Name].Profile != want {
+					t.Errorf("from the %s's backup: %+v, and %+v", role, m, records[m.Name])
+				}
+			}
+		})
+	}
 }

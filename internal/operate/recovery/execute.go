@@ -64,6 +64,9 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 	if err := r.servers.refuseIfMoved(ctx); err != nil {
 		return Report{}, err
 	}
+	if err := r.folder.AddFleetRecords(r.servers.fleet); err != nil {
+		return Report{}, fmt.Errorf("save the fleet's records: %w", err)
+	}
 	earlier := r.readUnreported(e.Log)
 	noteLosses := func(head uint64) error { return r.saveUnreported(earlier, r.describe(p, lost, head)) }
 	head, err := r.commit(ctx, e, p, trees, noteLosses)

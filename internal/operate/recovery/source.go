@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
@@ -27,6 +28,7 @@ type Holdings struct {
 	Unmirrored *state.Unmirrored
 	// Earlier has its last copies of those parts of Unmirrored whose trees it lacks.
 	Earlier state.Unmirrored
+	Fleet   fleet.Records
 }
 
 // read adds what a source holds.
@@ -49,6 +51,7 @@ func (s *survey) read(ctx context.Context, source Source) error {
 	}
 	account.Unmirrored, account.Earlier = held.Unmirrored, held.Earlier
 	s.rootless = append(s.rootless, held.Rootless...)
+	s.fleet.Merge(held.Fleet)
 	s.addAccount(account)
 	// A list that a retired key has signed is done without.
 	if list, err := s.chain.Through(uint64(len(held.KeyLists))).OpenMirrors(held.Mirrors); err == nil {

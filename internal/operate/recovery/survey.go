@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/origin/consensus"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -57,6 +58,8 @@ type survey struct {
 	// rootless are the versions that a source lists, and has no root of.
 	rootless []uint64
 	accounts map[accountID]plan.Account
+	// fleet has the backups' records of the mirrors.
+	fleet fleet.Records
 }
 
 // A server is an origin node or a mirror, and what it has said.
@@ -99,7 +102,7 @@ func (r *run) newSurvey() (*survey, error) {
 	s := &survey{
 		self: r.node.Address(), origins: config.Repo{Origins: r.origins()}.OriginURLs(), nodes: nodes, Choices: r.Choices, chain: r.folder.Board.Chain(),
 		servers: map[string]*server{}, roots: map[uint64][]trust.SignedRoot{}, accounts: map[accountID]plan.Account{},
-		listedBy: map[uint64]rootSource{}, downloads: make(chan struct{}, checkpointsAtOnce),
+		listedBy: map[uint64]rootSource{}, downloads: make(chan struct{}, checkpointsAtOnce), fleet: fleet.Records{},
 	}
 	s.addNodes(r.origins()...)
 	for _, url := range r.Mirrors {

@@ -143,6 +143,14 @@ func (all Records) Merge(other Records) {
 	}
 }
 
+// DropContacts makes the records fit for someone who may not see those.
+func (all Records) DropContacts() {
+	for name, rec := range all {
+		rec.Contact = ""
+		all[name] = rec
+	}
+}
+
 // Records returns a copy of the register's.
 func (r *Register) Records() Records {
 	r.mu.Lock()

@@ -89,6 +89,35 @@ func (t *grantTable) UnlistedMirrors() map[string]bool {
 	return t.namesWhere(func(g grant) bool { return g.Unlisted })
 }
 
+// unlistedKeys returns [Unmirrored.Unlisted].
+func (t *grantTable) unlistedKeys() (hashes []string) {
+	add := func(g control.Grant) {
+		if g.Unlisted {
+			hashes = append(hashes, checkpoint.HashKey(g.Key).String())
+		}
+	}
+	for _, g := range t.Grants {
+		add(g.Grant)
+	}
+	for _, g := range t.Suspended {
+		add(g)
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// restoreUnlisted unlists those keys, and no others.
+func (t *grantTable) restoreUnlisted(hashes []string) {
+	named := func(key string) bool { return slices.Contains(hashes, checkpoint.HashKey(key).String()) }
+	for key, g := range t.Grants {
+		g.Unlisted = g.Role == credential.Mirror && named(key)
+		t.Grants[key] = g
+	}
+	for i, g := range t.Suspended {
+		t.Suspended[i].Unlisted = g.Role == credential.Mirror && named(g.Key)
+	}
+}
+
 // Caches returns the names of the mirrors' keys that caches use.
 func (t *grantTable) Caches() map[string]bool {
 	return t.namesWhere(func(g grant) bool { return g.Cache })

@@ -119,6 +119,7 @@ func (s *State) recover(r Recover, now time.Time) error {
 		s.restoreTagOnly(r.Checkpoint.Tags, r.Certain, now)
 	}
 	s.restoreGrants(r.Grants, r.Resumable, now)
+	s.restoreUnlisted(r.Unmirrored.Unlisted)
 	s.endJobKeys()
 	s.Record.addFoundGrants(r.Recorded.Grants, r.Grants, now)
 	s.Record.addFoundOrders(r.Recorded.Orders, s.takedowns.Orders, now)

@@ -6,13 +6,17 @@ import "github.com/harborline/slipway/internal/store/refs"
 type Unmirrored struct {
 	Record Record `json:"record,omitzero"`
 	Stages Stages `json:"stages,omitzero"`
+	// Unlisted are the hashes of the keys that the admin has unlisted, sorted.
+	Unlisted []string `json:"unlisted,omitempty"`
 }
 
 // UnmirroredKinds are the kinds of its refs, as an operator knows them.
 var UnmirroredKinds = map[refs.Kind]string{refs.Record: "the audit log", refs.Stage: "the stages"}
 
 // Unmirrored returns that part. Later commands leave it alone.
-func (s *State) Unmirrored() Unmirrored { return Unmirrored{Record: s.RecordSoFar(), Stages: s.Staged} }
+func (s *State) Unmirrored() Unmirrored {
+	return Unmirrored{Record: s.RecordSoFar(), Stages: s.Staged, Unlisted: s.unlistedKeys()}
+}
 
 func (s *State) restoreUnmirrored(u Unmirrored) {
 	s.Record = u.Record

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/store/refs"
 )
 
@@ -30,6 +31,8 @@ type Inventory struct {
 	// Unmirrored is the state that no checkpoint has, and Refs are the trees that it needs.
 	Unmirrored json.RawMessage `json:"unmirrored"`
 	Refs       []refs.Ref      `json:"refs"`
+	// Fleet has the fleet's records. An auditor gets them without the contacts.
+	Fleet fleet.Records `json:"fleet,omitempty"`
 }
 
 // maxInventory is several times what the most key lists and revisions that an origin may have come to.

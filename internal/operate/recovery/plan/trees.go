@@ -103,6 +103,7 @@ func (d *decision) chooseUnmirrored() []Question {
 	if from.Position == d.log.Position {
 		p.Recorded.Head = p.Certain
 	}
+	p.Unmirrored.Unlisted = from.Unmirrored.Unlisted
 	p.UnmirroredBehind = newest.After(from.Position) || p.Content.Version > from.head()
 	return slices.Concat(d.keepRecord(from), d.keepOtherRecords(from), d.mergeStages(from, newest))
 }
