@@ -262,6 +262,10 @@ A checkpoint waited up to 1 s to share its version's sync, but was served at onc
 Versions, and relays' passing on of checkpoints, wait for nothing new. To save each checkpoint before adopting it would have put a sync into every hop.
 `TestAMirrorSaysOfATagOnlyWhatItHasSaved` and `TestATagIsSavedWithoutWaitingForAVersion` each failed before the fix.
 
+Reading that code showed a second user of unsaved checkpoints. `revoke` and `takedown` wait until a mirror has the act, and took `GET /checkpoint` as proof. With a mirror whose disk refused the write for a minute, the
+revocation counted as mirrored at once. They now ask for `/checkpoint?saved`. To make the plain path wait was the first idea, but the origin reads it to learn that it has lost history, and there an unsaved checkpoint is
+just as good evidence. A new path would have made `revoke` fail in a fleet of 0.7.0 mirrors; those ignore the query, and keep their window of a second. The test is `TestARevocationCountsAsMirroredOnlyOnceItIsSaved`.
+
 **Seed 41.** A revert of two package lists waited 6.8 s, while over 20 versions landed. It ended in a conflict that arose only near the end, so until then it was being overtaken. The origin logs nothing about turns,
 so a build that timed each step ran seeds 8101 to 8103. Two reverts of large texts took over 3 s to judge. One then spent 3.1 s in a turn of 0.1 s.
 A revert searches its texts for the names of deleted files, and did so afresh whenever a version that deleted something overtook it. It now reads them once.

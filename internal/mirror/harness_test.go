@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -177,8 +178,9 @@ func start(t *testing.T, c Config, sources ...string) *running {
 	return run(t, m)
 }
 
-func run(t *testing.T, m *Mirror) *running {
-	listener := testcluster.Network.Listen()
+func run(t *testing.T, m *Mirror) *running { return runOn(t, m, testcluster.Network.Listen()) }
+
+func runOn(t *testing.T, m *Mirror, listener net.Listener) *running {
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- m.Serve(ctx, listener) }()

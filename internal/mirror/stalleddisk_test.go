@@ -9,7 +9,9 @@ import (
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -93,5 +95,29 @@ func TestAMirrorSaysOfATagOnlyWhatItHasSaved(t *testing.T) {
 		r.expect("/v/unsaved/tiny", http.StatusServiceUnavailable, nil)
 		r.expect("/v/release/tiny", http.StatusGone, nil)
 		r.expect("/v/1/tiny", http.StatusOK, nil)
+	})
+}
+
+func TestARevocationCountsAsMirroredOnlyOnceItIsSaved(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		ctx, listener, config := in.t.Context(), testcluster.Network.Listen(), in.settings("only")
+		config.Advertise = URL("http://" + listener.Addr().String())
+		in.Grant(credential.Publisher, "leaked")
+		m := must(Open(config, logTo(in.t)))
+		disk := &failingMetaStore{Store: m.store}
+		m.board = must(bulletin.Open(disk, m.board.Chain()))
+		m.checkpoints = newCheckpointFetcher(m.board, m.sources.origins)
+		r := runOn(in.t, m, listener)
+		r.await(1)
+		eventually(in.t, "the mirror to be listed", func() bool { return r.lists("only") })
+
+		disk.until.Store(time.Now().Add(time.Minute).UnixNano())
+		check(in.t, in.Admin.Revoke(ctx, "leaked"))
+		if name, listed := in.Admin.AwaitMirrored(ctx, 10*time.Second); name != "" || !listed {
+			in.t.Errorf("before the disk took it, the revocation was on %q (listed: %t)", name, listed)
+		}
+		if name, _ := in.Admin.AwaitMirrored(ctx, 2*time.Minute); name != "only" {
+			in.t.Errorf("after the disk took it, the revocation was on %q", name)
+		}
 	})
 }

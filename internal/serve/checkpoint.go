@@ -9,7 +9,10 @@ import (
 
 var errNoCheckpoint = refusal{http.StatusNotFound, "this server has no such checkpoint"}
 
-func (n *noteHandler) checkpointNote(w *reply, _ *http.Request, _ string) error {
+func (n *noteHandler) checkpointNote(w *reply, r *http.Request, _ string) error {
+	if r.URL.Query().Has("saved") {
+		return sendCheckpointNote(w, n.board.SavedCheckpoint())
+	}
 	return sendCheckpointNote(w, n.board.State().Checkpoint)
 }
 

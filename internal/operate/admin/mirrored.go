@@ -20,7 +20,7 @@ const (
 	mirroredPoll = 100 * time.Millisecond
 )
 
-// AwaitMirrored waits until a listed mirror has the origin's checkpoint, so that what the admin has
+// AwaitMirrored waits until a listed mirror has saved the origin's checkpoint, so that what the admin has
 // just done would outlast the origin's disks. It returns that mirror's name, or none after wait.
 // listed says that there was a mirror to wait for.
 func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name string, listed bool) {
@@ -86,9 +86,9 @@ func (a *Admin) readNews(ctx context.Context, node *wire.Client) (originNews, er
 	return originNews{chain, head.Checkpoint, list.Mirrors}, err
 }
 
-// hasCheckpoint reports whether a mirror shows the checkpoint at a position, or a later one.
+// hasCheckpoint reports whether a mirror has saved the checkpoint at a position, or a later one.
 func hasCheckpoint(ctx context.Context, mirror *wire.Client, chain *trust.Chain, at checkpoint.Position) bool {
-	note, err := mirror.CheckpointNote(ctx)
+	note, err := mirror.SavedCheckpointNote(ctx)
 	if err != nil {
 		return false
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"net/url"
 	"strconv"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
@@ -28,6 +29,11 @@ func (c *Client) CheckpointNote(ctx context.Context) ([]byte, error) {
 	return c.document(ctx, PathCheckpointNote)
 }
 
+// SavedCheckpointNote is CheckpointNote for the last one that is on the server's disk.
+func (c *Client) SavedCheckpointNote(ctx context.Context) ([]byte, error) {
+	return c.documentWithin(ctx, request{path: PathCheckpointNote, query: url.Values{"saved": {""}}}, MaxDocument)
+}
+
 // DisplacedNote is CheckpointNote for [PathDisplacedNote].
 func (c *Client) DisplacedNote(ctx context.Context) ([]byte, error) {
 	return c.document(ctx, PathDisplacedNote)
@@ -36,7 +42,7 @@ func (c *Client) DisplacedNote(ctx context.Context) ([]byte, error) {
 // Checkpoint returns the server's checkpoint, verified as by [checkpoint.Open]. If that continues
 // held, which may be nil, only the changes are sent. A server with none gives fail.ErrNotFound.
 func (c *Client) Checkpoint(ctx context.Context, chain *trust.Chain, held *checkpoint.Checkpoint) (*checkpoint.Checkpoint, error) {
-	data, err := c.documentWithin(ctx, PathCheckpoint+strconv.FormatUint(held.Position().Seq, 10), checkpoint.MaxSize)
+	data, err := c.documentWithin(ctx, request{path: PathCheckpoint + strconv.FormatUint(held.Position().Seq, 10)}, checkpoint.MaxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +55,7 @@ func (c *Client) Checkpoint(ctx context.Context, chain *trust.Chain, held *check
 
 // Displaced is Checkpoint for [PathDisplaced].
 func (c *Client) Displaced(ctx context.Context, chain *trust.Chain) (*checkpoint.Checkpoint, error) {
-	data, err := c.documentWithin(ctx, PathDisplaced, checkpoint.MaxSize)
+	data, err := c.documentWithin(ctx, request{path: PathDisplaced}, checkpoint.MaxSize)
 	if err != nil {
 		return nil, err
 	}

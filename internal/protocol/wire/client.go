@@ -232,11 +232,11 @@ func readRecords(r *bufio.Reader, limit int, each func(object.Record) error) err
 }
 
 func (c *Client) document(ctx context.Context, path string) ([]byte, error) {
-	return c.documentWithin(ctx, path, MaxDocument)
+	return c.documentWithin(ctx, request{path: path}, MaxDocument)
 }
 
-func (c *Client) documentWithin(ctx context.Context, path string, limit int) (doc []byte, err error) {
-	err = c.do(ctx, request{path: path}, func(body io.Reader) (err error) {
+func (c *Client) documentWithin(ctx context.Context, req request, limit int) (doc []byte, err error) {
+	err = c.do(ctx, req, func(body io.Reader) (err error) {
 		doc, err = io.ReadAll(io.LimitReader(body, int64(limit)+1))
 		if len(doc) > limit {
 			return errors.New("the document is too long")

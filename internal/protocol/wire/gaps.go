@@ -40,7 +40,7 @@ func (g Gaps) Skip(version uint64) uint64 {
 
 // Gaps returns the server's, or none if it doesn't tell. They only save time.
 func (c *Client) Gaps(ctx context.Context) (gaps Gaps) {
-	data, err := c.documentWithin(ctx, PathGaps, maxGapsBytes)
+	data, err := c.documentWithin(ctx, request{path: PathGaps}, maxGapsBytes)
 	if err != nil || json.Unmarshal(data, &gaps) != nil {
 		return nil
 	}

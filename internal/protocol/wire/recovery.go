@@ -25,7 +25,7 @@ func (c *Client) Fence(ctx context.Context, keyList []byte) error {
 // RootsBefore returns the notes at [PathRootsBefore], unverified.
 func (c *Client) RootsBefore(ctx context.Context, version uint64) (notes [][]byte, _ error) {
 	const limit = 2 << 20
-	data, err := c.documentWithin(ctx, PathRootsBefore+strconv.FormatUint(version, 10), limit)
+	data, err := c.documentWithin(ctx, request{path: PathRootsBefore + strconv.FormatUint(version, 10)}, limit)
 	if err != nil {
 		return nil, err
 	}

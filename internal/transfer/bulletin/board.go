@@ -94,7 +94,8 @@ type Board struct {
 	noted     trust.SignedTakedowns // the orders as their note has them
 	admin     ed25519.PublicKey     // see [Board.KeepWarrantedOrders]
 
-	syncing sync.Mutex // held while a checkpoint is made durable
+	syncing sync.Mutex                            // held while a checkpoint is made durable
+	durable atomic.Pointer[checkpoint.Checkpoint] // not in the State, since no watcher should wake for it
 
 	withdrawing sync.Mutex      // held while orders are saved
 	withdrawn   trust.Takedowns // the orders that the store has

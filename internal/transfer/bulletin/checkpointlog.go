@@ -171,6 +171,7 @@ func (b *Board) saveCheckpoint() error {
 	if err := errors.Join(b.saved.write(b, true), b.store.SyncMeta()); err != nil {
 		return fmt.Errorf("save the checkpoint: %w", err)
 	}
+	b.durable.Store(c)
 	if !slices.Equal(b.State().savedTags, c.Tags()) {
 		b.update(func(s *State) bool {
 			s.savedTags = c.Tags()
@@ -179,6 +180,9 @@ func (b *Board) saveCheckpoint() error {
 	}
 	return nil
 }
+
+// SavedCheckpoint returns the last checkpoint to become durable, or nil.
+func (b *Board) SavedCheckpoint() *checkpoint.Checkpoint { return b.durable.Load() }
 
 // HasSaved reports whether a restart would leave a tag as it is.
 func (s *State) HasSaved(tag checkpoint.Tag) bool {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
@@ -53,6 +52,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 		return nil, err
 	}
 	b.state.Store(&State{Chain: chain, Checkpoint: b.saved.held, Displaced: b.saved.displaced(), savedTags: b.saved.held.Tags(), Changed: b.changed})
+	b.durable.Store(b.saved.held)
 	if err := b.loadTakedowns(); err != nil {
 		return nil, err
 	}
@@ -166,9 +166,8 @@ func (b *Board) Run(ctx context.Context) error {
 // saveCheckpoints makes each new checkpoint durable, until ctx ends. One that changes
 // a tag doesn't wait for its version, since readers wait for it.
 func (b *Board) saveCheckpoints(ctx context.Context) {
-	var durable *checkpoint.Checkpoint
 	for {
-		s, err := b.Wait(ctx, func(s *State) bool { return s.Checkpoint != durable })
+		s, err := b.Wait(ctx, func(s *State) bool { return s.Checkpoint != b.SavedCheckpoint() })
 		if err != nil {
 			return
 		}
@@ -176,9 +175,7 @@ func (b *Board) saveCheckpoints(ctx context.Context) {
 		waiting, cancel := context.WithTimeout(ctx, commitWait)
 		_, _ = b.Wait(waiting, func(s *State) bool { return s.Whole >= head || !slices.Equal(s.savedTags, s.Checkpoint.Tags()) })
 		cancel()
-		if b.saveCheckpoint() == nil {
-			durable = s.Checkpoint
-		} else if !delay.For(ctx, commitWait) {
+		if b.saveCheckpoint() != nil && !delay.For(ctx, commitWait) {
 			return
 		}
 	}
