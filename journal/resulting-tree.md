@@ -66,9 +66,13 @@ That first rule let a wrong publish through: a new repository's index with none 
 The last two are limits. The sound publish and the mistaken one send the same bytes to the same head, and neither format has a field that tells them apart. Any rule refuses both or neither.
 To demand a `.slipwaypartial` would stop pipelines that work today, to catch a mistake that breaks no client: none could install those packages before, either. Once the folder is there, or the suite has a `Release`, every new name is checked.
 
+## Every form
+
+At first only the quickest form was read. apt prefers xz, so a stale `Packages.xz` could land beside a sound `Packages.gz`. Now each is read.
+
 ## What is left
 
-- Only the quickest form of an index is read, and only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.
+- Only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.
 - After `--allow-missing` has broken a name, later indexes may keep it. Release 0.7.0 refused one that was made from an earlier base.
 - A dry run doesn't upload its indexes, so it passes them.
 - A suite that was deleted or taken down before the upgrade has no remembered date.

@@ -33,10 +33,10 @@ const PartialFile = ".slipwaypartial"
 // ByHashFolder has copies of indexes, which clients ask for only by hash. aptly keeps symlinks of its own there.
 const ByHashFolder = "by-hash"
 
-// Compressions are the extensions of the forms that can be read, quickest first.
+// Compressions are the extensions of the usual forms, quickest first.
 var Compressions = []string{".zst", ".gz", ".xz", ".bz2"}
 
-// unreadCompressions are those that apt or pacman accept, and Slipway can't decompress.
+// unreadCompressions are the others that apt or pacman accept, which check-indexes can't decompress.
 var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
 
 // HasUnreadCompression goes by a name's extension.

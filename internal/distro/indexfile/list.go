@@ -20,10 +20,10 @@ var errTooMany = errors.New("it names too many files")
 // A List is a parsed index, as the origin keeps it: about 120 bytes a package. It never changes.
 type List struct {
 	Info
-	// Primary is the name of a Repomd's list of packages.
-	Primary string
-	parts   []*part
-	bytes   int
+	// Primaries are the names of a Repomd's list of packages, and of its form in zchunk. Either may be "".
+	Primaries [2]string
+	parts     []*part
+	bytes     int
 }
 
 // A Record is what a [List] keeps of a [File].
@@ -138,7 +138,9 @@ func ReadList(format Format, plain io.Reader, earlier *List) (*List, error) {
 	var err error
 	list.Info, err = Parse(format, plain, func(file *File) {
 		if file.Primary {
-			list.Primary = string(file.Name)
+			list.Primaries[0] = string(file.Name)
+		} else if file.Zchunk {
+			list.Primaries[1] = string(file.Name)
 		}
 		if all.bytes > maxListBytes {
 			return
@@ -162,7 +164,7 @@ func (l *List) Bytes() int { return l.bytes }
 
 // Digest is the same for lists that name the same files, whatever their text and its order. It holds only within one process.
 func (l *List) Digest() uint64 {
-	digest := maphash.String(seed, l.Primary) + maphash.Comparable(seed, l.Recognized)
+	digest := maphash.Comparable(seed, l.Primaries) + maphash.Comparable(seed, l.Recognized)
 	for _, p := range l.parts {
 		digest += p.digest
 	}

@@ -2,12 +2,16 @@ package indexfile
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"slices"
 	"strings"
 
+	"github.com/ulikunitz/xz/lzma"
+
 	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/format/delta/xz"
 )
 
 // maxPlain bounds what one file may decompress to. The largest real indexes have a tenth of it.
@@ -15,17 +19,19 @@ const maxPlain = 8 << 30
 
 var (
 	// ErrCompression is that of a form which clients may be able to read, but Slipway can't.
-	ErrCompression = errors.New("only gzip, bzip2, zstd and xz with its usual filter can be decompressed")
+	ErrCompression = errors.New("only gzip, bzip2, zstd, lz4, lzma, zchunk and xz with its usual filter can be decompressed")
 	errTooLarge    = errors.New("it has over 8 GiB")
 )
 
-// unreadMagics begin lz4, lzma, lzip, lzop, lrzip and compress.
-var unreadMagics = []string{"\x04\x22\x4d\x18", "\x5d\x00\x00", "LZIP", "\x89LZO", "LRZI", "\x1f\x9d"}
+const lzmaMagic = "\x5d\x00\x00"
+
+// otherMagics begin what package decompress doesn't read. The last four are those of lzip, lzop, lrzip and compress, which nothing here reads.
+var otherMagics = []string{lz4Magic, lzmaMagic, zchunkMagic, "LZIP", "\x89LZO", "LRZI", "\x1f\x9d"}
 
 // IsCompressed goes by a file's first bytes.
 func IsCompressed(start []byte) bool {
 	_, known := decompress.CodecOf(start)
-	return known || slices.ContainsFunc(unreadMagics, func(magic string) bool { return strings.HasPrefix(string(start[:min(len(start), 4)]), magic) })
+	return known || slices.ContainsFunc(otherMagics, func(magic string) bool { return bytes.HasPrefix(start, []byte(magic)) })
 }
 
 // A Plain is a file's decompressed bytes. The origin reads what any publisher sends, so their number and the decoder's memory are bounded.
@@ -44,9 +50,15 @@ func Open(content io.Reader) *Plain {
 	start, _ := raw.Peek(len(decompress.XzMagic)) // the first read meets any error again
 	switch codec, known := decompress.CodecOf(start); {
 	case string(start) == decompress.XzMagic:
-		p.from, p.Err = openXZ(raw, &p.left)
+		p.from = xz.NewReader(raw)
 	case known:
 		p.from, p.Err = codec.Open(raw)
+	case strings.HasPrefix(string(start), lz4Magic):
+		p.from = &lz4Reader{in: raw}
+	case strings.HasPrefix(string(start), lzmaMagic):
+		p.from, p.Err = lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(raw)
+	case strings.HasPrefix(string(start), zchunkMagic):
+		p.from, p.Err = openZchunk(raw)
 	case IsCompressed(start):
 		p.Err = ErrCompression
 	default:
@@ -65,6 +77,9 @@ func (p *Plain) Read(buffer []byte) (int, error) {
 	n, err := p.from.Read(buffer)
 	if p.left -= int64(n); p.left < 0 {
 		err = errTooLarge
+	}
+	if errors.Is(err, xz.ErrFilter) {
+		err = ErrCompression
 	}
 	if p.ended = err == io.EOF; !p.ended {
 		p.Err = err

@@ -34,14 +34,14 @@ type File struct {
 	Size int64
 	// Sums has, in hex, each hash that the package manager would check.
 	Sums [algorithms][]byte
-	// Primary marks a Repomd's list of packages.
-	Primary bool
+	// Primary marks a Repomd's list of packages, and Zchunk the form of it that dnf prefers.
+	Primary, Zchunk bool
 	// Signed says that pacman will ask for the package's detached signature.
 	Signed bool
 }
 
 func (f *File) reset() {
-	f.Name, f.Size, f.Primary, f.Signed = f.Name[:0], UnknownSize, false, false
+	f.Name, f.Size, f.Primary, f.Zchunk, f.Signed = f.Name[:0], UnknownSize, false, false, false
 	for i := range f.Sums {
 		f.Sums[i] = f.Sums[i][:0]
 	}

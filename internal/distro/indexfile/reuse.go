@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 
+	"github.com/harborline/slipway/internal/format/delta/xz"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -67,6 +68,27 @@ func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte
 	list.Recognized = list.Recognized || acrossChunks.Recognized
 	list.bytes += seams.bytes
 	return list, nil
+}
+
+// ReadBlocks is ReadChunks for a list in xz that has been cut into small blocks. It fails for any other, which ReadList must then read.
+func ReadBlocks(file io.Reader, earlier *List) (*List, error) {
+	var last *xz.Block
+	ids := func(yield func(object.ID, error) bool) {
+		var size int64
+		for block, err := range xz.Blocks(file) {
+			if err != nil {
+				yield(object.ID{}, err)
+				return
+			}
+			if last, size = block, size+int64(block.Size); size > maxPlain {
+				err = errTooLarge
+			}
+			if !yield(object.Sum(block.Packed), err) {
+				return
+			}
+		}
+	}
+	return ReadChunks(ids, func(object.ID) ([]byte, error) { return last.Text() }, earlier)
 }
 
 // readChunk returns a part with no tail if the chunk has no end of a stanza.

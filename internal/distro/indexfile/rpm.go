@@ -124,7 +124,8 @@ func (p *rpmParser) take(piece []byte, visit func(*File)) (closed bool) {
 	switch name := tagName(piece); {
 	case string(name) == p.element:
 		p.file.reset()
-		p.file.Primary = string(tagOf(piece).attribute("type")) == "primary"
+		kind := tagOf(piece).attribute("type")
+		p.file.Primary, p.file.Zchunk = string(kind) == "primary", string(kind) == "primary_zck"
 		p.inElement, p.elsewhere = true, false
 	case !p.inElement:
 	case string(name) == "location":

@@ -57,7 +57,7 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "conda", base: "n/a=", meanwhile: "-n/a", send: `n/repodata.json={"packages":{"a":{}}}`, want: `names "n/a"`},
 		{name: "unreadable", base: base, send: "r/Packages.xz=\xfd7zXZ\x00", want: `"r/Packages.xz" can't be read`},
 		{name: "unreadable already", base: pool + "r/Packages.xz=\xfd7zXZ\x00", send: "-r/pool/a.deb", want: "-r/pool/a.deb"},
-		{name: "lz4 too", base: pool, send: "r/Packages=Filename:pool/a.deb r/Packages.lz4=\x04\x22\x4d\x18", want: "+r/Packages +r/Packages.lz4"},
+		{name: "lzip too", base: pool, send: "r/Packages=Filename:pool/a.deb r/Packages.lz=LZIP", want: "+r/Packages +r/Packages.lz"},
 		{name: "only the names", send: "Packages.gz=a Release=b a.db=c b.db=\x1f\x8b\x08 repodata.json=[] repodata/repomd.xml=e",
 			want: "+Packages.gz +Release +a.db +b.db +repodata +repodata/repomd.xml +repodata.json"},
 	})

@@ -1,9 +1,13 @@
 package indexguard
 
 import (
+	"context"
+	"path"
 	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/harborline/slipway/internal/distro/indexfile"
 )
 
 // A share bounds the large files that one request reads at once.
@@ -45,4 +49,28 @@ func (s share) readForms(index *index, read func(form) (*parsed, error)) (distin
 		}
 	}
 	return distinct
+}
+
+// formLists are those of an index's forms that were still in memory.
+type formLists []readForm
+
+func (v view) listsAt(ctx context.Context, at place) (lists formLists) {
+	index := v.byPlace[at]
+	if index == nil {
+		return nil
+	}
+	for _, f := range index.forms {
+		if list, found := v.knownList(index.format, f); found && list.Recognized && !v.isWithdrawn(ctx, f.Item) {
+			lists = append(lists, readForm{form: f, list: list})
+		}
+	}
+	return lists
+}
+
+// of returns the one that a form's next version shares most with, or nil.
+func (l formLists) of(next form) *indexfile.List {
+	if len(l) == 0 {
+		return nil
+	}
+	return l[max(slices.IndexFunc(l, func(f readForm) bool { return path.Ext(f.readAt) == path.Ext(next.readAt) }), 0)].list.List
 }

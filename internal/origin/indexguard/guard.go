@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/keylock"
@@ -24,7 +23,7 @@ import (
 // The caches' sizes. What falls out of them is read again.
 const (
 	keptCatalogs  = 16
-	keptMeanings  = 1 << 16
+	keptKeys      = 1 << 16
 	keptListBytes = 192 << 20 // two million packages
 	keptNameBytes = 96 << 20  // seven million
 )
@@ -48,9 +47,9 @@ type Guard struct {
 	latest   atomic.Pointer[catalog]
 	warmed   *catalog
 
-	meanings *cache[content, meaning]
-	lists    *cache[meaning, *parsed]
-	names    *cache[meaning, summary]
+	keys  *cache[content, listKey]
+	lists *cache[listKey, *parsed]
+	names *cache[meaning, summary]
 
 	surveying *semaphore.Weighted
 	parsing   keylock.Set[content]
@@ -62,8 +61,8 @@ func New() *Guard {
 	return &Guard{
 		warmed:    &catalog{layout: &layout{}},
 		catalogs:  newCache[object.ID](keptCatalogs, func(*catalog) int { return 1 }),
-		meanings:  newCache[content](keptMeanings, func(meaning) int { return 1 }),
-		lists:     newCache[meaning](keptListBytes, func(p *parsed) int { return entryBytes + p.Bytes() }),
+		keys:      newCache[content](keptKeys, func(listKey) int { return 1 }),
+		lists:     newCache[listKey](keptListBytes, func(p *parsed) int { return entryBytes + p.Bytes() }),
 		names:     newCache[meaning](keptNameBytes, func(s summary) int { return entryBytes + 8*cap(s.names) }),
 		surveying: semaphore.NewWeighted(1),
 		parsers:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) + 1)),
@@ -206,9 +205,9 @@ func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
 	earlier := view{g, source, g.warmed}
 	g.warmed = v.catalog
 	for _, index := range v.indexes {
-		last := earlier.listAt(ctx, index.place)
+		last := earlier.listsAt(ctx, index.place)
 		for _, f := range index.needed() {
-			_, _ = v.summarizeForm(ctx, index.format, f, last) // a request that needs it meets the same error
+			_, _ = v.summarizeForm(ctx, index.format, f, last.of(f)) // a request that needs it meets the same error
 		}
 	}
 	return ctx.Err()
@@ -222,18 +221,4 @@ func (g *Guard) surveyAgain(ctx context.Context, source Source, root object.ID) 
 		g.latest.Store(v.catalog)
 	}
 	return v, err
-}
-
-// listAt returns the list in a place, if that is still in memory.
-func (v view) listAt(ctx context.Context, at place) *indexfile.List {
-	index := v.byPlace[at]
-	if index == nil {
-		return nil
-	}
-	for _, f := range index.forms {
-		if list, found := v.knownList(index.format, f); found && list.Recognized && !v.isWithdrawn(ctx, f.Item) {
-			return list.List
-		}
-	}
-	return nil
 }

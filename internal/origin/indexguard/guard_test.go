@@ -8,12 +8,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/delta/xz"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/testutil/testindex"
@@ -174,6 +176,34 @@ func TestFormsThatAgreeAreKeptOnceAndOneThatDiffersIsJudged(t *testing.T) {
 	}
 	differing := withForms(agreeing, edited, bytes.Replace(edited, []byte("/lib400."), []byte("/gone."), 1))
 	if err := m.check(t, guard, agreeing, differing); !strings.Contains(fmt.Sprint(err), `"Packages.xz" names "pool/main/gone.deb"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALargeListInXZIsJudgedWholeOrByItsBlocks(t *testing.T) {
+	t.Parallel()
+	noise := fmt.Sprintf("Description: %x\n", testindex.Noise(1, 40_000))
+	many := testindex.XZ([]byte("Filename: pool/a\n" + noise + "\n"))
+	last := testindex.XZ([]byte("Filename: pool/b\n"))
+	for byBlocks, file := range map[bool][]byte{
+		true:  append(bytes.Repeat(many, 30), last...),
+		false: slices.Concat(many, testindex.XZ(append(testindex.Noise(1, xz.MaxBlock), "\n\n"...)), last),
+	} {
+		m, guard := newMemory(), New()
+		root := m.set(t, object.ID{}, "pool/a", m.file(""))
+		err := m.check(t, guard, root, m.set(t, root, "Packages.xz", m.file(string(file))))
+		if kept := guard.lists.values.Keys(); !strings.Contains(fmt.Sprint(err), `names "pool/b"`) || kept[0].byBlocks != byBlocks {
+			t.Errorf("got %v, and the lists %v", err, kept)
+		}
+	}
+}
+
+func TestTheFormThatDnfPrefersIsJudged(t *testing.T) {
+	m := newMemory()
+	root := m.set(t, object.ID{}, "repodata/1", m.file("<m/>"))
+	root = m.set(t, root, "repodata/2", m.file(`<m><package><location href="a.rpm"/></package></m>`))
+	repomd := `<repomd><data type="primary"><location href="repodata/1"/></data><data type="primary_zck"><location href="repodata/2"/></data></repomd>`
+	if err := m.check(t, New(), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))); !strings.Contains(fmt.Sprint(err), `"repodata/2" names "a.rpm"`) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -118,7 +118,7 @@ func (v view) layOut(ctx context.Context) (*layout, error) {
 			index.forms[i].hasOthers = len(index.forms) > 1
 		}
 		if index.format == indexfile.Repomd {
-			if err := v.addPrimary(ctx, l, index); err != nil {
+			if err := v.addPrimaries(ctx, l, index); err != nil {
 				return nil, err
 			}
 		}
@@ -141,20 +141,26 @@ func (l *layout) add(at place, f form) {
 	}
 }
 
-// addPrimary adds the list that a repomd.xml names. Older ones may lie beside it, and count for nothing.
-func (v view) addPrimary(ctx context.Context, l *layout, repomd *index) error {
+// addPrimaries adds the forms of the list that a repomd.xml names. Older ones may lie beside them, and count for nothing.
+func (v view) addPrimaries(ctx context.Context, l *layout, repomd *index) error {
 	said, err := v.summarize(ctx, repomd)
 	if _, unavailable := errors.AsType[*UnavailableError](err); unavailable {
 		l.incomplete, err = true, nil
 	}
-	if err != nil || said.primary == "" {
-		return err
+	for _, primary := range said.primaries {
+		if err == nil && primary != "" {
+			err = v.addPrimary(ctx, l, repomd, primary)
+		}
 	}
-	l.primaryNames = append(l.primaryNames, indexfile.FileName(said.primary))
-	for folder := range strings.SplitSeq(path.Dir(said.primary), "/") {
+	return err
+}
+
+func (v view) addPrimary(ctx context.Context, l *layout, repomd *index, primary string) error {
+	l.primaryNames = append(l.primaryNames, indexfile.FileName(primary))
+	for folder := range strings.SplitSeq(path.Dir(primary), "/") {
 		l.primaryNames = append(l.primaryNames, indexfile.FolderName(folder))
 	}
-	name := path.Join(repomd.base, said.primary)
+	name := path.Join(repomd.base, primary)
 	file, err := resolve(ctx, v.tree(), name)
 	if file.Kind == manifest.File {
 		l.add(place{scope{format: indexfile.Primary, base: repomd.base}, repomd.stem}, form{readAt: name, Item: *detach(file)})

@@ -26,7 +26,7 @@ func (s *Step) CheckNames(ctx context.Context) error {
 	for _, whole := range s.after.indexes {
 		fresh, kept := s.split(whole)
 		if fresh != nil {
-			earlier := s.before.listAt(ctx, fresh.place) // before new lists push it out of memory
+			earlier := s.before.listsAt(ctx, fresh.place) // before new lists push it out of memory
 			checks = append(checks, func() error { return s.checkFresh(ctx, fresh, earlier, cores) })
 		}
 		if kept != nil && s.mayMatterTo(kept) {
@@ -42,10 +42,10 @@ func (s *Step) ReadNew(ctx context.Context) error {
 	cores := newShare()
 	for _, whole := range s.after.indexes {
 		if fresh, _ := s.split(whole); fresh != nil {
-			earlier := s.before.listAt(ctx, fresh.place)
+			earlier := s.before.listsAt(ctx, fresh.place)
 			reads = append(reads, func() error {
 				cores.readForms(fresh, func(f form) (*parsed, error) { // whoever needs one meets the same error
-					_, err := s.after.summarizeForm(ctx, fresh.format, f, earlier)
+					_, err := s.after.summarizeForm(ctx, fresh.format, f, earlier.of(f))
 					return nil, err
 				})
 				return ctx.Err()
@@ -122,12 +122,12 @@ func (s *Step) takesFrom(folder string) bool {
 	return slices.ContainsFunc(s.changes.lostPackages, func(dir string) bool { return folder == "." || manifest.Within(dir, folder) })
 }
 
-func (s *Step) checkFresh(ctx context.Context, index *index, earlier *indexfile.List, cores share) error {
+func (s *Step) checkFresh(ctx context.Context, index *index, earlier formLists, cores share) error {
 	forms := cores.readForms(index, func(f form) (*parsed, error) {
 		if err := s.after.mayRead(ctx, f); err != nil && !s.after.isWithdrawn(ctx, f.Item) {
 			return nil, err
 		}
-		return s.after.read(ctx, index.format, f, earlier)
+		return s.after.read(ctx, index.format, f, earlier.of(f))
 	})
 	hasRead := slices.ContainsFunc(forms, func(f readForm) bool { return f.err != nil || (f.list.Recognized && f.list.unreadable == nil) })
 	for _, f := range forms {
@@ -135,7 +135,7 @@ func (s *Step) checkFresh(ctx context.Context, index *index, earlier *indexfile.
 			continue
 		}
 		if f.err == nil {
-			f.err = s.checkFreshList(ctx, index, f.form, f.list, earlier)
+			f.err = s.checkFreshList(ctx, index, f.form, f.list, earlier.of(f.form))
 		}
 		if err := s.excuse(f.err, index, true); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/delta/xz"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -37,14 +38,20 @@ type meaning struct {
 type parsed struct {
 	*indexfile.List
 	unreadable error
-	meaning    meaning
+	listKey
+}
+
+// A listKey tells apart the lists that only an xz file's next version can build on, block by block.
+type listKey struct {
+	meaning  meaning
+	byBlocks bool
 }
 
 // A summary is the little that is needed to tell whether a change can matter to an index.
 type summary struct {
 	recognized bool
 	names      indexfile.Names
-	primary    string
+	primaries  [2]string
 }
 
 // isWithdrawn looks again before it says so, since a catalog doesn't follow stamps.
@@ -78,15 +85,15 @@ func (v view) summarizeForm(ctx context.Context, format indexfile.Format, f form
 }
 
 func (g *Guard) knownSummary(format indexfile.Format, f form) (summary, bool) {
-	if m, found := g.meanings.get(contentOf(format, f.Entry)); found {
-		return g.names.get(m)
+	if key, found := g.keys.get(contentOf(format, f.Entry)); found {
+		return g.names.get(key.meaning)
 	}
 	return summary{}, false
 }
 
 func (g *Guard) knownList(format indexfile.Format, f form) (*parsed, bool) {
-	if m, found := g.meanings.get(contentOf(format, f.Entry)); found {
-		return g.lists.get(m)
+	if key, found := g.keys.get(contentOf(format, f.Entry)); found {
+		return g.lists.get(key)
 	}
 	return nil, false
 }
@@ -94,7 +101,7 @@ func (g *Guard) knownList(format indexfile.Format, f form) (*parsed, bool) {
 func (g *Guard) remember(list *parsed) summary {
 	s, found := g.names.get(list.meaning)
 	if !found {
-		s = summary{list.Recognized, list.Names(), list.Primary}
+		s = summary{list.Recognized, list.Names(), list.Primaries}
 		g.names.add(list.meaning, s)
 	}
 	return s
@@ -136,9 +143,9 @@ func (v view) read(ctx context.Context, format indexfile.Format, f form, earlier
 	default:
 		list.meaning.digest = list.Digest()
 	}
-	v.lists.add(list.meaning, list)
+	v.lists.add(list.listKey, list)
 	v.remember(list)
-	v.meanings.add(key, list.meaning)
+	v.keys.add(key, list.listKey)
 	return list, nil
 }
 
@@ -147,7 +154,7 @@ type fileReader struct {
 	chunks iter.Seq2[manifest.Chunk, error]
 	get    func(manifest.Chunk) ([]byte, error)
 	next   func() (manifest.Chunk, error, bool)
-	stop   func()
+	end    func()
 	rest   []byte
 	err    error // the store's
 }
@@ -161,8 +168,16 @@ func (s Source) open(ctx context.Context, file manifest.Entry) *fileReader {
 		r.err = cmp.Or(r.err, err)
 		return data, err
 	}
-	r.next, r.stop = iter.Pull2(r.chunks)
+	r.next, r.end = iter.Pull2(r.chunks)
 	return r
+}
+
+func (r *fileReader) stop() { r.end() }
+
+func (r *fileReader) rewind() {
+	r.end()
+	r.next, r.end = iter.Pull2(r.chunks)
+	r.rest = nil
 }
 
 // Open returns a file's content. The caller must call stop.
@@ -191,9 +206,17 @@ func (r *fileReader) parse(format indexfile.Format, f form, earlier *indexfile.L
 	const magicBytes = 8
 	raw := bufio.NewReader(r)
 	start, _ := raw.Peek(magicBytes) // the next read meets any error again
+	isPlain := !indexfile.IsCompressed(start)
+	if format == indexfile.AptList && f.Size > xz.MaxBlock && xz.IsXZ(start) {
+		if list, err := indexfile.ReadBlocks(raw, earlier); err == nil {
+			return &parsed{List: list, listKey: listKey{byBlocks: true}}
+		}
+		r.rewind()
+		raw.Reset(r)
+	}
 	var list *indexfile.List
 	var err, undecoded error
-	if format == indexfile.AptList && !f.hasOthers && !indexfile.IsCompressed(start) {
+	if format == indexfile.AptList && isPlain && !f.hasOthers {
 		list, err = r.parseChunks(earlier)
 	} else {
 		plain := indexfile.Open(raw)

@@ -48,9 +48,6 @@ func (c *coder) flush() []byte {
 
 func (c *coder) overran() bool { return c.read > len(c.data) }
 
-// isExact reports whether encoding what has been decoded would give the same bytes.
-func (c *coder) isExact() bool { return c.read == len(c.data) && c.code == 0 && c.data[0] == 0 }
-
 func (c *coder) shift() {
 	c.span <<= 8
 	if c.decoding {
@@ -123,13 +120,10 @@ func (c *coder) tree(chances []chance, value uint32) uint32 {
 	return node - uint32(len(chances))
 }
 
-// reversedTree codes so many bits, lowest first.
-func (c *coder) reversedTree(chances []chance, count int, value uint32) (coded uint32) {
+// reversedTree encodes so many bits, lowest first.
+func (c *coder) reversedTree(chances []chance, count int, value uint32) {
 	node := uint32(1)
 	for i := range count {
-		bit := c.bit(&chances[node], value>>i&1)
-		node = node<<1 | bit
-		coded |= bit << i
+		node = node<<1 | c.bit(&chances[node], value>>i&1)
 	}
-	return coded
 }

@@ -75,6 +75,9 @@ type container struct {
 	offset     int
 	checkSize  int
 	dictionary int // of the block, or 0 before the first
+
+	filtered bool // the block has a filter besides LZMA2
+	trailing bool // the file has more than its streams
 }
 
 func newContainer(file io.Reader) container {
@@ -102,14 +105,7 @@ func (f *container) takeSize() int { return 1 + int(binary.BigEndian.Uint16(f.ta
 // next returns a chunk, and its packed or stored bytes, which are only lent.
 func (f *container) next() (c chunk, data []byte, _ error) {
 	if f.offset == 0 {
-		header := f.take(12)
-		if f.err == nil && !IsXZ(header) {
-			return c, nil, unfit("it isn't xz")
-		}
-		if check := int(header[7] & 15); check > 0 {
-			f.checkSize = 4 << ((check - 1) / 3)
-		}
-		c.framing = bytes.Clone(header)
+		f.beginStream(&c)
 	}
 	for c.control == controlEnd {
 		if f.dictionary == 0 {
@@ -118,7 +114,8 @@ func (f *container) next() (c chunk, data []byte, _ error) {
 			}
 		}
 		if c.control = f.take(1)[0]; c.control == controlEnd {
-			c.framing = append(append(c.framing, controlEnd), f.take(-f.offset&3+f.checkSize)...)
+			c.framing = append(c.framing, controlEnd)
+			f.frame(&c, -f.offset&3+f.checkSize)
 			f.dictionary = 0
 		}
 	}
@@ -137,31 +134,81 @@ func (f *container) next() (c chunk, data []byte, _ error) {
 	}
 	data = f.take(packed)
 	if f.err == nil && !c.isValid() {
-		f.err = unfit("a chunk's header is wrong")
+		f.err = unfit("an xz chunk's header is wrong")
 	}
 	return c, data, f.err
 }
 
+// frame is take for bytes that go in a chunk's framing.
+func (f *container) frame(c *chunk, count int) []byte {
+	b := f.take(count)
+	if c.framing = append(c.framing, b...); f.err == nil && len(c.framing) > maxFraming {
+		f.err = unfit("too much of it is no xz block's text")
+	}
+	return b
+}
+
+// frameNumber reads one of an index's numbers.
+func (f *container) frameNumber(c *chunk) (n uint64) {
+	for shift, b := 0, byte(0x80); b >= 0x80; shift += 7 {
+		b = f.frame(c, 1)[0]
+		n |= uint64(b&0x7f) << shift
+	}
+	return n
+}
+
+func (f *container) beginStream(c *chunk) {
+	header := f.frame(c, 12)
+	if f.err == nil && !IsXZ(header) {
+		f.err = unfit("it isn't xz")
+	}
+	if f.checkSize = 0; header[7]&15 > 0 {
+		f.checkSize = 4 << ((header[7]&15 - 1) / 3)
+	}
+}
+
 // beginBlock adds a block's header to a chunk's framing, or else all the rest of the file.
 func (f *container) beginBlock(c *chunk) (found bool, _ error) {
-	words := f.take(1)[0]
-	c.framing = append(c.framing, words)
-	var rest []byte
-	if words > 0 {
-		rest = f.take(4*int(words) + 3)
-		f.dictionary = dictionaryOf(rest)
-	} else if f.err == nil {
-		rest, f.err = io.ReadAll(io.LimitReader(f.in, maxFraming))
+	for f.err == nil {
+		if words := f.frame(c, 1)[0]; words > 0 {
+			f.dictionary, f.filtered = dictionaryOf(f.frame(c, 4*int(words)+3))
+			return true, f.err
+		}
+		if !f.endStream(c) {
+			break
+		}
+		f.beginStream(c)
 	}
-	c.framing = append(c.framing, rest...)
-	if f.err == nil && len(c.framing) > maxFraming {
-		f.err = unfit("too much of it is no block's text")
+	return false, f.err
+}
+
+// endStream reads a stream's index, footer and padding, and reports whether another stream follows. If not, it reads all the rest.
+func (f *container) endStream(c *chunk) (more bool) {
+	const checksumAndFooter = 16
+	for left := 2 * f.frameNumber(c); left > 0 && f.err == nil; left-- {
+		f.frameNumber(c)
 	}
-	return words > 0, f.err
+	if footer := f.frame(c, -f.offset&3+checksumAndFooter); f.err == nil && !bytes.HasSuffix(footer, []byte("YZ")) {
+		f.err = unfit("an xz stream has no footer")
+	}
+	for f.err == nil {
+		switch next, err := f.in.Peek(len(magic)); {
+		case IsXZ(next) && f.offset&3 == 0:
+			return true
+		case err != nil && !errors.Is(err, io.EOF):
+			f.err = err
+		case len(next) == 0:
+			return false
+		default:
+			f.trailing = f.frame(c, 1)[0] != 0 || f.trailing
+		}
+	}
+	return false
 }
 
 // dictionaryOf reads a block's header, from its flags on. The last filter is LZMA2, and its one property is that size.
-func dictionaryOf(header []byte) int {
+func dictionaryOf(header []byte) (size int, filtered bool) {
+	const lzma2 = 0x21
 	flags, fields := header[0], bytes.NewBuffer(header[1:])
 	number := func() uint64 {
 		n, _ := binary.ReadUvarint(fields) // a wrong size only limits the distances
@@ -172,21 +219,43 @@ func dictionaryOf(header []byte) int {
 	}
 	var property byte
 	for range 1 + flags&3 {
-		number()
+		filtered = number() != lzma2 || filtered
 		if properties := fields.Next(int(number() & 0xff)); len(properties) > 0 {
 			property = properties[0]
 		}
 	}
 	property = min(property, 36) // which is past any limit, and fits an int
-	return (2 | int(property&1)) << (property/2 + 11)
+	return (2 | int(property&1)) << (property/2 + 11), filtered
+}
+
+// An unpacker turns chunks into text.
+type unpacker struct {
+	lzma  lzma
+	input input
+	text  text
+}
+
+// unpack adds a chunk's text, and its tokens unless those are nil. It may drop the text before keep.
+func (u *unpacker) unpack(c *chunk, data []byte, keep int, tokens *[]token) error {
+	place := u.text.end()
+	u.lzma.begin(c, place)
+	u.text.reserve(c.size, min(keep, place-u.lzma.size-1))
+	if c.isPacked() {
+		copy(u.input[:], data)
+		return u.lzma.decode(&u.input, len(data), &u.text, c.size, tokens)
+	}
+	u.text.bytes = append(u.text.bytes, data...)
+	for i := 0; tokens != nil && i < len(data); i++ {
+		*tokens = append(*tokens, literal(data[i]))
+	}
+	return nil
 }
 
 // A reader unpacks a file, as far ahead of its user as that asks.
 type reader struct {
 	container
+	unpacker
 	budget *budget
-	lzma   lzma
-	text   text
 	ended  bool
 
 	// The user takes from the front of these, and needs the text from keep on.
@@ -220,39 +289,12 @@ func (r *reader) readChunk() error {
 		r.chunks = append(r.chunks, c)
 	}
 	r.ended = c.control == controlEnd
-	place := r.text.end()
-	r.lzma.begin(&c, place)
-	r.text.reserve(c.size, min(r.keep, place-r.lzma.size-1))
 	if len(r.tokens) < cap(r.spare)/2 {
 		r.tokens = append(r.spare[:0], r.tokens...)
 	}
-	defer func() {
-		if cap(r.tokens) > cap(r.spare) {
-			r.spare = r.tokens
-		}
-	}()
-	if c.isPacked() {
-		return r.unpack(data, place+c.size)
+	err = r.unpack(&c, data, r.keep, &r.tokens)
+	if cap(r.tokens) > cap(r.spare) {
+		r.spare = r.tokens
 	}
-	r.text.bytes = append(r.text.bytes, data...)
-	for _, value := range data {
-		r.tokens = append(r.tokens, literal(value))
-	}
-	return nil
-}
-
-func (r *reader) unpack(data []byte, end int) error {
-	decoder := newDecoder(data)
-	for place := r.text.end(); place < end; place = r.text.end() {
-		t := r.lzma.code(&decoder, &r.text, token{})
-		if !r.lzma.allows(t, place, end) || decoder.overran() {
-			return unfit("a chunk is wrong")
-		}
-		r.text.add(t)
-		r.tokens = append(r.tokens, t)
-	}
-	if !decoder.isExact() {
-		return unfit("a chunk doesn't end as the range coder would end it")
-	}
-	return nil
+	return err
 }

@@ -109,54 +109,62 @@ func (z *lzma) begin(c *chunk, place int) {
 	}
 }
 
-// code codes the token at the end of a text. The caller checks that the history allows it.
-func (z *lzma) code(c *coder, text *text, t token) token {
-	phase := (text.end() - z.start) & z.posMask
-	state := z.state
-	if !c.flag(&z.isMatch[state][phase], t.form != formLiteral) {
-		z.state = int("\x00\x00\x00\x00\x01\x02\x03\x04\x05\x06\x04\x05"[state])
-		return literal(z.codeLiteral(c, text, state >= afterMatch, t.value))
-	}
-	next := func(afterLiteral, otherwise int) {
-		if z.state = otherwise; state < afterMatch {
-			z.state = afterLiteral
-		}
-	}
-	if !c.flag(&z.isRepeat[state], t.form != formMatch) {
-		next(7, 10)
-		t.form, t.length = formMatch, z.matchLengths.code(c, phase, t.length)
-		t.distance = z.codeDistance(c, t.length, t.distance)
-		z.add(t)
-		return t
-	}
+// stateAfter returns the state that a token leads to.
+func stateAfter(state int, t token) int {
+	next := "\x08\x08\x08\x08\x08\x08\x08\x0b\x0b\x0b\x0b\x0b"
 	switch {
-	case !c.flag(&z.pastFirst[state], t.form > formRepeat):
-		if !c.flag(&z.isLong[state][phase], t.length > 1) {
-			next(9, 11)
-			return token{form: formRepeat, length: 1, distance: z.recent[0]}
-		}
-		t.form = formRepeat
-	case !c.flag(&z.pastSecond[state], t.form > formRepeat+1):
-		t.form = formRepeat + 1
-	default:
-		t.form = formRepeat + 2 + form(c.bit(&z.pastThird[state], bitOf(t.form > formRepeat+2)))
+	case t.form == formLiteral:
+		next = "\x00\x00\x00\x00\x01\x02\x03\x04\x05\x06\x04\x05"
+	case t.form == formMatch:
+		next = "\x07\x07\x07\x07\x07\x07\x07\x0a\x0a\x0a\x0a\x0a"
+	case t.length == 1:
+		next = "\x09\x09\x09\x09\x09\x09\x09\x0b\x0b\x0b\x0b\x0b"
 	}
-	next(8, 11)
-	t.length, t.distance = z.repeatLengths.code(c, phase, t.length), z.recent[t.form-formRepeat]
-	z.add(t)
-	return t
+	return int(next[state])
 }
 
-// codeLiteral has the byte that a match just before would have given next as a context, while the bits agree.
-func (z *lzma) codeLiteral(c *coder, text *text, followsMatch bool, value byte) byte {
-	place := text.end() - z.start
-	context := (place & z.literalMask) << z.contextBits
-	if place > 0 {
-		context += int(text.back(1)) >> (8 - z.contextBits)
+// literalChances takes a place in the dictionary, and the byte before it.
+func (z *lzma) literalChances(place int, previous byte) *[0x300]chance {
+	return &z.literals[(place&z.literalMask<<8|int(previous))>>((8-z.contextBits)&15)]
+}
+
+// encode writes the token at the end of a text. The caller checks that the history allows it.
+func (z *lzma) encode(c *coder, text *text, t token) {
+	phase := (text.end() - z.start) & z.posMask
+	state := z.state
+	z.state = stateAfter(state, t)
+	switch {
+	case !c.flag(&z.isMatch[state][phase], t.form != formLiteral):
+		z.encodeLiteral(c, text, state >= afterMatch, t.value)
+	case !c.flag(&z.isRepeat[state], t.form != formMatch):
+		z.matchLengths.encode(c, phase, t.length)
+		z.encodeDistance(c, t.length, t.distance)
+	case !c.flag(&z.pastFirst[state], t.form > formRepeat):
+		if c.flag(&z.isLong[state][phase], t.length > 1) {
+			z.repeatLengths.encode(c, phase, t.length)
+		}
+	default:
+		if c.flag(&z.pastSecond[state], t.form > formRepeat+1) {
+			c.flag(&z.pastThird[state], t.form > formRepeat+2)
+		}
+		z.repeatLengths.encode(c, phase, t.length)
 	}
-	chances := &z.literals[context]
+	if t.form >= formRepeat { // whatever distance a recipe gives it
+		t.distance = z.recent[t.form-formRepeat]
+	}
+	z.add(t)
+}
+
+// encodeLiteral has the byte that a match just before would have given next as a context, while the bits agree.
+func (z *lzma) encodeLiteral(c *coder, text *text, followsMatch bool, value byte) {
+	var previous byte
+	if text.end() > z.start {
+		previous = text.back(1)
+	}
+	chances := z.literalChances(text.end()-z.start, previous)
 	if !followsMatch {
-		return byte(c.tree(chances[:0x100], uint32(value)))
+		c.tree(chances[:0x100], uint32(value))
+		return
 	}
 	other := uint32(text.back(z.recent[0]))
 	node, agreeing := uint32(1), uint32(0x100)
@@ -166,17 +174,16 @@ func (z *lzma) codeLiteral(c *coder, text *text, followsMatch bool, value byte) 
 		node = node<<1 | bit
 		agreeing &^= other ^ bit<<8
 	}
-	return byte(node)
 }
 
-func (l *lengths) code(c *coder, phase int, length uint16) uint16 {
+func (l *lengths) encode(c *coder, phase int, length uint16) {
 	switch n := uint32(length); {
 	case !c.flag(&l.pastShort, n >= 10):
-		return uint16(2 + c.tree(l.short[phase][:], n-2))
+		c.tree(l.short[phase][:], n-2)
 	case !c.flag(&l.pastMiddle, n >= 18):
-		return uint16(10 + c.tree(l.middle[phase][:], n-10))
+		c.tree(l.middle[phase][:], n-10)
 	default:
-		return uint16(18 + c.tree(l.long[:], n-18))
+		c.tree(l.long[:], n-18)
 	}
 }
 
@@ -198,13 +205,14 @@ func slotRange(slot uint32) (least uint32, count int) {
 	return (2 | slot&1) << count, count
 }
 
-func (z *lzma) codeDistance(c *coder, length uint16, distance uint32) uint32 {
+func (z *lzma) encodeDistance(c *coder, length uint16, distance uint32) {
 	n := distance - 1
 	slot := c.tree(z.slots[min(length-2, 3)][:], slotOf(n))
 	least, count := slotRange(slot)
 	if slot < 14 {
-		return 1 + least + c.reversedTree(z.lowBits[least-slot:], count, n-least)
+		c.reversedTree(z.lowBits[least-slot:], count, n-least)
+		return
 	}
-	high := c.plain(count-4, (n-least)>>4)
-	return 1 + least + high<<4 + c.reversedTree(z.lastBits[:], 4, n)
+	c.plain(count-4, (n-least)>>4)
+	c.reversedTree(z.lastBits[:], 4, n)
 }

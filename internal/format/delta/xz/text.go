@@ -29,15 +29,29 @@ func (t *text) reserve(count, keep int) {
 	t.bytes, t.start = append(t.bytes[:0], kept...), keep
 }
 
+// add needs room to have been reserved.
 func (t *text) add(next token) {
 	if next.form == formLiteral {
 		t.bytes = append(t.bytes, next.value)
 		return
 	}
-	from := len(t.bytes) - int(next.distance)
-	for end := len(t.bytes) + int(next.length); len(t.bytes) < end; {
-		t.bytes = append(t.bytes, t.bytes[from:min(len(t.bytes), from+end-len(t.bytes))]...)
+	at := len(t.bytes)
+	t.bytes = t.bytes[:at+int(next.length)]
+	repeatBytes(t.bytes, at, next)
+}
+
+// repeatBytes writes a match's text at a place, and returns its end. It may change the bytes after that.
+func repeatBytes(text []byte, at int, match token) (end int) {
+	const word = 16
+	from, end := at-int(match.distance), at+int(match.length)
+	if match.length <= word && match.distance >= word && at+word <= len(text) {
+		*(*[word]byte)(text[at:]) = [word]byte(text[from:])
+		return end
 	}
+	for at < end {
+		at += copy(text[at:end], text[from:at])
+	}
+	return end
 }
 
 func commonPrefix(a, b []byte) (n int) {

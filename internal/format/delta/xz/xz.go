@@ -1,4 +1,4 @@
-// Package xz describes an xz file by an older one, so that its exact bytes can be made again with no
+// Package xz unpacks xz files. It also describes one by an older one, so that its exact bytes can be made again with no
 // compressor's search. docs/reference/formats/patches.md has the outline, and journal/xz-patches.md the reasons.
 //
 // Given LZMA's tokens there is one way to write them. But its coding adapts from the start of a block to the end,
@@ -9,7 +9,6 @@ package xz
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 )
 
@@ -22,7 +21,11 @@ const chunkCost = 1 << 10
 // ErrUnfit is a file that can't be rebuilt within the limits, or a wrong recipe.
 var ErrUnfit = errors.New("no xz patch fits")
 
-func unfit(why string) error { return fmt.Errorf("%w: %s", ErrUnfit, why) }
+// An unfit is an [ErrUnfit] that gives its reason.
+type unfit string
+
+func (u unfit) Error() string        { return string(u) }
+func (u unfit) Is(target error) bool { return target == ErrUnfit }
 
 // IsXZ reports whether a file begins as one of xz.
 func IsXZ(start []byte) bool { return bytes.HasPrefix(start, []byte(magic)) }
@@ -110,7 +113,7 @@ func Rebuild(older io.Reader, r Recipe, newer io.Writer) error {
 				return err
 			}
 			if c.isPacked() {
-				z.code(&encoder, text, t)
+				z.encode(&encoder, text, t)
 			}
 			text.add(t)
 		}

@@ -27,35 +27,39 @@ func roundTrip(t *testing.T, older, newer []byte) (Recipe, error) {
 	return r, nil
 }
 
-func TestTheStockCompressorsFilesAreRebuilt(t *testing.T) {
+var stockFlags = map[string][]string{
+	"default":            {"-6"},
+	"fastest":            {"-0"},
+	"blocks":             {"-2", "-T2", "--block-size=400KiB", "--check=sha256"},
+	"a small dictionary": {"--lzma2=dict=4KiB,lc=1,lp=3,pb=4", "--check=none"},
+	"a filter":           {"--x86", "--lzma2=preset=1", "--check=crc32"},
+}
+
+func compress(t *testing.T, text []byte, flags ...string) []byte {
 	if _, err := exec.LookPath("xz"); err != nil {
 		testhost.Lacks(t, "needs xz")
 	}
-	// The noise is stored, and the zeros make the longest matches and the largest chunks.
-	around := func(text []byte) []byte {
-		return slices.Concat(text[:len(text)/2], testindex.Noise(1, 150_000), make([]byte, 2200<<10), text[len(text)/2:])
+	cmd := exec.CommandContext(t.Context(), "xz", flags...)
+	cmd.Stdin = bytes.NewReader(text)
+	file, err := cmd.Output()
+	if err != nil {
+		t.Fatal(err)
 	}
-	older, newer := around(testindex.Text(1, 3000)), around(testindex.Text(1, 3000, 3, 700, 2500))
-	for name, flags := range map[string][]string{
-		"default":            {"-6"},
-		"fastest":            {"-0"},
-		"blocks":             {"-2", "-T2", "--block-size=400KiB", "--check=sha256"},
-		"a small dictionary": {"--lzma2=dict=4KiB,lc=1,lp=3,pb=4", "--check=none"},
-		"a filter":           {"--x86", "--lzma2=preset=1", "--check=crc32"},
-	} {
+	return file
+}
+
+// varied adds noise, which is stored, and zeros, which make the longest matches and the largest chunks.
+func varied(text []byte) []byte {
+	return slices.Concat(text[:len(text)/2], testindex.Noise(1, 150_000), make([]byte, 2200<<10), text[len(text)/2:])
+}
+
+func TestTheStockCompressorsFilesAreRebuilt(t *testing.T) {
+	older, newer := varied(testindex.Text(1, 3000)), varied(testindex.Text(1, 3000, 3, 700, 2500))
+	for name, flags := range stockFlags {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			compress := func(text []byte) []byte {
-				cmd := exec.CommandContext(t.Context(), "xz", flags...)
-				cmd.Stdin = bytes.NewReader(text)
-				file, err := cmd.Output()
-				if err != nil {
-					t.Fatal(err)
-				}
-				return file
-			}
-			file := compress(newer)
-			if r, err := roundTrip(t, compress(older), file); err != nil || len(r.Coded) > len(file)/6 {
+			file := compress(t, newer, flags...)
+			if r, err := roundTrip(t, compress(t, older, flags...), file); err != nil || len(r.Coded) > len(file)/6 {
 				t.Errorf("a recipe of %d bytes for a file of %d: %v", len(r.Coded), len(file), err)
 			}
 		})
@@ -93,15 +97,7 @@ func TestLimitsStopADescription(t *testing.T) {
 
 func TestMemoryFollowsTheDictionaryAndNotTheFile(t *testing.T) {
 	const size = 64 << 20
-	if _, err := exec.LookPath("xz"); err != nil {
-		testhost.Lacks(t, "needs xz")
-	}
-	cmd := exec.CommandContext(t.Context(), "xz", "-0")
-	cmd.Stdin = bytes.NewReader(make([]byte, size))
-	file, err := cmd.Output()
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := compress(t, make([]byte, size), "-0")
 	r, err := Describe(bytes.NewReader(file), bytes.NewReader(file), Limits{Text: 3 * size, Coded: 1 << 20})
 	if err != nil {
 		t.Fatal(err)

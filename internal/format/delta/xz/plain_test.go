@@ -1,0 +1,99 @@
+package xz
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	other "github.com/ulikunitz/xz"
+
+	"github.com/harborline/slipway/internal/testutil/testindex"
+)
+
+func textOfBlocks(file []byte) (text []byte, _ error) {
+	for block, err := range Blocks(bytes.NewReader(file)) {
+		var more []byte
+		if err == nil {
+			more, err = block.Text()
+		}
+		if err != nil {
+			return nil, err
+		}
+		text = append(text, more...)
+	}
+	return text, nil
+}
+
+func TestTheStockCompressorsFilesAreUnpacked(t *testing.T) {
+	text := varied(testindex.Text(1, 3000))
+	for name, flags := range stockFlags {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file, want, wantErr := compress(t, text, flags...), slices.Concat(text, text), error(nil)
+			file = slices.Concat(file, make([]byte, 8), testindex.XZ(nil), file)
+			if name == "a filter" {
+				want, wantErr = nil, ErrFilter
+			}
+			if got, err := io.ReadAll(NewReader(bytes.NewReader(file))); !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
+				t.Errorf("got %d bytes of %d: %v", len(got), len(want), err)
+			}
+			if got, err := textOfBlocks(file); !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
+				t.Errorf("its blocks gave %d bytes of %d: %v", len(got), len(want), err)
+			}
+		})
+	}
+}
+
+func TestOnlyAWholeFileIsUnpacked(t *testing.T) {
+	file := testindex.XZ(testindex.Text(1, 3))
+	wrong := [][]byte{append(slices.Clone(file), 1)}
+	for size := range file {
+		wrong = append(wrong, file[:size])
+	}
+	for _, w := range wrong {
+		if _, err := io.ReadAll(NewReader(bytes.NewReader(w))); !errors.Is(err, ErrUnfit) {
+			t.Errorf("%d bytes of %d gave %v", len(w), len(file), err)
+		}
+	}
+}
+
+func TestALargeBlockIsNotHeld(t *testing.T) {
+	for _, text := range [][]byte{testindex.Noise(1, MaxBlock), make([]byte, 8*MaxBlock+1)} {
+		if _, err := textOfBlocks(compress(t, text, "-0")); !errors.Is(err, ErrUnfit) {
+			t.Errorf("%d bytes gave %v", len(text), err)
+		}
+	}
+}
+
+// FuzzNewReader holds that any file gives the same text whole and by blocks, or none.
+func FuzzNewReader(f *testing.F) {
+	file := testindex.XZ(testindex.Text(1, 12))
+	f.Add(slices.Concat(file, file))
+	f.Add(testindex.XZ(testindex.Noise(1, 300)))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		whole, err := io.ReadAll(io.LimitReader(NewReader(bytes.NewReader(file)), MaxBlock))
+		if len(whole) == MaxBlock {
+			return
+		}
+		if inBlocks, blocksErr := textOfBlocks(file); (err == nil) != (blocksErr == nil) || (err == nil && !bytes.Equal(whole, inBlocks)) {
+			t.Fatalf("got %d bytes and %v, but by blocks %d and %v", len(whole), err, len(inBlocks), blocksErr)
+		}
+	})
+}
+
+// FuzzAnotherEncoder holds that a file from an independent encoder is unpacked to its text.
+func FuzzAnotherEncoder(f *testing.F) {
+	f.Add(testindex.Text(1, 12), uint16(700))
+	f.Fuzz(func(t *testing.T, text []byte, blockSize uint16) {
+		var file bytes.Buffer
+		w, _ := other.WriterConfig{DictCap: 1 << 12, BlockSize: 100 + int64(blockSize)}.NewWriter(&file) // the options are valid
+		if _, err := w.Write(text); errors.Join(err, w.Close()) != nil {
+			return
+		}
+		if got, err := io.ReadAll(NewReader(&file)); err != nil || !bytes.Equal(got, text) {
+			t.Fatalf("got %d bytes of %d: %v", len(got), len(text), err)
+		}
+	})
+}
