@@ -61,9 +61,11 @@ type Slots uint64
 // AllSlots has every shred.
 const AllSlots = ^Slots(0)
 
-// In reports whether a shred is in one of some slots. Each slot has its part of every group.
+// In reports whether a shred is in one of some slots. Each slot takes the groups in turn, and neighbouring
+// slots begin with different ones. So the groups fill alike, however far each slot's feeder has got.
 func (l Layout) In(slots Slots, index int) bool {
-	return slots>>((index/l.Groups+index%l.Groups)%64)&1 == 1
+	row, group := index/l.Groups, index%l.Groups
+	return slots>>((row-row%l.Groups+(row+group)%l.Groups)%64)&1 == 1
 }
 
 func (l Layout) dataAt() int { return indexSize + l.depth*hashSize }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -100,5 +101,41 @@ func TestEveryLayoutHoldsItsBytesWithinTheLimits(t *testing.T) {
 		if l.Groups*l.Needed*l.dataSize < size || l.ShredSize() > MaxSize || l.Needed+l.parity > 256 {
 			t.Fatalf("%d bytes have the layout %+v", size, l)
 		}
+	}
+}
+
+// Sixteen holders each send four slots in order, at paces of their own.
+func TestGroupsFillAlikeHoweverFarEachSlotHasGot(t *testing.T) {
+	const trials = 100
+	l, random := LayoutOf(10e6), rand.New(rand.NewPCG(1, 2))
+	taken := 0
+	for range trials {
+		arrives := make([]float64, l.Count())
+		for share := range slices.Chunk(random.Perm(64), 4) {
+			var slots Slots
+			for _, slot := range share {
+				slots |= 1 << slot
+			}
+			at, pause := 0.0, 1+random.Float64()/2
+			for i := range arrives {
+				if l.In(slots, i) {
+					at += pause
+					arrives[i] = at
+				}
+			}
+		}
+		groups := make([][]float64, l.Groups)
+		for i, at := range arrives {
+			groups[i%l.Groups] = append(groups[i%l.Groups], at)
+		}
+		var enough float64
+		for _, group := range groups {
+			slices.Sort(group)
+			enough = max(enough, group[l.Needed-1])
+		}
+		taken += len(slices.DeleteFunc(arrives, func(at float64) bool { return at > enough }))
+	}
+	if needed := l.Groups * l.Needed; taken/trials > needed*102/100 {
+		t.Errorf("it takes %d shreds to fill every group, where %d could", taken/trials, needed)
 	}
 }

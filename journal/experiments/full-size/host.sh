@@ -27,11 +27,17 @@ recall() { # the setup and program that `use` last chose
   node=$(grep -nx "$name" <<<"$origins" | cut -d: -f1)
 }
 start() { # PORT
-  local args
+  local args url mbit kind
   case $1 in
   7000) args=(origin --config "setups/$setup/origin-$((node - 1)).toml") ;;
   8000) args=(redirector $(printf -- '--peer %s ' $redirectors)) ;;
-  *) args=(mirror --advertise "http://$name:$1" --key "$work/$1.key" $(grep -q "//$name:$1 .* relay" mirrors.txt || echo --no-relay)) ;;
+  *)
+    read -r url mbit _ kind _ < <(grep "//$name:$1 " mirrors.txt)
+    args=(mirror --advertise "$url" --key "$work/$1.key")
+    [ "$kind" = relay ] || args+=(--no-relay)
+    # Slow mirrors share their host's downlink, and would pass for fast ones whenever their neighbours were idle.
+    ((mbit >= 100)) || args+=(--download-limit "${mbit}Mbit")
+    ;;
   esac
   SLIPWAY_KEY='' "$slipway" "${args[@]}" --data "$work/$1" --listen ":$1" >>"$root/trace/$1.log" 2>&1 </dev/null &
   echo $! >"$root/running/$1"
