@@ -281,6 +281,25 @@ func TestTheNearestFollowerSucceedsALostLeader(t *testing.T) {
 	})
 }
 
+// Each change would have one of them close hundreds of lanes, and the other open as many.
+func TestFollowersThatAreAboutAsFarDoNotTakeTurnsAsSuccessor(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		followers := otherNodes(c, leader)
+		first, other := followers[0], followers[1]
+		for _, delays := range [][2]time.Duration{{0, 100}, {62, 100}, {62, 58}} {
+			leader.DelayFrom(first, delays[0]*time.Millisecond)
+			leader.DelayFrom(other, delays[1]*time.Millisecond)
+			time.Sleep(30 * time.Second) // for the leader to notice
+		}
+		leader.Stop()
+		if c.Leader() != first {
+			t.Error("the successor changed for 4 ms")
+		}
+	})
+}
+
 // The follower's own requests would take a minute.
 func TestASmallPublishReachesAFarFollowerThoughItsPushIsStuck(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {

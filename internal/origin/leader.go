@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,7 @@ type leaderState struct {
 	preparer     *preparer
 	readAhead    *readAhead
 	placement    placement
+	successor    atomic.Uint64 // the last that was named
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.

@@ -49,7 +49,7 @@ func (l *leadership) serveSync(_ context.Context, _ control.Caller, holds []uint
 		Mirrors:   posted.MirrorsNote,
 		Uploads:   l.replica.leases.Largest(renewedUploads),
 		Retained:  rangesOf(view(l.replica, (*state.State).Roots)),
-		Successor: l.successor(),
+		Successor: l.successor(leader),
 		Stored:    l.replica.store.Stats().LiveBytes,
 		Stopped:   l.gateway.fence.Stopped(),
 	}, nil

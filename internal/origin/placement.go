@@ -108,11 +108,18 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 }
 
 // successor returns the nearest follower that keeps up, or 0. The publishers are most likely near this node, and so near that.
-func (l *leadership) successor() uint64 {
-	for _, m := range l.replicator.Followers() {
-		if m.Answering && !m.CatchingUp {
-			return m.ID
-		}
+// A far one stays until another is clearly nearer, since each new successor opens hundreds of lanes.
+func (l *leadership) successor(leader *leaderState) uint64 {
+	fit := slices.DeleteFunc(l.replicator.Followers(), func(m consensus.MemberStatus) bool { return !m.Answering || m.CatchingUp })
+	if len(fit) == 0 {
+		return 0
 	}
-	return 0
+	roundTrip := l.replica.peers.RoundTrips.To
+	nearest, last := fit[0].ID, leader.successor.Load()
+	lastIsFit := slices.ContainsFunc(fit, func(m consensus.MemberStatus) bool { return m.ID == last })
+	if lastIsFit && roundTrip(nearest) >= peer.Far && roundTrip(last) < roundTrip(nearest)+peer.Far {
+		return last
+	}
+	leader.successor.Store(nearest)
+	return nearest
 }

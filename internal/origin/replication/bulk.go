@@ -102,13 +102,12 @@ func (l *Leader) Push(ids []object.ID) {
 	l.Pusher.Push(ids)
 	for _, m := range l.chain() {
 		if route := l.bulkTo(m.ID); route != nil && route.waiting.Load() == 0 {
-			l.pushBulk(route, ids, nil)
+			l.pushBulk(route, ids, newDepartures())
 		}
 	}
 }
 
 // pushBulk sends objects over a follower's lanes, as far as there is room. It doesn't wait.
-// The departures may be nil.
 func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID, counted *departures) {
 	l.Go(func() { l.sendBulk(route.Context(), route, ids, counted) })
 }
@@ -116,11 +115,13 @@ func (l *Leader) pushBulk(route *bulkRoute, ids []object.ID, counted *departures
 func (l *Leader) sendBulk(ctx context.Context, route *bulkRoute, ids []object.ID, counted *departures) {
 	buffer := object.BorrowBuffer()
 	var records []object.Record
+	var skipped []object.ID
 	size := 0
 	for _, id := range ids {
-		record, err := l.Pusher.Store.Record(id, buffer[:])
+		record, err := l.Pusher.Store.Record(id, buffer[:]) // any takedown erases an upload's patch
 		if err != nil || route.waiting.Load() >= 2*maxBulk {
-			break // the follower's fetch gets the rest, or reports the failure
+			skipped = append(skipped, id)
+			continue
 		}
 		record.Data = slices.Clone(record.Data)
 		records = append(records, record)
@@ -128,36 +129,10 @@ func (l *Leader) sendBulk(ctx context.Context, route *bulkRoute, ids []object.ID
 		route.waiting.Add(int64(len(record.Data)))
 	}
 	buffer.Return()
+	counted.lose(skipped...)
 	l.MakeRoom(size)
-	route.SendRecords(ctx, records, counted.add)
+	for _, unsent := range route.SendRecords(ctx, records, counted.add) {
+		counted.lose(unsent.ID)
+	}
 	route.waiting.Add(-int64(size))
-}
-
-// departures counts the objects of one upload that have left on a follower's lanes.
-type departures struct {
-	count   atomic.Int64
-	changed chan struct{} // has room for one token
-}
-
-func (d *departures) add(count int) {
-	if d == nil {
-		return
-	}
-	d.count.Add(int64(count))
-	select {
-	case d.changed <- struct{}{}:
-	default:
-	}
-}
-
-// await reports whether so many have left before ctx ends.
-func (d *departures) await(ctx context.Context, count int) bool {
-	for d.count.Load() < int64(count) {
-		select {
-		case <-d.changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
 }

@@ -198,7 +198,7 @@ type window struct {
 	inFlight *semaphore.Weighted
 	owed     *semaphore.Weighted // those in flight, and those that wait for a turn or for the follower before
 	pushed   []object.ID         // of the batches that took the lanes; guarded by the forwarder's mu
-	departed departures          // of those, and of the tree's nodes
+	departed *departures         // of those, and of the tree's nodes
 	failed   atomic.Bool
 }
 
@@ -305,7 +305,7 @@ func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
 func (f *Forwarder) push() {
 	for follower, route := range f.pushTo {
 		f.window(follower).pushed = append(f.window(follower).pushed, f.unpushed.IDs...)
-		f.leader.pushBulk(route, f.unpushed.IDs, &f.window(follower).departed)
+		f.leader.pushBulk(route, f.unpushed.IDs, f.window(follower).departed)
 	}
 	f.unpushed = Batch{}
 }
@@ -362,14 +362,14 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
 	if hop.pushed {
 		request.Pushed = batch.IDs
 		request.PushedBytes = batch.Bytes
-		return f.send(hop.to, request)
+		return hop.window.departed.announce(f.sending, hop.to, request, f.send)
 	}
 	if err := hop.window.inFlight.Acquire(f.queueing, 1); err != nil {
 		return err
 	}
 	defer hop.window.inFlight.Release(1)
 	if !f.staged {
-		return f.send(hop.to, request)
+		return f.send(f.sending, hop.to, request)
 	}
 	shared := f.leader.stagedWindow(hop.to.ID)
 	if err := shared.Acquire(f.queueing, 1); err != nil {
@@ -377,16 +377,16 @@ func (f *Forwarder) sendHop(batch Batch, hop hop, request Request) (err error) {
 	}
 	defer shared.Release(1)
 	f.leader.Priority.Wait(f.queueing)
-	return f.send(hop.to, request)
+	return f.send(f.sending, hop.to, request)
 }
 
 // send returns once a follower has a batch.
-func (f *Forwarder) send(to consensus.Member, request Request) error {
+func (f *Forwarder) send(ctx context.Context, to consensus.Member, request Request) error {
 	if !f.staged {
-		return f.leader.send(f.sending, to, request)
+		return f.leader.send(ctx, to, request)
 	}
 	request.Staged = true
-	return f.leader.progressOf(to.ID).track(func() error { return f.leader.send(f.sending, to, request) })
+	return f.leader.progressOf(to.ID).track(func() error { return f.leader.send(ctx, to, request) })
 }
 
 func (l *Leader) progressOf(follower uint64) *progress {
@@ -406,8 +406,7 @@ func (f *Forwarder) window(follower uint64) *window {
 	if f.windows[follower] == nil {
 		// A batch takes two round trips: the request, and the fetch within it.
 		size := int64(2 * f.leader.roundTrip(follower).Seconds() * linkRate / BatchBytes)
-		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(min(max(size, minInFlight), maxInFlight)), owed: semaphore.NewWeighted(maxBacklog)}
-		f.windows[follower].departed.changed = make(chan struct{}, 1)
+		f.windows[follower] = &window{inFlight: semaphore.NewWeighted(min(max(size, minInFlight), maxInFlight)), owed: semaphore.NewWeighted(maxBacklog), departed: newDepartures()}
 	}
 	return f.windows[follower]
 }
@@ -464,7 +463,7 @@ func (f *Forwarder) sendTree(ctx context.Context, common Request, newNodes []obj
 			moment, cancel := context.WithTimeout(sending, chainWait+4*f.leader.roundTrip(m.ID))
 			f.awaitBatches(moment, m.ID)
 			cancel()
-			err := f.leader.send(sending, m, request)
+			err := departed.announce(sending, m, request, f.leader.send)
 			if err != nil {
 				failures <- err
 			}
@@ -490,7 +489,7 @@ func (f *Forwarder) size() (bytes, objects int) {
 func (f *Forwarder) pushedTo(follower uint64) ([]object.ID, *departures) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.window(follower).pushed, &f.window(follower).departed
+	return f.window(follower).pushed, f.window(follower).departed
 }
 
 // stopBatches returns the objects that are in no batch yet. The backlog gets a moment

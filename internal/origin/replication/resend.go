@@ -36,7 +36,7 @@ func (l *Leader) Resend(ctx context.Context, from control.Caller, ids []object.I
 	if route == nil { // this node wasn't the successor
 		route = l.openRoute(ctx, follower, leastLanes)
 	}
-	l.sendBulk(ctx, route, slices.DeleteFunc(ids, func(id object.ID) bool { return !l.Pusher.Store.Holds(id) }), nil)
+	l.sendBulk(ctx, route, slices.DeleteFunc(ids, func(id object.ID) bool { return !l.Pusher.Store.Holds(id) }), newDepartures())
 	return none, nil
 }
 
