@@ -18,8 +18,6 @@ const (
 	coldAfter = 500 * time.Millisecond
 	// keepOpenEvery is well within a server's patience with an idle connection.
 	keepOpenEvery = 45 * time.Second
-	// sparesAtOnce bounds the handshakes of lanes that nothing waits for. Hundreds together would hold up a new leader's first publishes.
-	sparesAtOnce = 16
 )
 
 var (
@@ -51,7 +49,7 @@ type Sender struct {
 	mu      sync.Mutex
 	lanes   int // open or opening
 	opening int
-	spares  int     // still to be opened for KeepOpen
+	spares  spares
 	idle    []*lane // the last used last
 	queue   []*blob // those with units that have yet to be sent, oldest first
 	backlog int     // those units
@@ -97,7 +95,7 @@ type flight struct {
 
 // NewSender returns a sender whose lanes close when ctx ends.
 func NewSender(ctx context.Context, maxLanes int, dial func(context.Context) (Conn, error)) *Sender {
-	s := &Sender{dial: dial, maxLanes: maxLanes}
+	s := &Sender{dial: dial, maxLanes: maxLanes, spares: spares{atOnce: sparesAtOnce}}
 	s.ctx, s.giveUp = context.WithCancelCause(ctx)
 	s.timer = time.AfterFunc(timeout, func() { s.update(func() {}) })
 	s.timer.Stop()
@@ -132,7 +130,7 @@ func (s *Sender) OpenAll() { s.update(func() { s.open(s.maxLanes) }) }
 // KeepOpen opens every lane, a few at a time, and uses those that have long been idle. Call it every few seconds.
 func (s *Sender) KeepOpen() {
 	s.update(func() {
-		s.spares = s.maxLanes - s.lanes
+		s.spares.wanted = s.maxLanes - s.lanes
 		s.idle = slices.DeleteFunc(s.idle, func(l *lane) bool {
 			due := time.Since(l.used) > keepOpenEvery
 			if due {
@@ -164,7 +162,7 @@ func (s *Sender) update(change func()) {
 	if s.backlog > 0 || len(s.flights) > 0 {
 		s.open(max(len(s.flights)+s.backlog/2, 1))
 	}
-	for ; s.spares > 0 && s.opening < sparesAtOnce; s.spares-- {
+	for ; s.spares.wanted > 0 && s.opening < s.spares.atOnce; s.spares.wanted-- {
 		s.open(s.lanes + 1)
 	}
 	if i := slices.IndexFunc(s.flights, (*flight).mayBeCopied); i >= 0 && len(s.idle) > 0 && s.fastest > 0 {
@@ -328,6 +326,7 @@ func (s *Sender) open(wanted int) {
 func (s *Sender) openLane() {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
+	began := time.Now()
 	conn, err := s.dial(ctx)
 	s.update(func() {
 		s.opening--
@@ -335,6 +334,7 @@ func (s *Sender) openLane() {
 			s.loseLane()
 			return
 		}
+		s.spares.noteHandshake(time.Since(began))
 		s.idle = append(s.idle, &lane{Conn: conn, units: 1, unbind: context.AfterFunc(s.ctx, func() { _ = conn.Close() })})
 	})
 }

@@ -263,3 +263,30 @@ func TestSpareLanesOpenAFewAtATimeUnlessABlobNeedsThem(t *testing.T) {
 		}
 	})
 }
+
+func TestSpareLanesMakeWayWhileHandshakesAreLate(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		var p path
+		var starved atomic.Bool
+		s := NewSender(t.Context(), 288, func(ctx context.Context) (Conn, error) {
+			took := roundTrip
+			if starved.Load() {
+				took *= 2
+			}
+			defer delay.For(ctx, took)
+			return p.dial(ctx)
+		})
+		s.KeepOpen()
+		time.Sleep(roundTrip / 2)
+		starved.Store(true)
+		time.Sleep(20 * roundTrip)
+		if dialed := p.dialed.Load(); dialed > 3*sparesAtOnce {
+			t.Errorf("it opened %d lanes on a starved host", dialed)
+		}
+		starved.Store(false)
+		time.Sleep(25 * roundTrip)
+		if dialed := p.dialed.Load(); dialed != 288 {
+			t.Errorf("it had only %d lanes afterwards", dialed)
+		}
+	})
+}
