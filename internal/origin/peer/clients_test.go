@@ -52,3 +52,15 @@ func TestABusyMemberIsNotTakenForAFarOne(t *testing.T) {
 		t.Errorf("on the same host it is %v away, and gets %d pools", got, pools)
 	}
 }
+
+// A leader that has just restarted would otherwise open no lanes for its first publishes.
+func TestAMemberIsFarByTheKernelsWordBeforeItHasAnswered(t *testing.T) {
+	const roundTrip = 4 * Far
+	member := consensus.Member{ID: 2, Addr: "192.0.2.2:7001"}
+	dial := func(context.Context, string, string) (net.Conn, error) { return new(net.TCPConn), nil }
+	c := NewClients(1, nil, dial, func(net.Conn) (time.Duration, bool) { return roundTrip, true }, slog.New(slog.DiscardHandler))
+	c.Update(consensus.Status{Members: []consensus.MemberStatus{{Member: member}}})
+	if _, err := c.Transport.DialContext(t.Context(), "tcp", member.Addr); err != nil || c.RoundTrips.To(member.ID) != roundTrip {
+		t.Errorf("it is %v away: %v", c.RoundTrips.To(member.ID), err)
+	}
+}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -35,14 +36,14 @@ func (r *RoundTrips) Note(member uint64, took time.Duration) {
 	r.byID[member] = next
 }
 
-// To returns zero for a member that has yet to answer. The kernel's measure bounds the estimate, since a busy
-// member answers as late as a far one, and the many connections that a far one gets would only make it busier.
+// To returns zero for a member that has yet to be measured. The kernel's measure comes first, and bounds the estimate,
+// since a busy member answers as late as a far one, and the many connections that a far one gets would only make it busier.
 func (r *RoundTrips) To(member uint64) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	least := r.byID[member].least
 	if network, known := r.network(member); known {
-		return min(least, network)
+		return min(cmp.Or(least, network), network)
 	}
 	return least
 }
