@@ -120,3 +120,34 @@ func TestARequestGoesNoSecondTimeToALeaderThatHadAllOfItsUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderPushesNoObjectAgainWhenItIsAskedAboutIt(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		for _, n := range c.Nodes {
+			n.Distance(roundTrip / 2)
+		}
+		time.Sleep(20 * time.Second) // for the successor to open its lanes
+		client, lost := c.Client(c.AdminKey), c.Leader()
+		id := begin(t, client)
+		lost.Stop()
+		const size = 1_000_000
+		records, _, err := change{Files: files{"g": noise(1, size)}}.Build()
+		check(t, err)
+		check(t, client.Upload(t.Context(), id, records))
+		var ids []object.ID
+		for _, record := range records {
+			ids = append(ids, record.ID)
+		}
+		testrepo.Must(client.Missing(t.Context(), id, ids))
+		time.Sleep(2 * time.Second)
+		for _, n := range otherNodes(c, c.Leader()) {
+			if n == lost {
+				continue
+			}
+			if got := testrepo.Must(n.Reader().Status(t.Context())).FetchedBytes; got < size/2 || got > size*3/2 {
+				t.Errorf("the follower got %d bytes", got)
+			}
+		}
+	})
+}

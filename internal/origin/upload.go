@@ -110,10 +110,13 @@ const inheritsFor = 5 * time.Second
 func (s *uploadService) forwardHeld(forwarder *replication.Forwarder, ids []object.ID, held []bool) {
 	buffer := object.BorrowBuffer()
 	defer buffer.Return()
+	var private []object.ID
 	for i, id := range ids {
-		if !held[i] || s.store.IsPublic(id) {
-			continue
+		if held[i] && !s.store.IsPublic(id) {
+			private = append(private, id)
 		}
+	}
+	for _, id := range forwarder.Unsent(private) { // some have come to this leader
 		if record, err := s.store.Record(id, buffer[:]); err == nil { // the publish meets any error again
 			forwarder.Forward(replication.Batch{IDs: []object.ID{id}, Bytes: len(record.Data)}, false)
 		}

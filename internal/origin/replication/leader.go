@@ -287,6 +287,19 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	})
 }
 
+// Unsent leaves out those of some objects that have been given to lanes already, or are about to be.
+func (f *Forwarder) Unsent(ids []object.ID) []object.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	sent := map[object.ID]bool{}
+	for _, window := range f.windows {
+		for _, id := range slices.Concat(window.pushed, f.unpushed.IDs) {
+			sent[id] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return sent[id] })
+}
+
 // choosePushed returns the far followers' lanes, if the upload is still young. Mirrors wait for those that the commit doesn't. It needs mu.
 func (f *Forwarder) choosePushed() map[uint64]*bulkRoute {
 	if f.bytes >= pushedBytes || (f.staged && f.leader.backlog.Load() >= pushedBacklog) {
