@@ -18,6 +18,8 @@ const (
 	coldAfter = 500 * time.Millisecond
 	// keepOpenEvery is well within a server's patience with an idle connection.
 	keepOpenEvery = 45 * time.Second
+	// leastWindow lanes fill 100 Mbit/s.
+	leastWindow = 48
 )
 
 var (
@@ -49,6 +51,7 @@ type Sender struct {
 	mu      sync.Mutex
 	lanes   int // open or opening
 	opening int
+	window  int // how many may be busy. It shrinks on a link that they crowd.
 	spares  spares
 	idle    []*lane // the last used last
 	queue   []*blob // those with units that have yet to be sent, oldest first
@@ -95,7 +98,7 @@ type flight struct {
 
 // NewSender returns a sender whose lanes close when ctx ends.
 func NewSender(ctx context.Context, maxLanes int, dial func(context.Context) (Conn, error)) *Sender {
-	s := &Sender{dial: dial, maxLanes: maxLanes, spares: spares{atOnce: sparesAtOnce}}
+	s := &Sender{dial: dial, maxLanes: maxLanes, window: maxLanes, spares: spares{atOnce: sparesAtOnce}}
 	s.ctx, s.giveUp = context.WithCancelCause(ctx)
 	s.timer = time.AfterFunc(timeout, func() { s.update(func() {}) })
 	s.timer.Stop()
@@ -150,7 +153,7 @@ func (s *Sender) update(change func()) {
 		return
 	}
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.blob.ended || !f.skipArrived() })
-	for len(s.idle) > 0 {
+	for s.free() > 0 {
 		l := s.idle[len(s.idle)-1]
 		f := s.nextFlight(l)
 		if f == nil {
@@ -165,9 +168,15 @@ func (s *Sender) update(change func()) {
 	for ; s.spares.wanted > 0 && s.opening < s.spares.atOnce; s.spares.wanted-- {
 		s.open(s.lanes + 1)
 	}
-	if i := slices.IndexFunc(s.flights, (*flight).mayBeCopied); i >= 0 && len(s.idle) > 0 && s.fastest > 0 {
+	if i := slices.IndexFunc(s.flights, (*flight).mayBeCopied); i >= 0 && s.free() > 0 && s.fastest > 0 {
 		s.timer.Reset(time.Until(s.lateAt(s.flights[i])))
 	}
+}
+
+// free returns how many more lanes may be given a piece.
+func (s *Sender) free() int {
+	busy := s.lanes - s.opening - len(s.idle)
+	return min(len(s.idle), s.window-busy)
 }
 
 // skipArrived reports whether the flight has a unit that has neither arrived nor gone again.
@@ -213,7 +222,7 @@ func (s *Sender) nextFlight(l *lane) *flight {
 	}
 	for _, f := range s.flights {
 		if s.fastest > 0 && !time.Now().Before(s.lateAt(f)) && f.skipArrived() && f.mayBeCopied() {
-			return f.copyLate(len(s.idle) > s.lanes/2)
+			return f.copyLate(s.free() > s.lanes/2)
 		}
 	}
 	return nil
@@ -300,8 +309,10 @@ func (s *Sender) measure(l *lane, f *flight) {
 	switch {
 	case took < s.fastest*3/2:
 		l.units = min(max(l.units, (4*(f.to-f.from)+2)/3), maxUnits)
+		s.window = min(s.window+1, s.maxLanes)
 	case took > s.fastest*5/2:
 		l.units = max(l.units/2, 1)
+		s.window = max(s.window-3, leastWindow)
 	}
 }
 

@@ -290,3 +290,38 @@ func TestSpareLanesMakeWayWhileHandshakesAreLate(t *testing.T) {
 		}
 	})
 }
+
+func TestFewLanesAreBusyOnALinkThatTheyCrowd(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		const lanes, each = 288, 2 * time.Millisecond // 50 Mbit/s
+		var mu sync.Mutex
+		var freeAt time.Time
+		var queues []time.Duration // that each piece found
+		p := &path{cross: func(ctx context.Context, _ int64, p Piece) error {
+			mu.Lock()
+			queue := max(time.Until(freeAt), 0)
+			queues = append(queues, queue)
+			took := queue + time.Duration(unitsIn(len(p.Data)))*each
+			freeAt = time.Now().Add(took)
+			mu.Unlock()
+			return wait(ctx, roundTrip+took)
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		s := NewSender(ctx, lanes, p.dial)
+		s.OpenAll()
+		began := time.Now()
+		var sending sync.WaitGroup
+		const blobs, units = 20, 80
+		for i := range blobs {
+			sending.Go(func() { _ = s.Send(ctx, noise(i, units*unit), nil) })
+		}
+		sending.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		// A real link would drop what makes so long a queue.
+		if took, queue := time.Since(began), queues[len(queues)*3/4]; took > blobs*units*each*5/4 || queue > 5*roundTrip/2 {
+			t.Errorf("it took %v, and a late piece queued for %v", took, queue)
+		}
+	})
+}
