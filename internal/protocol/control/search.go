@@ -111,7 +111,9 @@ func (s *leaderSearch) retry(parent context.Context, call func(*attempt) error) 
 			// So the wait ends at a refusal. One that cut a try short would leave its outcome unknown.
 			stalled.Reset(timeout)
 		}
-		s.pause(ctx, shortestPause)
+		if tenure.Err() == nil { // or the next leader is known
+			s.pause(ctx, shortestPause)
+		}
 	}
 	if parent.Err() != nil {
 		return parent.Err()
