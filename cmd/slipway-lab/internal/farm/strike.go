@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +50,7 @@ func (s strike) measure(ctx context.Context, f *farm) (string, error) {
 			return "", err
 		}
 	}
-	return fmt.Sprintf("%v, in turn %.2f; with no fault %v", sample.Summarize(struck), struck, sample.Summarize(calm)), nil
+	return fmt.Sprintf("%v, in turn %.2f; with no fault %v", sample.Summarize(slices.Clone(struck)), struck, sample.Summarize(calm)), nil
 }
 
 // during times a publish, and strikes so long after its start.
