@@ -20,7 +20,7 @@ const fewestSimulated = 20
 
 func newSimulateCommand() *cobra.Command {
 	var sizes []int
-	o := fleetsim.Options{Shreds: true, Large: 1e9, ObjectSize: 160e3} // the mean chunk of incompressible bytes
+	o := fleetsim.Options{Large: 1e9, ObjectSize: 160e3} // the mean chunk of incompressible bytes
 	var publishes int
 	cmd := &cobra.Command{
 		Use:     "simulate [SCENARIO...]",

@@ -34,6 +34,8 @@ type Claim struct {
 	Alone bool
 	// Unfed says that no peer has given it anything since it was last idle.
 	Unfed bool
+	// Pushed says that they were in a push that stalled, so the origin has sent the holders their copies as shreds.
+	Pushed bool
 }
 
 // showsStarvation reports whether the claim is a sign of relays that work, however slowly.
@@ -90,7 +92,8 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		} else if starved {
 			ration = max(rationCopies/nodes, 1) // rounded down: the replies to hundreds of waiting mirrors are worth copies too
 		}
-		if !within(ration) && (waited < othersAskWithin || starved) {
+		spent := !within(ration) || (claim.Pushed && !claim.Share)
+		if spent && (waited < othersAskWithin || starved) {
 			return false
 		}
 	}

@@ -28,6 +28,8 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 	alone := func(uint64) Claim { return Claim{Alone: true} }
 	silent := func(uint64) Claim { return Claim{} }
 	unfedLeaf := func(n uint64) Claim { return Claim{Mirror: n, Leaf: true, Unfed: true} }
+	pushed := func(n uint64) Claim { return Claim{Mirror: n, Pushed: true} }
+	pushedSeed := func(n uint64) Claim { return Claim{Mirror: n, Share: true, Pushed: true} }
 	for _, c := range []struct {
 		name           string
 		claim          func(uint64) Claim
@@ -43,6 +45,9 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 		{"a few with bad peers", starved, 8, 3, 2 * time.Second, 8},
 		{"every group's seed at once", seed, 3, 5, time.Second, 3},
 		{"shares that keep moving", seed, 600, 1, time.Minute, 5},
+		{"a starved fleet that has had shreds", pushed, 600, 3, time.Minute, 0},
+		{"its seeds", pushedSeed, 3, 3, time.Second, 3},
+		{"a few whose pushes have stalled", pushed, 8, 3, 2 * time.Second, 8},
 		{"mirrors with no peer", alone, 600, 3, time.Second, 600},
 		{"mirrors of 0.4.0, whose relays may be dead", silent, 600, 3, 2 * time.Second, 600},
 		{"leaves whose relays give nothing", unfedLeaf, 600, 3, 2 * time.Second, 600},

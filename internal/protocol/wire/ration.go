@@ -26,8 +26,8 @@ const (
 
 // Claim is what a mirror says of its need for some objects. See fleet.Claim.
 type Claim struct {
-	Mirror                    uint64
-	Share, Leaf, Alone, Unfed bool
+	Mirror                            uint64
+	Share, Leaf, Alone, Unfed, Pushed bool
 }
 
 type claimKey struct{}
@@ -56,7 +56,11 @@ func (c *Client) claimQuery(ctx context.Context) url.Values {
 	case claim.Leaf:
 		need = relayLeaf
 	}
-	return url.Values{QueryRelay: {need}, "mirror": {strconv.FormatUint(claim.Mirror, 10)}}
+	query := url.Values{QueryRelay: {need}, "mirror": {strconv.FormatUint(claim.Mirror, 10)}}
+	if claim.Pushed {
+		query.Set("pushed", "1")
+	}
+	return query
 }
 
 // ParseClaim reads the claim of a mirror's request for objects.
@@ -69,5 +73,6 @@ func ParseClaim(q url.Values) Claim {
 		Leaf:   need == relayLeaf || need == relayUnfed,
 		Alone:  need == relayAlone,
 		Unfed:  need == relayUnfed,
+		Pushed: q.Has("pushed"),
 	}
 }

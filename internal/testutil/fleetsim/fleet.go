@@ -72,9 +72,8 @@ func Internet(n int) []Spec {
 // Options describes a fleet.
 type Options struct {
 	Mirrors []Spec
-	// Shreds has changes pushed as shreds, as the product does. Otherwise only holders are pushed to, in plain
-	// parts, as when the relays or the origin run 0.7.0, or pushes have stalled.
-	Shreds bool
+	// NoShreds has only holders pushed to, in plain parts, as when the relays or the origin run 0.7.0, or pushes have stalled.
+	NoShreds bool
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
 	// Stalls is the share of all bursts that are held up for 0.2 to 1.6 s, as by repeated timeouts on a real host.
@@ -260,7 +259,7 @@ func (f *Fleet) Publish(bytes int) (added int) {
 		node.whole = number
 		f.announce(node)
 	}
-	if f.options.Shreds {
+	if !f.options.NoShreds {
 		f.pushShreds(first)
 		return added
 	}

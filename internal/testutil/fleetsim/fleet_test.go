@@ -15,6 +15,8 @@ const (
 	floor    = 10 * time.Second
 	// seedCopies is what the seeds fetch between them.
 	seedCopies = 3
+	// Shreds weigh 1.28 times their bytes, so the seeds' come to 3.84 copies. A mirror stops its feeders once it has enough.
+	pushedCopies, pushedReceived = 4, 1.2
 )
 
 // evenFleet is 12 relays of 100 Mbit/s in one region, among which every fourth has a gigabit.
@@ -29,9 +31,18 @@ func evenFleet() []Spec {
 	return specs
 }
 
-func settled(t *testing.T, specs []Spec) *Fleet {
+// bothWays runs a test with changes pushed as shreds, and with mirrors that only ask.
+func bothWays(t *testing.T, test func(t *testing.T, noShreds bool)) {
 	t.Parallel()
-	f := New(Options{Mirrors: specs, Loss: 1, Trickle: 40e3, Seed: 1})
+	t.Run("pushed", func(t *testing.T) { test(t, false) })
+	t.Run("asked for", func(t *testing.T) { test(t, true) })
+}
+
+func settled(t *testing.T, specs []Spec) *Fleet { return settledWith(t, specs, false) }
+
+func settledWith(t *testing.T, specs []Spec, noShreds bool) *Fleet {
+	t.Parallel()
+	f := New(Options{Mirrors: specs, NoShreds: noShreds, Loss: 1, Trickle: 40e3, Seed: 1})
 	f.Run(10 * time.Second)
 	for range 2 {
 		f.Spread(Routine, time.Minute, 10*time.Second)
@@ -41,10 +52,25 @@ func settled(t *testing.T, specs []Spec) *Fleet {
 
 func expect(t *testing.T, r Result, worst time.Duration, copies float64) {
 	t.Helper()
+	expectReceived(t, r, worst, copies, 1.15)
+}
+
+func expectReceived(t *testing.T, r Result, worst time.Duration, copies, received float64) {
+	t.Helper()
 	t.Logf("took %v; the origin sent %.2f copies, and a mirror received %.2f", r.Lag(1), r.Copies, r.Received)
-	if r.Lag(1) > worst || r.Copies > copies || r.Received > 1.15 {
-		t.Errorf("the limits are %v, %.2f and 1.15", worst, copies)
+	if r.Lag(1) > worst || r.Copies > copies || r.Received > received {
+		t.Errorf("the limits are %v, %.2f and %.2f", worst, copies, received)
 	}
+}
+
+// expectRoutine holds a routine change in a sound fleet to its limits. A push must be quicker, and may send its parity.
+func expectRoutine(t *testing.T, f *Fleet, r Result, worst time.Duration) {
+	t.Helper()
+	if f.options.NoShreds {
+		expect(t, r, worst, seedCopies+0.5)
+		return
+	}
+	expectReceived(t, r, 1500*ms, pushedCopies, pushedReceived)
 }
 
 func TestTheSameSeedGivesTheSameResult(t *testing.T) {
@@ -78,8 +104,10 @@ func TestConnectionsAreAsSlowAsRealOnes(t *testing.T) {
 }
 
 func TestRoutineChangeCrossesTheInternet(t *testing.T) {
-	f := settled(t, slices.DeleteFunc(Internet(40), func(s Spec) bool { return s.Link < Fast }))
-	expect(t, f.Spread(Routine, time.Minute, 0), 2500*ms, seedCopies+0.5)
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		f := settledWith(t, slices.DeleteFunc(Internet(40), func(s Spec) bool { return s.Link < Fast }), noShreds)
+		expectRoutine(t, f, f.Spread(Routine, time.Minute, 0), 2500*ms)
+	})
 }
 
 func TestLongTransferKeepsOffTheOrigin(t *testing.T) {
@@ -150,16 +178,18 @@ func TestAFleetThatStartsAtOnceSparesTheOrigin(t *testing.T) {
 func TestALinkThatHasSlowedIsNotFilledTwice(t *testing.T) {
 	for _, rate := range []units.Rate{10 * mbit, mbit} {
 		t.Run(rate.String(), func(t *testing.T) {
-			relay := Spec{Link: 10 * Fast, Relay: true}
-			f := settled(t, []Spec{relay, relay, relay, {Link: 10 * Fast}})
-			f.SlowDown(3, rate)
-			r := f.Spread(Routine, 5*time.Minute, 0)
-			floor := time.Duration(Routine / float64(rate) * float64(time.Second))
-			received := float64(f.mirrors[3].received) / Routine
-			t.Logf("took %v for a floor of %v, and %.2f times the bytes", r.Lag(1), floor, received)
-			if r.Lag(1) > floor*12/10+5*time.Second || received > 1.1 {
-				t.Fail()
-			}
+			bothWays(t, func(t *testing.T, noShreds bool) {
+				relay := Spec{Link: 10 * Fast, Relay: true}
+				f := settledWith(t, []Spec{relay, relay, relay, {Link: 10 * Fast}}, noShreds)
+				f.SlowDown(3, rate)
+				r := f.Spread(Routine, 5*time.Minute, 0)
+				floor := time.Duration(Routine / float64(rate) * float64(time.Second))
+				received := float64(f.mirrors[3].received) / Routine
+				t.Logf("took %v for a floor of %v, and %.2f times the bytes", r.Lag(1), floor, received)
+				if r.Lag(1) > floor*12/10+5*time.Second || received > 1.1 {
+					t.Fail()
+				}
+			})
 		})
 	}
 }
@@ -167,29 +197,37 @@ func TestALinkThatHasSlowedIsNotFilledTwice(t *testing.T) {
 func TestAChangeGetsPastMostRelaysTurningBad(t *testing.T) {
 	for name, fault := range map[string]Fault{"trickling": Trickling, "withholding": Withholding} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			specs := make([]Spec, 13)
-			for i := range specs {
-				specs[i] = Spec{Link: 10 * Fast, Relay: i < 10}
-			}
-			for seed := range uint64(6) {
-				f := New(Options{Mirrors: specs, Loss: 1, Trickle: 200e3, ObjectSize: 160e3, Seed: seed})
-				f.Settle()
-				for i := range 7 {
-					f.SetFault(i, fault)
+			bothWays(t, func(t *testing.T, noShreds bool) {
+				t.Parallel()
+				received := pushedReceived
+				if noShreds {
+					received = 1.15
 				}
-				expect(t, f.Spread(Routine, 2*time.Minute, 0), 7*time.Second, 6.5)
-			}
+				specs := make([]Spec, 13)
+				for i := range specs {
+					specs[i] = Spec{Link: 10 * Fast, Relay: i < 10}
+				}
+				for seed := range uint64(6) {
+					f := New(Options{Mirrors: specs, NoShreds: noShreds, Loss: 1, Trickle: 200e3, ObjectSize: 160e3, Seed: seed})
+					f.Settle()
+					for i := range 7 {
+						f.SetFault(i, fault)
+					}
+					expectReceived(t, f.Spread(Routine, 2*time.Minute, 0), 7*time.Second, 6.5, received)
+				}
+			})
 		})
 	}
 }
 
 func TestAFrozenOriginNodeCostsFarRegionsAMoment(t *testing.T) {
-	f := settled(t, slices.DeleteFunc(Internet(100), func(s Spec) bool { return s.Link < Fast }))
-	f.Settle()
-	f.FreezeOriginNode()
-	expect(t, f.Spread(Routine, time.Minute, silenceFound), 2500*ms, seedCopies+0.5)
-	expect(t, f.Spread(Routine, time.Minute, 0), 2*time.Second, seedCopies+0.5)
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		f := settledWith(t, slices.DeleteFunc(Internet(100), func(s Spec) bool { return s.Link < Fast }), noShreds)
+		f.Settle()
+		f.FreezeOriginNode()
+		expectRoutine(t, f, f.Spread(Routine, time.Minute, silenceFound), 2500*ms)
+		expectRoutine(t, f, f.Spread(Routine, time.Minute, 0), 2*time.Second)
+	})
 }
 
 func TestAStageFillsLinksThatTheStrongRelaysAloneCannot(t *testing.T) {

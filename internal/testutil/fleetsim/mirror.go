@@ -266,7 +266,7 @@ func (m *mirror) announcer() *host {
 func (m *mirror) hear(version uint64) {
 	if version > m.newest && !m.gone() {
 		m.newest = version
-		if m.options.Shreds {
+		if !m.options.NoShreds {
 			m.expectBundles()
 		}
 		m.announce(&m.host)
@@ -293,7 +293,7 @@ func (m *mirror) advance() {
 	}
 	if !m.awaitsPush() {
 		m.want(schedule.Batch{Version: m.target}, m.versions[m.target].objects)
-		if m.options.Shreds && m.hasTarget() && m.whole < m.target { // it was all pushed
+		if !m.options.NoShreds && m.hasTarget() && m.whole < m.target { // it was all pushed
 			m.advance()
 		}
 	}

@@ -248,6 +248,7 @@ func (a *arrival) reviewLater(link units.Rate) {
 			a.scheduler.SawRate(float64(a.demand.Rate()))
 		}
 		if stalled {
+			a.scheduler.PushStalled(a.now())
 			if a.demand.Clogged() {
 				a.scheduler.YieldOrigin(a.now())
 			}
@@ -279,6 +280,7 @@ func (a *arrival) take(feeder, index int) {
 	has[index] = true
 	a.offer(&a.host, index)
 	if !a.demand.Enough() {
+		a.unpack()
 		a.rebalance(feeder)
 		return
 	}
@@ -297,16 +299,25 @@ func (a *arrival) end() {
 		s.ask(nil)
 		a.report(s)
 	}
+	a.unpack()
+	a.advance()
+	a.step()
+}
+
+// unpack stores the objects that have come in order.
+func (a *arrival) unpack() {
 	bytes := a.size
 	if gap := slices.Index(a.stocks[&a.host].has, false); gap >= 0 {
 		bytes = gap * a.size / (a.Groups * a.Needed)
 	}
+	stored := false
 	for i := a.first; i < a.last && a.objects[i].Size <= bytes; i++ {
+		stored = stored || !a.held[i]
 		a.held[i], bytes = true, bytes-a.objects[i].Size
 	}
-	a.wakeParked()
-	a.advance()
-	a.step()
+	if stored {
+		a.wakeParked()
+	}
 }
 
 func (a *arrival) report(s *subscription) {

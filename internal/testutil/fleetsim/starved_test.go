@@ -10,12 +10,12 @@ import (
 )
 
 // starved returns a fleet of 48 whose relays can each send only a hundredth of what they could.
-func starved(t *testing.T) *Fleet {
+func starved(t *testing.T, noShreds bool) *Fleet {
 	specs := make([]Spec, 48)
 	for i := range specs {
 		specs[i] = Spec{Link: Fast, Relay: i%4 != 0}
 	}
-	f := settled(t, specs)
+	f := settledWith(t, specs, noShreds)
 	for _, m := range f.mirrors {
 		m.up.rate /= 100
 	}
@@ -31,24 +31,28 @@ func expectBounded(t *testing.T, r Result) {
 }
 
 func TestAStarvedFleetSparesTheOrigin(t *testing.T) {
-	expectBounded(t, starved(t).Spread(3e6, 10*time.Minute, 0))
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		expectBounded(t, starved(t, noShreds).Spread(3e6, 10*time.Minute, 0))
+	})
 }
 
 func TestAStarvedFleetFinishesWithNoSeedAlive(t *testing.T) {
-	f := starved(t)
-	for _, i := range f.Seeds() {
-		f.SetFault(i, Dead)
-	}
-	expectBounded(t, f.Spread(3e6, 10*time.Minute, 0))
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		f := starved(t, noShreds)
+		for _, i := range f.Seeds() {
+			f.SetFault(i, Dead)
+		}
+		expectBounded(t, f.Spread(3e6, 10*time.Minute, 0))
+	})
 }
 
 // lagBehindStuck returns the worst lag in a fleet whose relays all answer and give nothing.
-func lagBehindStuck(t *testing.T, relays int) time.Duration {
+func lagBehindStuck(t *testing.T, relays int, noShreds bool) time.Duration {
 	specs := make([]Spec, relays+12)
 	for i := range specs {
 		specs[i] = Spec{Link: Fast, Relay: i < relays}
 	}
-	f := settled(t, specs)
+	f := settledWith(t, specs, noShreds)
 	for i := range relays {
 		f.SetFault(i, Withholding)
 	}
@@ -56,14 +60,22 @@ func lagBehindStuck(t *testing.T, relays int) time.Duration {
 }
 
 func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
-	if took := lagBehindStuck(t, 8); took > 10*time.Second {
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		if took := lagBehindStuck(t, 8, noShreds); took > 10*time.Second {
+			t.Errorf("the last mirror took %v", took)
+		}
+	})
+}
+
+func TestPushedMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
+	if took := lagBehindStuck(t, 12, false); took > 10*time.Second {
 		t.Errorf("the last mirror took %v", took)
 	}
 }
 
 // More than eight relays that fetch, and give each other nothing, look like relays that are starved.
 func TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
-	took := lagBehindStuck(t, 12)
+	took := lagBehindStuck(t, 12, true)
 	if took > 70*time.Second {
 		t.Fatalf("the last mirror took %v", took)
 	}
@@ -77,7 +89,7 @@ func TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
 // Relays that are all slow look like a starved fleet, though the origin could feed everyone.
 func TestKnownManySlowRelaysHoldNobodyBack(t *testing.T) {
 	var fault error
-	if took := starved(t).Spread(3e6, 20*time.Second, 0).Lag(1); took > 10*time.Second {
+	if took := starved(t, false).Spread(3e6, 20*time.Second, 0).Lag(1); took > 10*time.Second {
 		fault = errors.New("a mirror lacked the version for over 10 s")
 	}
 	testbug.Known(t, "new-slow-relay-holds-back-fleet", fault)

@@ -39,5 +39,8 @@ func (p *Pool) ExpectPush(length time.Duration) {
 	p.update(func(now time.Time) { p.scheduler.ExpectPush(length, now) })
 }
 
+// PushStalled is [schedule.Scheduler.PushStalled].
+func (p *Pool) PushStalled() { p.update(p.scheduler.PushStalled) }
+
 // YieldOrigin is [schedule.Scheduler.YieldOrigin].
 func (p *Pool) YieldOrigin() { p.update(p.scheduler.YieldOrigin) }

@@ -62,7 +62,7 @@ func (r *request) replied(after time.Duration) {
 
 func (r *request) send(ctx context.Context) error {
 	if r.Refusable {
-		ctx = wire.Refusable(ctx, wire.Claim{Mirror: r.pool.id, Share: r.InShare, Leaf: !r.pool.relays.Load(), Unfed: r.Unfed})
+		ctx = wire.Refusable(ctx, wire.Claim{Mirror: r.pool.id, Share: r.InShare, Leaf: !r.pool.relays.Load(), Unfed: r.Unfed, Pushed: r.Pushed})
 	}
 	if r.To == 0 {
 		return r.askForObjects(ctx)

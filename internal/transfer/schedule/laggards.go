@@ -174,7 +174,7 @@ func (s *Scheduler) judge(now time.Time) {
 	moves := s.transfer.moves
 	s.transfer.recent.fade(elapsed, leastGrace)
 	s.watchPlan(elapsed, now)
-	s.noteParked()
+	s.noteParked(elapsed)
 	best, all := s.rates()
 	if all < mostFedRate { // a slow link is shared so unevenly that only next to nothing stands out
 		best /= 8
@@ -206,7 +206,7 @@ func (s *Scheduler) judge(now time.Time) {
 
 // noteParked excuses the silence of relays that have answered, and are waiting for objects. One that
 // has stopped in the middle of an object has no such excuse.
-func (s *Scheduler) noteParked() {
+func (s *Scheduler) noteParked(elapsed time.Duration) {
 	var replied, midObject sourceSet
 	for _, r := range s.requests {
 		if r.state == inLane && r.replied {
@@ -215,6 +215,9 @@ func (s *Scheduler) noteParked() {
 		if r.state == inLane && r.midObject() {
 			midObject |= r.Source.bit
 		}
+	}
+	if replied != 0 {
+		s.supply.parked += elapsed
 	}
 	for _, relay := range s.sources {
 		if replied&^midObject&relay.bit != 0 {

@@ -157,3 +157,25 @@ func TestAMirrorThatYieldsLeavesTheOriginAloneOnlyForAWhile(t *testing.T) {
 	refused, _ = b.refusing(2 * time.Second)
 	b.expect(refused > 0, "it is still waiting")
 }
+
+func TestAMirrorWhosePeersAreWaitingThemselvesInsistsLater(t *testing.T) {
+	b, peer, origin := mirror(t)
+	b.await(1, 100)
+	insists := func(r *Request) bool { return r.Source == origin && !r.Refusable }
+	wait := func() {
+		b.park(to(peer, b.requests)...)
+		b.end(Rationed, slices.DeleteFunc(to(origin, b.requests), insists)...)
+	}
+	b.expect(!slices.ContainsFunc(b.pass(3*cutOffAfter, wait).Start, insists), "it insisted")
+	b.expect(slices.ContainsFunc(b.pass(mostCrawl+time.Second, wait).Start, insists), "it is still waiting")
+}
+
+func TestAMirrorTellsTheOriginOfAPushThatHasJustStalled(t *testing.T) {
+	for since, want := range map[time.Duration]bool{0: true, time.Minute: false} {
+		b, peer, origin := mirror(t)
+		b.PushStalled(b.now.Add(-since))
+		b.await(1, 100)
+		asked := to(origin, b.pass(patience+widening+tick, func() { b.park(to(peer, b.requests)...) }).Start)
+		b.expect(len(asked) > 0 && asked[0].Pushed == want, "%v after a stall it asked %+v", since, asked)
+	}
+}

@@ -44,6 +44,8 @@ type Request struct {
 	InShare bool
 	// Unfed says that no peer has given anything since the receiver was last idle.
 	Unfed bool
+	// Pushed says that the objects were in a push that stalled.
+	Pushed bool
 
 	number    int // among its job's, from 1
 	bytes     int // plain bytes asked for

@@ -79,18 +79,19 @@ type Scheduler struct {
 	trials   trials
 	paused   bool
 
-	routes       Routes
-	revision     int // counts the changes of routes and sources
-	routing      routing
-	transfer     transfer
-	push         push
-	firstCopy    bool
-	clockedAt    time.Time
-	versionJobs  int // how many of the jobs are a version's
-	stagesResume time.Time
-	originOwes   int           // bytes of spreading trees, asked of the origin or in line for it
-	lanesFull    bool          // more would have been asked of the relays, had they had free lanes
-	replyDelay   time.Duration // until a relay's reply begins, smoothed
+	routes        Routes
+	revision      int // counts the changes of routes and sources
+	routing       routing
+	transfer      transfer
+	push          push
+	firstCopy     bool
+	clockedAt     time.Time
+	versionJobs   int // how many of the jobs are a version's
+	stagesResume  time.Time
+	pushStalledAt time.Time
+	originOwes    int           // bytes of spreading trees, asked of the origin or in line for it
+	lanesFull     bool          // more would have been asked of the relays, had they had free lanes
+	replyDelay    time.Duration // until a relay's reply begins, smoothed
 }
 
 // New returns a Scheduler with no sources.
@@ -231,6 +232,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	r.Refusable = source.Role == LastResort && choice.refusable(first)
 	r.InShare = source.Role == LastResort && first.held
 	r.Unfed = !s.supply.flowing
+	r.Pushed = r.Job.Version > 0 && r.Job.added.Sub(s.pushStalledAt) < stallRemembered
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
 	if first.job.spreading() && s.routes.Share > 0 {
 		size, r.long = s.shareRequestSize(source, size, choice)

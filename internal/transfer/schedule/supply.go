@@ -30,13 +30,17 @@ const (
 	// A receiver whose peers have given nothing for between one and three times
 	// desertedAfter may not be refused. The first to get there feed the others.
 	cutOffAfter = 20 * time.Second
-	// Relays that have long been crawling get as long again, up to mostCrawl.
-	mostCrawl = 2 * time.Minute
+	// Relays that have long been crawling get as long again, up to mostCrawl. So do those that keep its requests
+	// waiting, for parkedShare of that time: if they are stuck, it is for them to stop waiting first.
+	mostCrawl   = 2 * time.Minute
+	parkedShare = 2.0 / 3
 	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
 	// Later on, a full uplink can make a peer as silent.
 	frozenAfter = patience + widening
 	// yieldFor is long enough for the holders that work to fetch a change, and for the others to find them.
 	yieldFor = 5 * time.Second
+	// A job that is added within stallRemembered of a stalled push is taken to be for that push's objects.
+	stallRemembered = 10 * time.Second
 )
 
 // supply decides when the origin is asked for what other sources should give.
@@ -54,6 +58,8 @@ type supply struct {
 	updatedAt time.Time
 	// unfed is the time spent waiting since an ordinary source last gave anything.
 	unfed time.Duration
+	// parked is the part of that in which a relay had replied, and was waiting for objects itself.
+	parked time.Duration
 	// silent is the time spent waiting for the first byte or offer, until heard. It leaves
 	// out time in which this process wasn't run, since its peers may share its cores.
 	silent time.Duration
@@ -83,6 +89,9 @@ type supply struct {
 
 // YieldOrigin has a holder that can't pass objects on ask only its peers for a while, if any of them answers.
 func (s *Scheduler) YieldOrigin(now time.Time) { s.supply.yieldsUntil = now.Add(yieldFor) }
+
+// PushStalled notes that a push has been given up. The origin has then sent copies that its ration knows nothing of.
+func (s *Scheduler) PushStalled(now time.Time) { s.pushStalledAt = now }
 
 // advance counts the time since the last call, as time spent waiting or not.
 func (s *supply) advance(now time.Time, waiting bool) {
@@ -144,14 +153,14 @@ func (s *supply) gained(from *Source) {
 }
 
 func (s *supply) progress() {
-	s.unfed = 0
+	s.unfed, s.parked = 0, 0
 	s.flowing = true
 	s.crawled = s.rescuingFor
 }
 
 // cutOff reports whether the ordinary sources have given nothing for too long to be merely slow.
 func (s *supply) cutOff() bool {
-	return s.frozen() || s.unfed >= scale(cutOffAfter, 1+2*s.widenFrom)+min(s.crawled, mostCrawl)
+	return s.frozen() || s.unfed >= scale(cutOffAfter, 1+2*s.widenFrom)+min(s.crawled+scale(s.parked, parkedShare), mostCrawl)
 }
 
 func (s *supply) frozen() bool { return s.silent >= frozenAfter }

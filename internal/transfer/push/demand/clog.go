@@ -9,13 +9,6 @@ func (d *Demand) Passed(shreds int) { d.passed = shreds }
 // Clogged reports whether the mirror is a holder that fails to pass on its share. Whatever more the origin
 // sent it would go no further, so it leaves that to the holders that work, and takes it from them.
 func (d *Demand) Clogged() bool {
-	var fellows, got, share int
-	for i := range d.feeders {
-		if f := &d.feeders[i]; f.Origin {
-			got, share = got+f.Shreds, share+f.share
-		} else if f.Holder != 0 && !f.Absent {
-			fellows++
-		}
-	}
-	return fellows >= leastFellows && lagFactor*d.passed < min(got, share)
+	g := d.group()
+	return g.fellows >= leastFellows && lagFactor*d.passed < min(g.got, g.share)
 }

@@ -97,6 +97,7 @@ type Demand struct {
 	rescuedAt    time.Time
 	lastNew      time.Time
 	samples      []sample // one for each tick
+	crawlsFrom   int      // the tick at which its group was found starved, or 0
 	calledAt     int      // the tick at which the standby was called, or 0
 
 	estimate    float64 // see [Demand.timeLeft]
@@ -177,7 +178,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.heard || (f.Origin && d.starved(now)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.heard || (f.Origin && (d.starved(now) || d.crawlsFrom > 0)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	// What comes before an answer could, or in the first half of the time that is left, is on its way already.

@@ -90,6 +90,7 @@ func TestMostSlotsStayPutWhenAHolderGoes(t *testing.T) {
 		holders = append(holders, party{weight: 8, seed: i + 1})
 	}
 	all := deal(shred.AllSlots, holders)
+	var stayed float64
 	for gone := range holders {
 		var kept, dealt shred.Slots
 		before := slices.Delete(slices.Clone(all), gone, gone+1)
@@ -99,6 +100,10 @@ func TestMostSlotsStayPutWhenAHolderGoes(t *testing.T) {
 		if fraction(kept) < 0.75 || dealt != shred.AllSlots {
 			t.Errorf("without holder %d, %.2f of the slots stayed, and %.2f were dealt", gone, fraction(kept), fraction(dealt))
 		}
+		stayed += fraction(kept) / float64(len(holders))
+	}
+	if stayed < 0.8 {
+		t.Errorf("on average %.2f of the slots stayed", stayed)
 	}
 }
 

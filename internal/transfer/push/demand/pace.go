@@ -45,6 +45,9 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 		d.starvedUntil = later(d.starvedUntil, now.Add(min(starvedFactor*late, longestStarved)))
 	}
 	d.samples = append(d.samples, sample{now, d.bytes})
+	if d.crawlsFrom > 0 {
+		return d.reviewCrawl()
+	}
 	if d.starved(now) {
 		return now.Sub(d.lastNew) > 2*longestStarved
 	}
@@ -56,6 +59,15 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	if pace, known := d.pace(standbyTicks); known && float64(pace) < standbyShare*float64(cmp.Or(link, relayRate)) && d.calledAt == 0 && d.hasStandby() {
 		d.calledAt = len(d.samples)
 	}
+	stalled = d.tooSlow(link, now)
+	if stalled && d.groupStarved(now) {
+		d.crawlsFrom = len(d.samples)
+		return false
+	}
+	return stalled
+}
+
+func (d *Demand) tooSlow(link units.Rate, now time.Time) bool {
 	if pace, known := d.pace(stallTicks / 2); known && pace < leastPace && d.allSending(now) {
 		return true // so it is the link that is slow
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// KeepFor is how long a bundle stays. The slowest link that is pushed to carries the largest in less.
+	// KeepFor is how long a bundle stays after the last of its shreds came or left.
 	KeepFor = 10 * time.Second
 	// maxMemory has room for the largest bundle, or two routine ones.
 	maxMemory  = 32 << 20
@@ -37,6 +37,7 @@ type Bundle struct {
 	Dropped chan struct{}
 	note    atomic.Pointer[trust.SignedBundle]
 	passed  atomic.Int64 // changed under the hub's lock
+	usedAt  time.Time    // guarded by it
 }
 
 // Passed returns the most shreds that have left for any one subscription.
@@ -64,7 +65,7 @@ func NewHub(board *bulletin.Board) *Hub {
 	return &Hub{board: board, subscriptions: map[uint64]*subscription{}}
 }
 
-// SetFed says whether the server expects to have bundles. If not, its lanes end, and it should be given
+// SetFed says whether the server expects to have bundles. If not, its lanes end once they have sent what they can, and it should be given
 // no more, since their receivers would take its silence for a fault.
 func (h *Hub) SetFed(fed bool) {
 	if !h.fed.Swap(fed) || fed {
@@ -91,13 +92,14 @@ func (h *Hub) Open(note trust.SignedBundle, shreds *shred.Set) *Bundle {
 	if !h.admit(note.Bundle) {
 		return nil
 	}
-	b := &Bundle{Bundle: note.Sealed(), Shreds: shreds, Dropped: make(chan struct{})}
+	b := &Bundle{Bundle: note.Sealed(), Shreds: shreds, Dropped: make(chan struct{}), usedAt: time.Now()}
 	b.note.Store(&note)
 	h.bundles = append(h.bundles, b)
 	for h.overfull() {
 		h.drop(h.bundles[0])
 	}
-	time.AfterFunc(KeepFor, func() { h.dropID(b.ID()) })
+	id := b.ID() // or the timer would keep the shreds of a bundle that is dropped early
+	time.AfterFunc(KeepFor, func() { h.expire(id) })
 	for _, s := range h.subscriptions {
 		s.begin(b)
 	}
@@ -147,6 +149,21 @@ func (h *Hub) overfull() bool {
 	return memory > maxMemory || len(h.bundles) > maxBundles
 }
 
+// expire drops a bundle, or looks again later if it is still in use, as in a starved fleet.
+func (h *Hub) expire(id uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.IndexFunc(h.bundles, func(b *Bundle) bool { return b.ID() == id })
+	if i < 0 {
+		return
+	}
+	if left := KeepFor - time.Since(h.bundles[i].usedAt); left > 0 {
+		time.AfterFunc(left, func() { h.expire(id) })
+		return
+	}
+	h.drop(h.bundles[i])
+}
+
 func (h *Hub) dropID(id uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -167,6 +184,7 @@ func (h *Hub) drop(b *Bundle) {
 func (h *Hub) Offer(b *Bundle, index int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	b.usedAt = time.Now()
 	for _, s := range h.subscriptions {
 		if d := s.deliveryOf(b.ID()); d != nil && d.offer(index) {
 			s.wake()

@@ -37,7 +37,7 @@ func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(fram
 	defer alive.Stop()
 	var announced trust.Bundle // in the lane's last note
 	defer s.wake()             // or the others might miss what woke this one
-	for h.Fed() {
+	for h.Fed() || h.hasWork(s) {
 		var err error
 		select {
 		case <-ctx.Done():
@@ -53,6 +53,12 @@ func (h *Hub) Serve(ctx context.Context, asked wire.Subscription, send func(fram
 		}
 	}
 	return nil
+}
+
+func (h *Hub) hasWork(s *subscription) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return s.next() != nil
 }
 
 func (h *Hub) join(asked wire.Subscription) *subscription {
@@ -114,6 +120,7 @@ func (h *Hub) sendBatch(ctx context.Context, s *subscription, announced *trust.B
 func (h *Hub) countSent(b batch) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	b.of.usedAt = time.Now()
 	b.of.sent += int64(len(b.shreds))
 	b.of.passed.Store(max(b.of.passed.Load(), b.of.sent))
 }

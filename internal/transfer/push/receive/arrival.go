@@ -116,6 +116,7 @@ func (a *arrival) run() {
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took, "shreds", given)
 		r.rest.stalled(time.Now())
+		r.pool.PushStalled()
 		if a.demand.Clogged() {
 			r.pool.YieldOrigin()
 		}

@@ -33,7 +33,7 @@ func TestOneGoodFeederIsEnough(t *testing.T) {
 				for version := uint64(2); version < 5; version++ {
 					ids := w.push(version, w.online, good, bad)
 					for _, s := range []*server{relay, leaf} {
-						if held, took := w.unpack(s, version, ids); held < len(ids) || took > 4*tick {
+						if held, took := w.unpack(s, version, ids); held < len(ids) || took > tick {
 							w.Errorf("version %d: %d of %d objects came in %v", version, held, len(ids), took)
 						}
 					}
@@ -71,6 +71,7 @@ func TestAPushThatStallsIsSoonLeftToTheSync(t *testing.T) {
 			if writes.Add(1) > 10 {
 				freeze(ctx, frames)
 			}
+			time.Sleep(time.Millisecond) // so that the lanes take turns, and the first shreds aren't those that freeze
 		}))
 		ids := w.push(2, w.online, feeder)
 		if held, took := w.unpack(mirror, 2, ids); held == 0 || held == len(ids) || took > time.Second {
@@ -138,7 +139,7 @@ func TestHoldersDivideTheSharesOfThoseThatDoNotPush(t *testing.T) {
 		for version := uint64(2); version < 5; version++ {
 			ids := w.push(version, w.online, origin)
 			for _, s := range []*server{leaf, holders[0], holders[1]} {
-				w.wantPushed(s, version, ids, 2*tick) // the origin paces it over 60 ms
+				w.wantPushed(s, version, ids, 65*time.Millisecond) // the origin paces it over 60 ms
 			}
 		}
 	})
@@ -328,6 +329,77 @@ func TestAHolderThatPassesNothingOnTakesOnlyItsShareFromTheOrigin(t *testing.T) 
 		}
 		if sent.Load() > 3.9e6 { // the three shares, and what the holder that works lacks
 			w.Errorf("of a bundle of 2 MB, the origin sent %d bytes", sent.Load())
+		}
+	})
+}
+
+// starve gives a server an uplink that sends one write at a time, of so many bytes a second.
+func starve(s *server, rate float64) {
+	turn := make(chan struct{}, 1)
+	s.tamper.Store(new(func(ctx context.Context, frames []byte) {
+		select {
+		case turn <- struct{}{}:
+			time.Sleep(time.Duration(float64(len(frames)) / rate * float64(time.Second)))
+			<-turn
+		case <-ctx.Done():
+		}
+	}))
+}
+
+// starvedGroup returns six holders whose uplinks are slow, and the origin that feeds them.
+func starvedGroup(w *world) (origin *server, holders []*server) {
+	origin = w.start()
+	for range 6 {
+		holders = append(holders, w.start())
+	}
+	plan := fleet.Plan{Holders: planned(1, holders...)}
+	for i, holder := range holders {
+		starve(holder, 60e3)
+		plan.Self = plan.Holders[i].Place
+		w.follow(holder, plan, origin)
+	}
+	return origin, holders
+}
+
+func TestHoldersWhoseUplinksAreAllStarvedFinishTheirPush(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := starvedGroup(w)
+		var sent atomic.Int64
+		origin.tamper.Store(new(func(_ context.Context, frames []byte) { sent.Add(int64(len(frames))) }))
+		ids := w.push(2, w.online, origin)
+		for _, s := range holders {
+			w.wantPushed(s, 2, ids, 40*time.Second)
+		}
+		if sent.Load() > 2.7e6 {
+			w.Errorf("of a bundle of 2 MB, the origin sent %d bytes", sent.Load())
+		}
+	})
+}
+
+func TestAStarvedHolderGivesUpWhenItsFellowsAllButStop(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin, holders := starvedGroup(w)
+		ids := w.push(2, w.online, origin)
+		time.Sleep(12 * time.Second)
+		for _, fellow := range holders[1:] {
+			starve(fellow, 5e3)
+		}
+		if held, took := w.unpack(holders[0], 2, ids); held == len(ids) || took > 20*time.Second {
+			w.Errorf("%d of %d objects came in %v", held, len(ids), took)
+		}
+	})
+}
+
+func TestARelayThatTakesNoMorePushesSendsWhatItOwes(t *testing.T) {
+	simulate(t, func(w *world) {
+		relay := w.start()
+		mirror := w.start(relay)
+		starve(relay, 5e6)
+		ids := w.push(2, w.online, relay)
+		relay.hub.SetFed(false)
+		w.wantPushed(mirror, 2, ids, time.Second)
+		if time.Sleep(time.Second); relay.hub.HasSubscribers() {
+			w.Error("its lanes stayed open")
 		}
 	})
 }
