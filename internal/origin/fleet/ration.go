@@ -80,17 +80,15 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		sent += float64(r.debt(id.Hint(), clock)) / float64(perCopy)
 	}
 	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
-	ration := (rationCopies + nodes - 1) / nodes
-	holdersRation := max(ration, originCopies) // every group of holders may ask this node
+	holdersRation := max((rationCopies+nodes-1)/nodes, originCopies) // every group of holders may ask this node
 
 	exempt := claim.Alone || (claim.Share && within(holdersRation))
 	if !exempt {
 		waited := r.noteStarved(claim, now)
 		starved := r.fleetStarved(now)
+		ration := max(rationCopies/nodes, 1) // rounded down: the replies to hundreds of waiting mirrors are worth copies too
 		if claim.Leaf {
 			ration = 1 // the rest is for mirrors that will pass it on
-		} else if starved {
-			ration = max(rationCopies/nodes, 1) // rounded down: the replies to hundreds of waiting mirrors are worth copies too
 		}
 		spent := !within(ration) || (claim.Pushed && !claim.Share)
 		if spent && (waited < othersAskWithin || starved) {

@@ -38,7 +38,8 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 		want           int
 	}{
 		{"a starved fleet", starved, 600, 1, time.Minute, 5},
-		{"at one node of three", starved, 600, 3, 5 * time.Minute, 2},
+		{"at one node of three", starved, 600, 3, 5 * time.Minute, 1},
+		{"and later", starved, 600, 3, 7 * time.Minute, 2},
 		{"it is never starved for good", starved, 600, 1, 5 * time.Minute, 7},
 		{"leaves, which pass nothing on", leaf, 600, 1, time.Minute, 1},
 		{"a few leaves with bad peers", leaf, 8, 1, 2 * time.Second, 8},

@@ -14,7 +14,7 @@ import (
 const (
 	bundleKept      = 10 * time.Second
 	bundleHeadStart = 300 * ms
-	tellingSize     = 2 << 20
+	tellingSize     = 2e6
 )
 
 // A bundle is what is pushed of one version.

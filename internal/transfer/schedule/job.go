@@ -242,6 +242,7 @@ func (s *Scheduler) spread(job *Job, now time.Time) {
 	if preempts := s.versionJobs == 1 && job.Priority == Normal; preempts || s.transfer.judgedAt.IsZero() {
 		s.endTransfer()
 		s.transfer.judgedAt = now
+		s.transfer.enlisted = s.followsStall(job) // its relays have had their chance
 		s.clockedAt = now
 	}
 }

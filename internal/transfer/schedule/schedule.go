@@ -232,7 +232,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	r.Refusable = source.Role == LastResort && choice.refusable(first)
 	r.InShare = source.Role == LastResort && first.held
 	r.Unfed = !s.supply.flowing
-	r.Pushed = r.Job.Version > 0 && r.Job.added.Sub(s.pushStalledAt) < stallRemembered
+	r.Pushed = s.followsStall(r.Job)
 	size := source.requestSize(&s.window, len(s.sources), choice.now)
 	if first.job.spreading() && s.routes.Share > 0 {
 		size, r.long = s.shareRequestSize(source, size, choice)

@@ -325,6 +325,15 @@ func TestTheStandbyHelpsALoneHolderOnlyIfThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestTheStandbyHelpsAtOnceAfterAPushHasStalled(t *testing.T) {
+	c := newCell(t, 1e6)
+	standby := c.peer("standby", 3*near)
+	c.routes.Standby = []string{"standby"}
+	c.PushStalled(c.now)
+	c.await(64, chunk)
+	c.expect(len(to(standby, c.next())) > 0, "it was not asked")
+}
+
 func TestASlowStartDoesNotCallTheStandby(t *testing.T) {
 	c := newCell(t, 1e6)
 	standby := c.peer("standby", far)

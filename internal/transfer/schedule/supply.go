@@ -90,8 +90,13 @@ type supply struct {
 // YieldOrigin has a holder that can't pass objects on ask only its peers for a while, if any of them answers.
 func (s *Scheduler) YieldOrigin(now time.Time) { s.supply.yieldsUntil = now.Add(yieldFor) }
 
-// PushStalled notes that a push has been given up. The origin has then sent copies that its ration knows nothing of.
+// PushStalled notes that a push has been given up. The feeders are then to be helped at once,
+// and the origin told that it has sent copies which its ration knows nothing of.
 func (s *Scheduler) PushStalled(now time.Time) { s.pushStalledAt = now }
+
+func (s *Scheduler) followsStall(job *Job) bool {
+	return job.Version > 0 && job.added.Sub(s.pushStalledAt) < stallRemembered
+}
 
 // advance counts the time since the last call, as time spent waiting or not.
 func (s *supply) advance(now time.Time, waiting bool) {

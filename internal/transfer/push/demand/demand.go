@@ -34,6 +34,8 @@ const (
 
 // An Account is what one feeder has given.
 type Account struct {
+	// Heard says that it has the bundle.
+	Heard       bool
 	Shreds      int
 	First, Last time.Time
 }
@@ -45,7 +47,6 @@ type debtor struct {
 	// queue has the shreds in the order in which it would send them. It may no longer owe some.
 	queue []int
 	owed  int
-	heard bool // it has the bundle
 	// unanswered says that it has sent nothing since it last took work. It may not have those shreds either.
 	unanswered bool
 	// recent counts its shreds as of Last, and forgets them at the rate of memory.
@@ -141,7 +142,7 @@ func (d *Demand) assign(index, to int) {
 }
 
 // Heard notes that a feeder has the bundle.
-func (d *Demand) Heard(feeder int) { d.feeders[feeder].heard = true }
+func (d *Demand) Heard(feeder int) { d.feeders[feeder].Heard = true }
 
 // Got notes a verified shred from a feeder.
 func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
@@ -150,7 +151,7 @@ func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
 		f.First = now
 	}
 	f.unanswered = false
-	f.heard, f.recent, f.Last = true, f.recent*faded(now.Sub(f.Last))+1, now
+	f.Heard, f.recent, f.Last = true, f.recent*faded(now.Sub(f.Last))+1, now
 	if !isNew {
 		return
 	}
@@ -178,7 +179,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.heard || (f.Origin && (d.starved(now) || d.crawlsFrom > 0)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.Heard || (f.Origin && (d.starved(now) || d.crawlsFrom > 0)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	// What comes before an answer could, or in the first half of the time that is left, is on its way already.
@@ -260,9 +261,9 @@ func (d *Demand) mayTake(f, from *debtor, now time.Time) bool {
 	if from == f || from.Origin != f.Origin || now.Sub(from.busySince) < patience {
 		return false
 	}
-	if !f.Origin || (from.heard && d.stuck(now)) {
+	if !f.Origin || (from.Heard && d.stuck(now)) {
 		return true
 	}
 	// The nodes begin a little apart, and parity covers the few shreds that have lost a packet.
-	return 4*from.owed >= from.share && (from.silence(now) >= originPatience || (from.heard && from.owed > 2*from.Lanes))
+	return 4*from.owed >= from.share && (from.silence(now) >= originPatience || (from.Heard && from.owed > 2*from.Lanes))
 }

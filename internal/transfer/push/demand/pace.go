@@ -11,10 +11,12 @@ import (
 const (
 	// Tick is how often a receiver calls [Demand.Review].
 	Tick = 50 * time.Millisecond
-	// A push is given up when it has run for stallTicks at under 1/stallShare of the link, or under leastPace.
-	// The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
-	stallTicks, stallShare = 12, 3
-	leastPace              = FastFrom * 3 / 4
+	// A push may be given up when it has run for stallTicks at under leastPace, or for slowTicks at under 1/slowShare
+	// of the link. The sync can then turn to relays that have no lanes, and knows what to do in an overloaded fleet.
+	stallTicks, leastPace = 12, FastFrom * 3 / 4
+	slowTicks, slowShare  = 30, 3
+	// Asking is expected to take askingDelay, and askingFactor times as long as the link needs.
+	askingDelay, askingFactor = time.Second, 1.5
 	// The standby is called when the push has run for standbyTicks at under standbyShare of the link.
 	standbyTicks, standbyShare = 3, 0.6
 	// A review that is over a tick late shows that the host is short of CPU, for starvedFactor times as long.
@@ -67,12 +69,27 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 	return stalled
 }
 
+// tooSlow reports whether asking would be quicker. That loses nearly all that has come, and a push that waits for
+// busy feeders speeds up as their other followers finish. So the more it has brought, the longer it is given.
 func (d *Demand) tooSlow(link units.Rate, now time.Time) bool {
-	if pace, known := d.pace(stallTicks / 2); known && pace < leastPace && d.allSending(now) {
+	needed := d.layout.Groups * d.layout.Needed
+	asking := askingDelay.Seconds() + askingFactor*float64(needed*d.layout.ShredSize())/float64(max(cmp.Or(link, relayRate), FastFrom))
+	under := func(ticks int, rate units.Rate) bool {
+		pace, known := d.pace(ticks)
+		return known && pace < rate && float64(d.lacks()*d.layout.ShredSize()) > asking*float64(pace)
+	}
+	ticks := stallTicks + (slowTicks-stallTicks)*(needed-d.lacks())/needed
+	if under(ticks/2, leastPace) && d.allSending(now) {
 		return true // so it is the link that is slow
 	}
-	pace, known := d.pace(stallTicks)
-	return known && len(d.samples) > d.calledAt+stallTicks && pace < max(link/stallShare, leastPace)
+	return len(d.samples) > d.calledAt+stallTicks && (under(ticks, leastPace) || under(slowTicks, link/slowShare))
+}
+
+// LinkSeemsSlow reports whether a push ran at under leastPace, though every feeder was sending and the mirror had CPU to spare.
+func (d *Demand) LinkSeemsSlow() bool {
+	silent := func(f debtor) bool { return f.share > 0 && !f.Absent && f.Shreds == 0 }
+	rate := d.Rate()
+	return rate > 0 && rate < leastPace && d.starvedUntil.IsZero() && !slices.ContainsFunc(d.feeders, silent)
 }
 
 // starved reports whether the mirror has lately been kept from running. Its feeders then only look slow, and may be
@@ -101,7 +118,7 @@ func (d *Demand) allSending(now time.Time) bool {
 }
 
 func (d *Demand) hasStandby() bool {
-	return slices.ContainsFunc(d.feeders, func(f debtor) bool { return f.Standby && f.heard })
+	return slices.ContainsFunc(d.feeders, func(f debtor) bool { return f.Standby && f.Heard })
 }
 
 // Rate returns what the link had carried by the last review, or 0 if it is too soon to say. That counts

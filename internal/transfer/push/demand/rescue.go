@@ -21,7 +21,7 @@ func (d *Demand) rescue(now time.Time) {
 		switch f := &d.feeders[i]; {
 		case !f.Origin:
 			relays = append(relays, i)
-		case f.heard && !f.unanswered && len(f.unasked) == 0 && f.owed <= f.Lanes:
+		case f.Heard && !f.unanswered && len(f.unasked) == 0 && f.owed <= f.Lanes:
 			nodes = append(nodes, i)
 		}
 	}

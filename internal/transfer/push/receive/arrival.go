@@ -13,7 +13,7 @@ import (
 )
 
 // tellingSize is the least bundle of which every feeder that works sends something in time.
-const tellingSize = 2 << 20
+const tellingSize = 2e6
 
 // An arrival is one bundle on its way to the mirror.
 type arrival struct {
@@ -113,9 +113,15 @@ func (a *arrival) run() {
 	}
 	given := a.report()
 	r, took := a.receiver, time.Since(a.began)
+	switch telling := a.bundle.Size >= tellingSize; {
+	case a.demand.LinkSeemsSlow() && (telling || !enough):
+		r.rest.stalled(time.Now())
+		defer r.reviewSoon()
+	case telling && enough:
+		r.rest.succeeded()
+	}
 	if !enough {
 		r.log.Debug("gave up on a push", "version", a.bundle.Version, "after", took, "shreds", given)
-		r.rest.stalled(time.Now())
 		r.pool.PushStalled()
 		if a.demand.Clogged() {
 			r.pool.YieldOrigin()
@@ -127,9 +133,6 @@ func (a *arrival) run() {
 		}
 		r.reviewSoon()
 		return
-	}
-	if a.bundle.Size >= tellingSize {
-		r.rest.succeeded()
 	}
 	decode := a.bundle.Shreds.Decode
 	if r.hub.HasSubscribers() {
@@ -189,6 +192,9 @@ func (a *arrival) report() (shreds []int) {
 			given.Waited, given.Sending = account.Last.Sub(a.began), account.Last.Sub(account.First)
 		} else if l.open.Load() && a.bundle.Size >= tellingSize && !l.Origin && !l.Standby {
 			given.Waited, given.PassedOver = time.Since(a.began), true
+		}
+		if given.PassedOver && !account.Heard { // it may have frozen, and its lanes would take long to time out
+			l.absent.Store(true)
 		}
 		a.receiver.pool.NoteGiven(l.client, given)
 		shreds = append(shreds, account.Shreds)

@@ -34,7 +34,8 @@ type link struct {
 	close  context.CancelFunc
 	id     atomic.Uint64 // of the present subscription
 	open   atomic.Bool
-	// absent says that its lanes can't be opened, or are being left closed. Other feeders then have its slots.
+	// absent says that its lanes can't be opened, are being left closed, or have been silent since before the last bundle.
+	// Other feeders then have its slots.
 	absent  atomic.Bool
 	stopped atomic.Uint64 // the last bundle
 	credit  credit
@@ -102,7 +103,6 @@ func (l *link) subscribe(r *Receiver, count int) (opened bool, _ error) {
 	lanes, ctx := errgroup.WithContext(l.ctx)
 	openRest := sync.OnceFunc(func() {
 		l.open.Store(true)
-		l.absent.Store(false)
 		for range count - 1 {
 			lanes.Go(func() error { return l.readLane(ctx, r, asked, func() {}) })
 		}
@@ -119,6 +119,7 @@ func (l *link) readLane(ctx context.Context, r *Receiver, asked wire.Subscriptio
 	var bundle uint64 // of the lane's last note. An idle lane mustn't keep the bundle itself.
 	return l.client.Shreds(ctx, asked, func(kind wire.FrameKind, body []byte) error {
 		alive()
+		l.absent.Store(false)
 		if err := l.credit.spend(wire.FrameHeaderSize + len(body)); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -105,14 +106,19 @@ func TestAFeederCannotFillTheLink(t *testing.T) {
 }
 
 func TestAMirrorWhosePushesKeepStallingClosesItsLanesForAWhile(t *testing.T) {
+	t.Run("they are given up", func(t *testing.T) { testRest(t, 200*time.Millisecond, 2*time.Second) })
+	t.Run("they end just before that", func(t *testing.T) { testRest(t, 100*time.Millisecond, 2200*time.Millisecond) })
+}
+
+func testRest(t *testing.T, eachWrite, within time.Duration) {
 	simulate(t, func(w *world) {
 		feeder := w.start()
 		relay := w.start(feeder)
 		w.start(relay)
-		feeder.tamper.Store(new(func(context.Context, []byte) { time.Sleep(100 * time.Millisecond) }))
+		feeder.tamper.Store(new(func(context.Context, []byte) { time.Sleep(eachWrite) }))
 		for version, want := range []bool{true, false} {
 			w.push(uint64(version+2), w.online, feeder)
-			time.Sleep(2 * time.Second)
+			time.Sleep(within)
 			if up, down := feeder.hub.HasSubscribers(), relay.hub.HasSubscribers(); up != want || down != want {
 				w.Errorf("after %d stalls it has lanes: %v, and gives them: %v", version+1, up, down)
 			}
@@ -400,6 +406,48 @@ func TestARelayThatTakesNoMorePushesSendsWhatItOwes(t *testing.T) {
 		w.wantPushed(mirror, 2, ids, time.Second)
 		if time.Sleep(time.Second); relay.hub.HasSubscribers() {
 			w.Error("its lanes stayed open")
+		}
+	})
+}
+
+func TestAPushThatHasNearlyEnoughOutlastsAPause(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		mirror := w.start(feeder)
+		var sent atomic.Int64
+		resumes := time.Now().Add(1200 * time.Millisecond)
+		feeder.tamper.Store(new(func(_ context.Context, frames []byte) {
+			if sent.Add(int64(len(frames))) > 1.8e6 {
+				time.Sleep(time.Until(resumes))
+			}
+		}))
+		w.wantPushed(mirror, 2, w.push(2, w.online, feeder), 1200*time.Millisecond)
+	})
+}
+
+func TestStallsThatAreAFeedersFaultCostNoRest(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder := w.start()
+		mirror := w.start(feeder)
+		for version := uint64(2); version < 5; version++ {
+			_, b, _ := code(version, 0, w.online)
+			feeder.hub.Open(testrepo.Must(w.online.SignBundle(b)), shred.NewSet(int(b.Size), b.Shreds))
+			time.Sleep(2 * time.Second)
+		}
+		w.wantPushed(mirror, 5, w.push(5, w.online, feeder), tick)
+	})
+}
+
+func TestAFeederThatMissedABundleHasNoSlotsUntilItIsHeardAgain(t *testing.T) {
+	simulate(t, func(w *world) {
+		live, frozen := w.start(), w.start()
+		mirror := w.follow(w.start(), fleet.Plan{Feeders: planned(3, live, frozen)})
+		w.wantPushed(mirror, 2, w.push(2, w.online, live), 2*tick)
+		time.Sleep(time.Second)
+		w.wantPushed(mirror, 3, w.push(3, w.online, live), 0)
+		w.push(3, w.online, frozen)
+		if time.Sleep(time.Second); mirror.absent()[frozen.client.String()] {
+			w.Error("it is still taken to be absent")
 		}
 	})
 }

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// One push may stall for a frozen feeder. stallsBeforeRest in a row mean that the link has
-	// become slow, or that too few feeders push, and each wastes time and bytes.
+	// One push may be slow by chance. stallsBeforeRest in a row mean that the link has
+	// become slow, or the whole fleet, and each wastes time and bytes.
 	stallsBeforeRest = 2
 	// A rest doubles with each further stall, up to 32 times the first.
 	firstRest, mostDoublings = time.Minute, 5
