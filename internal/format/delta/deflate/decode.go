@@ -32,8 +32,8 @@ func AppendTokens(tokens, data []byte, runs []Run, limits Limits) (_ []byte, err
 
 type blockDecoder struct {
 	bitReader
-	limit               int // on the bytes of tokens
-	literals, distances decoder
+	limit int // on the bytes of tokens
+	steps steps
 }
 
 // decode reads the next block, and appends its tokens.
@@ -54,8 +54,7 @@ func (d *blockDecoder) decode(tokens []byte) (b Block, _ []byte, err error) {
 		if lengths, err = readLengths(&d.bitReader, blockType); err != nil {
 			return b, nil, err
 		}
-		d.literals.reset(lengths.literals[:])
-		d.distances.reset(lengths.distances[:])
+		d.steps.reset(&lengths)
 		b.Coding = Coded
 		b.Body = d.bit
 		tokens, err = d.appendCoded(tokens)
@@ -86,63 +85,23 @@ func (d *blockDecoder) appendStored(tokens []byte, size int) ([]byte, error) {
 
 // appendCoded is where making and applying a patch spend most of their time.
 func (d *blockDecoder) appendCoded(tokens []byte) ([]byte, error) {
-	const (
-		// A peek has room for this many bits of literals and then the longest token.
-		spareBits = 57 - 48
-		// A round appends no more than a literal for each spare bit, and one more token.
-		roundBytes = spareBits + 1 + escapedSize
-		// A match of 258 bytes has a symbol of its own. RFC 1951 forbids spelling it
-		// with the one before, and its token wouldn't tell that it had been.
-		longWay = (literalSymbols-2)<<8 | 255
-	)
-	data := d.data
-	bit := d.bit
-	for bit <= 8*len(data) {
-		if cap(tokens)-len(tokens) < roundBytes {
-			if len(tokens) > d.limit {
-				return nil, ErrTooLarge
-			}
-			tokens = slices.Grow(tokens, roundBytes)
+	for at := literalTable; d.bit <= 8*len(d.data); {
+		if len(tokens) > d.limit {
+			return nil, ErrTooLarge
 		}
-		var word uint64
-		if i := bit >> 3; i+8 <= len(data) { // peek is too long to be inlined
-			word = binary.LittleEndian.Uint64(data[i:]) >> (bit & 7)
-		} else {
-			word = peekAtEnd(data, bit)
+		tokens = slices.Grow(tokens, stepsInAWord*escapedSize)
+		data, skipped := d.data, 0
+		if d.bit/8+8 > len(data) {
+			var padded [8]byte
+			copy(padded[:], data[d.bit/8:])
+			data, skipped = padded[:], d.bit&^7
 		}
-		entry := d.literals.decode(word)
-		for last := bit + spareBits; entry.symbol() < escape && entry != 0 && bit+entry.length() <= last; {
-			tokens = append(tokens, byte(entry.symbol()))
-			bit += entry.length()
-			word >>= entry.length()
-			entry = d.literals.decode(word)
-		}
-		bit += entry.length()
-		word >>= entry.length()
-		symbol := entry.symbol()
-		switch {
-		case symbol >= firstLength && symbol < literalSymbols:
-			lengths := lengthRanges[symbol-firstLength]
-			length := uint32(lengths.base) + uint32(word)&(1<<(lengths.extra&15)-1)
-			word >>= lengths.extra & 15
-			entry = d.distances.decode(word)
-			if entry == 0 || entry.symbol() >= distanceSymbols || uint32(symbol)<<8|length == longWay {
-				return nil, ErrMalformed
-			}
-			word >>= entry.length()
-			distances := distanceRanges[entry.symbol()]
-			distance := uint32(distances.base) + uint32(word)&(1<<(distances.extra&15)-1)
-			bit += int(lengths.extra) + entry.length() + int(distances.extra)
-			tokens = binary.LittleEndian.AppendUint32(tokens, escape|length<<8|distance<<16)
-		case symbol < escape && entry != 0:
-			tokens = append(tokens, byte(symbol))
-		case symbol == escape:
-			tokens = binary.LittleEndian.AppendUint32(tokens, escapedEscape)
-		case symbol == endOfBlock && bit <= 8*len(data):
-			d.bit = bit
+		bit, end, next, last := d.steps.run(data, d.bit-skipped, tokens[:cap(tokens)], len(tokens), at)
+		d.bit, tokens, at = skipped+bit, tokens[:end], next
+		if last != nil && last.endsBlock && !d.overrun() {
 			return tokens, nil
-		default:
-			return nil, ErrMalformed
+		} else if last != nil {
+			break
 		}
 	}
 	return nil, ErrMalformed

@@ -2,7 +2,6 @@ package deflate
 
 import (
 	"math/bits"
-	"slices"
 )
 
 // codeLengths gives a block's two Huffman codes, as the bits that each symbol
@@ -44,9 +43,6 @@ func assignCodes(codes []uint16, lengths []uint8) {
 	}
 }
 
-// tableBits covers the codes of all but the rarest symbols.
-const tableBits = 10
-
 // A decoding is a symbol above the four bits of its code's length. Zero is no symbol.
 type decoding uint16
 
@@ -65,52 +61,18 @@ func unused(lengths []uint8) int {
 	return room
 }
 
-// A decoder finds the symbol that some bits begin with.
-type decoder struct {
-	table [1 << tableBits]decoding
-	// longer has a table for each first tableBits bits of a longer code, indexed
-	// by the rest. where gives its position, counting from 1.
-	longer [][1 << (maxCodeBits - tableBits)]decoding
-	where  [1 << tableBits]uint16
-}
+// A headerDecoder has the symbol that each string of a header's bits begins with.
+type headerDecoder [1 << maxHeaderBits]decoding
 
-func (d *decoder) reset(lengths []uint8) {
-	*d = decoder{longer: d.longer[:0]}
-	var codes [literalSymbols + 2]uint16
-	assignCodes(codes[:], lengths)
+func newHeaderDecoder(lengths *[headerSymbols]uint8) (d headerDecoder) {
+	var codes [headerSymbols]uint16
+	assignCodes(codes[:], lengths[:])
 	for symbol, length := range lengths {
-		if length == 0 {
-			continue
-		}
-		entry := decoding(symbol<<4 | int(length))
-		code := int(codes[symbol])
-		table := d.table[:]
-		if length > tableBits {
-			table = d.longerTable(code % len(d.table))
-			code >>= tableBits
-			length -= tableBits
-		}
-		for ; code < len(table); code += 1 << length {
-			table[code] = entry
+		for code := int(codes[symbol]); length > 0 && code < len(d); code += 1 << length {
+			d[code] = decoding(symbol<<4 | int(length))
 		}
 	}
-}
-
-func (d *decoder) longerTable(prefix int) []decoding {
-	if d.where[prefix] == 0 {
-		d.longer = slices.Grow(d.longer, 1)[:len(d.longer)+1]
-		clear(d.longer[len(d.longer)-1][:])
-		d.where[prefix] = uint16(len(d.longer))
-	}
-	return d.longer[d.where[prefix]-1][:]
-}
-
-func (d *decoder) decode(word uint64) decoding {
-	prefix := word % (1 << tableBits)
-	if entry := d.table[prefix]; entry != 0 || d.where[prefix] == 0 {
-		return entry
-	}
-	return d.longer[d.where[prefix]-1][word>>tableBits%(1<<(maxCodeBits-tableBits))]
+	return d
 }
 
 // readLengths reads what follows the type of a block that is not stored.
@@ -130,12 +92,11 @@ func readLengths(r *bitReader, blockType int) (c codeLengths, err error) {
 	if unused(headerLengths[:]) < 0 {
 		return c, ErrMalformed
 	}
-	var header decoder
-	header.reset(headerLengths[:])
+	header := newHeaderDecoder(&headerLengths)
 
 	lengths := make([]uint8, 0, 512)
 	for len(lengths) < literals+distances {
-		entry := header.decode(peek(r.data, r.bit))
+		entry := header[peek(r.data, r.bit)%uint64(len(header))]
 		r.bit += entry.length()
 		length := uint8(0)
 		times := 1
