@@ -68,8 +68,8 @@ type State struct {
 	Erased uint64
 	// savedTags are those of the last Checkpoint to become durable.
 	savedTags []checkpoint.Tag
-	// undecided is a version of which the origin can't yet say whether it will have a patch, or 0.
-	undecided uint64
+	// undecided are the versions of which the origin can't yet say whether they will have a patch.
+	undecided []uint64
 	// Changed is closed when the Board has a later State.
 	Changed <-chan struct{}
 }

@@ -167,6 +167,30 @@ func TestWatchersWakeForWhatTheyAskedAndNothingElse(t *testing.T) {
 	})
 }
 
+func TestAVersionsPatchIsAnnouncedThoughTheNextIsDecidedFirst(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		b, o := newBoard()
+		b.PostWhole(o.root(1))
+		decided := b.Deciding(2)
+		b.PostWhole(o.root(2))
+		b.Deciding(3)()
+		b.PostWhole(o.root(3))
+		pending := trust.PendingPatch(1<<20, time.Second, time.Second)
+		pending.Repository, pending.Version = "repo", 2
+		time.AfterFunc(decisionWait/2, func() {
+			must(b.PostPatch(must(o.online.SignPatch(pending))))
+			decided()
+		})
+		began := time.Now()
+		if b.Watch(t.Context(), wire.Watch{After: 2, Wait: wire.MaxWait}); time.Since(began) > 0 {
+			t.Error("a watcher waited for the patch of a version that it has")
+		}
+		if a, _ := b.Watch(t.Context(), wire.Watch{After: 1, Wait: wire.MaxWait}); a.PatchNote == nil {
+			t.Error("the watcher was told of no patch")
+		}
+	})
+}
+
 func TestNodesAreWorkedOutOnceUnlessIncomplete(t *testing.T) {
 	var d nodeSetCache
 	var calls atomic.Int32

@@ -83,28 +83,31 @@ func (b *Board) DropPatches(through uint64) {
 // calls it before it posts a root whose patch note may be about to follow.
 func (b *Board) Deciding(version uint64) (decided func()) {
 	b.update(func(s *State) bool {
-		s.undecided = version
+		s.undecided = append(slices.Clone(s.undecided), version)
 		return true
 	})
 	return func() {
 		b.update(func(s *State) bool {
-			if s.undecided != version {
-				return false
-			}
-			s.undecided = 0
+			s.undecided = slices.DeleteFunc(slices.Clone(s.undecided), func(other uint64) bool { return other == version })
 			return true
 		})
 	}
+}
+
+// hasDecided reports whether it is known, of each version above after and up to through, whether it will have a patch.
+func (s *State) hasDecided(after, through uint64) bool {
+	return !slices.ContainsFunc(s.undecided, func(version uint64) bool { return version > after && version <= through })
 }
 
 // PatchNote returns the newest patch note, if it is for a version above after.
 // It goes with an announcement, and is all that tells a follower to ask for patches.
 func (b *Board) PatchNote(ctx context.Context, after uint64) []byte {
 	s := b.State()
-	if version := s.undecided; version > after {
+	if len(s.undecided) > 0 {
+		through := slices.Max(s.undecided)
 		ctx, cancel := context.WithTimeout(ctx, decisionWait)
 		defer cancel()
-		s, _ = b.Wait(ctx, func(s *State) bool { return s.undecided != version })
+		s, _ = b.Wait(ctx, func(s *State) bool { return s.hasDecided(after, through) })
 	}
 	if last := s.Patches.Last(); last.Version > after {
 		return last.Note
@@ -118,7 +121,7 @@ func (b *Board) AwaitPatches(ctx context.Context, q wire.PatchQuery) PatchNotes 
 	waiting, cancel := context.WithTimeout(ctx, q.Wait)
 	defer cancel()
 	s, _ := b.Wait(waiting, func(s *State) bool {
-		heard := s.Newest.Version >= q.Through && s.undecided != q.Through
+		heard := s.Newest.Version >= q.Through && s.hasDecided(q.After, q.Through)
 		return heard && !s.Patches.Between(q.After, q.Through).Last().Pending
 	})
 	notes := s.Patches.Between(q.After, q.Through)
