@@ -29,8 +29,8 @@ const (
 	commitWait = 30 * time.Second
 )
 
-// makerWorkers leaves a core for the publish that is being committed meanwhile.
-func makerWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 16) }
+// makerWorkers takes every core. That delays another publish by some 50 ms, and that version would wait behind this one at the mirrors anyway.
+func makerWorkers() int { return min(runtime.GOMAXPROCS(0), 16) }
 
 // A Maker makes an origin node's patches, beside publishing and never in its way.
 // Every node of one release makes the same objects, so a mirror may mix sources.

@@ -20,7 +20,7 @@ import (
 const slowCandidates = 256
 
 // slowWorkers leaves most of the machine to what can't wait.
-func slowWorkers() int { return min((makerWorkers()+1)/2, 4) }
+func slowWorkers() int { return min(max(makerWorkers()/2, 1), 4) }
 
 // runSlow runs an origin node's errand.
 func (m *Maker) runSlow(ctx context.Context, e errand) error {
