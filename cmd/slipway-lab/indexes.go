@@ -19,7 +19,7 @@ func newIndexesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "indexes FORMAT...",
 		Short: "Time a fix that rewrites a real index for each architecture (as root)",
-		Long: "Indexes publishes lists in gzip, zstd or xz, by the stock compressors, and then fixes to them. For each link it prints\n" +
+		Long: "Indexes publishes lists in gzip, zstd, xz or gzip+xz, by the stock compressors, and then fixes to them. For each link it prints\n" +
 			"the time from the start of a publish until one mirror serves it, what crossed that link, and the servers' CPU time.",
 		Example:   "  slipway-lab indexes gzip zstd xz --packages Packages\n  slipway-lab indexes xz --rates 1Mbit --mirror-cores 1 --fix 10MB",
 		ValidArgs: bench.IndexFormats(),

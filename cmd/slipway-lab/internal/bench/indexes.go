@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -50,12 +51,12 @@ var indexFormats = []indexFormat{
 	{"xz", ".xz", []string{"xz", "-6", "-T1"}},
 }
 
-// IndexFormats returns the names of the compressors.
+// IndexFormats returns the names of the compressors, and that of Debian's layout, which has two forms side by side.
 func IndexFormats() (names []string) {
 	for _, f := range indexFormats {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, "gzip+xz")
 }
 
 // RunIndexes prints a line for each format and link. It checks every file that the mirror serves.
@@ -69,16 +70,21 @@ func RunIndexes(ctx context.Context, hub *network.Hub, o IndexOptions) error {
 		return err
 	}
 	b := &bench{Options: o.Options, hub: hub, origin: origin, dir: o.Scratch}
-	for _, format := range indexFormats {
-		if !o.wants(format.name) {
-			continue
+	for _, row := range o.Rows {
+		editions := make([]folder, o.Repeat+1)
+		for i := range editions {
+			editions[i] = folder{}
 		}
-		editions, err := o.compress(ctx, format)
-		if err != nil {
-			return fmt.Errorf("%s: %w", format.name, err)
+		for _, format := range indexFormats {
+			if !slices.Contains(strings.Split(row, "+"), format.name) {
+				continue
+			}
+			if err := o.compress(ctx, format, editions); err != nil {
+				return fmt.Errorf("%s: %w", format.name, err)
+			}
 		}
 		for _, rate := range o.Rates {
-			name := fmt.Sprintf("%s-%gMbit", format.name, float64(rate)*8/1e6)
+			name := fmt.Sprintf("%s-%gMbit", row, float64(rate)*8/1e6)
 			fixes := indexFixes{o, name, host, rate, editions}
 			if err := b.withRepository(ctx, name, time.Hour, func(s *slipway, ctx context.Context) error { return fixes.run(ctx, s) }); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -88,15 +94,15 @@ func RunIndexes(ctx context.Context, hub *network.Hub, o IndexOptions) error {
 	return nil
 }
 
-// compress returns the lists before the fixes and after each, and prints the compressor's time for those that weren't kept.
-func (o IndexOptions) compress(ctx context.Context, format indexFormat) ([]folder, error) {
+// compress adds the lists before the fixes and after each, and prints the compressor's time for those that weren't kept.
+func (o IndexOptions) compress(ctx context.Context, format indexFormat, editions []folder) error {
 	original, err := os.ReadFile(o.Packages)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	cache := cmp.Or(o.Cache, o.Scratch)
 	if err := os.MkdirAll(cache, 0o755); err != nil {
-		return nil, err
+		return err
 	}
 	lists := make([][]byte, (o.Repeat+1)*o.Lists)
 	times := make([]time.Duration, len(lists))
@@ -128,20 +134,15 @@ func (o IndexOptions) compress(ctx context.Context, format indexFormat) ([]folde
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	if times = slices.DeleteFunc(times, func(d time.Duration) bool { return d == 0 }); len(times) > 0 {
 		_, err = fmt.Fprintf(o.Out, "%-14s a list is %s, and takes the compressor %s\n", format.name, humanize.Bytes(uint64(len(lists[0]))), spread(times, formatTime))
 	}
-	var editions []folder
-	for edition := range slices.Chunk(lists, o.Lists) {
-		files := folder{}
-		for i, list := range edition {
-			files[fmt.Sprintf("dists/binary-%d/Packages%s", i, format.suffix)] = list
-		}
-		editions = append(editions, files)
+	for i, list := range lists {
+		editions[i/o.Lists][fmt.Sprintf("dists/binary-%d/Packages%s", i%o.Lists, format.suffix)] = list
 	}
-	return editions, err
+	return err
 }
 
 // indexFixes is one format on one link.
@@ -165,7 +166,7 @@ func (x indexFixes) run(ctx context.Context, s *slipway) error {
 	dir := filepath.Join(s.home, "folder")
 	noise := newNoise(x.Seed)
 	var received []uint64
-	var lags, mirrorCPU, originCPU []time.Duration
+	var acks, lags, mirrorCPU, originCPU []time.Duration
 	for i, lists := range x.editions {
 		fix := folder{}
 		if i > 0 && x.Fix > 0 {
@@ -183,6 +184,7 @@ func (x indexFixes) run(ctx context.Context, s *slipway) error {
 		}
 		if i > 0 {
 			received = append(received, bytes)
+			acks = append(acks, times[0])
 			lags = append(lags, times[0]+times[1])
 			mirrorCPU = append(mirrorCPU, s.mirror.Usage().CPU-mirror)
 			originCPU = append(originCPU, s.cluster.Origins[0].Usage().CPU-origin)
@@ -197,8 +199,8 @@ func (x indexFixes) run(ctx context.Context, s *slipway) error {
 			}
 		}
 	}
-	_, err := fmt.Fprintf(s.Out, "%-14s served after %s; received %s; CPU at the mirror %s, at the origin %s\n", x.name,
-		spread(lags, formatTime), spread(received, humanize.Bytes), spread(mirrorCPU, formatTime), spread(originCPU, formatTime))
+	_, err := fmt.Fprintf(s.Out, "%-14s served after %s, acknowledged after %s; received %s; CPU at the mirror %s, at the origin %s\n", x.name,
+		spread(lags, formatTime), spread(acks, formatTime), spread(received, humanize.Bytes), spread(mirrorCPU, formatTime), spread(originCPU, formatTime))
 	return err
 }
 
