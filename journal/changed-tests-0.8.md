@@ -62,7 +62,7 @@ Nobody else has read this change. With `--stages`, four drills failed for seed 8
 
 ## The second reading
 
-Another model, which wrote none of the changes, read those from `4fc38d72` on.
+Another model, which wrote none of the changes, read those from `4fc38d72` on. [The third reading](#the-third-reading) has what became of the first three rows.
 
 | Weaker | Change |
 |---|---|
@@ -81,3 +81,22 @@ Another model, which wrote none of the changes, read those from `4fc38d72` on.
 | `dfd34e63` | It changes no test. |
 
 The redirector's own parser of plain GETs was read beside net/http, and no wrong answer was found. It differs in sniffing no `Content-Type`, in sending a short body of no stated length in chunks, and in not saying `Connection: close` during a stop.
+
+## The third reading
+
+A third model, which wrote none of the changes, read these, and tried most of them on a product with a planted fault.
+
+| Weaker | Change |
+|---|---|
+| `fleetsim`: a routine change, a frozen origin node, most relays turning bad | All of `fleetsim` pushes again, with its first seeds. When pushed, these three let a mirror receive 1.2 times the bytes, not 1.15, and the first two let the origin send 4 copies, not 3.5. They give 1.19 and 3.84, which is the price of parity. The first two must be quicker in return: 1.5 s, not 2 or 2.5. Their rows without shreds keep the first limits. |
+| `TestHoldersDivideTheShares…`, `TestMostSlotsStayPut…` | Nearer their first bounds, but not at them: 65 ms for 50, and 0.8 of the slots only on average. |
+| `TestAMirrorWhosePushesKeepStalling…` | Its push is now allowed to finish, so that row waits 2.2 s, not 2. A new row at half the rate keeps 2 s. Both fail if the rest begins after one stall, or after nine. |
+| The ration "at one node of three" | The product changed: a starved fleet's second copy comes within 7 minutes, not 5. The counts are still exact. |
+| The dying mirror's two rows for apt | As the second reading says, none has default settings with free timing, where apt 2.6 can hang by itself. For what a server decides they are as strict. With every probe trusted for 200 ms again, the row with held requests hung in 4 runs of 6, and the one with no delay failed in 5 of 6. Unchanged, each passed 12 of 12. |
+
+| As strict | Change |
+|---|---|
+| `TestAStoredOrderThatErasesNothingIsReplaced` | It waits for the audit log's two objects, and still wants exact counts. It fails if the order isn't replaced, and if the store keeps one chunk. Three other faults, planted in the purge and its counts, passed, probably since a recount and the collector free the same objects. Unchanged, it passed 15 of 15. |
+| `fleetsim`: a starved fleet, a link that has slowed, stuck relays | Their first limits hold the pushing product again. The starved fleet takes 4.0 to 7.5 copies, against 8. |
+| `TestOneGoodFeederIsEnough` | Back at 50 ms |
+| `TestAPushThatStallsIsSoonLeftToTheSync` | A sleep of 1 ms a write makes the lanes take turns. Without it 2 runs of 60 failed, both because no object came before the freeze, and both within the time limit. |
