@@ -10,7 +10,7 @@ A model that wrote none of these features used them from the manual, with the bu
 | [A carried preview kept the stage's stamp](bugs/carried-preview-keeps-the-stages-stamp.md) | Fixed |
 | `status` said "it can land now" of a stage whose landing then conflicted, and beside a full disk | Fixed: it speaks only of mirrors |
 | The manual gave exit 1 for a job's `grant`, which exits 2 | Fixed in the manual |
-| [Frequent versions keep a stage from spreading](bugs/frequent-versions-starve-a-stage.md) | Open, and in 0.7.0 too |
+| [Frequent versions keep a stage from spreading](bugs/frequent-versions-starve-a-stage.md) | Fixed. It was in 0.7.0 too. |
 
 No fix was lost, no file's time failed to rise, no URL that was tried showed a staged path early, and no taken-down file was served again.
 

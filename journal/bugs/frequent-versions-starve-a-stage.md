@@ -1,6 +1,6 @@
 # Frequent versions keep a stage from spreading
 
-State: open
+State: fixed
 
 **Found by** a model that [crossed stages with other features](../crossing-stages-and-patches.md).
 
@@ -17,8 +17,22 @@ In the second run small pushes didn't pause stages, which was no cure. Beside 11
 
 **Cause.** A mirror's stages stand aside during each of a version's jobs, and for `stagePause`, 150 ms, after it. A push does the same. If the next version comes within that time, they never resume, however idle the link is.
 
-**Fix.** None. A shorter pause would only have a distant mirror's requests cancelled before their replies began. Stages need a turn once the gaps between versions have added up, and what that costs a fix must be measured on slow links first.
+It was worse than loopback showed. Each version also cancelled the stage's requests, so on long paths 2.5 versions a second stopped it, and at 1 Mbit/s one every 2 s.
 
-**Test.** None. [`starve.sh`](../experiments/crossing/starve.sh) shows it.
+**Fix.** Once three or four versions have come sooner than a stage can use the gaps, it goes on beside small ones. Those are asked for first, and have lanes of their own. A large version stops it as before.
 
-**Cost.** Have builders add to a stage, and land it once a second or less often. A stage can still land, and mirrors then fetch it as a version.
+| In the simulator, beside versions of 2 kB | The stage before | Now | The versions' median; worst, before | Now |
+|---|---|---|---|---|
+| 60 MB, 28 fast mirrors, 10 a second, pushed | Not in 30 s | 9.3 s | 0.06; 0.10 s | 0.08; 0.37 |
+| The same, asked for | Not in 30 s | 8.9 s | 0.09; 1.8 | 0.28; 1.7 |
+| 30 MB at 10 Mbit/s, 5 a second | Nothing in 60 s | 27 s | 0.20; 0.32 | 0.28; 0.65 |
+| The same, one every 2 s | Not in 60 s | 34 s | 0.40; 0.43 | 0.29; 0.43 |
+| 3 MB at 1 Mbit/s, 5 a second | Nothing in 60 s | 29 s | 0.23; 0.34 | 0.93; 1.7 |
+
+[`starve.sh`](../experiments/crossing/starve.sh), with both mirrors new, now takes 1 s up to six versions a second, and 2 s at 10 and 15.
+
+We first let the stage's requests run on, but made new ones only between versions. A distant mirror that asks is never between versions at 10 a second, so its stage still stopped.
+
+**Test.** `TestAStageSpreadsBesideFrequentVersions` and `TestOnlySmallVersionsThatComeOftenSpareAStage`.
+
+**Cost.** While versions are that frequent, a small one waits in the link's queue behind the stage: 0.7 s at 1 Mbit/s. A mirror of 0.7.0 still stops.

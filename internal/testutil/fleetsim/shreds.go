@@ -236,7 +236,7 @@ func (a *arrival) begin(feeder int) {
 }
 
 func (a *arrival) reviewLater(link units.Rate) {
-	a.scheduler.ExpectPush(demand.Tick, a.now())
+	a.scheduler.ExpectPush(a.version, a.size, demand.Tick, a.now())
 	a.step()
 	a.after(demand.Tick, func() {
 		if a.ended || a.gone() {

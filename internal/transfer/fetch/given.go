@@ -35,8 +35,8 @@ func (p *Pool) SawRate(rate units.Rate) {
 }
 
 // ExpectPush is [schedule.Scheduler.ExpectPush].
-func (p *Pool) ExpectPush(length time.Duration) {
-	p.update(func(now time.Time) { p.scheduler.ExpectPush(length, now) })
+func (p *Pool) ExpectPush(version uint64, bytes int, length time.Duration) {
+	p.update(func(now time.Time) { p.scheduler.ExpectPush(version, bytes, length, now) })
 }
 
 // PushStalled is [schedule.Scheduler.PushStalled].

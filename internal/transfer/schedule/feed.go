@@ -126,9 +126,7 @@ func (s *Scheduler) awaitPush(job *Job, now time.Time) {
 	}
 	job.pushed = job.Version > 0 && !job.leads && s.push.wanted < MaxPush
 	if job.pushed {
-		for _, want := range job.wants {
-			s.push.wanted += want.size
-		}
+		s.push.wanted += job.bytes()
 	}
 }
 

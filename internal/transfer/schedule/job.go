@@ -38,7 +38,7 @@ const (
 	// Normal objects are a version's, or a reader's.
 	Normal Priority = iota
 	// Staging objects are those of a tree that spreads before it is a version. Their requests are
-	// cancelled while any version's objects are wanted, and servers send them last.
+	// cancelled for a version's (see stage.go), and servers send them last.
 	Staging
 )
 
@@ -80,8 +80,9 @@ type Job struct {
 	strikes   map[*Source]strikes
 	abandoned sourceSet // sources that it has given up on
 	// forgiven are those that have had another chance, most lately at forgivenAt.
-	forgiven   sourceSet
-	forgivenAt time.Time
+	forgiven     sourceSet
+	sparesStages bool // see [Scheduler.displaces]
+	forgivenAt   time.Time
 }
 
 // Want is one object of a job. Bit i of a partSet stands for its part i.
@@ -153,6 +154,13 @@ func (w *Want) reopen() {
 
 // spreading reports whether the job's objects belong to a tree that the peers may still be receiving.
 func (j *Job) spreading() bool { return j.Version > 0 || j.Priority == Staging }
+
+func (j *Job) bytes() (sum int) {
+	for _, want := range j.wants {
+		sum += want.size
+	}
+	return sum
+}
 
 // prune takes out of line the objects that have been asked for.
 func (j *Job) prune() {
@@ -238,6 +246,9 @@ func (s *Scheduler) spread(job *Job, now time.Time) {
 			s.supply.startAfresh() // a stage goes last everywhere, so its deficit says nothing of a version's
 		}
 		s.versionJobs++
+		if job.sparesStages = !s.displaces(job.Version, job.bytes(), now); !job.sparesStages {
+			s.stages.displacing++
+		}
 	}
 	if preempts := s.versionJobs == 1 && job.Priority == Normal; preempts || s.transfer.judgedAt.IsZero() {
 		s.endTransfer()
@@ -247,14 +258,21 @@ func (s *Scheduler) spread(job *Job, now time.Time) {
 	}
 }
 
-// enqueue puts a job last, except that manifest nodes go before content. They say
+// enqueue puts a job last, except that stages go after all else, and manifest nodes before content. Those say
 // what to fetch, and on a slow link each level of them would wait for minutes.
 func (s *Scheduler) enqueue(job *Job) {
 	place := len(s.jobs)
-	for job.leads && place > 0 && !s.jobs[place-1].leads {
+	for place > 0 && job.goesBefore(s.jobs[place-1]) {
 		place--
 	}
 	s.jobs = slices.Insert(s.jobs, place, job)
+}
+
+func (j *Job) goesBefore(other *Job) bool {
+	if (j.Priority == Staging) != (other.Priority == Staging) {
+		return other.Priority == Staging
+	}
+	return j.leads && !other.leads
 }
 
 // Remove ends a job, finished or not. Its requests are still to be reported to
@@ -274,7 +292,10 @@ func (s *Scheduler) Remove(job *Job, now time.Time) {
 	}
 	if job.spreading() && job.Priority == Normal {
 		s.versionJobs--
-		s.stagesResume = now.Add(stagePause)
+		if !job.sparesStages {
+			s.stages.displacing--
+			s.stages.resume = now.Add(stagePause)
+		}
 	}
 	if !slices.ContainsFunc(s.jobs, (*Job).spreading) {
 		s.endTransfer()

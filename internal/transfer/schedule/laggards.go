@@ -117,10 +117,12 @@ func (s *Scheduler) clock(now time.Time) {
 	if s.originOwes > 0 {
 		s.transfer.origin.seconds += elapsed.Seconds()
 	}
-	var sending, inLanes sourceSet
+	var asked, sending, inLanes sourceSet
 	for _, r := range s.requests {
-		if r.state >= inLane && r.midObject() {
-			sending |= r.Source.bit
+		if r.state >= inLane && r.Job.Priority != Staging {
+			if asked |= r.Source.bit; r.midObject() {
+				sending |= r.Source.bit
+			}
 		}
 		if r.state == inLane && r.midObject() {
 			inLanes |= r.Source.bit
@@ -132,7 +134,7 @@ func (s *Scheduler) clock(now time.Time) {
 		if witness && sending&relay.bit != 0 {
 			relay.Sending += elapsed
 		}
-		if witness && relay.lanes+relay.hedges > 0 {
+		if witness && asked&relay.bit != 0 {
 			relay.Waited += elapsed
 		}
 		if relay.lanes > 0 {

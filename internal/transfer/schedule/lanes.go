@@ -26,9 +26,6 @@ const (
 	// raceFor bounds the time in which a relay that has been passed over may send what another is sending.
 	raceFor = 1500 * time.Millisecond
 
-	// stagePause spans the gaps between a version's jobs. A stage that began in one would only lose its connections.
-	stagePause = 150 * time.Millisecond
-
 	// parkFor is how long a relay may keep a request waiting with nothing to send.
 	parkFor = 20 * time.Second
 	// parkNodesFor takes its place for manifest nodes. Each mirror comes upon those in an order
@@ -125,7 +122,7 @@ func (l *lanes) count(relay *Source) (own, all int) {
 
 func (l *lanes) hasRoom(relay *Source, job *Job) bool {
 	own, all := l.count(relay)
-	if job.leads { // which must not wait for content, and comes before all of it
+	if job.leads || job.sparesStages { // which must not wait for content, or for the stages' requests
 		own, all = 2*own, 2*all
 	}
 	return relay.lanes < own && l.busy < 2*all && l.accepting&relay.bit != 0
@@ -204,22 +201,6 @@ func (s *Scheduler) parkingFor(w *Want, c *choice) time.Duration {
 	}
 	return 0
 }
-
-// preempted reports whether a job must stand aside for a version's.
-func (s *Scheduler) preempted(job *Job) bool { return job.Priority == Staging && s.preempting() }
-
-func (s *Scheduler) preempting() bool { return s.versionJobs > 0 || s.clockedAt.Before(s.stagesResume) }
-
-// ExpectPush has stages stand aside for a while, for a version's bytes that come unasked.
-func (s *Scheduler) ExpectPush(length time.Duration, now time.Time) {
-	if s.versionJobs == 0 && !s.preempting() {
-		s.supply.startAfresh() // the pause says nothing of the relays
-	}
-	s.stagesResume = later(s.stagesResume, now.Add(length+stagePause))
-}
-
-// stagesAlone reports whether stages are all that is spreading.
-func (s *Scheduler) stagesAlone() bool { return s.versionJobs == 0 && !s.transfer.judgedAt.IsZero() }
 
 // reviewLane reports whether a lane's request, or a hedge, should be cancelled.
 func (s *Scheduler) reviewLane(r *Request, now time.Time) (cancel bool) {

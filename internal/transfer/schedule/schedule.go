@@ -87,7 +87,7 @@ type Scheduler struct {
 	firstCopy     bool
 	clockedAt     time.Time
 	versionJobs   int // how many of the jobs are a version's
-	stagesResume  time.Time
+	stages        stages
 	pushStalledAt time.Time
 	originOwes    int           // bytes of spreading trees, asked of the origin or in line for it
 	lanesFull     bool          // more would have been asked of the relays, had they had free lanes

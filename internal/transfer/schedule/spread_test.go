@@ -290,12 +290,31 @@ func TestAPushPreemptsAStageAtOnce(t *testing.T) {
 	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
 	stage := c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now)
 	c.play(stage, 2*time.Second)
-	c.ExpectPush(time.Second, c.now)
+	c.ExpectPush(1, 10e6, time.Second, c.now)
 	c.asked = nil
 	c.play(stage, time.Second)
 	c.expect(len(c.asked)+len(c.requests) == 0, "it made %d requests, and %d ran on", len(c.asked), len(c.requests))
 	c.play(stage, time.Minute)
 	c.expect(stage.Done() && c.passedOver() == 0 && len(to(c.originNode, c.asked)) == 0, "the stage didn't go on as before")
+}
+
+func TestOnlySmallVersionsThatComeOftenSpareAStage(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	stage := c.Add(Batch{Items: c.items(1000, chunk), Priority: Staging}, c.now)
+	var version uint64
+	spared := func(bytes int, after time.Duration) bool {
+		c.play(stage, after)
+		version++
+		c.ExpectPush(version, bytes, tick, c.now)
+		return len(c.next()) > 0 || slices.ContainsFunc(c.requests, func(r *Request) bool { return !r.cancelled })
+	}
+	c.expect(!spared(100, time.Second), "it went on beside the first version")
+	for range 3 {
+		spared(100, 200*ms)
+	}
+	c.expect(spared(100, 300*ms), "it stood aside for the fifth")
+	c.expect(!spared(10e6, 200*ms), "it went on beside a large one")
+	c.expect(!spared(100, 2*leastStageTurn), "it went on beside one that came after a lull")
 }
 
 func TestAStarvedStageDoesNotSendAVersionToTheOrigin(t *testing.T) {

@@ -152,7 +152,7 @@ func (a *arrival) await() bool {
 	defer ticker.Stop()
 	pool := a.receiver.pool
 	for link := pool.Rate(); ; {
-		pool.ExpectPush(demand.Tick)
+		pool.ExpectPush(a.bundle.Version, int(a.bundle.Size), demand.Tick)
 		select {
 		case <-a.enough:
 			return true
