@@ -3,12 +3,12 @@ package e2e
 import (
 	"cmp"
 	"fmt"
-	"net/http"
+	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -27,28 +27,10 @@ func benchPath(i int) string {
 	return fmt.Sprintf("pool/%03d/source%d/package%d_1.0-1_amd64.deb", i%400, i%80_000, i)
 }
 
-// redirectScript has 100,000 clients ask for files by Zipf popularity, and counts the answers that aren't redirects.
-const redirectScript = `
-local threads = {}
-function setup(thread) table.insert(threads, thread) end
-function init() wrong = 0; math.randomseed(os.time()) end
-function request()
-	local i, client = (math.floor(%[1]d ^ math.random()) * 7919) %% %[1]d, math.random(100000)
-	return string.format("GET /pool/%%03d/source%%d/package%%d_1.0-1_amd64.deb HTTP/1.1\r\nHost: dl\r\nUser-Agent: Debian APT-HTTP/1.3\r\nX-Forwarded-For: 10.%%d.%%d.%%d\r\n\r\n",
-		i %% 400, i %% 80000, i, client / 65536, client / 256 %% 256, client %% 256)
-end
-function response(status, headers)
-	if status ~= 302 or not headers["Location"]:find("/v/%%d+/pool/") then wrong = wrong + 1 end
-end
-function done(summary, latency)
-	print(string.format("RESULT %%d %%d %%d", summary.requests * 1e6 / summary.duration, latency:percentile(99), threads[1]:get("wrong") * 1e6 / summary.requests))
-end
-`
-
-// BenchmarkRedirects drives a redirector with wrk. Three stores, of which two are behind, stand for the mirrors.
-// REDIRECTOR_CORES and WRK_CORES place those programs, as for taskset -c. Run it with -benchtime 3x.
-func BenchmarkRedirects(b *testing.B) {
-	repo, files := testrepo.New(b), testrepo.Files{}
+// benchRepo returns the repo.toml of a large fleet. Three stores, of which two are behind, stand for the mirrors.
+// testdata/redirectload knows what the files are.
+func benchRepo(b *testing.B) string {
+	repo, files := testrepo.New(b), testrepo.Files{"dists/InRelease": "1"}
 	stores := []*testrepo.Server{repo.NewMirror(), repo.NewMirror(), repo.NewMirror()}
 	for i := range benchFiles {
 		files[benchPath(i)] = strconv.Itoa(i % 1000)
@@ -65,34 +47,75 @@ func BenchmarkRedirects(b *testing.B) {
 		listed = append(listed, stores[min(i%6, 2)].Alias())
 	}
 	repo.List(listed...)
+	return repo.File()
+}
 
-	dir, addr := b.TempDir(), testport.Addr(b, "127.0.0.1")
-	door := exec.Command("taskset", "-c", cmp.Or(os.Getenv("REDIRECTOR_CORES"), "0,1"), binDir+"/slipway", "redirector", "--repo", repo.File(), "--state", dir, "--listen", addr)
-	door.Stderr = b.Output()
-	must(door, door.Start())
-	defer func() { _, _ = door.Process.Signal(syscall.SIGTERM), door.Wait() }()
+// A benchDoor is a redirector, and the program that loads it.
+type benchDoor struct {
+	repo, dir, addr string
+	running         *exec.Cmd
+}
+
+// start stops the last one, and returns how long the port was then closed.
+func (d *benchDoor) start(b *testing.B) time.Duration {
+	d.stop()
+	began := time.Now()
+	d.running = exec.Command("taskset", "-c", cmp.Or(os.Getenv("REDIRECTOR_CORES"), "0,1"), binDir+"/slipway", "redirector", "--repo", d.repo, "--state", d.dir, "--listen", d.addr)
+	must(d, d.running.Start())
 	testcluster.Eventually(b, func() error {
-		response, err := http.Get("http://" + addr + "/-/latest")
+		conn, err := net.Dial("tcp", d.addr)
 		if err != nil {
 			return err
 		}
-		return response.Body.Close()
+		return conn.Close()
 	})
-	must(dir, os.WriteFile(dir+"/load.lua", fmt.Appendf(nil, redirectScript, benchFiles), 0o644))
-	load := func(length time.Duration) (perSecond, p99 float64) {
-		var notRedirected float64
-		out := must(exec.Command("taskset", "-c", cmp.Or(os.Getenv("WRK_CORES"), "2"), "wrk", "-t1", "-c64", "-d", fmt.Sprint(length.Seconds()), "-s", dir+"/load.lua", "http://"+addr).Output())
-		_, result, _ := strings.Cut(string(out), "RESULT")
-		must(fmt.Sscan(result, &perSecond, &p99, &notRedirected))
-		b.Logf("%.0f a second, p99 %.1f ms, %.3f%% not redirected", perSecond, p99/1e3, notRedirected/1e4)
-		return perSecond, p99
+	return time.Since(began)
+}
+
+func (d *benchDoor) stop() {
+	if d.running != nil {
+		_, _ = d.running.Process.Signal(syscall.SIGTERM), d.running.Wait()
 	}
-	load(40 * time.Second) // which fetches most of the manifest
-	for b.Loop() {
-		perSecond, p99 := load(10 * time.Second)
-		b.ReportMetric(perSecond, "redirects/s")
-		b.ReportMetric(p99/1e3, "p99-ms")
+}
+
+// awaitManifest returns once no more of it is being fetched.
+func (d *benchDoor) awaitManifest() {
+	for last, now := -1, 0; last != now; last, now = now, len(must(filepath.Glob(d.dir+"/redirector/*/cache/objects/*"))) {
+		time.Sleep(2 * time.Second)
 	}
-	peak := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", door.Process.Pid))))
+}
+
+func (d *benchDoor) load(b *testing.B, args ...string) {
+	load := exec.Command("taskset", append([]string{"-c", cmp.Or(os.Getenv("LOAD_CORES"), "2"), binDir + "/redirectload", "-address", d.addr, "-files", strconv.Itoa(benchFiles)}, args...)...)
+	load.Stderr = b.Output()
+	out := string(must(load.Output()))
+	b.Log(out)
+	figures := regexp.MustCompile(`all: .* p99 (\S+) .* (\d+) a second, .* (\d+) wrong`).FindStringSubmatch(out)
+	if figures[3] != "0" {
+		b.Error("some answers were wrong")
+	}
+	peak := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", d.running.Process.Pid))))
+	b.ReportMetric(must(strconv.ParseFloat(figures[1], 64)), "p99-ms")
+	b.ReportMetric(must(strconv.ParseFloat(figures[2], 64)), "requests/s")
 	b.ReportMetric(must(strconv.ParseFloat(string(peak[1]), 64))/1024, "peak-MiB")
+}
+
+// BenchmarkRedirects asks a redirector for packages, 25,000 times a second unless it says otherwise.
+// REDIRECTOR_CORES and LOAD_CORES place those programs, as for taskset -c. Run it with -benchtime 1x.
+func BenchmarkRedirects(b *testing.B) {
+	must(exec.Command("go", "build", "-o", binDir, "./testdata/redirectload").Output())
+	d := &benchDoor{repo: benchRepo(b), dir: b.TempDir(), addr: testport.Addr(b, "127.0.0.1")}
+	defer d.stop()
+	d.start(b)
+	b.Run("empty-disk", func(b *testing.B) { d.load(b, "-rate", "8000", "-for", "10s") })
+	d.awaitManifest()
+	b.Run("restarted", func(b *testing.B) {
+		b.ReportMetric(d.start(b).Seconds(), "closed-s")
+		d.load(b, "-for", "10s", "-step", "2s")
+	})
+	b.Run("steady", func(b *testing.B) {
+		d.load(b, "-rate", "12000", "-for", "12s", "-updates", "1") // so that most clients have a visit
+		d.load(b, "-for", cmp.Or(os.Getenv("STEADY_FOR"), "60s"))
+	})
+	b.Run("saturated", func(b *testing.B) { d.load(b, "-rate", "0", "-connections", "64") })
 }
