@@ -6,13 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/harborline/slipway/internal/read/redirector/visit"
 )
-
-// maxVisits bounds the ledger, at about 300 bytes each.
-const maxVisits = 500_000
 
 // A Key stands for a client. Zero is none.
 type Key uint64
@@ -34,7 +29,6 @@ type slot struct {
 	visit              visit.Visit
 	// writers has, for each of the last few redirectors to change the visit, the ballot of its latest change.
 	writers []ballot
-	used    time.Time
 }
 
 // withWriter returns the writers after a change under a ballot.
@@ -47,14 +41,11 @@ func (s slot) withWriter(b ballot) []ballot {
 // A ledger is one redirector's copy of the visits. In Paxos's terms it is an acceptor.
 type ledger struct {
 	mu    sync.Mutex
-	slots *simplelru.LRU[Key, slot]
+	slots *slotTable
 	count uint64 // the highest of any ballot seen
 }
 
-func newLedger() *ledger {
-	slots, _ := simplelru.NewLRU[Key, slot](maxVisits, nil) // fails only for a size below 1
-	return &ledger{slots: slots}
-}
+func newLedger() *ledger { return &ledger{slots: newSlotTable()} }
 
 // nextCount returns a count above all that have been seen. The clock only makes it likelier to be above the unseen ones too.
 func (l *ledger) nextCount(above uint64) uint64 {
@@ -77,49 +68,42 @@ func (l *ledger) accept(key Key, b ballot, value slot) (slot, bool) {
 func (l *ledger) update(key Key, b ballot, write func(*slot)) (slot, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
 	l.count = max(l.count, b.Count)
-	s, _ := l.slots.Peek(key)
+	s, _ := l.slots.get(key)
 	if s.promised.after(b) {
 		return s, false
 	}
-	s.promised, s.used = b, now
+	s.promised = b
 	write(&s)
-	l.slots.Add(key, s)
-	for {
-		if _, oldest, _ := l.slots.GetOldest(); now.Sub(oldest.used) <= 2*visit.Linger {
-			return s, true
-		}
-		l.slots.RemoveOldest()
-	}
+	l.slots.put(key, s)
+	return s, true
 }
 
 // merge takes in another redirector's slot.
 func (l *ledger) merge(key Key, theirs slot) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s, _ := l.slots.Peek(key)
+	s, _ := l.slots.get(key)
 	if theirs.accepted.after(s.accepted) {
 		s.accepted, s.visit, s.writers = theirs.accepted, theirs.visit, theirs.writers
 	}
 	if theirs.promised.after(s.promised) {
 		s.promised = theirs.promised
 	}
-	s.used = time.Now()
 	l.count = max(l.count, s.promised.Count)
-	l.slots.Add(key, s)
+	l.slots.put(key, s)
 }
 
 func (l *ledger) peek(key Key) (slot, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.slots.Peek(key)
+	return l.slots.get(key)
 }
 
 // records returns every slot.
 func (l *ledger) records() (all []record) {
 	l.mu.Lock()
-	keys := l.slots.Keys()
+	keys := l.slots.keys()
 	l.mu.Unlock()
 	for _, key := range keys {
 		if s, found := l.peek(key); found {
