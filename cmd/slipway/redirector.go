@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,9 @@ SIGHUP rereads the certificate.`,
 				return err
 			}
 			debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), redirector.HeapLimit))
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(redirector.GCPercent)
+			}
 			r, err := redirector.Open(c)
 			if err != nil {
 				return err

@@ -3,6 +3,10 @@ package manifest
 import (
 	"encoding/binary"
 	"sort"
+	"strings"
+	"unsafe"
+
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // Packed is a node in a form that is searched where it lies. It has no pointers,
@@ -37,29 +41,60 @@ func (n *Node) Pack(dst []byte) Packed {
 
 // Search is [Node.Search]. The result shares no memory with p.
 func (p Packed) Search(name string) (step Step) {
-	count := int(p[1])
 	step.Height = int(p[0])
-	step.ChunkList = count == 0
+	step.ChunkList = p.count() == 0
 	if step.ChunkList {
 		return step
 	}
-	items := p[2+2*count:]
-	offset := func(i int) int { return int(binary.LittleEndian.Uint16(p[2+2*i:])) }
-	nameAt := func(at int) []byte { return items[at+1:][:items[at]] }
-	i := max(0, sort.Search(count, func(i int) bool { return string(nameAt(offset(i))) > name })-1)
-	end := len(items)
-	found := nameAt(offset(i))
-	if i+1 < count {
-		end = offset(i + 1)
-	}
-	rest := items[offset(i)+1+len(found) : end]
+	i := max(0, sort.Search(p.count(), func(i int) bool { return string(p.name(i)) > name })-1)
 	switch {
 	case step.Height > 0:
-		copy(step.Next[:], rest)
-	case string(found) == name:
-		in := decoder{rest: string(rest)} // which was sound when it was packed
-		step.Entry = in.entry()
+		copy(step.Next[:], p.value(i))
+	case string(p.name(i)) == name:
+		step.Entry = p.entry(i)
 		step.Entry.Name = name
 	}
 	return step
+}
+
+// AppendFolderNodes appends the folders' nodes that lie just below this one.
+func (p Packed) AppendFolderNodes(ids []object.ID) []object.ID {
+	for i := range p.count() {
+		switch value := p.value(i); {
+		case p[0] > 0:
+			ids = append(ids, object.ID(value))
+		case value[0] == byte(Dir)|treeFlag:
+			ids = append(ids, p.entry(i).Tree)
+		}
+	}
+	return ids
+}
+
+func (p Packed) count() int { return int(p[1]) }
+
+// start returns where an item begins.
+func (p Packed) start(i int) int {
+	return 2 + 2*p.count() + int(binary.LittleEndian.Uint16(p[2+2*i:]))
+}
+
+func (p Packed) name(i int) []byte {
+	at := p.start(i)
+	return p[at+1:][:p[at]]
+}
+
+// value returns what follows an item's name.
+func (p Packed) value(i int) []byte {
+	end := len(p)
+	if i+1 < p.count() {
+		end = p.start(i + 1)
+	}
+	return p[p.start(i)+1+len(p.name(i)) : end]
+}
+
+func (p Packed) entry(i int) Entry {
+	value := p.value(i)
+	in := decoder{rest: unsafe.String(&value[0], len(value))} // which was sound when it was packed
+	e := in.entry()
+	e.Target = strings.Clone(e.Target)
+	return e
 }

@@ -196,16 +196,17 @@ func (c *Cache) retakeFolder() error {
 
 func (c *Cache) load() (err error) {
 	dir, size := c.config.Data, int64(c.config.Size)
-	if c.objects, err = openObjects(filepath.Join(dir, objectsDir), size-documentBytes-size/documentShare); err != nil {
+	nodeTenths := int64(1)
+	if c.config.MostlyLookups {
+		nodeTenths = 5
+	}
+	if c.objects, err = openObjects(filepath.Join(dir, objectsDir), size-documentBytes-size/documentShare, nodeTenths); err != nil {
 		return err
 	}
 	c.objects.remake = c.retakeFolder
 	c.objects.keepFree = int64(min(c.config.KeepFree, math.MaxInt64/4))
 	if c.meter, err = quota.Open(dir, c.config.MonthlyLimit); err != nil {
 		return err
-	}
-	if c.config.MostlyLookups {
-		c.objects.policy.nodeTenths = 5
 	}
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
 	client.Transport = upToDate{client.Transport, &c.takedownSerial}

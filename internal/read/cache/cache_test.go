@@ -497,7 +497,7 @@ func TestNoChunkComesFromAMirrorThatShowsATakedownBeforeObeyingIt(t *testing.T) 
 }
 
 func TestAnObjectOnItsWayDuringATakedownIsNotKept(t *testing.T) {
-	o := must(openObjects(t.TempDir(), 1<<20))
+	o := must(openObjects(t.TempDir(), 1<<20, 1))
 	chunk, asked := object.New([]byte("bad")), o.currentGeneration()
 	o.forget()
 	o.put(chunk, asked, false)
@@ -593,5 +593,31 @@ func TestAFolderThatIsNotItsOwnIsLeftAlone(t *testing.T) {
 		refused("a tiny size", func(c *Config) { c.Size = 1000 })
 		refused("a bad source", func(c *Config) { c.Sources = []string{"mirror"} })
 		refused("other files", func(c *Config) { c.Data = filepath.Join(c.Data, "state") })
+	})
+}
+
+func TestACrowdsMissesAreFetchedInBatches(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		files := testrepo.Files{}
+		for i := range 400 {
+			files[fmt.Sprint(i, "/file")] = "the same"
+			files[fmt.Sprint(i, "/", i)] = "makes its folder differ"
+		}
+		s.Publish(files)
+		s.start()
+		s.wantFile("/v/1/0/file", "the same")
+		s.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(50 * time.Millisecond)
+			honest.ServeHTTP(w, r)
+		})
+		before := s.Origin.Requests(wire.PathObjects)
+		var crowd sync.WaitGroup
+		for i := range 400 {
+			crowd.Go(func() { s.wantFile(fmt.Sprint("/v/1/", i, "/file"), "the same") })
+		}
+		crowd.Wait()
+		if requests := s.Origin.Requests(wire.PathObjects) - before; requests == 0 || requests > 100 {
+			t.Errorf("400 folders took %d requests", requests)
+		}
 	})
 }

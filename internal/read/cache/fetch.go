@@ -6,7 +6,9 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -18,6 +20,10 @@ import (
 const (
 	// maxFlights bounds the objects that have been asked of the sources and have yet to come.
 	maxFlights = 1 << 16
+	// Beyond crowdedFetches at once, objects that are no download's wait up to gatherFor, and go together.
+	// The pool's work grows with the square of its fetches. See journal/redirector-speed.md.
+	crowdedFetches = 16
+	gatherFor      = 10 * time.Millisecond
 	// A download is read ahead by a hundredth of the cache, within these bounds.
 	minAhead = 512 << 10
 	maxAhead = 32 << 20
@@ -55,6 +61,8 @@ type fetcher struct {
 
 	mu      sync.Mutex
 	flights map[object.ID]*flight
+	fetches int          // how many batches are on their way
+	waiting []fetch.Item // the next batch, while it gathers
 }
 
 func (f *fetcher) Want(ids []object.ID) { f.start(fetch.Unsized(ids...), true) }
@@ -80,10 +88,28 @@ func (f *fetcher) start(items []fetch.Item, use bool) (last *flight) {
 			last.uses++
 		}
 	}
-	if len(lacking) > 0 {
+	switch {
+	case len(lacking) == 0:
+	case f.fetches < crowdedFetches || lacking[0].Size > 0:
+		f.fetches++
 		f.running.Go(func() { f.fly(lacking) })
+	default:
+		if f.waiting == nil {
+			f.running.Go(f.gather)
+		}
+		f.waiting = append(f.waiting, lacking...)
 	}
 	return last
+}
+
+func (f *fetcher) gather() {
+	delay.For(f.ctx, gatherFor)
+	f.mu.Lock()
+	items := f.waiting
+	f.waiting = nil
+	f.fetches++
+	f.mu.Unlock()
+	f.fly(items)
 }
 
 func (fl *flight) end(err error) {
@@ -135,6 +161,9 @@ func (f *fetcher) fly(items []fetch.Item) {
 			f.land(item.ID, err)
 		}
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.fetches--
 }
 
 func (f *fetcher) land(id object.ID, err error) {

@@ -46,11 +46,13 @@ var errDiskFull = errors.New("the disk is full")
 // Nothing is synced, because every read checks the hash. A file that a kill, a power cut
 // or a bad disk has spoiled is dropped when it is read, and costs a miss.
 type objects struct {
-	dir      string
-	limit    int64
-	free     func() int64 // bytes on the disk
-	keepFree int64        // of those, for others
-	remake   func() error // is called if dir has gone
+	dir   string
+	limit int64
+	// nodeTenths is the share of that which manifests' nodes may keep.
+	nodeTenths int64
+	free       func() int64 // bytes on the disk
+	keepFree   int64        // of those, for others
+	remake     func() error // is called if dir has gone
 	// failure is why the last object wasn't saved, or nil.
 	failure atomic.Pointer[error]
 
@@ -70,15 +72,15 @@ type objects struct {
 func costOf(length int64) int64 { return (length+blockSize-1)/blockSize*blockSize + nameCost }
 
 // openObjects lists the folder, and trims it to the limit.
-func openObjects(dir string, limit int64) (*objects, error) {
-	o := &objects{dir: dir, limit: limit, policy: newPolicy(), free: func() int64 { return freeBytes(dir) }}
+func openObjects(dir string, limit, nodeTenths int64) (*objects, error) {
+	o := &objects{dir: dir, limit: limit, nodeTenths: nodeTenths, policy: newPolicy(nodeTenths), free: func() int64 { return freeBytes(dir) }}
 	o.unsaved, _ = simplelru.NewLRU(1<<31-1, func(_ object.ID, dropped object.Object) { o.unsavedSize -= memoryCost(dropped) })
 	o.remake = func() error { return os.MkdirAll(dir, 0o700) }
 	if err := o.remake(); err != nil {
 		return nil, err
 	}
 	type dated struct {
-		*entry
+		entry
 		written time.Time
 	}
 	var found []dated
@@ -90,7 +92,7 @@ func openObjects(dir string, limit int64) (*objects, error) {
 		}
 		info, err := file.Info()
 		if err == nil {
-			found = append(found, dated{&entry{id: id, node: node, cost: costOf(info.Size())}, info.ModTime()})
+			found = append(found, dated{entry{id: id, node: node, cost: costOf(info.Size())}, info.ModTime()})
 		}
 		return err
 	})
@@ -143,39 +145,47 @@ func suffix(node bool) string {
 	return ""
 }
 
-func (o *objects) path(e *entry) string { return filepath.Join(o.dir, e.id.String()+suffix(e.node)) }
+func (o *objects) path(e entry) string { return filepath.Join(o.dir, e.id.String()+suffix(e.node)) }
 
 // usage returns the number of objects on disk, and what they take.
 func (o *objects) usage() (count int, bytes int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.policy.entries), o.policy.cost()
+	return len(o.policy.places), o.policy.cost()
+}
+
+// newestNodes is [policy.newestNodes].
+func (o *objects) newestNodes() []object.ID {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.policy.newestNodes()
 }
 
 // has reports whether an object is at hand. With use, it also counts a request for it.
 func (o *objects) has(id object.ID, use bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	e := o.policy.entries[id]
-	if e != nil && use {
-		o.policy.use(e)
+	if use {
+		o.policy.use(id)
 	}
-	return e != nil || o.unsaved.Contains(id)
+	return o.policy.find(id) != nil || o.unsaved.Contains(id)
 }
 
 // read returns a verified object, which may lie in buf, and where its data is on disk.
 func (o *objects) read(id object.ID, buf []byte) (object.Record, store.Extent, error) {
 	o.mu.Lock()
-	e := o.policy.entries[id]
-	if e != nil {
-		e.ahead = time.Time{}
+	var e entry
+	found := o.policy.find(id)
+	if found != nil {
+		found.ahead = 0
+		e = *found
 	}
 	kept, inMemory := o.unsaved.Get(id)
 	o.mu.Unlock()
 	if inMemory {
 		return kept.Record, store.Extent{}, nil
 	}
-	if e == nil {
+	if found == nil {
 		return object.Record{}, store.Extent{}, serve.NotFetched(id)
 	}
 	if int64(len(buf)) < e.cost-nameCost && len(buf) < len(object.Buffer{}) {
@@ -228,13 +238,14 @@ func (f savedFile) record(id object.ID, buf []byte) (_ object.Record, length int
 }
 
 // drop removes an entry and its file, unless it has gone already.
-func (o *objects) drop(e *entry) {
+func (o *objects) drop(e entry) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.mu.Lock()
-	present := o.policy.entries[e.id] == e
+	found := o.policy.find(e.id)
+	present := found != nil && found.serial == e.serial
 	if present {
-		o.policy.remove(e)
+		o.policy.remove(e.id)
 	}
 	o.mu.Unlock()
 	if present {
@@ -245,10 +256,14 @@ func (o *objects) drop(e *entry) {
 // remove drops an object, if it is at hand.
 func (o *objects) remove(id object.ID) {
 	o.mu.Lock()
-	e := o.policy.entries[id]
+	var e entry
+	found := o.policy.find(id)
+	if found != nil {
+		e = *found
+	}
 	o.unsaved.Remove(id)
 	o.mu.Unlock()
-	if e != nil {
+	if found != nil {
 		o.drop(e)
 	}
 }
@@ -261,9 +276,9 @@ func (o *objects) currentGeneration() uint64 {
 
 // put keeps an object that was asked for in that generation: on disk if it can, and otherwise in memory.
 func (o *objects) put(got object.Object, generation uint64, ahead bool) {
-	e := &entry{id: got.ID, node: manifest.LooksLikeNode(got.Plain)}
+	e := entry{id: got.ID, node: manifest.LooksLikeNode(got.Plain)}
 	if ahead {
-		e.ahead = time.Now()
+		e.ahead = time.Now().UnixNano()
 	}
 	if o.save(e, got.Record, generation) {
 		return
@@ -305,7 +320,7 @@ func (o *objects) capacity() units.Bytes {
 
 func memoryCost(o object.Object) int { return len(o.Data) + 256 }
 
-func (o *objects) save(e *entry, record object.Record, generation uint64) (saved bool) {
+func (o *objects) save(e entry, record object.Record, generation uint64) (saved bool) {
 	buffer := object.BorrowBuffer()
 	defer buffer.Return()
 	data := record.Append(buffer[:0])
@@ -332,7 +347,7 @@ func (o *objects) save(e *entry, record object.Record, generation uint64) (saved
 	return true
 }
 
-func (o *objects) write(e *entry, data []byte, generation uint64) error {
+func (o *objects) write(e entry, data []byte, generation uint64) error {
 	if err := o.setAside(generation); err != nil {
 		return err
 	}
@@ -359,9 +374,9 @@ func (o *objects) makeRoom(bytes int64) bool {
 
 // evict deletes so many bytes, and reports whether there were as many. The caller holds writing.
 func (o *objects) evict(bytes int64) bool {
-	var evicted []*entry
+	var evicted []entry
 	o.mu.Lock()
-	for now := time.Now(); bytes > 0 && len(o.policy.entries) > 0; {
+	for now := time.Now(); bytes > 0 && len(o.policy.places) > 0; {
 		e := o.policy.evict(now)
 		evicted = append(evicted, e)
 		bytes -= e.cost
@@ -385,7 +400,9 @@ func (o *objects) forget() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.generation++
-	o.policy = newPolicy()
+	added := o.policy.added
+	o.policy = newPolicy(o.nodeTenths)
+	o.policy.added = added
 	o.unsaved.Purge()
 }
 

@@ -24,7 +24,7 @@ func (o *objects) takeBack(dir string, s salvage) {
 		if s.withdrawn[ref.File] {
 			continue
 		}
-		moved := o.moveBack(dir, &entry{id: ref.ID, node: ref.Node}, s.generation)
+		moved := o.moveBack(dir, entry{id: ref.ID, node: ref.Node}, s.generation)
 		if !moved || !ref.Node {
 			continue
 		}
@@ -35,7 +35,7 @@ func (o *objects) takeBack(dir string, s salvage) {
 }
 
 // moveBack reports whether a folder had an object, which is now at hand.
-func (o *objects) moveBack(dir string, e *entry, generation uint64) bool {
+func (o *objects) moveBack(dir string, e entry, generation uint64) bool {
 	old := filepath.Join(dir, filepath.Base(o.path(e)))
 	info, err := os.Stat(old)
 	if err != nil {

@@ -4,8 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
 
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -17,6 +18,21 @@ const (
 	// maxWarmed bounds what a Warmer remembers, at about 20 bytes a node.
 	maxWarmed = 2 << 20
 )
+
+// Preload fills the memory with the nodes that were last used, from the disk alone, until ctx ends.
+func (m *Manifests) Preload(ctx context.Context) {
+	ids := m.fetcher.objects.newestNodes()
+	var next atomic.Int64
+	var readers sync.WaitGroup
+	for range nodeReads {
+		readers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(ids)) && ctx.Err() == nil && !m.nodes.isFull(); i = next.Add(1) - 1 {
+				_, _ = m.read(ids[i]) // it is fetched again when it is needed
+			}
+		})
+	}
+	readers.Wait()
+}
 
 // A Warmer fetches all the folders' nodes of one tree after another, so that no lookup waits for a source. It is for one goroutine.
 type Warmer struct {
@@ -31,7 +47,7 @@ func (m *Manifests) NewWarmer() *Warmer { return &Warmer{m, map[uint64]struct{}{
 // Warm costs what is new in a tree. It leaves alone one whose nodes might not fit in their share of the cache.
 func (w *Warmer) Warm(ctx context.Context, root trust.Root) error {
 	const entryBytes = 256 // on disk, since most folders take a block each
-	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit/10*w.fetcher.objects.policy.nodeTenths/entryBytes) {
+	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit/10*w.fetcher.objects.nodeTenths/entryBytes) {
 		return nil
 	}
 	if len(w.warmed) > maxWarmed {
@@ -50,15 +66,14 @@ func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
 		w.fetcher.start(fetch.Unsized(batch...), false)
 		var below []object.ID
 		for _, id := range batch {
-			o, err := w.fetcher.Get(ctx, id)
+			if err := w.fetcher.Await(ctx, id); err != nil { // one that is only in memory would be missed after a restart
+				return err
+			}
+			node, err := w.fetch(ctx, id)
 			if err != nil {
 				return err
 			}
-			node, err := w.keep(o)
-			if err != nil {
-				return err
-			}
-			below = appendFolderNodes(below, node)
+			below = node.AppendFolderNodes(below)
 		}
 		if err := w.warm(ctx, below); err != nil {
 			return err
@@ -68,16 +83,4 @@ func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
 		}
 	}
 	return nil
-}
-
-func appendFolderNodes(ids []object.ID, node *manifest.Node) []object.ID {
-	for _, link := range node.Links {
-		ids = append(ids, link.ID)
-	}
-	for _, entry := range node.Entries {
-		if entry.Kind == manifest.Dir && !entry.Tree.IsZero() {
-			ids = append(ids, entry.Tree)
-		}
-	}
-	return ids
 }

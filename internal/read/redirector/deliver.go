@@ -67,7 +67,7 @@ func (d *deliverer) deliver(r *request, from source) error {
 	if !found {
 		return d.send(r, from, from.pinned)
 	}
-	h["Digest"] = []string{"SHA-256=" + base64.StdEncoding.EncodeToString(from.entry.Sum[:])}
+	h["Digest"] = []string{string(base64.StdEncoding.AppendEncode(append(make([]byte, 0, 64), "SHA-256="...), from.entry.Sum[:]))}
 	h["Location"] = []string{holder.Link(r.path)}
 	r.Reply().WriteHeader(http.StatusFound)
 	d.downloads.count(r, holder.Name, from.entry.Size)
@@ -138,6 +138,7 @@ func (d *deliverer) cameByHTTPS(r *request) bool {
 func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) {
 	download := d.download(r, from)
 	download.MayCache = !r.isHead() && r.Header["Range"] == nil
+	download.Unforgiving = r.isApt()
 	tracked := r.kind == packageFile && !r.isHead()
 	if earlier, again := d.retries.last(r.key, r.path); tracked && again {
 		// After an update it is another install, or another machine's.

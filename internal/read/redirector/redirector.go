@@ -47,8 +47,11 @@ const (
 	memory = 600 << 20
 	// manifestMemory holds the folders of about 2.5 million files. Those of a larger tree are read from disk.
 	manifestMemory = 224 << 20
-	// HeapLimit keeps the process within 1 GiB.
+	// preloadFor bounds the time for which a start reads those from disk. Meanwhile the port is closed, and clients go to a peer.
+	preloadFor = 10 * time.Second
+	// HeapLimit keeps the process within 1 GiB. GCPercent uses that room, since requests wait while the collector marks.
 	HeapLimit = 900 << 20
+	GCPercent = 300
 	// idleConnections leaves room for one to each mirror of a large fleet, and a few more to most.
 	idleConnections = 4096
 )
@@ -103,6 +106,9 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.server = serve.New(serving)
 
 	r.manifests = r.cache.NewManifests(manifestMemory)
+	preloading, cancel := context.WithTimeout(context.Background(), preloadFor)
+	defer cancel()
+	r.manifests.Preload(preloading)
 	var running context.Context
 	running, r.stop = context.WithCancel(context.Background())
 	r.mirrors = pool.New(running, pool.Config{
@@ -117,7 +123,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
 	status.server, status.offer, status.mirrors, status.group = r.server, r.offer, r.mirrors, r.group
 
-	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(), httpsOnly: c.HTTPSOnly}
+	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(r.mirrors), httpsOnly: c.HTTPSOnly}
 	tree := &treeHandler{server: r.server, manifests: r.manifests, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
 	r.route(tree, newPinnedHandler(tree, r.cache.Reader()), status)
 	return r, nil

@@ -646,6 +646,39 @@ func TestAVersionThatOnlyARefusingMirrorMayHaveIsGone(t *testing.T) {
 	})
 }
 
+// apt remembers a refused connection until it exits, and its second entry may lead to a redirector that knows nothing of its first try.
+func TestAptIsSentToAMirrorThatHasJustComeBackOnlyIfThereIsNoOther(t *testing.T) {
+	simulate(t, func(s *site) {
+		sentToB := func(from int) (count int) {
+			for machine := range 40 {
+				if strings.HasPrefix(s.wantStatus(http.StatusFound, "/pool/app_1.deb", as(from+machine)...).Get("Location"), s.b.URL+"/") {
+					count++
+				}
+			}
+			return count
+		}
+		s.start()
+		s.b.Break(refuse)
+		settle()
+		s.b.Break(nil)
+		time.Sleep(5 * time.Second)
+		s.wantHolders("/pool/app_1.deb", holders{s.a: 1, s.b: 1})
+		if n := sentToB(100); n > 0 {
+			s.t.Errorf("%d were sent there", n)
+		}
+		s.a.Break(refuse)
+		time.Sleep(10 * time.Second)
+		if n := sentToB(200); n != 40 {
+			s.t.Errorf("with the other down, %d were sent there", n)
+		}
+		s.a.Break(nil)
+		time.Sleep(2 * time.Minute)
+		if n := sentToB(300); n == 0 || n == 40 {
+			s.t.Errorf("minutes later, %d were sent there", n)
+		}
+	})
+}
+
 func TestReadersAreRedirectedAcrossARotation(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()

@@ -37,7 +37,8 @@ var (
 )
 
 func kindOf(file string) fileKind {
-	folder, name := path.Split("/" + file)
+	folder, name := path.Split(file)
+	folder = "/" + folder
 	signed := trimAny(name, ".sig", ".asc", ".gpg")
 	inLists := strings.Contains(folder, "/by-hash/") || strings.HasSuffix(folder, "/repodata/") || strings.HasSuffix(name, ".msgpack.zst")
 	if filename.IsVersioned(file) {
@@ -117,7 +118,7 @@ func newRequest(x serve.Exchange, raw string) *request {
 		r.kind = index
 	}
 	address := x.Client().As16()
-	sum := object.Sum(append(address[:], x.UserAgent()...))
+	sum := object.Sum(append(append(make([]byte, 0, 128), address[:]...), x.UserAgent()...))
 	r.key = peers.Key(binary.BigEndian.Uint64(sum[:]))
 	return r
 }

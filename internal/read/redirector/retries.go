@@ -27,12 +27,12 @@ const (
 // retries remembers recent redirects, to notice a client that comes back.
 type retries struct {
 	seed maphash.Seed
-	// The tables' times count from began, and their mirrors are kept apart, so that the garbage collector needn't read them.
-	began time.Time
+	// The tables' times count from began, and their mirrors are numbers, so that the garbage collector needn't read them.
+	began   time.Time
+	mirrors *pool.Pool
 
 	mu        sync.Mutex
 	redirects []redirectSlot
-	mirrors   []*pool.Mirror // of each
 	clients   []clientSlot
 }
 
@@ -51,15 +51,15 @@ type redirect struct {
 }
 
 type redirectSlot struct {
-	hash, version uint64
-	sum           object.ID
-	at            time.Duration
+	hash, mirror, version uint64
+	sum                   object.ID
+	at                    time.Duration
 }
 
-func newRetries() *retries {
+func newRetries(mirrors *pool.Pool) *retries {
 	return &retries{
-		seed: maphash.MakeSeed(), began: time.Now(),
-		redirects: make([]redirectSlot, redirectSlots), mirrors: make([]*pool.Mirror, redirectSlots), clients: make([]clientSlot, clientSlots),
+		seed: maphash.MakeSeed(), began: time.Now(), mirrors: mirrors,
+		redirects: make([]redirectSlot, redirectSlots), clients: make([]clientSlot, clientSlots),
 	}
 }
 
@@ -71,7 +71,7 @@ func (rs *retries) note(client peers.Key, path string, r redirect) {
 	hash, at := rs.hash(client, path), r.at.Sub(rs.began)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.redirects[hash%redirectSlots], rs.mirrors[hash%redirectSlots] = redirectSlot{hash, r.holder.Version, r.sum, at}, r.holder.Mirror
+	rs.redirects[hash%redirectSlots] = redirectSlot{hash, r.holder.Number, r.holder.Version, r.sum, at}
 	slot := &rs.clients[client%clientSlots]
 	slot.key, slot.at = client, at
 }
@@ -84,16 +84,17 @@ func (rs *retries) isNewcomer(client peers.Key) bool {
 	return slot.key != client || time.Since(rs.began)-slot.at > absentAfter
 }
 
-// last returns where a client was lately sent for a path.
+// last returns where a client was lately sent for a path, if that server is still listed.
 func (rs *retries) last(client peers.Key, path string) (_ redirect, found bool) {
 	hash := rs.hash(client, path)
 	rs.mu.Lock()
-	defer rs.mu.Unlock()
 	slot := rs.redirects[hash%redirectSlots]
+	rs.mu.Unlock()
 	if slot.hash != hash || time.Since(rs.began)-slot.at >= retryWithin {
 		return redirect{}, false
 	}
-	return redirect{pool.Holder{Mirror: rs.mirrors[hash%redirectSlots], Version: slot.version}, slot.sum, rs.began.Add(slot.at)}, true
+	mirror := rs.mirrors.Find(slot.mirror)
+	return redirect{pool.Holder{Mirror: mirror, Version: slot.version}, slot.sum, rs.began.Add(slot.at)}, mirror != nil
 }
 
 // isFailure reports whether a client that has come back should be served here.

@@ -3,12 +3,15 @@ package conns
 import (
 	"net"
 	"net/netip"
+	"strings"
 )
 
 // AddressOf returns the IP address in "HOST:PORT" or "HOST", or the zero address.
 func AddressOf(text string) netip.Addr {
-	if host, _, err := net.SplitHostPort(text); err == nil {
-		text = host
+	if strings.Contains(text, ":") { // an error would be garbage at each request through a proxy
+		if host, _, err := net.SplitHostPort(text); err == nil {
+			text = host
+		}
 	}
 	address, _ := netip.ParseAddr(text)
 	return address.Unmap().WithZone("")

@@ -29,16 +29,22 @@ func Span(d time.Duration) string {
 // EscapePath percent-encodes every byte but slashes and RFC 3986's unreserved
 // ones. The result means the same in a header, in HTML and to a shell.
 func EscapePath(path string) string {
+	if !strings.ContainsFunc(path, needsEscape) {
+		return path
+	}
 	var escaped strings.Builder
-	escaped.Grow(len(path))
 	for _, b := range []byte(path) {
-		if ('a' <= b && b <= 'z') || ('A' <= b && b <= 'Z') || ('0' <= b && b <= '9') || strings.IndexByte("-._~/", b) >= 0 {
-			escaped.WriteByte(b)
-		} else {
+		if needsEscape(rune(b)) {
 			fmt.Fprintf(&escaped, "%%%02X", b)
+		} else {
+			escaped.WriteByte(b)
 		}
 	}
 	return escaped.String()
+}
+
+func needsEscape(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && !strings.ContainsRune("-._~/", r)
 }
 
 // Visible spells out the bytes of a name that a page couldn't show, or that

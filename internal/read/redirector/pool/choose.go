@@ -18,6 +18,8 @@ const (
 	// A stale mirror's manifest gets lookupWithin, and is left alone for unreadableFor if that isn't enough.
 	lookupWithin  = time.Second
 	unreadableFor = 5 * time.Second
+	// returnedFor is how long a server that has been down is the last choice for a client that holds that against it.
+	returnedFor = time.Minute
 )
 
 // A Download is a file that somebody wants.
@@ -34,6 +36,8 @@ type Download struct {
 	Avoid *Mirror
 	// Recency is how lately the mirror must have answered.
 	Recency Recency
+	// Unforgiving says that the client never tries an address again that has refused it.
+	Unforgiving bool
 	// MayCache says that one cache will do. The download is then counted towards its file's popularity.
 	MayCache bool
 }
@@ -51,8 +55,8 @@ func (h Holder) Link(path string) string {
 
 // Choose returns up to n live holders of a download, nearest regions first, and by weight within each.
 func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder) {
-	s := search{Pool: p, Download: d, serial: p.Reader.KnownTakedowns().Serial}
 	requested := time.Now()
+	s := search{Pool: p, Download: d, requested: requested, serial: p.Reader.KnownTakedowns().Serial}
 	recency, deadline := p.budget.grant(d.Recency, requested), requested.Add(chooseWithin)
 	if d.MayCache {
 		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, recency, requested) && cache.samples.admit(cache, d) {
@@ -60,7 +64,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 		}
 	}
 	var tried []*Mirror
-	for m := range p.members.Load().regions.candidates(p.GeoIP.find(d.Client), d.Seed) {
+	for m := range s.candidates {
 		version := s.versionOn(ctx, m)
 		if version == 0 || slices.Contains(tried, m) {
 			continue
@@ -80,9 +84,26 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 type search struct {
 	*Pool
 	Download
-	serial uint64
+	requested time.Time
+	serial    uint64
 	// same says, for each version that has been looked at, whether it has the file.
 	same map[uint64]bool
+}
+
+// candidates yields those last that may have refused the client.
+func (s *search) candidates(yield func(*Mirror) bool) {
+	regions, client := s.members.Load().regions, s.GeoIP.find(s.Client)
+	for _, last := range [...]bool{false, true} {
+		for m := range regions.candidates(client, s.Seed) {
+			if s.mayHaveRefused(m) == last && !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+func (s *search) mayHaveRefused(m *Mirror) bool {
+	return s.Unforgiving && s.requested.UnixNano()-m.returned.Load() < int64(returnedFor)
 }
 
 // versionOn returns the version in which a mirror may have the file, or 0. Its newest is best, since it may have skipped any other.
@@ -106,6 +127,9 @@ func (s *search) hasFile(ctx context.Context, state *state) bool {
 	}
 	if same, known := s.same[root.Version]; known || time.Now().UnixNano() < state.unreadableUntil.Load() {
 		return same
+	}
+	if entry, found := s.Manifests.FindAtHand(root, s.Path); found && entry.Sum == s.File.Sum {
+		return true
 	}
 	brief, cancel := context.WithTimeout(ctx, lookupWithin)
 	defer cancel()

@@ -26,16 +26,20 @@ const (
 // A Mirror is one server of a pool.
 type Mirror struct {
 	Name, URL string
-	https     bool
-	pool      *Pool
-	remote    session.Remote
-	stop      context.CancelFunc
+	// Number is unique in its pool.
+	Number uint64
+	https  bool
+	pool   *Pool
+	remote session.Remote
+	stop   context.CancelFunc
 
-	state   atomic.Pointer[state] // nil while it is down, or has no version
-	asked   atomic.Bool           // its first poll has ended
-	place   atomic.Pointer[place]
-	probes  prober
-	samples sampler
+	state atomic.Pointer[state] // nil while it is down, or has no version
+	// returned is when it last answered after it had been down, in Unix nanoseconds.
+	returned atomic.Int64
+	asked    atomic.Bool // its first poll has ended
+	place    atomic.Pointer[place]
+	probes   prober
+	samples  sampler
 }
 
 // state is what a server last said.
@@ -47,7 +51,7 @@ type state struct {
 }
 
 func (p *Pool) watch(name, url string) *Mirror {
-	m := &Mirror{Name: name, URL: url, https: !serverset.IsPlain(url), pool: p, remote: p.Reader.Remote(url)}
+	m := &Mirror{Name: name, URL: url, Number: p.watched.Add(1), https: !serverset.IsPlain(url), pool: p, remote: p.Reader.Remote(url)}
 	m.place.Store(&place{})
 	m.probes.mirror, m.samples.mirror = m, m
 	ctx, stop := context.WithCancel(p.running)
@@ -79,6 +83,9 @@ func (m *Mirror) poll(ctx context.Context) {
 	for ctx.Err() == nil {
 		began, last := time.Now(), m.state.Load()
 		next, err := m.ask(ctx, last)
+		if last == nil && next != nil && m.asked.Load() {
+			m.returned.Store(time.Now().UnixNano())
+		}
 		m.state.Store(next)
 		changed := next != last
 		if !m.asked.Swap(true) || changed {

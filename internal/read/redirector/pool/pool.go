@@ -33,6 +33,8 @@ import (
 type Manifests interface {
 	// Find follows symlinks, and gives an absent entry for a path that leads nowhere.
 	Find(ctx context.Context, root trust.SignedRoot, path string) (manifest.Entry, error)
+	// FindAtHand is Find for a file that takes no waiting.
+	FindAtHand(root trust.SignedRoot, path string) (_ manifest.Entry, found bool)
 	Tree(root trust.SignedRoot) manifest.Tree
 }
 
@@ -52,6 +54,7 @@ type Config struct {
 type Pool struct {
 	Config
 	members atomic.Pointer[members]
+	watched atomic.Uint64 // how many servers have been
 	budget  probeBudget
 	caches  caches
 	// news has a value after a server's state has changed, and relist after the list or a place may have.
@@ -127,6 +130,21 @@ func (p *Pool) Run() {
 	}
 }
 
+// Find returns the mirror or the cache that has a number, or nil if that is no longer listed.
+func (p *Pool) Find(number uint64) *Mirror {
+	for _, m := range p.members.Load().all {
+		if m.Number == number {
+			return m
+		}
+	}
+	for _, c := range *p.caches.byURL.Load() {
+		if c.Number == number {
+			return c.Mirror
+		}
+	}
+	return nil
+}
+
 func (p *Pool) listHasChanged() bool { return !p.Reader.ListedAt().Equal(p.members.Load().listedAt) }
 
 // A Holding is what one live server has.
@@ -141,6 +159,7 @@ func (p *Pool) Survey() (live []Holding, complete bool) {
 	members := p.members.Load()
 	complete = len(members.all) > 0 && p.Reader.ListedAt().Equal(members.listedAt)
 	serial := p.Reader.KnownTakedowns().Serial
+	live = make([]Holding, 0, len(members.all))
 	for _, m := range members.all {
 		complete = complete && m.asked.Load()
 		state := m.state.Load()

@@ -67,10 +67,12 @@ func OpenGeoIP(path string) (*GeoIP, error) {
 	return nil, errors.New("it has no countries: use a Country or City database, such as GeoLite2's or DB-IP's")
 }
 
-func (g *GeoIP) find(address netip.Addr) (p place) {
-	if g != nil {
-		_ = g.db.Lookup(address).Decode(&p) // an address that it lacks is nowhere
+func (g *GeoIP) find(address netip.Addr) place {
+	if g == nil {
+		return place{}
 	}
+	var p place
+	_ = g.db.Lookup(address).Decode(&p) // an address that it lacks is nowhere
 	return p
 }
 
