@@ -49,8 +49,9 @@ const (
 	manifestMemory = 224 << 20
 	// preloadFor bounds the time for which a start reads those from disk. Meanwhile the port is closed, and clients go to a peer.
 	preloadFor = 10 * time.Second
-	// HeapLimit keeps the process within 1 GiB. GCPercent uses that room, since requests wait while the collector marks.
+	// HeapLimit keeps the process within 1 GiB.
 	HeapLimit = 900 << 20
+	// GCPercent uses that room, since requests wait while the collector marks.
 	GCPercent = 300
 	// idleConnections leaves room for one to each mirror of a large fleet, and a few more to most.
 	idleConnections = 4096

@@ -3,14 +3,14 @@ package peers
 import (
 	"reflect"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 func TestATableGivesBackEverySlotAsItWasPut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		table, now := newSlotTable(), time.Now()
 		s := slot{promised: ballot{1, 2}, accepted: ballot{3, 4}}
 		for i := range 20 {
@@ -31,7 +31,7 @@ func TestATableGivesBackEverySlotAsItWasPut(t *testing.T) {
 }
 
 func TestATableReusesOnlyThePlacesOfSlotsThatAreOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		const lasting = 1000
 		table := newSlotTable()
 		for key := range Key(20 * lasting) {
