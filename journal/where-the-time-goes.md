@@ -9,3 +9,5 @@ One machine runs out of cores at about 48 mirrors of the Internet fleet, and the
 3. Does release day hold with stock clients and three redirectors, when servers freeze and when they are killed?
 
 [The scripts](experiments/full-size) are rehearsed on 26 machines first.
+
+4. Do 2,000 mirrors keep a small change under 2.5 s, each origin node under 3,000 sockets, and a cold start to five copies? On 32 cores they run out of CPU, so this takes 25 machines of eight.
