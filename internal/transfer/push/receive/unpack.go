@@ -11,9 +11,10 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
 )
 
-// headStart is how long after its version a bundle's key may come: the origin announces first, and may then have yet to code.
+// headStart is how long after its version a bundle may come: the origin announces first, and may then have yet to code.
 const headStart = 300 * time.Millisecond
 
 var (
@@ -43,7 +44,8 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 	}
 }
 
-// awaitBundle gives a version's bundle a moment to have its key, if one is likely to.
+// awaitBundle gives a version's bundle a moment to have its key, if one is likely to. While its shreds
+// are arriving the key may be behind them, and asking for its objects would bring them twice.
 func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 	timeout := time.NewTimer(headStart)
 	defer timeout.Stop()
@@ -61,12 +63,20 @@ func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 		case <-ctx.Done():
 			return
 		case <-timeout.C:
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.missed = true
-			return
+			if r.stopWaiting(version) {
+				return
+			}
+			timeout.Reset(demand.Tick)
 		}
 	}
+}
+
+// stopWaiting notes that a version had no bundle, unless one is arriving.
+func (r *Receiver) stopWaiting(version uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.missed = !slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version == version && a.underWay() })
+	return r.missed
 }
 
 func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error) {

@@ -1,0 +1,22 @@
+package receive
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestALateKeyIsAwaitedWhileItsShredsArrive(t *testing.T) {
+	simulate(t, func(w *world) {
+		origin := w.start()
+		leaf := w.start(origin)
+		leaf.pool.SawRate(12.5e6)
+		origin.tamper.Store(new(func(context.Context, []byte) { time.Sleep(20 * time.Millisecond) }))
+		ids, b, shreds := code(2, 0, w.online)
+		time.AfterFunc(headStart-tick, func() { origin.hub.Open(testrepo.Must(w.online.SignBundle(b.Sealed())), shreds) })
+		time.AfterFunc(headStart+2*tick, func() { origin.hub.Unseal(testrepo.Must(w.online.SignBundle(b))) })
+		w.wantPushed(leaf, 2, ids, headStart+time.Second)
+	})
+}
