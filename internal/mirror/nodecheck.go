@@ -15,6 +15,8 @@ const (
 	// A holder pings the origin's nodes every checkNodesEvery, and leaves one that has missed silentAfter pings running.
 	checkNodesEvery = time.Second
 	silentAfter     = 2
+	// A node that comes back has no bundles until it has caught up. It is used again after backAfter more rounds.
+	backAfter = 5
 )
 
 // nodeChecks finds the origin's nodes that are frozen or cut off, before a version needs them. A whole region
@@ -22,12 +24,16 @@ const (
 type nodeChecks struct {
 	mu     sync.Mutex
 	missed map[*wire.Client]int // pings in a row, while another node answered
+	owed   map[*wire.Client]int // rounds until it is used again
 }
 
-// answering returns the nodes that aren't silent.
+// answering returns the nodes that aren't silent. It leaves out those that lately were, unless there is no other.
 func (c *nodeChecks) answering(nodes []*wire.Client) []*wire.Client {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if steady := slices.DeleteFunc(slices.Clone(nodes), func(node *wire.Client) bool { return c.owed[node] > 0 }); len(steady) > 0 {
+		return steady
+	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *wire.Client) bool { return c.missed[node] >= silentAfter })
 }
 
@@ -46,13 +52,17 @@ func (c *nodeChecks) run(ctx context.Context, s *sources) {
 func (c *nodeChecks) record(s *sources, nodes []*wire.Client, errs []error) {
 	c.mu.Lock()
 	before := c.missed
-	missed := map[*wire.Client]int{}
+	missed, owed := map[*wire.Client]int{}, map[*wire.Client]int{}
 	for i, node := range nodes {
 		if errs[i] != nil && slices.Contains(errs, nil) {
 			missed[node] = before[node] + 1
 		}
+		owed[node] = max(c.owed[node]-1, 0)
+		if missed[node] >= silentAfter {
+			owed[node] = backAfter
+		}
 	}
-	c.missed = missed
+	c.missed, c.owed = missed, owed
 	c.mu.Unlock()
 
 	for i, node := range nodes {

@@ -17,8 +17,8 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 		if catchingUp || m.sources.transport.Limited() || m.isFrugal() {
 			return nil
 		}
-		position, nodes := m.sources.position()
-		for _, node := range m.nodeChecks.answering(nodes) {
+		position := m.sources.position()
+		for _, node := range m.nodeChecks.answering(m.sources.origins()) {
 			position.Nodes = append(position.Nodes, node.String())
 		}
 		position.Absent = absent
@@ -26,18 +26,18 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 	})
 }
 
-// position describes the mirror's place by the origin's plan, and returns the nodes that are near it.
-func (s *sources) position() (pushdemand.Position, []*wire.Client) {
+// position describes the mirror's place by the origin's plan.
+func (s *sources) position() pushdemand.Position {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.given == nil {
-		return pushdemand.Position{}, nil
+		return pushdemand.Position{}
 	}
 	distances := map[string]time.Duration{}
 	for _, stat := range s.pool.Stats() {
 		distances[stat.Source.String()] = stat.Distance
 	}
-	return pushdemand.Position{Plan: *s.given, Rate: s.pool.Rate(), Distances: distances}, s.nearNodes()
+	return pushdemand.Position{Plan: *s.given, Rate: s.pool.Rate(), Distances: distances}
 }
 
 // unmetered returns a client whose replies aren't read in small pieces, as the pool's are.

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/origin/fleet"
+	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 const (
@@ -57,7 +58,7 @@ func (f Feeder) Suits(other Feeder) bool {
 // A Position is what a mirror knows of its place in the fleet.
 type Position struct {
 	Plan fleet.Plan
-	// Nodes are the URLs of those of the origin that a holder should use.
+	// Nodes are the URLs of the origin's that answer. A holder uses the nearest of them that push.
 	Nodes []string
 	// Distances has the round trips to servers, where they are known.
 	Distances map[string]time.Duration
@@ -110,17 +111,29 @@ func (p Position) Feeders() (feeders []Feeder) {
 }
 
 func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
+	nodes := p.nearNodes()
 	var parties []party
-	for _, url := range p.Nodes {
+	for _, url := range nodes {
 		parties = append(parties, party{weight: 1, absent: p.Absent[url]})
 	}
 	for i, slots := range divideAmong(own, parties) {
 		rate := originRate * max(fraction(slots), 1.0/64)
-		feeder := p.feeder(p.Nodes[i], slots, rate, maxOriginLanes)
+		feeder := p.feeder(nodes[i], slots, rate, maxOriginLanes)
 		feeder.Origin, feeder.Holder, feeder.Rate = true, p.Plan.Self.Seed, units.Rate(rate)
 		feeders = append(feeders, feeder)
 	}
 	return feeders
+}
+
+// nearNodes returns the nodes that aren't much further away than the nearest which pushes.
+func (p Position) nearNodes() []string {
+	var least time.Duration
+	for _, url := range p.Nodes {
+		if distance := p.Distances[url]; distance > 0 && !p.Absent[url] && (least == 0 || distance < least) {
+			least = distance
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(url string) bool { return least > 0 && schedule.MuchFurther(p.Distances[url], least) })
 }
 
 // feeder returns one with enough lanes for a rate.
