@@ -69,7 +69,7 @@ for kind, uses in sorted(kinds.items()):
 
 slowest = q([x.t["served"] for x in pairs], 0.99)
 for name, xs in ("all", pairs), ("after the 90%", [x for x in pairs if x.t["served"] > x.p.ninety]), ("the slowest 1%", [x for x in pairs if x.t["served"] >= slowest]):
-    print(f"\n{name}: {len(xs)} pairs; mean ms", {s: round(mean([x.spent[s] for x in xs])) for s in SEGMENTS}, f"stolen {mean([x.stolen for x in xs]):.0%}")
+    print(f"\n{name}: {len(xs)} pairs; mean ms", {s: round(mean([min(x.spent[s], 60000) for x in xs])) for s in SEGMENTS}, f"stolen {mean([x.stolen for x in xs]):.0%}")
     for key in (lambda x: x.excess, lambda x: x.region, group, lambda x: x.host, lambda x: x.p.version, lambda x: "stolen" if x.stolen > 0.15 else "not stolen",
                 lambda x: "pushed" if "enough" in x.t else "gave up" if "gaveup" in x.t else "no push"):
         print("  ", ", ".join(f"{k} {n / len(xs):.1%}" for k, n in collections.Counter(map(key, xs)).most_common(6)))
