@@ -55,7 +55,7 @@ func (d *draft) listManyPaths(ctx context.Context) error {
 }
 
 func (d *draft) writeList(ctx context.Context) error {
-	list, unsent, err := d.writePathList(ctx, d.result.On.Tree, d.tree())
+	list, unsent, err := d.writePathList(ctx, d.result.On.Tree, d.tree(), d.rehearsal)
 	if err == nil {
 		d.paths = changedPaths{list: list, unsent: unsent}
 	}
@@ -63,14 +63,20 @@ func (d *draft) writeList(ctx context.Context) error {
 }
 
 // writePathList stores the paths at which two trees differ, and returns the first of the list's objects too.
-func (p *publication) writePathList(ctx context.Context, before, after object.ID) (list object.ID, unsent []object.ID, err error) {
+// It starts from the list of a rehearsal, which may be nil, if that is on the first tree.
+func (p *publication) writePathList(ctx context.Context, before, after object.ID, r *rehearsal) (list object.ID, unsent []object.ID, err error) {
 	w := newNodeWriter(ctx, p.replica.store, p.compressors, func(o object.Object) error {
 		if len(unsent) < replication.PushNodes {
 			unsent = append(unsent, o.ID)
 		}
 		return nil
 	})
-	list, err = record.WriteList(ctx, p.replica.store.Nodes(), before, after, w.Put)
+	if r != nil && !r.list.IsZero() && r.Head() == before {
+		list, _ = record.AmendList(ctx, p.replica.store, r.list, before, r.Root().Tree, after, w.Put) // the trees can stand in for a damaged list
+	}
+	if list.IsZero() {
+		list, err = record.WriteList(ctx, p.replica.store.Nodes(), before, after, w.Put)
+	}
 	return list, unsent, cmp.Or(w.Close(), err)
 }
 

@@ -147,7 +147,7 @@ func (p *preparer) try(ctx context.Context, name string) error {
 
 	r, err := landing.rehearse(ctx, found)
 	if err == nil {
-		r.list, _, err = landing.writePathList(ctx, r.Head(), r.Root().Tree)
+		r.list, _, err = landing.writePathList(ctx, r.Head(), r.Root().Tree, nil)
 	}
 	if err != nil {
 		p.replica.log.Info("a stage can't be prepared, so its landing will take longer or be refused", "stage", name, "cause", err)

@@ -89,6 +89,11 @@ func TestAPreparationOutlastsFixesAdditionsAndItsLeader(t *testing.T) {
 		if got := modified(t, c, landed.Version, "index"); got.Before(prepared.Add(time.Minute)) || landed.Changed != 1 {
 			t.Errorf("the landing's own file has the time %v, and it changed %d", got, landed.Changed)
 		}
+		for _, path := range []control.Path{"index", "pool/straggler"} {
+			if acts := actsOf(t, c, control.RecordQuery{Path: path}); !strings.Contains(fmt.Sprint(acts), fmt.Sprintf("publish %d ", landed.Version)) {
+				t.Errorf("the record has %q for %s", acts, path)
+			}
+		}
 	})
 }
 

@@ -63,6 +63,17 @@ func (r Record) Contradicts(sum object.ID) bool {
 	return r.kind == sha256Sum && r.sum != binary.BigEndian.Uint64(sum[:])
 }
 
+// FileKey stands for a file's path, size and SHA-256.
+func FileKey(path string, size uint64, sum object.ID) Name {
+	return Record{Size: int64(size), sum: binary.BigEndian.Uint64(sum[:]), kind: sha256Sum}.KeyAt(path)
+}
+
+// KeyAt is the [FileKey] of the file that the record asks for at a path. It is that of no file unless the record gives a size and a SHA-256.
+func (r Record) KeyAt(path string) Name {
+	r.Name = path
+	return Name(maphash.Comparable(seed, r))
+}
+
 // HasOtherSum reports whether the index gives a hash, but no SHA-256.
 func (r Record) HasOtherSum() bool { return r.kind == otherSum }
 

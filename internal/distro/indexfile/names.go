@@ -63,6 +63,14 @@ func (s Names) Intersects(other Names) bool {
 	return slices.ContainsFunc(s, other.Has)
 }
 
+// Without returns the same set if the other has none of its names.
+func (s Names) Without(other Names) Names {
+	if !s.Intersects(other) {
+		return s
+	}
+	return slices.DeleteFunc(slices.Clone(s), other.Has)
+}
+
 // HasStepOf reports whether the set has the file, or any of the folders, of a path.
 func (s Names) HasStepOf(path string) bool {
 	for {

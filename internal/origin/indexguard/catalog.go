@@ -46,6 +46,8 @@ type changedNames struct {
 	lostPackages []string
 	// relinksFolder says that a symlink to a folder has come or gone.
 	relinksFolder bool
+	// came and went have the [indexfile.FileKey] of each file that only one tree of the last move has.
+	came, went indexfile.Names
 }
 
 // moveTo returns the view of another tree. It reads only what differs.
@@ -59,7 +61,7 @@ func (v view) moveTo(ctx context.Context, root object.ID) (view, changedNames, e
 // moveOn is moveTo for a view that has come from another. The names that it returns include that earlier move's.
 func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) (view, changedNames, error) {
 	m := move{
-		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, marks: v.marks, relinksFolder: earlier.relinksFolder,
+		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, withdrawn: v.Withdrawn, marks: v.marks, relinksFolder: earlier.relinksFolder,
 		all: slices.Clone(earlier.all), lost: slices.Clone(earlier.lost), lostPackages: slices.Clone(earlier.lostPackages),
 	}
 	if err := m.takeDiff(ctx, v.root); err != nil {
@@ -69,6 +71,7 @@ func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) 
 		return view{}, changedNames{}, err
 	}
 	changes := changedNames{all: indexfile.NewNames(m.all), lost: indexfile.NewNames(m.lost), lostPackages: m.lostPackages, relinksFolder: m.relinksFolder}
+	changes.came, changes.went = indexfile.NewNames(m.came), indexfile.NewNames(m.went)
 	next := view{v.Guard, v.Source, &catalog{root: root, marks: m.marks, layout: v.layout, damage: v.damage}}
 	if !m.movesIndexes && !v.incomplete && !v.primaryNames.Intersects(changes.all) {
 		return next, changes, nil
@@ -80,11 +83,13 @@ func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) 
 
 // A move brings a catalog's marks to another tree.
 type move struct {
-	tree  manifest.Tree
-	marks []mark
-	owned bool // marks is no longer the first catalog's
+	tree      manifest.Tree
+	withdrawn func(manifest.Entry) bool
+	marks     []mark
+	owned     bool // marks is no longer the first catalog's
 
 	all, lost     []indexfile.Name
+	came, went    []indexfile.Name
 	lostPackages  []string
 	movesIndexes  bool
 	relinksFolder bool
@@ -104,6 +109,12 @@ func (m *move) takeDiff(ctx context.Context, from object.ID) error {
 		m.all = append(m.all, indexfile.FileName(c.Path))
 		if c.Old.Kind != manifest.Absent {
 			m.noteLost(c.Path)
+		}
+		if c.Old.Kind == manifest.File {
+			m.went = append(m.went, indexfile.FileKey(c.Path, c.Old.Size, c.Old.Sum))
+		}
+		if c.New.Kind == manifest.File && !m.withdrawn(c.New) {
+			m.came = append(m.came, indexfile.FileKey(c.Path, c.New.Size, c.New.Sum))
 		}
 		if !isMarked(c.Path, c.Old) && !isMarked(c.Path, c.New) {
 			continue

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/keylock"
@@ -100,6 +101,8 @@ type Step struct {
 
 	before, after view
 	changes       changedNames
+	// brought has the [indexfile.FileKey] of files that the second tree is known to have, which need no lookup. A landing has 200,000.
+	brought indexfile.Names
 }
 
 // A view is one tree, as one request reads it.
@@ -122,7 +125,7 @@ func (g *Guard) Compare(ctx context.Context, source Source, before, after object
 		return nil, err
 	}
 	g.catalogs.add(after, to.catalog)
-	return &Step{before: from, after: to, changes: changes}, nil
+	return &Step{before: from, after: to, changes: changes, brought: changes.came}, nil
 }
 
 // Carry follows a step onto another tree, with work that depends only on how that differs from its first.
@@ -141,7 +144,7 @@ func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (
 		return nil, err
 	}
 	to.catalogs.add(after, to.catalog)
-	return &Step{before: from, after: to, changes: s.changes}, nil
+	return &Step{before: from, after: to, changes: s.changes, brought: s.brought.Without(changes.went)}, nil
 }
 
 // Then returns the step that goes on from this one's second tree to a third. It reads only how those two differ.
@@ -153,7 +156,7 @@ func (s *Step) Then(ctx context.Context, source Source, after object.ID) (*Step,
 		return nil, err
 	}
 	to.catalogs.add(after, to.catalog)
-	return &Step{before: from, after: to, changes: changes}, nil
+	return &Step{before: from, after: to, changes: changes, brought: s.brought.Without(changes.went)}, nil
 }
 
 // Restamped returns the step to a tree that differs from its second only in stamps.

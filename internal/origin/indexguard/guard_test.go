@@ -208,6 +208,36 @@ func TestTheFormThatDnfPrefersIsJudged(t *testing.T) {
 	}
 }
 
+func TestAFileThatTheStepBroughtIsLookedUpOnlyIfItChangesAgain(t *testing.T) {
+	m, guard := newMemory(), New()
+	head := m.set(t, object.ID{}, "pool/keep", m.file(""))
+	staged, list := head, ""
+	for i := range 100 {
+		name := fmt.Sprintf("pool/%d/a.deb", i)
+		staged = m.set(t, staged, name, m.file("1"))
+		list += fmt.Sprintf("Filename: %s\nSize: 1\nSHA256: %s\n\n", name, object.Sum([]byte("1")))
+	}
+	rehearsed := testrepo.Must(guard.Compare(t.Context(), m.source(), head, staged))
+	land := func(step *Step, tree object.ID) error {
+		landing := testrepo.Must(step.Then(t.Context(), m.source(), m.set(t, tree, "dists/Packages", m.file(list))))
+		m.loads = 0
+		return landing.CheckNames(t.Context())
+	}
+	if err := land(rehearsed, staged); err != nil || m.loads > 20 {
+		t.Errorf("got %v, after reading %d nodes", err, m.loads)
+	}
+	for name, later := range map[string]object.ID{
+		"replaced":        m.set(t, staged, "pool/7/a.deb", m.file("2")),
+		"its folder gone": m.set(t, staged, "pool/7", manifest.Entry{}),
+	} {
+		for _, step := range []*Step{rehearsed, testrepo.Must(rehearsed.Carry(t.Context(), head, later, false))} {
+			if err := land(step, later); !strings.Contains(fmt.Sprint(err), `names "pool/7/a.deb"`) {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
+	}
+}
+
 func TestAListInMemoryIsNotShownToARequestThatCannotReadIt(t *testing.T) {
 	m, guard := newMemory(), New()
 	before := m.set(t, object.ID{}, "pool/a", m.file(""))

@@ -262,6 +262,9 @@ func (s *Step) baseOf(ctx context.Context, index *index, list *indexfile.List) (
 // lookUp notes the records that are broken. If the index is unchanged, so must a file be whose hash can't be compared.
 func (c *check) lookUp(records iter.Seq[indexfile.Record], unchanged bool) error {
 	for r := range records {
+		if c.brought.Has(r.KeyAt(path.Join(c.now.base, r.Name))) {
+			continue
+		}
 		name, wrong, err := c.now.judge(r)
 		if err == nil && wrong == "" && unchanged && r.HasOtherSum() {
 			wrong, err = c.judgeReplacement(name)

@@ -38,7 +38,40 @@ func FewPaths(ctx context.Context, nodes manifest.Loader, from, to object.ID) (p
 
 // WriteList makes the [state.PathList] of any number, and returns its tree.
 func WriteList(ctx context.Context, nodes manifest.Loader, from, to object.ID, put func(object.Object) error) (object.ID, error) {
-	file, err := buildFile(put, func(w *bufio.Writer) error { return writePaths(w, diffPaths(ctx, nodes, from, to)) })
+	return writeList(ctx, nodes, diffPaths(ctx, nodes, from, to), put)
+}
+
+// AmendList is WriteList, given the list of how from differs from a tree that is much like to. It compares only those two.
+func AmendList(ctx context.Context, s *store.Store, list, from, like, to object.ID, put func(object.Object) error) (object.ID, error) {
+	listed := pathsAt(readLines(func(w io.Writer) error { return copyFile(ctx, w, s, list, listName) }), 0)
+	return writeList(ctx, s.Nodes(), amended(ctx, listed, manifest.Tree{Nodes: s.Nodes(), Root: from}, manifest.Diff(ctx, s.Nodes(), like, to)), put)
+}
+
+// amended merges later changes into the paths that differed from a tree, less those that the changes take back.
+func amended(ctx context.Context, listed iter.Seq2[control.Path, error], from manifest.Tree, later iter.Seq2[manifest.Change, error]) iter.Seq2[control.Path, error] {
+	return func(yield func(control.Path, error) bool) {
+		next, stop := iter.Pull2(listed)
+		defer stop()
+		path, listErr, more := next()
+		for change, err := range later {
+			for ; more && (listErr != nil || manifest.ComparePaths(string(path), change.Path) <= 0); path, listErr, more = next() {
+				if (listErr != nil || string(path) != change.Path) && !yield(path, listErr) {
+					return
+				}
+			}
+			was, findErr := from.Find(ctx, change.Path)
+			if err = cmp.Or(err, findErr); (err != nil || !was.Same(change.New)) && !yield(control.Path(change.Path), err) {
+				return
+			}
+		}
+		for more && yield(path, listErr) {
+			path, listErr, more = next()
+		}
+	}
+}
+
+func writeList(ctx context.Context, nodes manifest.Loader, paths iter.Seq2[control.Path, error], put func(object.Object) error) (object.ID, error) {
+	file, err := buildFile(put, func(w *bufio.Writer) error { return writePaths(w, paths) })
 	if err != nil {
 		return object.ID{}, err
 	}
