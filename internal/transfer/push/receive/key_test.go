@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/transfer/push/demand"
 )
 
 func TestALateKeyIsAwaitedWhileItsShredsArrive(t *testing.T) {
@@ -18,5 +19,16 @@ func TestALateKeyIsAwaitedWhileItsShredsArrive(t *testing.T) {
 		time.AfterFunc(headStart-tick, func() { origin.hub.Open(testrepo.Must(w.online.SignBundle(b.Sealed())), shreds) })
 		time.AfterFunc(headStart+2*tick, func() { origin.hub.Unseal(testrepo.Must(w.online.SignBundle(b))) })
 		w.wantPushed(leaf, 2, ids, headStart+time.Second)
+	})
+}
+
+func TestAMirrorThatHasJustStartedWaitsForNoBundle(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder, mirror := w.start(), w.start()
+		w.run(mirror, func(map[string]bool) []demand.Feeder { return []demand.Feeder{{URL: feeder.client.String(), Lanes: 2}} })
+		time.Sleep(tick)
+		if _, took := w.unpack(mirror, 2, nil); took > 0 {
+			w.Errorf("it waited %v", took)
+		}
 	})
 }

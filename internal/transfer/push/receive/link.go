@@ -30,6 +30,7 @@ const (
 type link struct {
 	demand.Feeder
 	client *wire.Client
+	made   time.Time
 	ctx    context.Context
 	close  context.CancelFunc
 	id     atomic.Uint64 // of the present subscription
@@ -42,7 +43,7 @@ type link struct {
 }
 
 func newLink(ctx context.Context, feeder demand.Feeder, client *wire.Client) *link {
-	l := &link{Feeder: feeder, client: client}
+	l := &link{Feeder: feeder, client: client, made: time.Now()}
 	l.ctx, l.close = context.WithCancel(ctx)
 	return l
 }
@@ -56,6 +57,10 @@ func feedersOf(links []*link) (feeders []demand.Feeder) {
 	}
 	return feeders
 }
+
+// standing reports whether the link would bring a version that is announced now. One that is
+// new, as after a restart, more likely hears of a version that was pushed before it was there.
+func (l *link) standing() bool { return !l.absent.Load() && time.Since(l.made) > headStart }
 
 // suits reports whether the link will do for a feeder. One that is absent is kept, with its pause.
 func (l *link) suits(feeder demand.Feeder) bool {

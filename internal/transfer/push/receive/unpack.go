@@ -51,7 +51,7 @@ func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
 	defer timeout.Stop()
 	for {
 		r.mu.Lock()
-		fed := !r.missed && version > r.passed && slices.ContainsFunc(r.links, func(l *link) bool { return !l.absent.Load() })
+		fed := !r.missed && version > r.passed && slices.ContainsFunc(r.links, (*link).standing)
 		keyed := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version && !a.bundle.Note().IsSealed() })
 		heardKey := r.heardKey
 		r.mu.Unlock()
