@@ -218,7 +218,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return m.store.Maintain(ctx) })
 	m.sources.pool.SetRelays(m.config.relays())
 	m.checkpoints.deferring.Store(m.fleet != nil && m.version() == 0 && m.board.State().Checkpoint == nil)
-	fetchers := []func(context.Context){m.follow, m.stager.run, m.takePushes, m.newTagKeeper().run}
+	fetchers := []func(context.Context){m.follow, m.stager.run, m.newTagKeeper().run}
 	tasks := []func(context.Context){
 		m.askWhatWasMissed,
 		m.resolveDoubt,

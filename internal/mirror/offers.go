@@ -26,7 +26,7 @@ const (
 	offerRate  = 50
 	offerBurst = 800
 
-	// A distant holder keeps mostWarm connections open to each origin node, for what a push has lost.
+	// A distant holder keeps mostWarm connections open to each origin node, for what isn't pushed.
 	// A new one would cost a round trip. Proxies commonly close one that has been idle for a minute.
 	mostWarm  = 8
 	warmEvery = 50 * time.Second

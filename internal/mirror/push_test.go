@@ -26,7 +26,7 @@ type distantHolder struct {
 }
 
 // newDistantHolder starts one. intercept may answer in the place of a node, and reports whether it has.
-func newDistantHolder(t *testing.T, origin *testcluster.Cluster, path string, intercept func(node int, w http.ResponseWriter, r *http.Request) bool) *distantHolder {
+func newDistantHolder(t *testing.T, origin *testcluster.Cluster, intercept func(node int, w http.ResponseWriter, r *http.Request) bool) *distantHolder {
 	h := &distantHolder{origin: origin}
 	repo := origin.Repo
 	for i, node := range origin.Nodes {
@@ -37,9 +37,7 @@ func newDistantHolder(t *testing.T, origin *testcluster.Cluster, path string, in
 			if strings.HasPrefix(r.URL.Path, wire.PathParts) {
 				h.asked.Add(1)
 			}
-			if r.URL.Path == wire.PathShreds && path != wire.PathShreds {
-				http.NotFound(w, r)
-			} else if time.Sleep(150 * time.Millisecond); !intercept(i, w, r) {
+			if time.Sleep(150 * time.Millisecond); !intercept(i, w, r) {
 				proxy.ServeHTTP(w, r)
 			}
 		}))
@@ -60,27 +58,12 @@ func (h *distantHolder) publishAfter(pause time.Duration, seed byte) (requests i
 	return h.asked.Swap(0)
 }
 
-// eachPush runs a test on an origin that pushes shreds, and on one that pushes only parts, as 0.7.0 does.
-// path is that of the streams which the holder should use.
-func eachPush(t *testing.T, test func(t *testing.T, path string)) {
-	t.Parallel()
-	for _, path := range []string{wire.PathShreds, wire.PathPush} {
-		t.Run(path[1:], func(t *testing.T) {
-			t.Parallel()
-			test(t, path)
-		})
-	}
-}
-
 func TestADistantHolderIsPushedEachVersionThroughAProxy(t *testing.T) {
-	eachPush(t, testPushThroughAProxy)
-}
-
-func testPushThroughAProxy(t *testing.T, path string) {
+	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
 		var refusing atomic.Bool
-		holder := newDistantHolder(t, origin, path, func(_ int, w http.ResponseWriter, r *http.Request) bool {
-			refused := (r.URL.Path == wire.PathPush || r.URL.Path == path) && refusing.Load()
+		holder := newDistantHolder(t, origin, func(_ int, w http.ResponseWriter, r *http.Request) bool {
+			refused := r.URL.Path == wire.PathShreds && refusing.Load()
 			if refused {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
@@ -99,19 +82,18 @@ func testPushThroughAProxy(t *testing.T, path string) {
 	})
 }
 
-func TestAHolderMovesItsStreamsOffASilentNode(t *testing.T) { eachPush(t, testSilentNode) }
-
-func testSilentNode(t *testing.T, path string) {
+func TestAHolderMovesItsStreamsOffASilentNode(t *testing.T) {
+	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, origin *testcluster.Cluster) {
 		var silent atomic.Bool
 		var streams atomic.Int64 // opened at that node
-		holder := newDistantHolder(t, origin, path, func(node int, _ http.ResponseWriter, r *http.Request) bool {
+		holder := newDistantHolder(t, origin, func(node int, _ http.ResponseWriter, r *http.Request) bool {
 			if node == 0 && silent.Load() {
 				_, _ = io.Copy(io.Discard, r.Body) // or the server wouldn't notice the caller leaving
 				<-r.Context().Done()
 				return true
 			}
-			if node == 0 && r.URL.Path == path {
+			if node == 0 && r.URL.Path == wire.PathShreds {
 				streams.Add(1)
 			}
 			return false

@@ -254,7 +254,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
 		HasExpired: func(version uint64) bool { return r.retainedAhead().skips(version) },
-		IsPublic:   r.store.IsPublic, IsNewIn: r.store.IsNewIn, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
+		IsPublic:   r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
 		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers(nil))

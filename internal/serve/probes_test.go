@@ -1,8 +1,8 @@
 package serve
 
 import (
-	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
-	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -30,9 +29,9 @@ var probes = map[string]string{
 	"/changes/":      "2",
 }
 
-// unprobed are the routes that read no file, and two that have tests of their own below: a push, and /slipway-files/.
+// unprobed are the routes that read no file, and two that have tests of their own: /shreds, and /slipway-files/.
 var unprobed = []string{
-	wire.PathOffers, wire.PathPush, wire.PathHead, wire.PathRoot, wire.PathKeyList, wire.PathHeartbeat, wire.PathMirrors, wire.PathTakedowns,
+	wire.PathOffers, wire.PathHead, wire.PathRoot, wire.PathKeyList, wire.PathHeartbeat, wire.PathMirrors, wire.PathTakedowns,
 	wire.PathCheckpointNote, wire.PathCheckpoint, wire.PathTag, wire.PathGaps, wire.PathDisplacedNote, wire.PathDisplaced, wire.PathWatermark,
 	wire.PathStatus, wire.PathFleet, "/latest", "/robots.txt", "/healthz", "/metrics", "/", "/versions", "/slipway-files/",
 	wire.PathRootsBefore, wire.PathFence, wire.PathSlowPatches, wire.PathMoreShreds, wire.PathCaches, "/sponsors",
@@ -91,23 +90,8 @@ func TestNoRouteGivesAFileThatIsYetToBeErased(t *testing.T) {
 	s.want(s.do(byHash), http.StatusUnavailableForLegalReasons)
 }
 
-func TestNoPushHasAFileThatIsPrivateOrTakenDown(t *testing.T) {
-	sound, bad, secret := incompressible(200), incompressible(201), incompressible(202)
-	s := newSite(t, func(c *Config) {
-		c.Fleet = func(context.Context) (fleet.View, error) { return fleet.View{}, nil }
-		c.IsPublic = func(id object.ID) bool { return id != object.Sum([]byte(secret)) }
-	})
-	s.publish(files{"first": "version"})
-	sum := object.Sum([]byte(bad))
-	s.order(trust.Order{File: sum, Objects: []object.ID{sum}, Versions: []uint64{1}})
-	parts := s.subscribe("1.1.a", []string{"1.1.a"}, 1)
-	s.publish(files{"bad": bad, "secret": secret, "sound": sound})
-	for _, last := range []string{sound, "next"} {
-		for part := <-parts; part.ID != object.Sum([]byte(last)); part = <-parts {
-			if data := string(part.Data); strings.Contains(data, bad) || strings.Contains(data, secret) {
-				t.Errorf("%s was pushed", part.ID)
-			}
-		}
-		s.publish(files{"next": "next"})
-	}
+func incompressible(size int) string {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	return string(data)
 }

@@ -26,7 +26,6 @@ type route struct {
 type handlers struct {
 	files   *fileHandler
 	objects *objectHandler
-	pushes  *pushHandler
 	shreds  *shredHandler
 	notes   *noteHandler
 	status  *statusHandler
@@ -42,7 +41,6 @@ func (h handlers) routes() []route {
 		{wire.PathObjects, "objects", http.MethodPost, uplink.Reading, h.objects.objects},
 		{wire.PathParts, "parts", http.MethodGet, uplink.Reading, h.objects.parts},
 		{wire.PathOffers, "offers", http.MethodGet, uplink.Announcing, h.notes.offers},
-		{wire.PathPush, "push", http.MethodGet, uplink.Relaying, h.pushes.push},
 		{wire.PathShreds, "shreds", http.MethodGet, uplink.Relaying, h.shreds.lane},
 		{wire.PathMoreShreds, "more-shreds", http.MethodPost, uplink.Relaying, h.shreds.more},
 		{wire.PathLookup, "lookup", http.MethodPost, uplink.Reading, h.objects.lookup},
@@ -81,7 +79,7 @@ func (h handlers) routes() []route {
 }
 
 // pathsByHash are the routes that give a file's bytes whatever [Node.Ready] says.
-var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathPush, wire.PathShreds, wire.PathLookup, wire.PathPatches}
+var pathsByHash = []string{wire.PathObject, wire.PathObjects, wire.PathParts, wire.PathShreds, wire.PathLookup, wire.PathPatches}
 
 var noRoute = route{name: "other"}
 

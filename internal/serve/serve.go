@@ -44,7 +44,6 @@ import (
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 	"github.com/harborline/slipway/internal/transfer/push/feed"
-	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 // Node is the mirror, origin node or cache that a Server speaks for.
@@ -66,7 +65,6 @@ type Store interface {
 	object.Getter
 	Record(id object.ID, buf []byte) (object.Record, error)
 	NewCursor(size uint64) store.Cursor
-	NewSharedCursor(limit int, keep time.Duration) store.Cursor
 	Needed(id object.ID) bool
 	MayBeWithdrawn(id object.ID) bool
 	Contained(file object.ID) bool
@@ -99,8 +97,6 @@ type Config struct {
 	IsPublic func(object.ID) bool
 	// HasExpired, if set, knows of versions that have expired though the checkpoint, which is behind, has their tags.
 	HasExpired func(version uint64) bool
-	// IsNewIn, if set, says whether a blob became public with one of some trees. No others are pushed.
-	IsNewIn func(trees []object.ID, blob object.ID) bool
 	// Hub, if set, has the shreds to push to mirrors.
 	Hub *feed.Hub
 	// Fence, if set, returns the key list of a recovery that the server has heard of and is no part of, or nil.
@@ -188,10 +184,6 @@ func (s *Server) newHandlers() (h handlers) {
 	h.objects = &objectHandler{
 		board: s.Board, versions: versions, gate: s.gate, reader: s.reader, limits: s.limits,
 		rationer: &rationer{board: s.Board, fleet: fleet}, relay: relay, stopping: s.stopping,
-	}
-	h.pushes = &pushHandler{
-		isOrigin: fleet != nil, board: s.Board, gate: s.gate, reader: s.reader, limits: s.limits,
-		isNewIn: s.IsNewIn, stopping: s.stopping, cursor: s.Store.NewSharedCursor(schedule.MaxPush, pushSettles),
 	}
 	h.shreds = &shredHandler{hub: s.Hub, board: s.Board, gate: s.gate, limits: s.limits, stopping: s.stopping}
 	h.notes = &noteHandler{

@@ -82,7 +82,9 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
 	holdersRation := max((rationCopies+nodes-1)/nodes, originCopies) // every group of holders may ask this node
 
-	exempt := claim.Alone || (claim.Share && within(holdersRation))
+	// The last group's copy may come in parts too, unless the fleet is starved.
+	lastParts := sent+part*float64(len(ids)) <= float64(holdersRation*len(ids)) && !r.fleetStarved(now)
+	exempt := claim.Alone || (claim.Share && (within(holdersRation) || lastParts))
 	if !exempt {
 		waited := r.noteStarved(claim, now)
 		starved := r.fleetStarved(now)

@@ -59,6 +59,17 @@ func TestCopiesAreRationedOnlyAmongMany(t *testing.T) {
 	}
 }
 
+func TestEveryGroupMayHaveAnObjectInPartsFromOneNode(t *testing.T) {
+	const parts = 8
+	var r Ration
+	for i := range originCopies*parts + 1 {
+		claim := Claim{Mirror: uint64(1 + i/parts), Share: true}
+		if got, want := r.Admit(claim, []object.ID{{1}}, 1.0/parts, 3, time.Unix(1e9, int64(i))), i < originCopies*parts; got != want {
+			t.Errorf("part %d was admitted: %v", i, got)
+		}
+	}
+}
+
 func TestMirrorsThatShowNoStarvationAreRationedWithThoseThatDo(t *testing.T) {
 	for _, others := range []Claim{{}, {Mirror: 1000, Leaf: true, Unfed: true}} {
 		claim := func(n uint64) Claim {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/shred"
@@ -19,6 +20,8 @@ const (
 	PathShreds = "/shreds"
 	// PathMoreShreds changes what a subscription's lanes send of one bundle.
 	PathMoreShreds = "/more-shreds"
+	// PushEvery is the longest that a lane stays silent.
+	PushEvery = 20 * time.Second
 	// MaxAskBytes bounds the body of that request.
 	MaxAskBytes = 4 << 10
 )

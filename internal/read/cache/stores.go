@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -50,8 +49,6 @@ func (c content) Locate(id object.ID, buf []byte) (object.Record, store.Extent, 
 }
 
 func (c content) NewCursor(uint64) store.Cursor { return c }
-
-func (c content) NewSharedCursor(int, time.Duration) store.Cursor { return c }
 
 func (c content) Nodes() manifest.Loader { return c.fetcher }
 

@@ -103,9 +103,6 @@ func (c *Conn) UntilGone(r *http.Request) *http.Request {
 // Class returns that of the response under way.
 func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 
-// LostPacket is [uplink.Flow.LostPacket].
-func (c *Conn) LostPacket() bool { return c.flow.LostPacket() }
-
 // HungUp is [uplink.Flow.HungUp].
 func (c *Conn) HungUp() bool { return c.flow.HungUp() }
 

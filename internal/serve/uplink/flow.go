@@ -81,12 +81,6 @@ func (f *Flow) End() {
 // Class returns that of the response under way.
 func (f *Flow) Class() Class { return f.sending.class }
 
-// LostPacket reports whether the connection is known to have lost one. TCP then leaves slow start early, for good.
-func (f *Flow) LostPacket() bool {
-	state, _ := readTCPState(f.Conn)
-	return state.resent
-}
-
 // HungUp reports whether the client is known to have closed the connection, or its sending half.
 func (f *Flow) HungUp() bool {
 	state, _ := readTCPState(f.Conn)

@@ -12,7 +12,6 @@ const fullQueue = 30 * time.Millisecond
 
 // tcpState is what the kernel knows of a connection.
 type tcpState struct {
-	resent              bool   // some packet, ever
 	acknowledged        uint64 // bytes
 	outOfOrder          uint64 // bytes that have arrived beyond those
 	windowClosed        bool   // it waits for the client to read, and not for the link

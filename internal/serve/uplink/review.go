@@ -118,7 +118,7 @@ func (l *Link) review() {
 }
 
 // relayingWeighs reports whether mirrors' versions are a good part of what is sent. Their responses alone don't
-// show that, since hundreds of push streams wait idle, and would be slowed for a queue that others made.
+// show that, since hundreds of lanes wait idle, and would be slowed for a queue that others made.
 func (r *reviewer) relayingWeighs(staged units.Rate) bool {
 	const chatter = 64e3
 	return r.relayed > chatter && leastShare*r.relayed >= r.read+staged

@@ -26,7 +26,6 @@ func readTCPState(c net.Conn) (state tcpState, ok bool) {
 		state = tcpState{
 			acknowledged: info.Bytes_acked,
 			outOfOrder:   uint64(info.Sacked) * uint64(info.Snd_mss),
-			resent:       info.Total_retrans > 0,
 			ended:        info.State == unix.BPF_TCP_CLOSE,
 			hungUp:       info.State != unix.BPF_TCP_ESTABLISHED,
 			inFlight:     info.Unacked > 0,

@@ -72,7 +72,7 @@ func Internet(n int) []Spec {
 // Options describes a fleet.
 type Options struct {
 	Mirrors []Spec
-	// NoShreds has only holders pushed to, in plain parts, as when the relays or the origin run 0.7.0, or pushes have stalled.
+	// NoShreds has every mirror ask for objects, as when the mirrors or the origin run 0.7.0.
 	NoShreds bool
 	// Loss multiplies the paths' random loss. The Internet fleet has 1.
 	Loss float64
@@ -261,10 +261,6 @@ func (f *Fleet) Publish(bytes int) (added int) {
 	}
 	if !f.options.NoShreds {
 		f.pushShreds(first)
-		return added
-	}
-	for _, m := range f.mirrors {
-		m.push(f.objects[first:])
 	}
 	return added
 }

@@ -54,7 +54,6 @@ type mirror struct {
 	stagedAt time.Duration   // when the last of them came
 
 	running []*request
-	streams []*connection // on which the origin pushes
 	idle    map[*host][]*connection
 	wakeAt  time.Time
 

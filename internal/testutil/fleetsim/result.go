@@ -93,9 +93,6 @@ func (f *Fleet) Connections() (origin, busiest int) {
 		for _, r := range m.running {
 			note(m, r.connection.from, 1)
 		}
-		for _, stream := range m.streams {
-			note(m, stream.from, 1)
-		}
 		for _, lane := range m.lanes {
 			note(m, lane.from, 1)
 		}

@@ -184,9 +184,6 @@ func (p *Pool) run(ctx context.Context, b Batch, queued func(), open func() Rece
 		p.leftovers.resume(j)
 	})
 	queued()
-	for _, part := range p.takeEarly() {
-		p.offer(part)
-	}
 	<-waiting.Done()
 	p.arrivals.close(j)
 

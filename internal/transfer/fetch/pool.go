@@ -64,7 +64,6 @@ type Pool struct {
 	jobs      map[*schedule.Job]*job
 	requests  map[*schedule.Request]*request
 	leftovers leftovers
-	early     earlyParts
 	replies   replySizes
 	timer     *time.Timer // nil while there is no job
 }

@@ -37,7 +37,7 @@ type choice struct {
 }
 
 func (s *Scheduler) choose(now time.Time) *choice {
-	c := &choice{now: now, supply: &s.supply, mute: s.muteNodes()}
+	c := &choice{now: now, supply: &s.supply}
 	for _, source := range s.sources {
 		c.add(source)
 		if s.Remote(source) {

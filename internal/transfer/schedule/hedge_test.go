@@ -111,17 +111,6 @@ func TestTheOnlyOtherHoldersShareIsClaimedAsSoonAsItFreezes(t *testing.T) {
 	c.expect(!slices.ContainsFunc(to(c.originNode, c.asked), func(r *Request) bool { return !r.InShare }), "it didn't ask as a holder")
 }
 
-func TestWhatASilentNodeShouldHavePushedIsSoonAskedOfAnother(t *testing.T) {
-	b := onLink(t, gigabit)
-	live, silent := b.source("live", LastResort, far), b.source("silent", LastResort, far)
-	b.SetRoutes(Routes{Direct: true, Share: 1})
-	b.ExpectPushes(true)
-	job := b.await(1, chunk)
-	b.GotPart(b.Unasked(live, job.wants[0].ID, object.Span{To: 1, Of: job.wants[0].Parts}), 0)
-	asked := b.pass(200*ms, func() { b.Pushed(live, partSize, b.now) }).Start
-	b.expect(len(asked) > 0 && len(to(silent, asked)) == 0, "it made %d requests, %d of them of the silent node", len(asked), len(to(silent, asked)))
-}
-
 func TestAnObjectOnACrawlingConnectionIsAskedOfAnotherFeederWhileTheLinkIsBusy(t *testing.T) {
 	c := newCell(t, 6e6, 6e6)
 	c.routes.Feeders = []string{"0", "1"}

@@ -64,7 +64,6 @@ type Job struct {
 
 	added   time.Time
 	leads   bool // it is urgent, or its objects' sizes are unknown, as those of manifest nodes are
-	pushed  bool // the origin may send the receiver's share of it unasked
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive
@@ -239,7 +238,6 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 // spread has a new job's objects routed, and counts it as part of a transfer.
 func (s *Scheduler) spread(job *Job, now time.Time) {
 	job.unrouted = slices.Clone(job.wants)
-	s.awaitPush(job, now)
 	job.lines = map[*Source][]*Want{}
 	if job.Priority == Normal {
 		if !s.preempting() && slices.ContainsFunc(s.jobs, (*Job).spreading) {

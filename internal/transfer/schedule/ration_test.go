@@ -141,7 +141,6 @@ func TestTheNextInRankClaimsDeadHoldersSharesAtOnce(t *testing.T) {
 			ahead = append(ahead, relay.Name)
 		}
 		c.SetRoutes(Routes{Direct: true, Share: 0.125, Relays: func(object.ID) []string { return ahead }})
-		c.ExpectPushes(true)
 		c.Add(Batch{Items: []Item{{ID: object.ID{1}, Size: chunk}}, Version: 1}, c.now)
 		asked := to(c.originNode, c.next())
 		c.expect(len(asked) > 0 && asked[0].InShare == claims, "behind %d dead holders it made %d requests, or claimed wrongly", dead, len(asked))

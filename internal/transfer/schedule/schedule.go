@@ -23,7 +23,7 @@
 //  1. Each object has a route, settled beforehand: the relays that will have it, in order (route.go).
 //  2. It is asked of the first, in one of a few lanes, where the request waits for it (lanes.go).
 //  3. A relay that is silent, or slow beside the others, is passed over (laggards.go).
-//  4. A holder that is far from the origin has many connections to it, and is sent its share unasked (feed.go).
+//  4. A holder that is far from the origin has many connections to it, (feed.go).
 //  5. The last objects are asked for again along their routes, once they are overdue (endgame.go).
 //  6. If the plan gives next to nothing, every peer is asked for what it has (hedge.go).
 //  7. If all starve the receiver, the origin takes over (rescue.go). It may refuse if many are
@@ -83,7 +83,6 @@ type Scheduler struct {
 	revision      int // counts the changes of routes and sources
 	routing       routing
 	transfer      transfer
-	push          push
 	firstCopy     bool
 	clockedAt     time.Time
 	versionJobs   int // how many of the jobs are a version's
@@ -195,7 +194,7 @@ func (s *Scheduler) ask(choice *choice, now time.Time) (started []*Request) {
 
 func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*Request) {
 	for i, want := range job.open {
-		for want.unasked() != 0 && !s.mayBePushed(want, choice) {
+		for want.unasked() != 0 {
 			// In a copy, thousands of objects wait, and every event would look at them all.
 			if s.window.saturated && choice.withRoom(job) == 0 {
 				return started

@@ -108,8 +108,7 @@ type Source struct {
 	lastAnswered time.Time
 	lastByte     time.Time
 	lastReply    time.Time // when one last began
-	lastPush     time.Time
-	grownRequest int // the request size that its connections have shown they can carry
+	grownRequest int       // the request size that its connections have shown they can carry
 
 	running int
 	limit   int

@@ -117,13 +117,6 @@ func (r *Receiver) relink(feeders []demand.Feeder, open func(demand.Feeder) *lin
 	return links
 }
 
-// OriginPushes reports whether a lane to an origin node is open.
-func (r *Receiver) OriginPushes() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.links, func(l *link) bool { return l.Origin && l.open.Load() })
-}
-
 // hear verifies a bundle's note, and begins its arrival if it is new.
 func (r *Receiver) hear(note []byte) (trust.Bundle, error) {
 	r.mu.Lock()
