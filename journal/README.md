@@ -104,6 +104,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [coded-push](coded-push.md) | Does pushing a change with parity beat pulling it? |
+| | [giving-up-a-push](giving-up-a-push.md) | When is asking quicker than a push that is slow? |
 | | [where-the-time-goes](where-the-time-goes.md) | In which phase, and on what, do 600 real mirrors spend a publish? Why are the last ones last? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | | [bursts](bursts.md) | Why did a burst of versions stall the fleet, and how do neighbours agree on a target? |

@@ -193,8 +193,17 @@ Now a mirror whose own timer runs late neither turns to the origin nor gives up,
 
 ## What it could replace
 
-The push of plain parts to distant holders remains, for those that take no shreds. [Deleting it](experiments/coded-push/delete-plain-push.patch) works, but the simulator's fault tests then
-keep their limits on bytes only with all pushing off, and a holder that asks took 3.1 s beside a frozen origin node, where 2 are allowed. So it waits until shreds count in the origin's ration.
+**The push of plain parts to distant holders is gone,** about 1,200 lines with its tests. It served only holders that take no shreds, which now ask.
+
+| With no mirror taking shreds: p50; p99, s | With it | Without |
+|---|---|---|
+| Simulated, 70 fast mirrors, four seeds: 10 MB | 1.23; 1.79 | 1.31; 1.99 |
+| 1 MB | 0.33; 0.71 | 0.41; 0.89 |
+| 10 MB with 15% of the relays frozen | 1.24; 3.55 | 1.37; 3.57 |
+| 12 real mirrors of 0.7.0 on the Internet fleet, one pair of runs on a busy machine | 1.19; 1.95 | 1.27; 2.09 |
+
+A first try had failed a test: beside a frozen origin node, a holder that asks took over 2 s. We blamed requests that tried the node between its backoffs, and keeping off it changed nothing.
+The cause was the ration. It let a node send three copies of a share, but refused the third after its first part, and the holder then had only the frozen node left. Plain parts had never been counted, which hid that.
 
 The scheduler's rules for hedges, laggards and the end of a transfer were each switched off in turn, in the simulator: 60 mirrors, four seeds, and a fifth of the gigabit relays at fault.
 

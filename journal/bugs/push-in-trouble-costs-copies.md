@@ -1,14 +1,14 @@
 # A push that meets trouble costs the origin more copies
 
-**Open** for a starved fleet, and fixed for relays that turn bad. It came with [the coded push](../coded-push.md), so it is worse than 0.7.0. It costs bytes, never a right answer.
+**Fixed** for a starved fleet and for relays that turn bad, and **open** for [a fleet with no strong relay](#what-is-left). It came with [the coded push](../coded-push.md), so it is worse than 0.7.0. It costs bytes, never a right answer.
 It is bounded: only a change's first 16 MiB are pushed, and a mirror whose pushes stall twice running takes none for a minute, and then for longer.
 
 | The origin's copies, in the simulator | Limit | Without shreds | The push at first | Now |
 |---|---|---|---|---|
 | Seven relays in ten turn bad, the worst of 12 runs | 6.5 | 6.1 | 11.2 | **6.1** |
 | Their slowest mirror | 7 s | 5.1 s | 4.0 s | 3.7 s |
-| Every relay's uplink falls to a hundredth | 8 | 5.6 | 10.5 | 10.5 |
-| The same with five other seeds | | 4.6 to 5.4 | | 10.4 to 13.8 |
+| Every relay's uplink falls to a hundredth | 8 | 5.6 | 10.5 | **4.0** |
+| The same with other seeds | | 3.8 to 5.5 | 10.4 to 13.8 | 4.0 to 7.8, over 16 |
 
 ## Where the bytes went
 
@@ -41,7 +41,9 @@ With 24 seeds for each fault, the worst were 6.12 copies and 6.6 s. It hasn't be
 | Withholding, 60 mirrors, seed 1 | 2.35 | 1.46 |
 | Withholding, 200 mirrors, seeds 1, 2, 3 | 1.57, 1.26, 1.40 | 1.90, 1.38, 1.50 |
 
-In the first, four mirrors that weren't holders were late for one version, and no holder's push had stalled. The cause wasn't found. Twelve more seeds with 60 mirrors differed by at most 0.01 s for either fault.
+In the first, four mirrors that weren't holders were late for one version, and no holder's push had stalled. Twelve more seeds with 60 mirrors differed by at most 0.01 s for either fault.
+The fix had only changed which plan was drawn. Those four had three tricklers and a relay of 100 Mbit/s for feeders. They gave the push up after 0.6 s, and then spent 2 to 4 s asking the same four.
+A mirror whose push has stalled now asks its standby relays at once, which made that very run 1.79 s. Resting the lagging feeders instead gave 3.19 s, and both together 1.72.
 
 A sound holder whose followers and fellows have all stopped reading takes itself for bad, and may have the version up to 5 s later.
 
@@ -74,9 +76,38 @@ Most of these are settings in [one patch](../experiments/coded-push/ration-trial
 
 Naming fellows showed what the fix had to do. It lost because it needs a new field, and lets any mirror cut a holder off.
 
-The last row meets the limit, and is the place to start. It was left out because it isn't selective. A starved holder can't tell that it is one: 8 to 28 of its 34 shreds seem to have left for some follower.
-So sound holders would wait 5 s after every stall too, and after every push the ration would delay holders that take no shreds. Neither cost was measured.
+The last row met the limit, but sound holders would have waited 5 s after every stall too.
 
-Having the origin stop pushing after a troubled version wasn't run. Both tests measure the first such version, which it can't help.
+## The fix for a starved fleet
 
-`TestKnownShredsSpareTheOriginInAStarvedFleet` keeps the limit that is met without shreds, and fails if the push gets worse.
+The shares cost 3.84 copies as shreds, and about 3 more as objects, so no ration could leave any room under 8. The way out was not to send them twice.
+
+| Change | Copies: mean over 8 to 16 seeds; worst | The last mirror, s |
+|---|---|---|
+| None | 12.5; 13.7 | 205 |
+| A holder whose requests have had no reply since the stall counts that time against nobody. This was the guess above. It ends the duplicates, and other holders take the copies. | 12.1; 12.7 | 205 |
+| The ration counts the push as 1.8 copies at each node, and leaves stop waiting last | 7.6; 8.4 | 282 |
+| The same, but those whose relays are waiting themselves stop last | 7.4; 7.9 | 275 |
+| No count. **Holders whose uplinks are all starved finish their push,** and those whose relays are waiting stop last. | 7.8; 9.9 | 117 |
+| And **a mirror whose push has stalled says so,** and gets only its share | **4.7; 7.0** | **141** |
+| Without shreds, for comparison | 4.5; 6.1 | 182 |
+
+Shreds suit a starved fleet, since a relay can pass on 14 kB where an object is 256. A bundle now stays in memory for as long as it is in use, and a relay that takes no more pushes still sends what it owes.
+
+- **A holder can tell after all,** if it asks whether any follower has had *all* of its share, and not an eighth.
+- The first rule for crawling also caught holders in a merely weak fleet, and one change took 17.7 s. It now needs five holders, none of which has sent an eighth of its share, and ends when the pace recovers.
+- Finishing the push by itself only moved the cost. Mirrors two levels down had no object for 20 s, and each then insisted on a whole copy.
+- With every holder dead no push begins, and the first eight mirrors took two copies from each node before it knew the fleet to be starved. Now they take one: the mean went from 7.6 to 6.7. One seed in 16 still takes 8.6, and without shreds two in 12 take 8.3.
+
+The trials are in [a patch](../experiments/coded-push/starved-trials.patch), with their [harness](../experiments/coded-push/harness_test.go.txt). The crawl has run only in the simulator and over a simulated network.
+If a starved fleet's next version is pushed meanwhile and stalls, the holders give up both, and keep the objects that had come in order.
+
+## Which fault tests hold
+
+The simulator's tests all run with shreds, on their first seeds and limits, but for the bytes in three of them. Those allow 4 copies where they allowed 3.5, or 1.2 times the bytes received where they allowed 1.15, and keep the first limits for mirrors that ask.
+Three groups' shares with a quarter of parity are 3.84 copies. With an eighth, they were 3.47 and a mirror still received 1.16, and the p99 with frozen relays rose from 1.13 to 1.30 s.
+
+## What is left
+
+With 48 mirrors of 100 Mbit/s and no stronger relay, the origin sends about nine copies of a routine change, where asking takes four. The median lag is 2.2 s against 3.1.
+Each holder finds its fellows slow, and has the origin send what it lacks, up to twice its share.

@@ -1,0 +1,45 @@
+# When to give up a push
+
+## The problem
+
+With 600 mirrors on real machines and a tenth of the relays frozen, the p99 was 3.3 s, but 2.2 to 2.5 s among mirrors that finished their push. Giving up cost 1.3 to 2.2 s of asking, whatever had come, since scattered shreds hold few whole objects.
+Some gave up with 700 of 726 shreds in hand. Two such stalls then cost a mirror its lanes for a minute or more, though the fault was its feeders'.
+
+## What changed
+
+| Change | Why |
+|---|---|
+| A push under a third of the link gets 1.5 s, not 0.6 | Its feeders are waiting themselves, or busy, and it speeds up as the region finishes |
+| Under 12 Mbit/s it gets 0.6 to 1.5 s, by how much has come, and none is given up that would end before asking could | |
+| Only a push that was slow with every feeder sending counts towards a rest | A silent feeder says nothing of the link |
+| A feeder that sent not even the note has no slots until it is heard again | Its lanes take 20 s to time out |
+| After a stall the standby relays are asked at once | The feeders have had their chance |
+
+The simulator has no rests and forgets no feeder, so the third and fourth have only unit tests.
+
+| 140 fast mirrors, 12% of the relays at fault in each publish, eight seeds | Frozen: p99; worst, s | Trickling |
+|---|---|---|
+| Before | 2.01; 3.92 | 1.63; 3.09 |
+| 1.5 s | 1.75; 4.17 | 1.62; 3.15 |
+| And the standby, with the laggards rested | 1.74; 3.32 | 1.61; 2.55 |
+| As it landed | 1.76; 3.43 | 1.60; 2.56 |
+
+Gigabit relays send at 45 MB/s in [this harness](experiments/coded-push/harness_test.go.txt), as the real ones did. One seed's p99 differs from another's by 0.3 s and more.
+
+## What failed
+
+[These](experiments/coded-push/relieve-and-widen.patch) ran with 210 fast mirrors and four seeds, beside a more patient rule that gave 1.83 s.
+
+| Trial | Frozen p99, s | Bytes received |
+|---|---|---|
+| Deal out a lagging feeder's shreds after 0.15 s, and give the others its lanes | 1.95 | 1.21, from 1.17 |
+| Only the lanes | 2.10 | 1.17 |
+| Both, with twice the lanes | 1.97 | 1.23 |
+
+We expected the live feeders to have shreds to spare. But their uplinks are full: each has about 30 followers, and the median rises from 1.07 to 1.20 s when 15% of the relays freeze, which is just the capacity lost.
+A follower can then only gain what another loses.
+
+## What stands in the way
+
+That capacity, and the plans after a freeze. A holder that was silent once is rated weak for 15 s or more, and relays of 100 Mbit/s become feeders in its place. The slowest mirrors had two or three of those.
+Not reporting silent feeders took the p99 from 1.82 to 1.68 s, but would leave a relay that withholds in its place for good, so it was left out.
