@@ -281,6 +281,33 @@ func TestTheNearestFollowerSucceedsALostLeader(t *testing.T) {
 	})
 }
 
+func TestTheNodeThatPublishersHaveChosenIsTheSuccessorBeforeTheLeadMoves(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		chosen := follower(c)
+		leader.DelayFrom(chosen, roundTrip)
+		time.Sleep(20 * time.Second) // for the leader to notice
+		client := clientAt(t, c, func(address string) time.Duration {
+			if address == config.ControlAddr(chosen.Address) {
+				return time.Millisecond
+			}
+			return roundTrip
+		})
+		for i := range 8 { // with no lull, and before the leader's patience ends
+			testrepo.Must(change{Files: files{"g": fmt.Sprint(i)}, Request: request{Overwrite: true}}.Send(t.Context(), client))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if c.Leader() != leader {
+			t.Fatal("the lead has moved already")
+		}
+		leader.Stop()
+		if c.Leader() != chosen {
+			t.Error("the other follower leads")
+		}
+	})
+}
+
 // Each change would have one of them close hundreds of lanes, and the other open as many.
 func TestFollowersThatAreAboutAsFarDoNotTakeTurnsAsSuccessor(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {

@@ -66,6 +66,13 @@ func (p *placement) notePresent(members []consensus.MemberStatus) {
 	p.present = present
 }
 
+// chosen returns the name of the node that is nearest to most publishers, or "".
+func (p *placement) chosen() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.choice()
+}
+
 // choice needs mu.
 func (p *placement) choice() string {
 	counts := map[string]int{}
@@ -108,11 +115,16 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 }
 
 // successor returns the nearest follower that keeps up, or 0. The publishers are most likely near this node, and so near that.
+// One that they have chosen comes first, so that its lanes are open when it is handed the lead.
 // A far one stays until another is clearly nearer, since each new successor opens hundreds of lanes.
 func (l *leadership) successor(leader *leaderState) uint64 {
 	fit := slices.DeleteFunc(l.replicator.Followers(), func(m consensus.MemberStatus) bool { return !m.Answering || m.CatchingUp })
 	if len(fit) == 0 {
 		return 0
+	}
+	chosen := leader.placement.chosen()
+	if i := slices.IndexFunc(fit, func(m consensus.MemberStatus) bool { return NodeName(m.ID) == chosen }); i >= 0 {
+		return fit[i].ID
 	}
 	roundTrip := l.replica.peers.RoundTrips.To
 	nearest, last := fit[0].ID, leader.successor.Load()
