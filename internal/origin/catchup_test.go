@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -115,9 +114,8 @@ func TestAFollowerTakesStagesTogetherWithVersions(t *testing.T) {
 }
 
 // Each level costs a round trip. The simulated network has no slow start, so it takes a deeper tree than a real one does.
-func TestKnownAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime(t *testing.T) {
-	var took time.Duration
-	simulate(t, 3, func(_ *testing.T, c *cluster) {
+func TestAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
 		leader, behind := c.Leader(), follower(c)
 		behind.AwaitVersion(c.Publish(files{"first": "1"}))
 		time.Sleep(time.Second) // for all to be proven
@@ -128,11 +126,8 @@ func TestKnownAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime(t *testing.T)
 		behind.Start()
 		began := time.Now()
 		c.Publish(files{"fix": "urgent"})
-		took = time.Since(began)
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("a publish waited %v", took)
+		}
 	})
-	var fault error
-	if took > 5*time.Second {
-		fault = fmt.Errorf("a publish waited %v", took)
-	}
-	testbug.Known(t, "new-far-failover-waits-over-5s", fault)
 }

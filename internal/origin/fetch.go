@@ -143,6 +143,9 @@ func (r *replica) fetchPublished(ctx context.Context, leader consensus.Member, t
 		return err
 	}
 	lacking := r.fromFirstLacking(ctx, trees)
+	if _, far := r.peers.FarLeader(); far && len(lacking) == 1 && r.fetcher.HasMissed(ctx, lacking[0]) {
+		r.gatherLatest(ctx, lacking)
+	}
 	if len(lacking) > 1 {
 		if err := r.gather(ctx, lacking); err != nil {
 			return err
@@ -191,15 +194,30 @@ func (r *replica) gatherLatest(ctx context.Context, trees []object.ID) {
 		return
 	}
 	defer unlock()
+	trees = trees[max(0, len(trees)-4*gathered):]
 	var used []*fetch.Pool
 	transfer.GatherWide(ctx, r.store, func() []*fetch.Pool {
 		pools := r.peers.NewCatchUpPools()
 		used = append(used, pools...)
 		return pools
-	}, trees[max(0, len(trees)-4*gathered):])
+	}, trees, r.askForNewNodes(ctx, trees))
 	for _, pool := range used {
 		r.peers.CountFetched(pool)
 	}
+}
+
+// askForNewNodes returns what a far leader lists of the nodes that some trees add to this node's newest, or nil.
+func (r *replica) askForNewNodes(ctx context.Context, trees []object.ID) []object.ID {
+	leader, far := r.peers.FarLeader()
+	newest, hasOne := r.store.Newest()
+	lacksATop := slices.ContainsFunc(trees, func(tree object.ID) bool { return !r.store.Holds(tree) })
+	if !far || !hasOne || !lacksATop || len(trees) > replication.MaxListedTrees {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	nodes, _ := replication.NewNodesCall.Do(ctx, r.peers.Control(leader), slices.Concat([]object.ID{newest.Tree}, trees)) // release 0.7.0 has no such call
+	return nodes
 }
 
 // replaceDamaged fetches the objects that are known to be damaged here. A fetch stops at

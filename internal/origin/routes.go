@@ -91,6 +91,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	LossProofsCall.Handle(calls, n.serveLossProofs)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
 	replication.ResendCall.Handle(calls, n.publishes.replicator.Resend)
+	replication.NewNodesCall.Handle(calls, n.publishes.replicator.NewNodes)
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)
 	replication.BulkCall.Handle(calls, func(context.Context, control.Caller) error { return nil }, n.replica.inbox.ReceiveBulk)
 	checkStageCall.Handle(calls, n.publishes.stageChecker.serve)

@@ -32,12 +32,21 @@ const (
 // It is only a shortcut. It passes over what can't be had and seals nothing, so a [Sync] of each
 // tree must follow, under the same lease.
 func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
-	GatherWide(ctx, s, func() []*fetch.Pool { return []*fetch.Pool{p} }, trees)
+	GatherWide(ctx, s, func() []*fetch.Pool { return []*fetch.Pool{p} }, trees, nil)
 }
 
 // GatherWide is Gather that calls pools for each level, and shares the level among them.
-func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool, trees []object.ID) {
+// It first fetches any nodes that are known to be in the trees, which saves their levels.
+func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool, trees, known []object.ID) {
 	g := gatherer{store: s, seen: map[object.ID]bool{{}: true}}
+	for _, id := range known {
+		if !s.Holds(id) { // not as a node, since only the path from a top tells whether its files are withdrawn
+			g.next = append(g.next, manifest.Ref{ID: id, Size: uint64(min(levelBytes/len(known), nodeBytes))})
+		}
+	}
+	if len(g.next) > 0 && g.fetchLevel(ctx, pools()) != nil {
+		return
+	}
 	for _, tree := range trees {
 		g.consider(ctx, manifest.Ref{ID: tree, Node: true})
 	}

@@ -67,6 +67,7 @@ type Clients struct {
 	mu      sync.Mutex
 	sources []consensus.Member         // of Pool, best first
 	members []consensus.MemberStatus   // as of the last Update
+	leader  consensus.Member           // likewise
 	control map[string]*control.Client // by address
 }
 
@@ -132,7 +133,7 @@ func (c *Clients) Update(status consensus.Status) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.members = status.Members
+	c.members, c.leader = status.Members, status.Leader
 	c.setSources(members)
 }
 
@@ -153,6 +154,13 @@ func (c *Clients) InTouch() (count int) {
 		}
 	}
 	return count
+}
+
+// FarLeader returns the leader at the last Update, if that is another node and isn't known to be near.
+func (c *Clients) FarLeader() (_ consensus.Member, far bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader, c.leader.ID != 0 && c.leader.ID != c.self && !c.RoundTrips.isNear(c.leader.ID)
 }
 
 // catchUpPools open up to eight connections each at first.

@@ -32,6 +32,16 @@ func (f *Fetcher) Tree(ctx context.Context, tree object.ID, pool *fetch.Pool) er
 	return f.tree(ctx, tree, pool, 0)
 }
 
+// HasMissed reports whether even a tree's top is lacking, once any prefetch has had what was pushed.
+func (f *Fetcher) HasMissed(ctx context.Context, tree object.ID) bool {
+	unlock, err := f.inFlight.Lock(ctx, tree)
+	if err != nil {
+		return false
+	}
+	defer unlock()
+	return !f.Store.Holds(tree)
+}
+
 // tree is Tree with a time for which a source may wait for an object that it lacks.
 func (f *Fetcher) tree(ctx context.Context, tree object.ID, pool *fetch.Pool, wait time.Duration) error {
 	unlock, err := f.inFlight.Lock(ctx, tree)
