@@ -41,6 +41,7 @@ type Catalog struct {
 	writing  sync.Mutex
 	log      *disk.Log
 	unsynced bool
+	waiting  queue
 
 	values *table // changed under writing
 	size   atomic.Int64
@@ -107,16 +108,32 @@ func (c *Catalog) Under(prefix string) iter.Seq2[string, []byte] {
 func (c *Catalog) Set(key string, value []byte) error { return c.SetAll(map[string][]byte{key: value}) }
 
 // SetAll is Set for many keys, with one sync. After a crash, only some of them may have been set.
-func (c *Catalog) SetAll(values map[string][]byte) error { return c.set(values, true) }
+// Calls that wait together share that sync.
+func (c *Catalog) SetAll(values map[string][]byte) error {
+	own := c.waiting.add(values)
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if own.saved {
+		return nil
+	}
+	if group := c.waiting.takeWith(own); len(group) > 1 && c.set(merge(group), true) == nil {
+		for _, member := range group {
+			member.saved = true
+		}
+		return nil
+	}
+	return c.set(values, true) // alone, since a full disk may have room for it, and not for the group
+}
 
 // SetLazily is Set, except that a power cut before the next Set or Sync may undo it.
 func (c *Catalog) SetLazily(key string, value []byte) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	return c.set(map[string][]byte{key: value}, false)
 }
 
+// set needs writing.
 func (c *Catalog) set(values map[string][]byte, sync bool) error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
 	if err := c.write(values, sync); err != nil {
 		return err
 	}
