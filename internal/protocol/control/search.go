@@ -141,6 +141,9 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 		}
 		asking.Go(func() {
 			for ; ctx.Err() == nil; s.pause(ctx, searchPause) {
+				if _, cutOff := unreachable.Load(route{node: to.node}); to.via != "" && !cutOff {
+					continue // it is back, and the way through a follower would slow every later call
+				}
 				try := s.attempt(probing, to)
 				var result probeResult
 				select {
@@ -160,7 +163,9 @@ func (s *leaderSearch) find(ctx context.Context) *route {
 				if ctx.Err() != nil || to.via != "" {
 					continue
 				}
-				if !try.answered {
+				if try.answered {
+					unreachable.Delete(to)
+				} else {
 					unreachable.Store(to, true)
 				}
 				if elsewhere {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,6 +76,41 @@ func TestAPublisherHasTheFollowersDoubtBeforeItGivesUpOnASilentLeader(t *testing
 		defer client.news.mu.Unlock()
 		if !errors.Is(err, fail.ErrUnavailable) || len(client.news.questions) != 1 {
 			t.Errorf("got %v, after %d questions", err, len(client.news.questions))
+		}
+	})
+}
+
+func TestALeaderThatIsBackIsNotCalledThroughAFollower(t *testing.T) {
+	simulate(t, func(t *testing.T, f fixture) {
+		readyAt := time.Now().Add(2 * time.Second)
+		leads := func(context.Context, Caller, None) (Leadership, error) {
+			if time.Now().Before(readyAt) {
+				return Leadership{}, &RetryError{Reason: "catching up"}
+			}
+			return Leadership{Epoch: 1}, nil
+		}
+		var directCalls atomic.Int64
+		own := http.NewServeMux()
+		Leads.Handle(own, func(ctx context.Context, from Caller, in None) (Leadership, error) {
+			if directCalls.Add(1) == 1 {
+				panic(http.ErrAbortHandler)
+			}
+			defer time.Sleep(time.Second) // so that the follower's way would win
+			return leads(ctx, from, in)
+		})
+		leader := f.serveAs("1", own)
+		passedOn, following := http.NewServeMux(), http.NewServeMux()
+		Leads.Handle(passedOn, leads)
+		following.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			if ProxyTarget(r) == "" {
+				Reply(w, nil, &RetryError{Reason: "follower", Leader: leader})
+				return
+			}
+			passedOn.ServeHTTP(w, r)
+		})
+		client := f.client(time.Minute, leader, f.serveAs("2", following))
+		if _, err := Leads.Do(t.Context(), client, None{}); err != nil || *client.leader.Load() != (route{node: leader}) {
+			t.Errorf("its route is %v: %v", client.leader.Load(), err)
 		}
 	})
 }
