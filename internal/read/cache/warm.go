@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,17 @@ func (m *Manifests) NewWarmer() *Warmer { return &Warmer{m, map[uint64]struct{}{
 
 // Warm costs what is new in a tree. It leaves alone one whose nodes might not fit in their share of the cache.
 func (w *Warmer) Warm(ctx context.Context, root trust.Root) error {
+	return w.warmWhile(ctx, root, func() bool { return true })
+}
+
+// WarmIfRoom is Warm for a tree that matters less. It fails rather than push another's nodes out of memory.
+func (w *Warmer) WarmIfRoom(ctx context.Context, root trust.Root) error {
+	return w.warmWhile(ctx, root, func() bool { return !w.nodes.isFull() })
+}
+
+var errNoRoom = errors.New("the memory for manifests is full")
+
+func (w *Warmer) warmWhile(ctx context.Context, root trust.Root, room func() bool) error {
 	const entryBytes = 256 // on disk, since most folders take a block each
 	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit/10*w.fetcher.objects.nodeTenths/entryBytes) {
 		return nil
@@ -53,16 +65,19 @@ func (w *Warmer) Warm(ctx context.Context, root trust.Root) error {
 	if len(w.warmed) > maxWarmed {
 		clear(w.warmed)
 	}
-	return w.warm(ctx, []object.ID{root.Tree})
+	return w.warm(ctx, []object.ID{root.Tree}, room)
 }
 
-func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
+func (w *Warmer) warm(ctx context.Context, ids []object.ID, room func() bool) error {
 	key := func(id object.ID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
 	ids = slices.DeleteFunc(ids, func(id object.ID) bool {
 		_, warmed := w.warmed[key(id)]
 		return warmed
 	})
 	for batch := range slices.Chunk(ids, warmBatch) {
+		if !room() {
+			return errNoRoom
+		}
 		w.fetcher.start(fetch.Unsized(batch...), false)
 		var below []object.ID
 		for _, id := range batch {
@@ -75,7 +90,7 @@ func (w *Warmer) warm(ctx context.Context, ids []object.ID) error {
 			}
 			below = node.AppendFolderNodes(below)
 		}
-		if err := w.warm(ctx, below); err != nil {
+		if err := w.warm(ctx, below, room); err != nil {
 			return err
 		}
 		for _, id := range batch {

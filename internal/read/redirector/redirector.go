@@ -179,10 +179,26 @@ func (r *Redirector) Serve(ctx context.Context, listener net.Listener) error {
 
 // warm keeps the whole manifest of the version on offer at hand, unless only some paths are wanted.
 func (r *Redirector) warm(ctx context.Context) {
-	if len(r.Paths) == 0 {
-		warmer := r.manifests.NewWarmer()
-		r.offer.follow(ctx, func(root trust.SignedRoot) bool { return warmer.Warm(ctx, root.Root) == nil })
+	if len(r.Paths) > 0 {
+		return
 	}
+	warmer := r.manifests.NewWarmer()
+	// Mirrors that are behind may have versions from before this redirector's time.
+	warmStale := sync.OnceFunc(func() {
+		live, _ := r.mirrors.Survey()
+		for _, h := range live {
+			if warmer.WarmIfRoom(ctx, h.Root.Root) != nil {
+				return // readers fetch what they need
+			}
+		}
+	})
+	r.offer.follow(ctx, func(root trust.SignedRoot) bool {
+		if warmer.Warm(ctx, root.Root) != nil {
+			return false
+		}
+		warmStale()
+		return true
+	})
 }
 
 // Dir is the redirector's own folder, within the state folder.

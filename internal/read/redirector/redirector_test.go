@@ -679,6 +679,24 @@ func TestAptIsSentToAMirrorThatHasJustComeBackOnlyIfThereIsNoOther(t *testing.T)
 	})
 }
 
+func TestNoReaderWaitsForAStaleMirrorsManifest(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.release(s.a)
+		s.start()
+		settle()
+		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
+			server.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				if strings.HasPrefix(r.URL.Path, "/object") {
+					refuse(w, r, honest)
+				} else {
+					honest.ServeHTTP(w, r)
+				}
+			})
+		}
+		s.wantHolders("/pool/lib_1.deb", holders{s.a: 2, s.b: 1})
+	})
+}
+
 func TestReadersAreRedirectedAcrossARotation(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()

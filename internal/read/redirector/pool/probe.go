@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A mirror in use is probed every leastGap, or less often if the whole fleet would take over probesASecond.
+	// A mirror in use is probed at most every leastGap, or less often if the whole fleet would take over probesASecond.
 	// An answer counts for twice that gap.
 	leastGap      = 100 * time.Millisecond
 	probesASecond = 2000
@@ -98,8 +98,8 @@ func (p *prober) check(version uint64, want Recency, requested time.Time) (prove
 	proven = age <= 2*gap && !known.asked.Before(since)
 	switch {
 	case known.pending == nil:
-		// The next answer is asked for before this one is too old.
-		if !proven || age > gap || want == WithinRoundTrip {
+		// The next answer is asked for in time to come before this one is too old.
+		if !proven || age > max(gap, 2*gap-2*p.roundTrip-leastGap) || want == WithinRoundTrip {
 			p.begin(version, known, now)
 		}
 	case proven:
