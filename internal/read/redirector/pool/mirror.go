@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -108,7 +109,8 @@ func (m *Mirror) poll(ctx context.Context) {
 func (m *Mirror) ask(ctx context.Context, last *state) (*state, error) {
 	watch := wire.Watch{After: math.MaxInt64, Wait: time.Millisecond}
 	if last != nil {
-		watch.Whole, watch.Takedowns, watch.Wait = last.root.Version+1, last.takedowns+1, pollFor
+		watch.Whole, watch.Takedowns = last.root.Version+1, last.takedowns+1
+		watch.Wait = pollFor - rand.N(pollFor/4) // or a fleet's polls would all end at once, and hold readers up
 	}
 	ctx, cancel := context.WithTimeout(ctx, watch.Wait+pollFor)
 	defer cancel()
