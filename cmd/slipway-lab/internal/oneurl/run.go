@@ -21,7 +21,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testdistro"
 )
 
-// Clients have the first name. With two entries they also have the second, which has the same addresses.
+// Clients have the first name. With two entries they also have the second, which has the same addresses unless the names are split.
 const (
 	name       = "dl.lab.example"
 	secondName = "dl2.lab.example"
@@ -40,6 +40,8 @@ type Options struct {
 	// Wait is how long the patient clients take between an update and its install.
 	Wait       time.Duration
 	TwoEntries bool
+	// SplitNames gives the second name the last server, and the first name the others.
+	SplitNames bool
 	Seed       uint64
 }
 
@@ -96,7 +98,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (report Report, _ err
 		return report, err
 	}
 	r.published = []time.Time{time.Now()}
-	names, err := takeOverNames(o.Scratch, s.addresses())
+	names, err := takeOverNames(o.Scratch, o.records(s.addresses()))
 	if err != nil {
 		return report, err
 	}
@@ -113,7 +115,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (report Report, _ err
 		return every(running, o.Interval, func() error { return r.release(ctx, s) })
 	})
 	work.Go(func() error {
-		return every(running, time.Second, func() error { return writeNames(names, s.addresses()) })
+		return every(running, time.Second, func() error { return writeNames(names, o.records(s.addresses())) })
 	})
 	mirrors, doors := s.targets()
 	work.Go(func() error { return r.strike(running, mirrors, o.MirrorStrikes, false) })
@@ -173,21 +175,32 @@ func (r *run) strike(ctx context.Context, servers []*process.Process, period tim
 	})
 }
 
+// records has the addresses of each name.
+type records map[string][]netip.Addr
+
+func (o Options) records(all []netip.Addr) records {
+	if o.SplitNames {
+		return records{name: all[:len(all)-1], secondName: all[len(all)-1:]}
+	}
+	return records{name: all, secondName: all}
+}
+
 // takeOverNames puts a file in the place of /etc/hosts, in the lab's own mount namespace.
 // Any other name then fails at once, where clients would wait for a DNS server that they can't reach.
-func takeOverNames(dir string, addresses []netip.Addr) (*os.File, error) {
+func takeOverNames(dir string, names records) (*os.File, error) {
 	file, err := os.Create(filepath.Join(dir, "hosts"))
 	if err != nil {
 		return nil, err
 	}
-	return file, errors.Join(writeNames(file, addresses),
+	return file, errors.Join(writeNames(file, names),
 		unix.Mount(file.Name(), "/etc/hosts", "", unix.MS_BIND, ""), unix.Mount(os.DevNull, "/etc/resolv.conf", "", unix.MS_BIND, ""))
 }
 
 // writeNames gives the names their addresses in a new order, as a DNS server would. The file keeps its length.
-func writeNames(file *os.File, addresses []netip.Addr) error {
+func writeNames(file *os.File, names records) error {
 	text := []byte("127.0.0.1 localhost\n")
 	for _, host := range []string{name, secondName} {
+		addresses := names[host]
 		for _, i := range rand.Perm(len(addresses)) {
 			text = fmt.Appendf(text, "%-15s %s\n", addresses[i], host)
 		}
