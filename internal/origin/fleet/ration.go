@@ -13,7 +13,7 @@ const (
 	rationCopies = 5
 	rationEvery  = 2 * time.Minute
 	// A fleet is starved if more than fewStarved mirrors have been within starvedFor.
-	// Fewer can't take many copies, and wait only for othersAskWithin, which shows that they are few.
+	// Fewer can't take many copies, and wait only until none has joined them for othersAskWithin, which shows that they are few.
 	fewStarved      = 8
 	starvedFor      = 20 * time.Second
 	othersAskWithin = time.Second
@@ -118,7 +118,7 @@ func (r *Ration) setPaid(hint object.Hint, clock time.Duration) {
 	r.newer[hint] = clock
 }
 
-// noteStarved returns how long a mirror has been asking.
+// noteStarved returns how long a mirror has been asking with no more that are starved turning up.
 func (r *Ration) noteStarved(claim Claim, now time.Time) time.Duration {
 	m := &r.uncounted
 	if claim.showsStarvation() {
@@ -128,7 +128,11 @@ func (r *Ration) noteStarved(claim Claim, now time.Time) time.Duration {
 		m.first = now
 	}
 	m.last = now
-	return now.Sub(m.first)
+	waited := now.Sub(m.first)
+	for _, other := range r.starved {
+		waited = min(waited, now.Sub(other.first))
+	}
+	return waited
 }
 
 // placeOf gives a new mirror the place of the one that asked longest ago.

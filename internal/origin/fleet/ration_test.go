@@ -70,6 +70,22 @@ func TestEveryGroupMayHaveAnObjectInPartsFromOneNode(t *testing.T) {
 	}
 }
 
+func TestStarvedMirrorsAreNotTakenToBeFewWhileMoreTurnUp(t *testing.T) {
+	var r Ration
+	copies, now := 0, time.Unix(1e9, 0)
+	for relay := range uint64(2 * fewStarved) {
+		now = now.Add(othersAskWithin / 2)
+		for _, claim := range []Claim{{Mirror: relay + 1}, {Mirror: relay + 100, Leaf: true, Unfed: true}} {
+			if r.Admit(claim, []object.ID{{1}}, 1, 3, now) {
+				copies++
+			}
+		}
+	}
+	if copies != 1 {
+		t.Errorf("it sent %d copies", copies)
+	}
+}
+
 func TestMirrorsThatShowNoStarvationAreRationedWithThoseThatDo(t *testing.T) {
 	for _, others := range []Claim{{}, {Mirror: 1000, Leaf: true, Unfed: true}} {
 		claim := func(n uint64) Claim {

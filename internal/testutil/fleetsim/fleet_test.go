@@ -243,3 +243,12 @@ func TestAStageOutlivesAHoldersRestart(t *testing.T) {
 	f.After(2*time.Second, func() { f.Restart(f.Seeds()[0], 3*time.Second) })
 	expect(t, f.SpreadStage(longCopy, time.Minute), floor*12/10, seedCopies+0.5)
 }
+
+func TestAFleetWithNoStrongRelaySparesTheOrigin(t *testing.T) {
+	specs := make([]Spec, 48)
+	for i := range specs {
+		specs[i] = Spec{Link: Fast, Relay: i%4 != 0}
+	}
+	f := settled(t, specs)
+	expectReceived(t, f.Spread(Routine, time.Minute, 0), 6*time.Second, 5, pushedReceived)
+}

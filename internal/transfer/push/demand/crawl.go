@@ -3,10 +3,10 @@ package demand
 import "time"
 
 const (
-	// A group is starved if a holder and at least crawlingFellows others send under crawlRate between them, in bytes
+	// A group is starved if a holder and at least manyFellows others send under crawlRate between them, in bytes
 	// a second. Fewer can turn to the origin, and at a higher rate asking costs it little.
-	crawlingFellows = 4
-	crawlRate       = 500e3
+	manyFellows = 4
+	crawlRate   = 500e3
 	// A crawl is given up once crawlTicks have brought under 1/crawlShare of its usual pace, as when some fellows have stopped.
 	crawlTicks, crawlShare = int(6 * time.Second / Tick), 4
 )
@@ -35,7 +35,7 @@ func (d *Demand) group() (g group) {
 func (d *Demand) groupStarved(now time.Time) bool {
 	g := d.group()
 	rate := float64(g.others*d.layout.ShredSize()) / now.Sub(d.samples[0].at).Seconds()
-	return g.fellows >= crawlingFellows && rate < crawlRate && lagFactor*g.best < 1 && 2*g.got > g.share && d.passed < min(g.got, g.share)
+	return g.fellows >= manyFellows && rate < crawlRate && lagFactor*g.best < 1 && 2*g.got > g.share && d.passed < min(g.got, g.share)
 }
 
 // reviewCrawl reports whether a crawl should be given up. It ends one whose uplinks have recovered.

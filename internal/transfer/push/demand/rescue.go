@@ -9,7 +9,7 @@ import (
 // spareRescued is how many more shreds of a group are asked for than it lacks, since some lose a packet.
 const spareRescued = 2
 
-// rescue has the origin send a holder all that it lacks, if its fellows have stopped or would take much longer.
+// rescue has the origin send a holder all that it lacks, if its fellows have stopped, or are few and would take much longer.
 // That happens when too many fail for parity, and too few to be disinherited, or while their plans differ.
 func (d *Demand) rescue(now time.Time) {
 	var nodes, relays []int
@@ -31,7 +31,8 @@ func (d *Demand) rescue(now time.Time) {
 	if len(nodes) == 0 || now.Sub(d.rescuedAt) < originPatience {
 		return
 	}
-	if !d.stuck(now) && d.timeLeft(now) < (d.feeders[nodes[0]].Distance+2*originPatience).Seconds() {
+	// Many fellows that are all slow would each be rescued too, and their followers would have it no sooner.
+	if !d.stuck(now) && (d.group().fellows >= manyFellows || d.timeLeft(now) < (d.feeders[nodes[0]].Distance+2*originPatience).Seconds()) {
 		return
 	}
 	wanted := make([]int, len(d.lacking))
