@@ -1030,4 +1030,4 @@ Those that had no page above.
 | [A test finds its own port still taken](same-port-test-finds-its-port-taken.md) | fixed |
 | [A carried preview kept the stage's stamp on a published file](carried-preview-keeps-the-stages-stamp.md) | fixed |
 | [Frequent versions keep a stage from spreading](frequent-versions-starve-a-stage.md) | fixed |
-| [A push that meets trouble costs the origin more copies](push-in-trouble-costs-copies.md) | partly fixed |
+| [A push that meets trouble costs the origin more copies](push-in-trouble-costs-copies.md) | fixed |

@@ -1,13 +1,13 @@
 # A push that meets trouble costs the origin more copies
 
-**Fixed** for a starved fleet and for relays that turn bad, and **open** for [a fleet with no strong relay](#what-is-left). It came with [the coded push](../coded-push.md), so it is worse than 0.7.0. It costs bytes, never a right answer.
+**Fixed** for relays that turn bad, a starved fleet, and one with no strong relay. It came with [the coded push](../coded-push.md), so it was worse than 0.7.0. It cost bytes, never a right answer.
 It is bounded: only a change's first 16 MiB are pushed, and a mirror whose pushes stall twice running takes none for a minute, and then for longer.
 
 | The origin's copies, in the simulator | Limit | Without shreds | The push at first | Now |
 |---|---|---|---|---|
 | Seven relays in ten turn bad, the worst of 12 runs | 6.5 | 6.1 | 11.2 | **6.1** |
 | Their slowest mirror | 7 s | 5.1 s | 4.0 s | 3.7 s |
-| Every relay's uplink falls to a hundredth | 8 | 5.6 | 10.5 | **4.0** |
+| Every relay's uplink falls to a hundredth | 8 | 5.6 | 10.5 | **4.3** |
 | The same with other seeds | | 3.8 to 5.5 | 10.4 to 13.8 | 4.0 to 7.8, over 16 |
 
 ## Where the bytes went
@@ -97,7 +97,9 @@ Shreds suit a starved fleet, since a relay can pass on 14 kB where an object is 
 - **A holder can tell after all,** if it asks whether any follower has had *all* of its share, and not an eighth.
 - The first rule for crawling also caught holders in a merely weak fleet, and one change took 17.7 s. It now needs five holders, none of which has sent an eighth of its share, and ends when the pace recovers.
 - Finishing the push by itself only moved the cost. Mirrors two levels down had no object for 20 s, and each then insisted on a whole copy.
-- With every holder dead no push begins, and the first eight mirrors took two copies from each node before it knew the fleet to be starved. Now they take one: the mean went from 7.6 to 6.7. One seed in 16 still takes 8.6, and without shreds two in 12 take 8.3.
+- With every holder dead no push begins, and the first eight mirrors took two copies from each node before it knew the fleet to be starved. Now they take one: the mean went from 7.6 to 6.7.
+- A later change took that test to 10.8 copies, with no push in it. Leaves had waited their second while the relays were still turning up, one node at a time. The wait now counts from the last newcomer, and it is 6.5.
+  That test has the least room: over 16 seeds the mean is 6.9, and two take 8.1 and 8.2. Without shreds it is 6.8, and one takes 8.2.
 
 The trials are in [a patch](../experiments/coded-push/starved-trials.patch), with their [harness](../experiments/coded-push/harness_test.go.txt). The crawl has run only in the simulator and over a simulated network.
 If a starved fleet's next version is pushed meanwhile and stalls, the holders give up both, and keep the objects that had come in order.
@@ -107,7 +109,15 @@ If a starved fleet's next version is pushed meanwhile and stalls, the holders gi
 The simulator's tests all run with shreds, on their first seeds and limits, but for the bytes in three of them. Those allow 4 copies where they allowed 3.5, or 1.2 times the bytes received where they allowed 1.15, and keep the first limits for mirrors that ask.
 Three groups' shares with a quarter of parity are 3.84 copies. With an eighth, they were 3.47 and a mirror still received 1.16, and the p99 with frozen relays rose from 1.13 to 1.30 s.
 
-## What is left
+## A fleet with no strong relay
 
-With 48 mirrors of 100 Mbit/s and no stronger relay, the origin sends about nine copies of a routine change, where asking takes four. The median lag is 2.2 s against 3.1.
-Each holder finds its fellows slow, and has the origin send what it lacks, up to twice its share.
+With 48 mirrors of 100 Mbit/s, each holder found its fellows slow and had the origin send what it lacked. Its followers gained little, since its uplink was as full as theirs.
+
+| A holder whose fellows are slow but sending is rescued | That fleet: copies; p50; p99, s | 70 fast mirrors: copies, quiet; frozen | Their frozen p99 |
+|---|---|---|---|
+| Always | 8.6; 2.04; 3.55 | 4.5; 5.6 | 1.83 |
+| If it has passed on all of its share | 7.1; 2.13; 3.52 | 4.2; 4.9 | 1.89 |
+| If one of them stands out | 5.0; 2.32; 3.80 | 3.9; 4.9 | 1.94 |
+| Never | **3.8;** 2.39; 3.39 | 3.8; 4.4 | 1.75 |
+
+With 21 fast mirrors "never" cost up to 0.3 s at the p99, so a holder with three fellows or fewer is still rescued. Asking takes 4.1 copies in the weak fleet, and 3.07 s at the median.
