@@ -214,4 +214,14 @@ The scheduler's rules for hedges, laggards and the end of a transfer were each s
 | Asked for, with tricklers: 10 MB; 100 MB | 3.8; 11.9 | 3.6; 11.3 | 3.7; 11.0 | **6.0; 19.7** | 3.3; 10.3 |
 
 A pushed change needs none of them. But mirrors with no key, a limit or a stalled push still ask, as all do beyond 16 MiB, and the first three each save those half a second or more. So they stay.
-The standby is for a lone weak holder, which these fleets lacked. [A push that meets trouble](bugs/push-in-trouble-costs-copies.md) costs the origin more than asking did.
+The standby is for a lone weak holder, which these fleets lacked.
+
+They were [switched off](experiments/coded-push/rules-off.patch) again without the plain push. With 15% of the relays at fault only the laggards' rule stood out from the noise, but each has a case that it alone mends. So none was deleted.
+
+| Rule | The case | With | Without |
+|---|---|---|---|
+| Laggards | Asked for, with tricklers: p50; p99, s | 1.53; 4.86 | 2.37; 6.20 |
+| The endgame | Asked for, with one burst of packets in 500 held up: p99, eight seeds | 2.02 | 2.49 |
+| | The same with none held up, where it earns nothing | 1.90 | 1.78 |
+| Hedges | Seven relays in ten trickle | The test passes | It fails, pushed or not |
+| The standby | [Three of four feeders trickle](bugs/push-in-trouble-costs-copies.md), and it is called at once, or late | 1.79 | 4.16 |

@@ -30,6 +30,16 @@ A new mirror also no longer watches the origin before it has a plan. With both, 
 
 What is left is 2.5 to 4.5 copies of shares, since holders change while none has a rating, and about 35 kB for each mirror in handshakes, plans and heads. With 2,000 mirrors and 13 MB that alone is five copies.
 
+In the simulator, 600 mirrors take 5.4 to 6.4 copies of 14 MB, and 4.7 to 5.4 of those are shares. The first 24 holders are drawn blind, 17 of them weak, and have their three copies within 1.6 s.
+In the next 5 s they give way to 40 strong ones, each of which fetches what it lacks of its new share.
+
+| Four seeds: copies; p99, s | 14 MB, 600 mirrors | 100 MB, 300 mirrors |
+|---|---|---|
+| As it is | 5.4 to 6.4; 8 to 12 | 4.3 to 5.1; 18 to 22 |
+| [The first holders stay until the region has a version](experiments/keep-first-holders.patch) | 4.5 to 5.3; 8 to 9 | 4.2 to 5.3; **20 to 29** |
+
+That saves a copy of a tree which is too small to matter, and slows the copy of a larger one. It was left out, so **the target of 5 is still missed.**
+
 ## CPU
 
 In a profile of 60 mirrors with a small change every 6 s, fetching and committing the change were about a seventh of the time. Waking up was a quarter, and defragmenting and compacting a fifth.
