@@ -31,7 +31,7 @@ func DiffStamps(ctx context.Context, nodes Loader, from, to object.ID) iter.Seq2
 
 func diff(ctx context.Context, nodes Loader, from, to object.ID, wanted func(Change) bool, skipped func(dir string)) iter.Seq2[Change, error] {
 	return sequence(func(emit func(Change) error) error {
-		d := differ{nodes: nodes, opened: func(object.ID) error { return nil }, skipped: skipped}
+		d := differ{nodes: nodes, opened: ignoreNode, skipped: skipped}
 		d.differs = func(c Change) error {
 			if wanted(c) {
 				if err := emit(c); err != nil {
@@ -70,6 +70,8 @@ type differ struct {
 	differs func(Change) error    // a name whose entry is not identical
 	skipped func(dir string)      // or nil
 }
+
+func ignoreNode(object.ID) error { return nil }
 
 // piece is an unread part of a directory: an entry, or else a node.
 type piece struct {
@@ -181,7 +183,7 @@ func (d *differ) compareChunkLists(ctx context.Context, from, to object.ID) erro
 	newer := newCursor(to)
 	for height := anyHeight; len(newer) > 0; {
 		var err error
-		if older, err = d.openLevel(ctx, older, height, func(object.ID) error { return nil }); err != nil {
+		if older, err = d.openLevel(ctx, older, height, ignoreNode); err != nil {
 			return err
 		}
 		if newer, err = d.openLevel(ctx, newer, height, d.opened); err != nil {

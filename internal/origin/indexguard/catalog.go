@@ -61,7 +61,7 @@ func (v view) moveTo(ctx context.Context, root object.ID) (view, changedNames, e
 // moveOn is moveTo for a view that has come from another. The names that it returns include that earlier move's.
 func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) (view, changedNames, error) {
 	m := move{
-		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, withdrawn: v.Withdrawn, marks: v.marks, relinksFolder: earlier.relinksFolder,
+		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, withdrawn: v.Withdrawn, marks: v.marks, added: map[*marked]bool{}, relinksFolder: earlier.relinksFolder,
 		all: slices.Clone(earlier.all), lost: slices.Clone(earlier.lost), lostPackages: slices.Clone(earlier.lostPackages),
 	}
 	if err := m.takeDiff(ctx, v.root); err != nil {
@@ -86,7 +86,8 @@ type move struct {
 	tree      manifest.Tree
 	withdrawn func(manifest.Entry) bool
 	marks     []mark
-	owned     bool // marks is no longer the first catalog's
+	owned     bool             // marks is no longer the first catalog's
+	added     map[*marked]bool // by this move, so their ends are of its tree
 
 	all, lost     []indexfile.Name
 	came, went    []indexfile.Name
@@ -102,7 +103,7 @@ func isMarked(path string, e manifest.Entry) bool {
 func (m *move) takeDiff(ctx context.Context, from object.ID) error {
 	var merged []mark
 	rest := m.marks
-	for c, err := range manifest.Diff(ctx, m.tree.Nodes, from, m.tree.Root) {
+	for c, err := range manifest.ParallelDiff(ctx, m.tree.Nodes, from, m.tree.Root) {
 		if err != nil {
 			return err
 		}
@@ -132,7 +133,7 @@ func (m *move) takeDiff(ctx context.Context, from object.ID) error {
 		if err != nil {
 			return err
 		}
-		merged = append(merged, added)
+		merged, m.added[added.marked] = append(merged, added), true
 		m.note(added.marked)
 	}
 	if m.owned {
@@ -212,6 +213,9 @@ func (m *move) follow(ctx context.Context, i int) error {
 	link := m.marks[i].marked
 	name := indexfile.FileName(link.path)
 	m.all, m.lost = append(m.all, name), append(m.lost, name)
+	if m.added[link] {
+		return nil
+	}
 	end, err := m.endOf(ctx, link.path)
 	if err != nil || sameEnd(end, link.end) {
 		return err

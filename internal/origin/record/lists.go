@@ -38,7 +38,7 @@ func FewPaths(ctx context.Context, nodes manifest.Loader, from, to object.ID) (p
 
 // WriteList makes the [state.PathList] of any number, and returns its tree.
 func WriteList(ctx context.Context, nodes manifest.Loader, from, to object.ID, put func(object.Object) error) (object.ID, error) {
-	return writeList(ctx, nodes, diffPaths(ctx, nodes, from, to), put)
+	return writeList(ctx, nodes, changedPaths(manifest.ParallelDiff(ctx, nodes, from, to)), put)
 }
 
 // AmendList is WriteList, given the list of how from differs from a tree that is much like to. It compares only those two.
@@ -118,8 +118,12 @@ func writePaths(w *bufio.Writer, paths iter.Seq2[control.Path, error]) error {
 }
 
 func diffPaths(ctx context.Context, nodes manifest.Loader, from, to object.ID) iter.Seq2[control.Path, error] {
+	return changedPaths(manifest.Diff(ctx, nodes, from, to))
+}
+
+func changedPaths(changes iter.Seq2[manifest.Change, error]) iter.Seq2[control.Path, error] {
 	return func(yield func(control.Path, error) bool) {
-		for change, err := range manifest.Diff(ctx, nodes, from, to) {
+		for change, err := range changes {
 			if !yield(control.Path(change.Path), err) {
 				return
 			}
