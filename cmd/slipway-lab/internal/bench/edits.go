@@ -120,7 +120,7 @@ func (s *slipway) countEdits(ctx context.Context, name string, host *network.Hos
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(os.RemoveAll(dir), files.write(dir)); err != nil {
+		if err := errors.Join(emptyWorkingCopy(dir), files.write(dir)); err != nil {
 			return err
 		}
 		bytes, times, err := s.countPublish(ctx, host, dir)
@@ -141,6 +141,15 @@ func (s *slipway) countEdits(ctx context.Context, name string, host *network.Hos
 	slices.Sort(served)
 	_, err := fmt.Fprintf(s.Out, "%-11s received %s; acknowledged in %s, served %s later\n", name, spread(received, humanize.Bytes),
 		formatTime(acknowledged[middle]), formatTime(served[middle]))
+	return err
+}
+
+// emptyWorkingCopy spares the token, without which a publish may delete nothing.
+func emptyWorkingCopy(dir string) error {
+	paths, err := filepath.Glob(filepath.Join(dir, "[^.]*"))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
 	return err
 }
 
