@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
 // sharedLoader is safe for concurrent use, and lacks one node.
@@ -80,9 +81,12 @@ func TestAParallelDiffReadsAheadButNotFar(t *testing.T) {
 		tree[fmt.Sprint(i)], tree[fmt.Sprint(i, "/file")] = dir, file(fmt.Sprint(i))
 	}
 	root := store.apply(t, object.ID{}, 1, model{}.changesTo(tree)...)
-	synctest.Test(t, func(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
 		loader := &sharedLoader{store: store}
-		for range ParallelDiff(t.Context(), loader, object.ID{}, root) {
+		for _, err := range ParallelDiff(t.Context(), loader, object.ID{}, root) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			synctest.Wait()
 			break
 		}

@@ -11,7 +11,7 @@ export SLIPWAY_REPO=c/repo.toml SLIPWAY_STATE=state
 measure() {
 	until curl -sf http://127.0.0.1:21410/latest >/dev/null; do sleep 0.2; done
 	sleep 1
-	"$lab" capacity --mirror http://127.0.0.1:21410 --for 3s --distinct 8000 --pid "$(pgrep -d, -P $! | sed 's/$/,/')$!" "$@"
+	"$lab" capacity --mirror http://127.0.0.1:21410 --for 3s --distinct 4000 --pid "$(pgrep -d, -P $! | sed 's/$/,/')$!" "$@"
 	kill $!
 	wait $! || true
 }

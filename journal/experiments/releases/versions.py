@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """versions.py SLIPWAY LAB VERSIONS PORT SEED: one origin and one mirror that retain so many versions.
 
-The tree is 20,000 files of the stand-in. One file, chosen by Zipf popularity, is published 20 times a
+The tree is 20,000 files of the stand-in. One file, chosen by Zipf popularity, is published 25 times a
 second, and retention is set so that VERSIONS are kept. Once the oldest expire, 300 publishes are timed.
 The servers' CPU for each then includes freeing one version. Every change is read back from the mirror.
 """
 import http.client, json, os, random, statistics, subprocess, sys, tempfile, time
 
 slipway, lab, (versions, port, seed) = sys.argv[1], sys.argv[2], map(int, sys.argv[3:6])
-RATE, TIMED = 20, 300
+RATE, TIMED = 25, 300
 random.seed(seed)
 home = tempfile.TemporaryDirectory()
 os.chdir(home.name)
