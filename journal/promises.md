@@ -119,6 +119,54 @@ and searches the mirrors' folders, logs and memory for the marks. A run fails un
 In the runs up to 8308, over 750 marked files were never to land, and none was found. Leaders were stopped at an early bundle 15 times, and eight prepared stages landed. No server gave a bundle after its takedown in 41 tries, but only in 11 was it seen to have had it.
 The runs were short, on three cores of a busy machine. The new rules were tried on forged records, and not with a bug planted in the product.
 
+### Before the release
+
+By a third model, which wrote none of the product. The patch gained these, and nobody else has read them.
+
+| Promise | Checked by | Shown to bite |
+|---|---|---|
+| A prepared landing replaces and deletes just its files, undoes no fix, conflicts with a fix of its own paths, and can be reverted. A replaced file's time rises. | The load `release`: 2,400 files again and again, against an exact model of every version | By a planted bug, in which the prepared tree misses later fixes (seed 9440) |
+| All that holds though disks are full, and the leader, the origin, the mirrors or every machine loses power as it spreads or lands; also across a `recover` then | `--faults landings` | On forged records |
+| A listed cache gives the right version's bytes | The cache now has a key, and a crowd downloads through the redirectors | On forged records |
+| Every form of an index is judged | A sound `.gz` beside a false `.xz`, and the reverse | It lands on `634be6e4`, from before the fix (seed 9441) |
+| Once `revoke` or `takedown` has returned, the order outlasts every origin disk and a power cut of the mirrors | `--faults orders` | **No.** `634be6e4` could count an unsaved copy, and passed all 18 tries. Only `internal/mirror` tests that window. |
+| A mirror's quotas; ACME; a cache's share of readers; the times of a prepared stage's indexes | **Not in the record:** the packages' own tests, and `e2e` | |
+
+These runs had two to four cores of a machine whose load was 35 to over 120. No seed was run twice.
+
+| Outside: seed | Commit | Faults | Acknowledged | Recoveries | Result |
+|---|---|---|---|---|---|
+| 9401, 9402 | `634be6e4` | Power, disks on ext4; recoveries, returns on XFS | 1,432 | 4 | Passed |
+| 9403 | `634be6e4` | Landings | 938 | 1 | The recorder: a second reader of `/latest` broke a rule's assumption that answers come in order. By real time no server went back. That reader's answers are now recorded apart, and the rule is unchanged. |
+| 9404, 9405 | `634be6e4` | Landings on XFS; with five nodes 40 ms apart | 1,286 | 3 | Passed |
+| 9406, 9407 | `634be6e4` | Lasting; storms, commits | 1,399 | 0 | Passed |
+| 9408, 9409, 9420 to 9422 | `634be6e4` | Orders, made harder each time; none | 1,780 | 18 | Passed, where a failure was wanted. A wrong guess was that an empty list would do as the sound form: the origin passed over it. |
+| 9434 | `874537b2` | Mild, 40 ms, with the limits of 5 and 10 s | 620 | 0 | Passed |
+| 9450 | `9fefc35b` | Storms, orders, on slow links | 632 | 1 | Passed, but landed no release |
+| 9451 | `9fefc35b` | Upgrade from 0.7.0, then landings, commits | 495 | 0 | The recorder, which gave 0.7.0's redirectors `--peer`. It now upgrades them first, as the changelog says. |
+| 9452, 9453 | `9fefc35b` | Landings with real reboots; recoveries, disks | 1,386 | 2 | Passed |
+
+Faults struck 31 releases. None of those runs showed a lost publish, a leak, wrong bytes, a mixed update or a step back.
+
+| Lab | Commit | Acknowledged | Result |
+|---|---|---|---|
+| Random faults with stages, seeds 94160 to 94162 | `41cbbab0` | 285 | Passed on two cores. Waits of 6.2 and 5.3 s were excused by 1.6 and 1.4 s of hiccups. |
+| Upgrade from 0.7.0, seed 94160 | `41cbbab0` | 130 | Passed |
+| Far uploads, seeds 94160 and 94161 | `41cbbab0` | 102 | Passed, with a longest wait of 4.0 s |
+| Every drill with stages, seed 94370 | `874537b2` | 4,621 | Passed |
+
+### The cases that couldn't set up
+
+Sixteen scripts for earlier faults had stopped running. Nine only needed dnf 5, Prometheus, xh or Wget2. [A patch](experiments/promises/cases-for-0.8.0.patch) adapts the other seven. Each of the sixteen is right on `634be6e4`, and shows its own fault on the release that had it.
+
+| Case | Edit | Fails on |
+|---|---|---|
+| announcement-queued-behind-clients, relay-batch-queued-behind-clients | None. Their runner finds the packages that have moved. | 0.3.0 |
+| fleet-page-eats-memory | Its mirrors say that they run 0.7.0, since older ones may not check in | 0.4.0 |
+| spread-after-landing-leaks-withdrawn-file, spreading-discloses-a-removed-file | `stage remove`, where the release has it | 0.6.0 |
+| taken-down-staged-index-cant-be-replaced | The list that its `Release` names is staged too | 0.6.0 |
+| upload-across-a-recovery-is-lost | `recover --watch=0`, since the watch would outlast the upload. It waits for any 300 kB at the leader, since chunks now come in any order. | 0.6.0 |
+
 ## 0.6.0
 
 The outside recorder shares no code with the lab, and was written for 0.5.0. Its disks can be ext4 or XFS, on which a power cut loses what wasn't synced.
