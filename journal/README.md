@@ -156,6 +156,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [request-digests](request-digests.md) | How does the origin know that a job has landed? |
 | | [restored-orders](restored-orders.md) | Giving a lifted file back to its old entries |
 | Evidence | [speed](speed.md) | Why does one origin with one mirror meet or miss each target? |
+| | [release-0.8-speed](release-0.8-speed.md) | What is faster or slower in 0.8.0 than in 0.7.0 and the first version? |
+| | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |
 | | [measuring-lag](measuring-lag.md) | How is lag measured without flattering the product? |
 | | [real-machines](real-machines.md) | What shows only on a real fleet? |
 | | [holders-on-real-machines](holders-on-real-machines.md) | Do holders beat the mesh with 600 real mirrors, and does release day hold there? |

@@ -4,7 +4,7 @@
 memory read and hashed a whole chunk for each 16 kB. Whatever a response holds while it waits, a slow client holds, so the aim was to hold nothing.
 
 Figures are seconds of CPU for each GB, with two cores for the server, over loopback. "Xeon" is a busy shared VM, and "EPYC" a quieter one. nginx itself costs 0.14 on the
-first and 0.48 on the second, so the ratios differ far more than the mirror's own cost does. [Performance](../docs/internals/performance.md#downloads) has the EPYC's.
+first and 0.48 on the second, so the ratios differ far more than the mirror's own cost does. [The page of earlier figures](earlier-figures.md#downloads) has the EPYC's.
 
 ## The roofline
 

@@ -29,7 +29,7 @@ about a quarter of the room when files average 10 kB. Packing the small ones wou
 | 200,000, 1.0, with 50 times the turnover | 3.51 | 3.91 | 3.86 |
 
 The heap gains 3% on steady traffic and loses when the files change, so three queues were enough. The target of four depends more on the traffic than on the policy: at a skew of 0.8 no policy can reach it.
-[Performance](../docs/internals/performance.md#a-cache) has the real program's figures.
+[The page of earlier figures](earlier-figures.md#a-cache) has the real program's figures.
 
 ## What went wrong on the way
 

@@ -54,7 +54,7 @@ A region now depends on one node, and both of the second run's slow spreads came
 
 ## With 600 mirrors
 
-[Performance](../docs/internals/performance.md#release-day) has the figures, from one run with no trace. The fixes' p99 went from 6.1 to 4.5 s, and the stage from 191 to 107 s. What is left, largest first:
+[The page of earlier figures](earlier-figures.md#release-day) has the figures, from one run with no trace. The fixes' p99 went from 6.1 to 4.5 s, and the stage from 191 to 107 s. What is left, largest first:
 
 - **The fixes at and after the kill** took 4.9 s, of which the acknowledgement was 1.7 to 1.9. With the leader 90 ms from the publishers, 3 s may be out of reach.
 - **The routine fix among the builders** took 4.7 s, and was acknowledged after 2.1. On 103 machines the leader's four cores were nearly full then.
@@ -110,7 +110,7 @@ So a relay's own measure now says whether it is on trial, and the limit never pa
 
 Does release day count with larger clients' hosts, and is that tail gone?
 
-It counts: none of 52,304 sessions failed. No mirror had two weak feeders in any routine fix, where up to 39 had in the run before. [Performance](../docs/internals/performance.md#release-day) has both runs.
+It counts: none of 52,304 sessions failed. No mirror had two weak feeders in any routine fix, where up to 39 had in the run before. [The page of earlier figures](earlier-figures.md#release-day) has both runs.
 
 **Its figures were worse all the same,** with fixes at 3.6 s and the release at 21 s for all mirrors. These machines were busier. In most fixes the slowest mirrors had lost a fifth or more of their CPU to their hosts.
 The builds weren't run in turn on one set, and this one also has [the rules for overload](overload.md), so a cost of the last changes isn't ruled out.

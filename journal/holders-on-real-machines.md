@@ -87,7 +87,7 @@ With fixes no longer held up, no burst of versions came again, so these runs don
 
 ## The second answer, with 600 again
 
-[Performance](../docs/internals/performance.md#real-machines) has the figures: a p99 of 2.12 s over 100 publishes, and a release day that finishes. So real machines now agree that holders beat the mesh. What is left, largest first:
+[The page of earlier figures](earlier-figures.md#real-machines) has the figures: a p99 of 2.12 s over 100 publishes, and a release day that finishes. So real machines now agree that holders beat the mesh. What is left, largest first:
 
 - **A routine fix while a stage spreads** has a p99 of 3 to 6 s, with an acknowledgement of 0.85 s. Keeping the stage's pace and debts out of the version took the median from 3.9 s to 2.7, in fleets of different sizes, and left the tail. We have no trace of it.
 - **After the kill `asia` won the election,** in both runs, and led until `eu` was back. Acknowledgements took 1.9 to 3.0 s meanwhile. `us` would have been nearer.

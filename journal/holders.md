@@ -107,7 +107,7 @@ With one of `eu`'s two holders frozen, that region's worst lag was 1.79 s (told)
 
 ## What is left
 
-[Performance](../docs/internals/performance.md#one-machine) has the runs with the real register. These targets are missed.
+[The page of earlier figures](earlier-figures.md#one-machine) has the runs with the real register. These targets are missed.
 
 - **600 mirrors on 32 cores** now keep up, but with a p99 of 2.6 s at best. A publish takes them 0.09 to 0.2 s each, or about 70 core-seconds, and 32 cores need over 1.5 s for the fast mirrors' part. So CPU is still the limit.
   On six cores, 112 mirrors with no clients had a worst lag of 1.71 s (told).

@@ -54,7 +54,7 @@ The benchmark of 200,000 small files ran three times, alternately, on a quiet ma
 | 16 | 21.4, 18.3, 17.8 | 0.3, 0.2, 0.2 | 2.5 to 3.6 s |
 | 3 | 36.9, 33.1, 28.4 | 0.3, 0.4, 0.3 | 4.0 to 6.6 s |
 
-The landing now ends before that script's first fix, so [the lab's runs](../docs/internals/performance.md#a-large-landing) time those. The work has moved and not gone: on four busy cores the stage is ready 14 s after it is spread.
+The landing now ends before that script's first fix, so [the lab's runs](earlier-figures.md#a-large-landing) time those. The work has moved and not gone: on four busy cores the stage is ready 14 s after it is spread.
 The reading, the rehearsal and its spread were built together, and weren't timed apart.
 
 A landing of 100,000 jobs with ids also puts those in the checkpoint, while the log waits. Merging them into the filter a block at a time took that from 1.1 s of CPU to 0.5 s.

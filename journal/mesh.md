@@ -6,7 +6,7 @@ machines and a plain BitTorrent swarm's 3.8. On the 80 machines used here it was
 
 Unless a table says otherwise, figures are from 80 real mirrors of the [Internet fleet](../docs/internals/lab.md#the-internet-fleet), with a tree of 500 files and the
 32 MB index, and no clients. Each is one run of 4 to 8 publishes, so a p99 moves by about 0.1 s between runs, and a median by 0.04.
-[Performance](../docs/internals/performance.md#the-fleet) has the runs on 248.
+[The page of earlier figures](earlier-figures.md#the-fleet) has the runs on 248.
 
 ## The roofline
 

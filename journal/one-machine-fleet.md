@@ -1,7 +1,7 @@
 # 600 mirrors on one machine
 
 **The problem.** The standard fleet was 0.3.0's headline, and none of its figures was to worsen by more than 15%. With the [mesh](mesh.md) its p99 went from 1.9 s
-to 11 s or more, and the origin's copies from 4 to over 50. [Performance](../docs/internals/performance.md#one-machine) has the runs.
+to 11 s or more, and the origin's copies from 4 to over 50. [The page of earlier figures](earlier-figures.md#one-machine) has the runs.
 
 ## Why
 

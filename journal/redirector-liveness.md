@@ -1,7 +1,7 @@
 # Sending packages to live mirrors
 
 **The problem.** apt, pacman and conda never ask twice, so a redirect to a dead or frozen mirror fails an install. In a trial, polling every 2 s broke 9 installs of 569. Asking the mirror before each redirect broke none, but costs a round trip for every package.
-A model designed, built and measured this. [Performance](../docs/internals/performance.md#the-redirector) has the commands.
+A model designed, built and measured this. [The page of earlier figures](earlier-figures.md#the-redirector) has the commands.
 
 | Option | |
 |---|---|

@@ -1,6 +1,6 @@
 # Speed with one origin and one mirror
 
-The figures are in [Performance](../docs/internals/performance.md#one-origin-one-mirror). This is how they were taken, what changed, and what is known of each miss.
+The figures are in [the page of earlier figures](earlier-figures.md#one-origin-one-mirror). This is how they were taken, what changed, and what is known of each miss.
 
 ## Against 0.1.0
 The work after 0.1.0 was timed on a crowded machine, so we took every figure again on idle 32-core VMs. Here 0.1.0 and `1a5177a` ran one after the
@@ -91,7 +91,7 @@ The mended build was commit `2317602` on a slightly earlier base, with huge page
 ## 0.6.0 against 0.5.0
 Holders replaced the mesh, and the server and the commit path were rewritten. Each had been timed by itself, mostly on busy cores. Here the whole takes turns with
 0.5.0 (`9129fd3`), old first, on fresh 32-core AMD EPYC VMs. The new lab drove both. No run was a warm-up and none is left out, so the first pays for untouched memory.
-[Performance](../docs/internals/performance.md) has the commands.
+[The page of earlier figures](earlier-figures.md) has the commands.
 
 ### The Internet fleet of 24
 Three jobs ran side by side: the fleet on 12 cores, a 250 MB change and then the downloads on 12, and one origin and mirror on 8. The 250 MB are eight random files,
