@@ -150,3 +150,8 @@ on four cores that it shared with other tests and a whole CI. In one, a landing 
 | `backup-expired` and the last audit pass over tagged versions | **Weaker:** also on mirrors that don't keep tags. No longer. |
 
 The first form of the stricter judge was itself wrong, and failed a drill. Once a key has retired, a mirror rightly knows no tag until the next checkpoint comes. With that allowed, 20 of 20 runs with stages passed.
+
+## A real clock beside simulated ones
+
+`TestARerunThatQueuesBehindItsRevertDoesNotUndoIt` failed once in CI, at a load of 230: its three nodes started 13 and 20 s apart, and never heard each other in three minutes. It runs on the real clock, but was marked parallel.
+Under the race detector a process has one thread while any test simulates time, so its cluster shared that thread with every busy simulation. `testnet.Bubble` already forbids that, and no other test of the origin did it. It now runs apart, with the same steps and limits.

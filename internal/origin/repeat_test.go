@@ -90,8 +90,8 @@ func TestARepeatedCopyGetsItsVersionWhateverItsSourceHasGained(t *testing.T) {
 	}
 }
 
+// Its publishers never wait. As in TestOnRealTimers, it runs apart from the other tests.
 func TestARerunThatQueuesBehindItsRevertDoesNotUndoIt(t *testing.T) {
-	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 3})
 	client := c.Client(c.AdminKey)
 	c.Publish(files{"old": ""})

@@ -134,9 +134,3 @@ func SignatureOf(format Format, index string) string {
 func IsMetadata(name string) bool {
 	return strings.HasPrefix(path.Base(name), ".") || HasIndexName(strings.TrimSuffix(name, path.Ext(name))) || HasIndexName(name)
 }
-
-// IsList reports whether a path is that of a list of packages.
-func IsList(name string) bool {
-	format := FormatOf(name)
-	return format == AptList || format == Pacman || format == Conda || strings.HasSuffix(Stem(name), "primary.xml")
-}
