@@ -48,9 +48,10 @@ func longestMaking(link delta.Receiver, replaces uint64) time.Duration {
 func (f *Follower) askForChain(ctx context.Context, a *attempt) bulletin.PatchNotes {
 	known := func() bulletin.PatchNotes { return f.board.State().Patches.Between(a.after, a.through) }
 	last := known().Last()
-	defer time.AfterFunc(patience(a.link, last.Patch)+f.pool.RoundTrip(), a.giveUp).Stop()
-	ctx, cancel := context.WithTimeout(ctx, longestMaking(a.link, last.Replaces))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return patience(link, last.Patch) + f.pool.RoundTrip() }, a.giveUp)()
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return longestMaking(link, last.Replaces) }, cancel)()
 
 	query := wire.PatchQuery{After: a.after, Through: a.through, Objects: true, Wait: wire.MaxWait}
 	for asked := time.Now(); ; asked = time.Now() {

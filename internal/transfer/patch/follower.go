@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/delta"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -155,6 +156,30 @@ func (f *Follower) link() delta.Receiver {
 	return delta.Receiver{Rate: cmp.Or(float64(f.pool.Rate()), assumedRate), Workers: delta.ApplyWorkers()}
 }
 
+// linkOf returns an attempt's link, which may have proved slower than it seemed at the start.
+func (f *Follower) linkOf(a *attempt) delta.Receiver {
+	link := a.link
+	if rate := float64(f.pool.Rate()); rate > 0 {
+		link.Rate = min(link.Rate, rate)
+	}
+	return link
+}
+
+// limit calls expire once the time that an attempt's link allows has passed, unless stop is called first.
+func (f *Follower) limit(a *attempt, allowed func(delta.Receiver) time.Duration, expire func()) (stop func()) {
+	ctx, stop := context.WithCancel(f.ctx)
+	began := time.Now()
+	f.running.Go(func() {
+		for left := allowed(a.link); delay.For(ctx, left); {
+			if left = allowed(f.linkOf(a)) - time.Since(began); left <= 0 {
+				expire()
+				return
+			}
+		}
+	})
+	return stop
+}
+
 func newAttempt(after, through uint64, link delta.Receiver) *attempt {
 	a := &attempt{after: after, through: through, link: link, over: make(chan struct{})}
 	a.giveUp = sync.OnceFunc(func() { close(a.over) })
@@ -230,7 +255,7 @@ func (f *Follower) holdsAll(files []object.ID) bool {
 // try gets an attempt's patches and keeps them, and applies them if that is sooner than whole objects.
 func (f *Follower) try(ctx context.Context, a, previous *attempt) error {
 	chain := f.askForChain(ctx, a)
-	if !a.link.Prefers(chain, replacedBy(chain)) {
+	if !f.linkOf(a).Prefers(chain, replacedBy(chain)) {
 		a.giveUp()
 		if a.through > a.after+1 {
 			return nil // nobody relies on a mirror that is behind
@@ -279,10 +304,11 @@ func (a *attempt) isOver() bool {
 
 // fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
 func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes) error {
-	whole := a.link.TimeFor(replacedBy(chain))
-	defer time.AfterFunc(whole+fetchGrace, a.giveUp).Stop()
-	ctx, cancel := context.WithTimeout(ctx, whole+passOnFor)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	whole := replacedBy(chain)
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + fetchGrace }, a.giveUp)()
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + passOnFor }, cancel)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
 	for _, p := range chain {

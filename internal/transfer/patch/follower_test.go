@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/delta"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -113,6 +114,15 @@ func TestOnlyTheLastPatchesAreKept(t *testing.T) {
 }
 
 func TestASlowLinkPollsAgainForAPatchThatIsStillPending(t *testing.T) {
+	awaitsAPatchForAMinute(t, 1e6/8, 0)
+}
+
+func TestALinkThatProvesSlowMeanwhileWaitsLongerForItsPatch(t *testing.T) {
+	awaitsAPatchForAMinute(t, assumedRate, 1e6/8)
+}
+
+// awaitsAPatchForAMinute takes the link's rate at the start, and that which is measured a second later.
+func awaitsAPatchForAMinute(t *testing.T, first float64, later units.Rate) {
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		older := testindex.Noise(1, 2<<20)
 		_, made := spoiltPatch(t, repo, older, testindex.Touch(older, 1000, 1<<20), func(patch []byte) []byte { return patch }, 0)
@@ -130,10 +140,12 @@ func TestASlowLinkPollsAgainForAPatchThatIsStillPending(t *testing.T) {
 		})
 		s, origin := newStore(t), wire.NewClient(repo.Origin.URL, repo.HTTPClient)
 		board := must(bulletin.Open(s, must(repo.Config.Chain())))
-		f := must(NewFollower(s, board, fetch.NewPool(fetch.PoolOptions{}), func() []*wire.Client { return []*wire.Client{origin} }, slog.New(slog.DiscardHandler)))
+		pool := fetch.NewPool(fetch.PoolOptions{})
+		time.AfterFunc(time.Second, func() { pool.SawRate(later) })
+		f := must(NewFollower(s, board, pool, func() []*wire.Client { return []*wire.Client{origin} }, slog.New(slog.DiscardHandler)))
 		defer f.Close()
 		f.Heard(origin, note)
-		a := newAttempt(1, 2, delta.Receiver{Rate: 1e6 / 8, Workers: 1})
+		a := newAttempt(1, 2, delta.Receiver{Rate: first, Workers: 1})
 		if chain := f.askForChain(t.Context(), a); len(chain) != 1 || a.isOver() {
 			t.Errorf("it got %d patches; given up: %t", len(chain), a.isOver())
 		}
