@@ -191,6 +191,21 @@ func TestAVersionsPatchIsAnnouncedThoughTheNextIsDecidedFirst(t *testing.T) {
 	})
 }
 
+func TestALongDecisionHoldsAWatcherUpOnlyOnce(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		b, o := newBoard()
+		defer b.Deciding(2)()
+		b.PostWhole(o.root(2))
+		began := time.Now()
+		for range 2 {
+			b.Watch(t.Context(), wire.Watch{After: 1, Wait: wire.MaxWait})
+		}
+		if waited := time.Since(began); waited != decisionWait {
+			t.Errorf("it waited %v", waited)
+		}
+	})
+}
+
 func TestNodesAreWorkedOutOnceUnlessIncomplete(t *testing.T) {
 	var d nodeSetCache
 	var calls atomic.Int32

@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
-// decisionWait is the longest that an announcement waits to say whether a patch
+// decisionWait is how long after a commit announcements may wait to say whether a patch
 // is coming. That is known before the commit, unless thousands of files changed.
 const decisionWait = 2 * time.Second
 
@@ -79,18 +79,23 @@ func (b *Board) DropPatches(through uint64) {
 	})
 }
 
-// Deciding makes announcements wait until decided is called. The origin
+// Deciding makes announcements wait until decided is called, or decisionWait has passed. The origin
 // calls it before it posts a root whose patch note may be about to follow.
 func (b *Board) Deciding(version uint64) (decided func()) {
 	b.update(func(s *State) bool {
 		s.undecided = append(slices.Clone(s.undecided), version)
 		return true
 	})
-	return func() {
+	end := func() {
 		b.update(func(s *State) bool {
 			s.undecided = slices.DeleteFunc(slices.Clone(s.undecided), func(other uint64) bool { return other == version })
 			return true
 		})
+	}
+	late := time.AfterFunc(decisionWait, end)
+	return func() {
+		late.Stop()
+		end()
 	}
 }
 
@@ -105,8 +110,6 @@ func (b *Board) PatchNote(ctx context.Context, after uint64) []byte {
 	s := b.State()
 	if len(s.undecided) > 0 {
 		through := slices.Max(s.undecided)
-		ctx, cancel := context.WithTimeout(ctx, decisionWait)
-		defer cancel()
 		s, _ = b.Wait(ctx, func(s *State) bool { return s.hasDecided(after, through) })
 	}
 	if last := s.Patches.Last(); last.Version > after {
