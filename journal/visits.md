@@ -46,8 +46,21 @@ The pause that it needs shrinks to nothing in a minute of staleness. It mixed no
 - **A recovery should end every visit.** That mixed the updates under way, as a model that checked the promises found. They now keep their version, or get 410.
 - **After a pause of 30 s, an update whose version has gone can start afresh.** It may be halfway. The visit now keeps the round that the pause cut short, and such a request gets 410.
 - **Any visit that has been stale for a minute is a busy address's.** A lone tool that checks A, B and C, downloads lists for 100 s and then asks for A again, as dnf 5 may, was split in a unit test's second update. The pause now shrinks only once an entry point has been repeated, which changed the table's mixed updates by 3 in 200,000.
+- **Only overlapping updates put rounds out of step.** So does one stall between two repositories, as at a frozen redirector. The next round then began at the second repository, and so did every later one, and each minute the visit ended there.
+  In the lab two pacmans at one address were mixed 12 times in 444 installs, and a unit test showed it for a lone client too. A round that began in doubt is now put back in step, once the entry points that came before it lead to its first one again.
+  The table's figures didn't change.
 
 ## What no rule can do
 
 "A B C A" is one update of a tool that checks all its repositories and then fetches one, or the start of a second update. If such a tool is silent for 3 s before that last request, or its commands follow each other with no such pause for a minute, one of its updates can be split.
 And at an address that is never quiet, the updates that are under way when the visit ends are mixed. Keeping each connection on its version would spare most of apt's. That wasn't built.
+
+A lone client can be mixed too, if it looks like one of those. Each row has 300,000 commands, most of them 4 to 20 s apart, with a version each second.
+
+| A lone client | Mixed, before rounds were put back in step | After |
+|---|---|---|
+| apt, dnf or a rechecker, with the same repositories each time | 0 | 0 |
+| apt, where one command in 20 stalls for 40 s | 2,473 | 114 |
+| dnf, the same | 12,758 | 8,010 |
+| Each command asks for a random choice of three repositories, at once | 984 | 664 |
+| The same, with 5 s or more between half of them | Not run | 18,795 |

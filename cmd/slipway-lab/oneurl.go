@@ -40,7 +40,7 @@ func newOneURLCommand() *cobra.Command {
 	flags.DurationVar(&o.DoorStrikes, "redirector-strikes", 45*time.Second, "how often a redirector is; 0 for never")
 	flags.DurationVar(&o.Wait, "wait", 150*time.Second, "how long some clients wait between the update and the install")
 	flags.BoolVar(&o.TwoEntries, "two-entries", false, "give clients a second name for the same servers")
-	flags.BoolVar(&o.SplitNames, "split-names", false, "with --two-entries, give the second name one server, and the first name the others")
+	flags.BoolVar(&o.SplitNames, "split-names", false, "with --two-entries, give the second name one server, and the first name the others; apt can hang on that")
 	flags.Uint64Var(&o.Seed, "seed", 1, "for the strikes, and the clients' rests")
 	far := flags.Duration("far", 0, "instead, time 100 packages by apt at this round trip, beside nginx and setup apt")
 	size := units.Bytes(100_000)

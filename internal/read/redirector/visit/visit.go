@@ -49,7 +49,8 @@ type Visit struct {
 	// Round has this round's entry points, in order, and Gap is the longest silence before one of them but the first.
 	Round []uint32
 	Gap   time.Duration
-	// Earlier has the round that a long silence cut short, if that is how this one began. The two may be one update.
+	// Earlier has what may be the start of the update in which this round began: the round that a long silence cut short,
+	// or the entry points before the one at which the last visit ended.
 	Earlier []uint32
 	// Repeated says that an entry point has come again. Until then the visit may be one long update, and [Patience] doesn't run out.
 	Repeated bool
@@ -66,8 +67,15 @@ func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
 	if v.StaleSince.IsZero() && newest > v.Version {
 		v.StaleSince = now
 	}
+	if v.isOutOfStep(r, quiet) {
+		v.Round, v.Earlier, v.Gap, v.Doubled, v.Repeated = v.Earlier, nil, 0, false, true
+	}
 	if v.ends(r, quiet, now) {
-		v = Visit{Version: max(newest, v.Version)}
+		var before []uint32 // dnf 5 repeats any repository within an update, so its place in the round shows nothing
+		if at := slices.Index(v.Round, r.Entry); at > 0 && r.Ordered && !r.Doubles && quiet <= Linger {
+			before = v.Round[:at]
+		}
+		v = Visit{Version: max(newest, v.Version), Earlier: before}
 	}
 	v.Last = now
 	switch {
@@ -84,6 +92,13 @@ func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
 		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
 	}
 	return v
+}
+
+// isOutOfStep reports whether the round began in mid-update. It did if its first entry point now follows the earlier ones again, with no pause.
+// Otherwise every later round would begin there too, and the visit would end there. The update under way has asked for Earlier so far.
+func (v Visit) isOutOfStep(r Request, quiet time.Duration) bool {
+	from := len(v.Round) - len(v.Earlier)
+	return r.Ordered && quiet < Pause && len(v.Earlier) > 0 && from > 0 && r.Entry == v.Round[0] && slices.Equal(v.Round[from:], v.Earlier)
 }
 
 func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {

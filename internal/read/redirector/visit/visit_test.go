@@ -143,3 +143,31 @@ func TestARetryAfterALostAnswerContinuesTheUpdate(t *testing.T) {
 		t.Errorf("it gets version %d", got)
 	}
 }
+
+// After a stall between two entry points, as at a frozen redirector, a round may begin at the second.
+func TestUpdatesAfterAStalledOneAreNotSplit(t *testing.T) {
+	for name, stalled := range map[string][]step{
+		"alone":          {entry(0, 1), entry(40*time.Second, 2)},
+		"beside another": {entry(0, 1), entry(time.Second, 1), entry(moment, 2), entry(moment, 3), entry(20*time.Second, 2)},
+	} {
+		for _, gap := range []time.Duration{time.Second, 5 * time.Second, 20 * time.Second} {
+			now := time.Unix(1000, 0)
+			var v Visit
+			ask := func(s step) uint64 {
+				now = now.Add(s.after)
+				v = v.Next(s.Request, newestAt(now), now)
+				return v.Version
+			}
+			for _, s := range append(stalled, entry(moment, 3)) {
+				ask(s)
+			}
+			for n := range 300 {
+				first, second, third := ask(entry(gap, 1)), ask(entry(moment, 2)), ask(entry(moment, 3))
+				if first != second || first != third || newestAt(now)-first > 120 {
+					t.Errorf("%s, every %v: update %d has versions %d, %d and %d of %d", name, gap, n, first, second, third, newestAt(now))
+					break
+				}
+			}
+		}
+	}
+}
