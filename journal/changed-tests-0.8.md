@@ -99,5 +99,6 @@ A third model, which wrote none of the changes, read these, and tried most of th
 | `TestAStoredOrderThatErasesNothingIsReplaced` | It waits for the audit log's two objects, and still wants exact counts. It fails if the order isn't replaced, and if the store keeps one chunk. Three other faults, planted in the purge and its counts, passed, probably since a recount and the collector free the same objects. Unchanged, it passed 15 of 15. |
 | `fleetsim`: a starved fleet, a link that has slowed, stuck relays | Their first limits hold the pushing product again. The starved fleet takes 4.0 to 7.5 copies, against 8. |
 | `TestOneGoodFeederIsEnough` | Back at 50 ms |
+| `TestARerunThatQueuesBehindItsRevertDoesNotUndoIt` | It no longer runs beside other tests. Its steps and limits are the same, and its own publishers make the contention. This row was only read. |
 | The tests of the plain push (`ae21190f`) | They went with its code. `TestNoBundleHasAFileThatIsTakenDown` has the takedown. None has a version with an object that is forced to be private, as the old one did, but `TestNothingIsPushedOfADryRunOrAStage` and `TestAPublishThatDoesNotLandDisclosesNothing` have the real private files. This row was only read. |
 | `TestAPushThatStallsIsSoonLeftToTheSync` | A sleep of 1 ms a write makes the lanes take turns. Without it 2 runs of 60 failed, both because no object came before the freeze, and both within the time limit. |

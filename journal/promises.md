@@ -166,6 +166,7 @@ Sixteen scripts for earlier faults had stopped running. Nine only needed dnf 5, 
 | spread-after-landing-leaks-withdrawn-file, spreading-discloses-a-removed-file | `stage remove`, where the release has it | 0.6.0 |
 | taken-down-staged-index-cant-be-replaced | The list that its `Release` names is staged too | 0.6.0 |
 | upload-across-a-recovery-is-lost | `recover --watch=0`, since the watch would outlast the upload. It waits for any 300 kB at the leader, since chunks now come in any order. | 0.6.0 |
+| id-refused-after-20000, an eighth, which failed to set up only on a busy machine | Its client reads past `102 Processing`, as the API asks | 0.4.0 |
 
 ## 0.6.0
 
