@@ -79,3 +79,92 @@ With the symlinks resolved once, that took the import from 34% slower than 0.7.0
 | Take the paths from the request, with no walk | The check looks only at trees on purpose, since a copy, a revert or a landing changes paths that no request names. |
 
 What is left is escaping and writing 2 million paths, and resolving each symlink once.
+On fewer cores, or with smaller files, that is more of the whole: the next section's import is still 46% slower.
+
+## Growth
+
+From here to the fleet, the rows ran side by side on one VM, each on its own cores, for 11.5 minutes. That was not enough for every third run. The build was `9d858a87`, and the seeds 8141 to 8143.
+
+Files average 100 bytes, and come as a tar stream. Each run had eight cores, and small changes are medians of 21.
+
+| | 200,000 files: 0.7.0 | 0.8.0 | 2 million: 0.7.0 | 0.8.0 | 20 million: 0.7.0 | 0.8.0 |
+|---|---|---|---|---|---|---|
+| Import, s | 2.38, 2.08, 2.52 | **3.17, 2.96, 3.09** | 20.7, 20.1, 22.4 | **30.2, 30.7, 28.3** | 258 | **365** |
+| Copy, s | 1.55, 1.03, 1.49 | 1.13, 1.37, 1.14 | 12.7, 12.6, 12.6 | **10.8, 16.2, 15.1** | Failed | Failed |
+| Publish, ms | 45, 33, 46 | 49, 41, 40 | 56, 51, 41 | 50, 56, 52 | | |
+| Update, ms | 7.7, 6.2, 10.1 | 9.6, 8.1, 7.3 | 11.1, 11.0, 8.3 | 8.3, 10.5, 9.6 | | |
+| A `mirror --once` that frees, ms | 52, 40, 57 | 56, 49, 42 | 57, 62, 53 | 45, 54, 54 | | |
+| The freeing alone, ms | 3.1, 2.5, 3.1 | 3.5, 2.9, 2.5 | 3.4, 3.9, 3.3 | 2.5, 3.0, 3.3 | | |
+| Restart, ms: mirror | 44, 43, 63 | 67, 54, 49 | 55, 44, 46 | 47, 43, 42 | | |
+| Origin | 49, 45, 58 | 59, 53, 52 | 58, 58, 46 | 52, 57, 56 | | |
+| Peak MiB: origin | 283, 291, 290 | 272, 274, 274 | 358, 336, 348 | **405, 426, 431** | | |
+| Copying mirror | 141, 141, 136 | 139, 140, 141 | 175, 174, 175 | 179, 179, 177 | | |
+| Serving mirror | 56, 59, 57 | 59, 61, 62 | 68, 66, 64 | 70, 68, 69 | | |
+
+The first step is within the rule. The second can't be shown, since [the copy timed out](bugs/first-copy-of-a-huge-import-times-out.md) in both releases.
+The origin's peak at 2 million is 22% above 0.7.0's. The index check keeps about 250 bytes for each symlink, and a name for each changed path, which probably explains it.
+The copy's median is 20% slower here, with runs on both sides of 0.7.0's, and 11% faster on the stand-in. The mirror's restart at 200,000 files is the same kind of case. Neither was traced.
+
+[`versions.py`](experiments/releases/versions.py) had two cores for each run. It was set for 576 and 5,760 versions, but the publisher fell behind its schedule, so fewer were kept. The second long run of each release was cut off.
+
+| | 0.7.0 | | 0.8.0 | |
+|---|---|---|---|---|
+| Versions retained | 445, 497 | 4,578 | 453, 480 | 4,664 |
+| Publish, ms | 48, 40 | 46 | 48, 45 | 43 |
+| Update, ms | 1.7, 1.4 | 1.5 | 1.7, 1.6 | 1.4 |
+| CPU for a version, with freeing one, ms: origin | 14.3, 11.2 | 14.8 | 14.9, 13.1 | 12.7 |
+| Mirror | 6.7, 4.8 | 5.5 | 6.4, 6.4 | 5.5 |
+| Peak MiB: origin | 106, 108 | 249 | 120, 101 | 165 |
+| Mirror | 89, 84 | 172 | 94, 92 | 179 |
+| Restart, ms: origin | 77, 86 | **315** | 100, 58 | **310** |
+| Mirror | 56, 52 | **205** | 59, 43 | **191** |
+
+A restart grows about fourfold in both releases, where the rule allows a half. [Earlier work](retained-versions.md#what-is-left) found that a start parses every root.
+
+## Bytes for an edit
+
+Four cores, and a link of 100 Mbit/s. Each figure is the median of three edits. The third run was cut off for 0.7.0, and before 0.8.0's last two rows.
+
+| Row | kB: 0.7.0 | 0.8.0 | Acknowledged, ms: 0.7.0 | 0.8.0 | Served after that, ms: 0.7.0 | 0.8.0 |
+|---|---|---|---|---|---|---|
+| `plain` | 29, 25 | 30, 25, 22 | 157, 122 | 163, 150, 168 | 0.6, 0.4 | 0.6, 0.5, 0.4 |
+| `gzip` | 17, 18 | 18, 18, 20 | 413, 392 | **642, 666, 627** | 341, 290 | 222, 189, 216 |
+| `pigz` | 19, 19 | 19, 20, 21 | 386, 412 | **667, 638, 548** | 322, 287 | 212, 165, 196 |
+| `go` | 51, 49 | 50, 49, 59 | 368, 367 | **587, 614, 538** | 302, 271 | 205, 174, 192 |
+| `rsyncable` | 16, 16 | 16, 16, 16 | 452, 473 | **811, 746, 674** | 118, 88 | 74, 72, 74 |
+| `sqlite` | 18, 20 | 18, 20, 17 | 270, 304 | 304, 261, 262 | 199, 238 | 171, 156, 105 |
+| `rebuilt` | 928, 929 | 928, 929 | 726, 802 | 607, 685 | 908, 966 | **1,060, 1,190** |
+| `new-names` | 946, 944 | 946, 946 | 704, 580 | 772, 700 | 1,010, 906 | **1,300, 1,260** |
+
+The bytes are the same. A gzipped index is acknowledged a quarter of a second later, since the origin now reads all 50 MB of it to check what it names. That keeps a broken index from every user, so we accept it.
+The last two rows are served 0.2 to 0.3 s later, which was not traced.
+
+**An earlier run lost its patches.** On two busy cores, `634be6e4` sent about 8 MB for most `go`, `pigz` and `libdeflate` edits, where 0.7.0 sent a whole file once in about 30 edits. There a patch took as long to make as the file took to fetch, so the mirror gave up.
+Decoding was then made twice as fast, and patches are made on every core. The runs above came after that, but had four quiet cores. On two busy ones, before that change, a `new-names` edit also went whole.
+
+## Downloads
+
+The server had two cores, and the clients six. Each load ran for 2 s. The other rows shared the VM's memory and caches, which probably explains why nginx too is up to half as dear as when it ran nearly alone. The first run of each came earlier, on another VM, with `cc2cbd97`.
+
+| CPU s/GB, with nginx's in the same run | 0.7.0 | 0.8.0 |
+|---|---|---|
+| `small` | 34 (11); 55 (17), 48 (16), 36 (12) | 34 (11); 63 (20), 42 (16), 52 (14) |
+| `packages` | 0.54 (0.40); 0.95 (0.50), 0.84 (0.48), 0.67 (0.50) | 0.69 (0.41); 0.93 (0.56), 0.87 (0.59), 0.60 (0.52) |
+| `iso` | 0.47 (0.35); 0.77 (0.43), 0.64 (0.40), 0.76 (0.42) | 0.63 (0.37); 0.83 (0.52), 0.74 (0.55), 0.49 (0.40) |
+| `ranges` | 31 (4.8); 33 (6.0), 38 (5.5), 37 (5.0) | 31 (4.7); 32 (6.4), 31 (5.8), 32 (4.8) |
+| `indexes` | 0.53 (0.39); 0.67 (0.50), 0.83 (0.55), 0.61 (0.52) | 0.66 (0.39); 0.78 (0.53), 0.87 (0.58), 0.67 (0.52) |
+| `slow` | 0.81 (0.13); 1.11 (0.16), 0.95 (0.17), 1.04 (0.25) | 0.81 (0.15); 1.01 (0.16), 1.12 (0.22), 0.91 (0.19) |
+| `packages/tls` | 1.20 (1.25); 1.82 (1.97), 1.64 (1.65), 1.60 (1.42) | 1.09 (1.28); 1.42 (1.86), 1.49 (1.66), 1.43 (1.40) |
+| `packages/proxy` | 2.37 (1.26); 3.17 (1.75), 2.54 (1.44), 2.56 (1.46) | 2.11 (1.30); 2.52 (1.34), 2.60 (1.72), 2.36 (1.35) |
+| `crowd` | 1.10 (0.20); 1.44 (0.30), 1.40 (0.35), 1.42 (0.27) | 1.00 (0.18); 1.48 (0.27), 1.36 (0.38), 1.24 (0.24) |
+
+The first pair suggested that large files had slipped by a quarter. The three later pairs don't bear that out, against nginx in the same run. No request failed.
+
+Whole sessions were timed by [`sessions.sh`](experiments/releases/sessions.sh). The third run of 0.8.0 was cut off.
+
+| Sessions a second, with nginx's | 0.7.0 | 0.8.0 |
+|---|---|---|
+| `verified` | 2,619, 3,063, 3,042 | 3,450, 3,771 |
+| `unchanged` | 2,467 (4,551), 2,055 (5,013), 2,647 (4,864) | 2,161 (4,856), 2,507 (3,918) |
+| `catalog` | 242 (552), 229 (473), 293 (478) | 253 (468), 291 (370) |
+| `index` | 84 (204), 98 (180), 89 (184) | 76 (179), 85 (157) |

@@ -1031,3 +1031,4 @@ Those that had no page above.
 | [A carried preview kept the stage's stamp on a published file](carried-preview-keeps-the-stages-stamp.md) | fixed |
 | [Frequent versions keep a stage from spreading](frequent-versions-starve-a-stage.md) | fixed |
 | [A push that meets trouble costs the origin more copies](push-in-trouble-costs-copies.md) | fixed |
+| [A first copy straight after a huge import times out](first-copy-of-a-huge-import-times-out.md) | open |
