@@ -26,6 +26,11 @@ The simulator has no rests and forgets no feeder, so the third and fourth have o
 
 Gigabit relays send at 45 MB/s in [this harness](experiments/coded-push/harness_test.go.txt), as the real ones did. One seed's p99 differs from another's by 0.3 s and more.
 
+With 600 mirrors on real machines the frozen p99 was then 2.55 s, or 1.39 times the routine one, where the target is 1.15. That is one run, on other machines than the 3.3 s, and with other changes too.
+
+A liar, a trickler and a withholder among 20 real mirrors gave a p99 of 8.5 and 10.9 s, and before these changes 11.5 s and two versions that had not come by the run's end. The four cores were overloaded, and the cause wasn't traced.
+A mirror that is short of CPU waits up to 6 s for its push, which may explain it.
+
 ## What failed
 
 [These](experiments/coded-push/relieve-and-widen.patch) ran with 210 fast mirrors and four seeds, beside a more patient rule that gave 1.83 s.
