@@ -37,6 +37,25 @@ lost something. Text that moved further than that, in the packed file, is now se
   It needs a signed note and a tree for each part, each of which a takedown must find, and the whole note as well for 0.7.0.
 - **Beginning during the upload.** The origin learns a file's path only with the change. It would hide all of the making behind a slow upload, and needs no change to mirrors, so it should come first.
 - **Sharing the work among nodes.** It would divide the making by three, and make each node's patch depend on the others.
-- **Making on every core.** The maker leaves one for the next commit. Without that, ten gzip lists on three cores of a busy machine took 5.1 to 5.7 s, against 5.8 to 6.8. That still misses 5, and what it costs the next publish wasn't measured.
 
 The origin and the mirror alone take 10.5 s of CPU for those lists, and there they share three cores with the publisher. So overlapping the steps could gain only the idle time, and sharing among nodes nothing.
+
+## The second round
+Each list was decoded five times: inflated by the publisher's search for keys and by the origin's check, and turned into tokens twice at the origin and once at the mirror. The last three took 31% of the servers' CPU.
+
+| Change | What it gains by itself, on three busy cores |
+|---|---|
+| The token decoder takes steps that are all alike, by tables that say which comes next, with no branch between literals and matches | One list in 117 to 139 ms, from 198 to 277. Ten are served after 8.4 to 9.0 s, from 10.3 to 10.9 |
+| The maker takes every core | 7.7 to 8.1 s. Another publish meanwhile takes about 0.10 s, where it took 0.05. On two cores one worker had been slower than the link, so mirrors took whole files |
+
+By `slipway-lab indexes` at 100 Mbit/s on a quiet machine, with six publishes of each build, in turn:
+
+| Cores | gzip: 0.7.0; now | zstd: 0.7.0; now | Target |
+|---|---|---|---|
+| 16 | 2.7 to 2.8 s; 1.4 to 1.6 | 4.7 to 7.2 s; 1.3 to 1.5 | 1.8 |
+| 3 | 5.4 to 5.7 s; 3.9 to 4.5 | 5.2 to 7.8 s; 3.4 to 3.8 | 5 |
+
+Timing those other publishes found a fault. Twice in six runs the mirror fetched all 115 MB. The board remembered only the newest version whose patch was undecided, so a small publish that followed at once ended the wait for the large one's note.
+It now remembers each. That made a landing's slow plan hold the mirror up for longer, 4.8 s in one run, so the two seconds now count from the commit and not from each request.
+
+What is left is spread evenly. Of 18 s of CPU on busy cores, the two inflations take 5.3, tokens 2.9, counting symbols for zlib's codes 1.5, hashing 1.4 and writing tokens 1.1. An inflater built on our tokens might save a third of the first. Not built.

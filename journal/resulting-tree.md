@@ -68,10 +68,33 @@ To demand a `.slipwaypartial` would stop pipelines that work today, to catch a m
 
 ## Every form
 
-At first only the quickest form was read. apt prefers xz, so a stale `Packages.xz` could land beside a sound `Packages.gz`. Now each is read.
+At first only the quickest form was read. apt prefers xz, so a stale `Packages.xz` could land beside a sound `Packages.gz`. Now each is read, side by side and the slowest first.
+
+| Option | Verdict |
+|---|---|
+| Refuse forms that differ | Both may be sound, and a form that was left behind would stop every publish. Not built. |
+| Hash each form's text against the first's | A plain list is read only in its new chunks, so it has no such hash, and a form that differs would be unpacked twice. Not built. |
+| **Read each, and compare what they name** | Chosen. apt's lists are only hashed where they match their last version, in 16 ms. Forms with the same digest of records share one list in memory, and are judged once. conda's and rpm's are each parsed whole. |
+
+The reader also learnt lz4, lzma, xz in several streams, and zchunk, which dnf prefers. pacman's `NAME.files` is still passed over beside a new `NAME.db`: no package is fetched by it, and it is ten times as long.
+
+What it costs is the unpacking. This is the time until a publish of ten lists in both gzip and xz is acknowledged:
+
+| Build | 3 busy cores, two publishes | 3 quiet cores, six | 16 quiet cores, six |
+|---|---|---|---|
+| 0.7.0, which reads neither | | 1.5 to 1.6 s | 0.5 s |
+| gzip only | 3.8 s | | |
+| Both, with the library's xz decoder | 11.3 to 11.7 s | | |
+| Both, with [ours](xz-patches.md#the-origins-check) | 7.2 to 7.3 s | 4.5 to 5.2 s | 1.4 to 1.7 s |
+| For comparison, with no xz published | 3.2 to 3.4 s | 2.0 to 2.5 s | 0.7 to 0.8 s |
+
+A request may keep all but one of the guard's parsers busy, so another's index doesn't queue behind it. Small publishes beside ten gzip lists took 0.18 s at most on three busy cores. That wasn't measured beside xz.
+
+`measure.py` ran once more for each format, on ten quiet cores, against 0.7.0. The medians of five were 0.69 s against 0.72 for plain lists, 1.17 against 0.77 for gzip, and 0.89 against 0.46 for zstd. All meet the aims.
 
 ## What is left
 
+- rpm's SQLite databases and conda's shards aren't read, nor are lzip, lzop, lrzip, compress and filtered xz. The last five pass only beside a form that is.
 - Only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.
 - After `--allow-missing` has broken a name, later indexes may keep it. Release 0.7.0 refused one that was made from an earlier base.
 - A dry run doesn't upload its indexes, so it passes them.

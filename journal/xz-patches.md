@@ -44,9 +44,35 @@ By `slipway-lab indexes`, with ten lists, a 10 MB package, and a mirror with one
 One run of zstd had not finished after six minutes, while other runs took its origin's cores. A mirror then waited 23 s at the most for a pending patch, whatever its link, which is the likely cause.
 It now waits for a quarter of the time that the whole files would take.
 
+That wasn't the whole cause. A later run took 736 s and 89 MB, and left no log. A repeat showed a mirror that had just started assuming 10 Mbit/s, and so allowing 18 s, of which the patch took 11 beside the package.
+Its limits now grow if the link proves slower meanwhile.
+
+## The origin's check
+Ten xz lists reached a gigabit mirror after 8 s on three cores, where 0.7.0 took 0.9. The leader unpacks each once, [to judge the tree](resulting-tree.md), and that was nearly all of its CPU. No slow patch competes, since none is made until a slow mirror asks.
+Followers unpack each list once too, but on one core and up to 30 s later, so as to be ready to lead.
+
+We had decided that no other decoder would cure it. But the library took twice as long as `xz -d`, and the patches' decoder could be made as fast as that. These are the CPU times for one list, beside `xz -t` 5.4 in turn on a busy machine:
+
+| Decoder | Times that of `xz` |
+|---|---|
+| The library, judged by the origin's CPU | About 2.3 |
+| A reading half of its own, with its state passed by value, and `if` to choose between ranges | 1.36 |
+| Masks in place of that `if`, which Go compiles to a branch when the result leads to a load | 1.10 |
+| **Without loading both children of a node ahead** | 1.02 |
+| With no branch to refill the range either | 1.12 |
+
+It replaces the library in the check, and the reading direction of the coder in patches. Fuzzers hold it to the encoder, and to another program's.
+On three busy cores it took ten lists from 10.4 s to 5.6. On quiet ones:
+
+| Cores | Served after, in 0.7.0 | Now | The origin's CPU |
+|---|---|---|---|
+| 3 | 0.9 to 1.0 s | 3.7 to 4.1 s | 7.7 to 8.4 s |
+| 16 | 0.7 to 0.8 s | 1.6 to 1.7 s | 8.6 to 9.1 s |
+
+A list [in blocks](../docs/reference/publishing.md#what-an-index-costs) is unpacked only where a block is new. For one list on busy cores that took the origin 0.2 s of CPU, against 1.7 for one block, and 5.3 with the library.
+
 ## What remains
 - At 10 Mbit/s, behind that busy origin, the mirror took whole files: 65 s. Where the break-even lies wasn't measured.
 - A fast link that is metered has no setting of its own.
-- Ten xz lists reach a gigabit mirror after 8 s on three cores, where 0.7.0 took 0.9. That is so with slow patches or without. The origin spends 19 s of CPU, most likely in unpacking them [to judge the tree](resulting-tree.md).
-  No other decoder would cure that. For 20 MB of Debian's list on a busy host, ours took 0.70 s of CPU, a Go port of XZ Embedded 0.50 to 0.60, and `xz -d` itself 0.36. At our rate ten lists of 50 MB take 17 s, which fits.
-  So we kept the decoder and the check. `xz` takes over 30 s to make each of those lists, and a publisher who minds can ship gzip or zstd beside it, which the origin reads instead.
+- Fast mirrors still get xz later than from 0.7.0. Unpacking takes about 0.7 s for each list and can't be split among cores, so the limit is 2.3 s more on three cores and 0.7 s on ten. We take 2.8 and 0.9.
+- The check doesn't begin during the upload. That would hide at most the upload's own time, 0.2 to 0.4 s here, but all of the check behind a slow uplink. The origin would need each file's name before its chunks, and a way to hand a half-read list to the request.
