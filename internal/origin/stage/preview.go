@@ -3,6 +3,7 @@ package stage
 import (
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -21,7 +22,7 @@ type Preview struct {
 	// Outdated says that a revision may have taken a path out, so that the head's should show there again.
 	Outdated bool
 
-	// quiet has the paths that the stage names, though the preview has what the head has. It may have others that it names.
+	// quiet has the paths that the stage names, though the preview has what the head has. It may have others that it names or fills.
 	quiet pathSet
 	// hidesHead says that a folder has taken the place of a file or symlink of the head's, or the reverse.
 	hidesHead bool
@@ -78,8 +79,8 @@ func (o Objects) Preview(ctx context.Context, stage state.Stage, head commit.Hea
 // maxOverruled bounds the changes that carry holds in memory.
 const maxOverruled = 10_000
 
-// carry moves a preview to another head, with work that follows the difference. It gives up if that has a path which is or
-// becomes quiet, or a folder which the stage names, and at any error, which making the preview again will meet if it matters.
+// carry moves a preview to another head, with work that follows the difference. It gives up if that has a quiet path, brings what the stage
+// does, or deletes a folder which the stage names, and at any error, which making the preview again will meet if it matters.
 func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put func(object.Object) error) bool {
 	if kept, _ := o.Store.Whole(p.Root.Tree); !kept || p.Head == head.Tree {
 		return kept
@@ -87,6 +88,7 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 	nodes := o.Store.Nodes()
 	base, preview := manifest.Tree{Nodes: nodes, Root: p.Head}, manifest.Tree{Nodes: nodes, Root: p.Root.Tree}
 	var overruled []manifest.Change
+	madeByBoth := pathSet{}
 	for c, err := range manifest.Diff(ctx, nodes, p.Head, head.Tree) {
 		if err != nil || p.quiet.covers(c.Path) || len(overruled) > maxOverruled {
 			return false
@@ -94,6 +96,9 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 		own, err := preview.Find(ctx, c.Path)
 		if err != nil {
 			return false
+		}
+		if c.Old.Kind == manifest.Absent && c.New.Kind == manifest.Dir && own.Kind == manifest.Dir && own.Count > 0 {
+			madeByBoth.add(c.Path) // an empty one would need the head's stamp
 		}
 		if own.Same(c.Old) || !areFiles(own, c.Old, c.New) || !allHaveFolder(ctx, nodes, manifest.Parent(c.Path), p.Head, p.Root.Tree, head.Tree) {
 			continue
@@ -110,10 +115,11 @@ func (o Objects) carry(ctx context.Context, p *Preview, head commit.Head, put fu
 		}
 		base.Root = placed.Tree
 	}
-	root, madeByBoth, err := preview.Graft(ctx, base.Root, head.Tree, head.Stamp, put)
-	if err != nil || madeByBoth > 0 { // such folders belong among the quiet paths
+	root, merged, err := preview.Graft(ctx, base.Root, head.Tree, head.Stamp, put)
+	if err != nil || merged != uint64(len(madeByBoth)) {
 		return false
 	}
+	maps.Copy(p.quiet, madeByBoth)
 	p.Root, p.Head = root, head.Tree
 	return true
 }

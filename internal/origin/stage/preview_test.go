@@ -61,13 +61,19 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 	publish(link("kept", "second"))
 	want("kept", "first")
 	want("a/b/c/d", "staged")
+
+	stage.Tree = object.ID{} // so the preview can't be made again
+	publish(link("a/b/fix", "beside"))
+	publish(link("a/b/next", "beside"))
+	want("a/b/fix", "beside")
+	want("a/b/c/d", "staged")
 }
 
 func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 	o := Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true})), Scratch: t.TempDir()}
 	defer o.Store.Close()
-	ctx, put, overruled := t.Context(), o.Store.Put, 0
-	for seed := range uint64(300) {
+	ctx, put, overruled, madeByBoth := t.Context(), o.Store.Put, 0, 0
+	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var head commit.Head
 		// edit applies a few changes, and returns what they come to. Some paths may be files or folders.
@@ -77,6 +83,11 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 				c := link([]string{"a/1", "a/2", "a/3", "a/4", "b/1", "b/1/x", "b/2", "c", "d", "a"}[random.IntN(10)], fmt.Sprint(random.IntN(2)))
 				if random.IntN(3) == 0 {
 					c.New = manifest.Entry{}
+				}
+				if seed >= 300 && random.IntN(2) == 0 { // new folders, of which some stay empty
+					if c.Path = "e/" + c.Path; random.IntN(4) == 0 {
+						c.New = manifest.Entry{Kind: manifest.Dir}
+					}
 				}
 				options := manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put}
 				if result, err := (manifest.Tree{Nodes: o.nodes(), Root: next}).Apply(ctx, listed([]manifest.Change{c}), options); err == nil {
@@ -90,7 +101,7 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 			return next, changes
 		}
 		head.Stamp = 1
-		head.Tree, _ = edit(head.Tree, 8)
+		head.Tree, _ = edit(head.Tree, 8-int(seed/300)*2)
 		_, staged := edit(head.Tree, 5)
 		if len(staged) == 0 {
 			continue
@@ -110,7 +121,11 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 				continue
 			}
 			if len(published) > 0 && slices.ContainsFunc(staged, func(c manifest.Change) bool { return c.Path == published[0].Path }) {
-				overruled++
+				if published[0].New.Kind == manifest.Dir {
+					madeByBoth++
+				} else {
+					overruled++
+				}
 			}
 			fresh := testrepo.Must(o.Preview(ctx, stage, head, Preview{}, put))
 			for c, err := range manifest.Diff(ctx, o.nodes(), carried.Root.Tree, fresh.Root.Tree) {
@@ -123,7 +138,7 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 				find := func(tree object.ID) manifest.Entry {
 					return testrepo.Must(manifest.Tree{Nodes: o.nodes(), Root: tree}.Find(ctx, c.Path))
 				}
-				if own, published := find(carried.Root.Tree), find(head.Tree); isLeaf(own) && own.Same(published) && own.Stamp != published.Stamp {
+				if own, published := find(carried.Root.Tree), find(head.Tree); own.Same(published) && own.Tree == published.Tree && (isLeaf(own) || carried.quiet.has(c.Path)) && own.Stamp != published.Stamp {
 					t.Errorf("seed %d: %s is as in the head, but has stamp %d, not %d", seed, c.Path, own.Stamp, published.Stamp)
 				}
 			}
@@ -132,7 +147,7 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 			}
 		}
 	}
-	if overruled < 20 {
-		t.Errorf("only %d previews were carried over a change to a staged path", overruled)
+	if overruled < 20 || madeByBoth < 20 {
+		t.Errorf("only %d previews were carried over a change to a staged path, and %d over a staged folder's making", overruled, madeByBoth)
 	}
 }
