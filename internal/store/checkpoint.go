@@ -153,6 +153,7 @@ func (cp *checkpointer) freeze() snapshot {
 	undoCounted := cp.entries.counted.freeze(snap.rows)
 	unindexed := cp.entries.packs.unindexed.Swap(0)
 	cp.savedReads.Store(cp.replayReads())
+	cp.entries.damage.scrubUnsaved = 0
 	snap.undo = func() {
 		cp.index.Unfreeze()
 		cp.entries.packs.unindexed.Add(unindexed)

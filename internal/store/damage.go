@@ -38,6 +38,8 @@ type damage struct {
 	changed  chan struct{}          // closed when either set gains an ID
 	supplied chan<- struct{}        // gets a value when either set has been emptied
 	scrubbed uint32                 // the last pack of the scrub's current pass
+	// scrubUnsaved is the bytes of the packs that the scrub has finished since the last checkpoint.
+	scrubUnsaved int64
 }
 
 func (d *damage) reset(flagged int, scrubbed uint32) {

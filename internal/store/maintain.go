@@ -98,7 +98,7 @@ func (gc *collector) syncOrCheckpoint() error {
 		return err
 	}
 	defer gc.gate.endChange()
-	if gc.entries.packs.unindexed.Load() < replayLimit/8 && gc.index.Pending() < gc.checkpoints.tableLimit/8 {
+	if gc.entries.packs.unindexed.Load() < replayLimit/8 && gc.index.Pending() < gc.checkpoints.tableLimit/8 && !gc.entries.scrubNeedsSaving() {
 		return gc.writer.syncAll()
 	}
 	defer gc.checkpoints.mergeIndex()

@@ -79,7 +79,11 @@ func scrubPause(bytes, stored int64, took time.Duration) time.Duration {
 	return min(max(usual, (layoutRest+1)*took), shareOf(longestPass)) - took
 }
 
-func restAfterScrub(took time.Duration) time.Duration {
+// restAfterScrub is the least after a pass that was resumed, since that may have begun at any time.
+func restAfterScrub(took time.Duration, resumed bool) time.Duration {
+	if resumed {
+		return minScrubRest
+	}
 	return max(minScrubRest, min(scrubRest*took, scrubPeriod-took))
 }
 
@@ -88,12 +92,12 @@ func (sc *scrubber) scrubLoop(ctx context.Context) error {
 		if !delay.For(ctx, rest) {
 			return ctx.Err()
 		}
-		began := time.Now()
+		began, resumed := time.Now(), sc.lastScrubbed() > 0
 		err := sc.scrub(ctx, &scrubPace{&sc.entries.packs, began})
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err
 		}
-		rest = restAfterScrub(time.Since(began))
+		rest = restAfterScrub(time.Since(began), resumed)
 		if err != nil {
 			rest = scrubStart
 			sc.log.Warn("store scrub failed and will be tried again", "error", err)
@@ -107,16 +111,15 @@ func (sc *scrubber) scrub(ctx context.Context, pace pacer) error {
 	if err := sc.compactor.asCollector(sc.recoverer.reread); err != nil {
 		return err
 	}
-	sc.entries.mu.Lock()
-	done := sc.entries.damage.scrubbed
-	sc.entries.mu.Unlock()
+	done := sc.lastScrubbed()
 	var unsound []*packFile
-	unpaced := 0
+	unpaced, read := 0, int64(0)
 	for _, p := range sc.entries.packs.all() {
 		if p.Number <= done {
 			continue
 		}
 		sound := sc.isSound(p, func(item pack.Item) error {
+			read += int64(item.Length)
 			if unpaced += int(item.Length); unpaced < scrubStep {
 				return ctx.Err()
 			}
@@ -131,12 +134,13 @@ func (sc *scrubber) scrub(ctx context.Context, pace pacer) error {
 			return err
 		}
 		unsound = nil
-		sc.setScrubbed(p.Number)
+		sc.setScrubbed(p.Number, read)
+		read = 0
 	}
 	if err := sc.inspectUnsound(ctx, unsound); err != nil {
 		return err
 	}
-	sc.setScrubbed(0)
+	sc.setScrubbed(0, 0)
 	if err := sc.checkIndex(ctx); err != nil {
 		return err
 	}
@@ -214,8 +218,22 @@ func (sc *scrubber) checkIndex(ctx context.Context) error {
 	})
 }
 
-func (sc *scrubber) setScrubbed(number uint32) {
+func (sc *scrubber) setScrubbed(number uint32, read int64) {
 	sc.entries.mu.Lock()
 	defer sc.entries.mu.Unlock()
 	sc.entries.damage.scrubbed = number
+	sc.entries.damage.scrubUnsaved += read
+}
+
+func (sc *scrubber) lastScrubbed() uint32 {
+	sc.entries.mu.Lock()
+	defer sc.entries.mu.Unlock()
+	return sc.entries.damage.scrubbed
+}
+
+// scrubNeedsSaving reports whether a crash would cost the scrub a hundredth of its pass. Only a checkpoint saves its place.
+func (t *entryTable) scrubNeedsSaving() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.damage.scrubUnsaved >= max(t.packs.bytes.Load()/100, scrubStep)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,42 @@ func TestTheScrubFindsWrongBytesUnderARightCRC(t *testing.T) {
 	wantErr(t, err, fail.ErrCorrupt)
 }
 
+// A stepCounter is a pacer that ends the scrub at a step.
+type stepCounter struct {
+	steps, last int
+	stop        func()
+}
+
+func (c *stepCounter) WaitN(ctx context.Context, _ int) error {
+	if c.steps++; c.steps == c.last {
+		c.stop()
+	}
+	return ctx.Err()
+}
+
+func TestTheScrubOfAQuietStoreResumesAfterACrash(t *testing.T) {
+	t.Parallel()
+	const steps, size = 8, 256 << 10
+	disk := roomy(vfs.NewMem())
+	s := open(t, disk)
+	for i := range steps * scrubStep / size {
+		check(t, s.Put(object.New(noise(i, size))))
+	}
+	check(t, s.checkpoint())
+	ctx, stop := context.WithCancel(t.Context())
+	wantErr(t, s.scrub(ctx, &stepCounter{last: steps - 1, stop: stop}), context.Canceled)
+	check(t, s.syncOrCheckpoint())
+	kill(s)
+
+	s = open(t, disk)
+	defer s.Close()
+	var rest stepCounter
+	check(t, s.scrub(t.Context(), &rest))
+	if rest.steps == 0 || rest.steps > steps/2 {
+		t.Errorf("it took %d of its %d steps again", rest.steps, steps)
+	}
+}
+
 func TestTheScrubYieldsToReadersAndStillEndsWithinThirtyDays(t *testing.T) {
 	t.Parallel()
 	const terabyte = 1_000_000_000_000
@@ -50,8 +87,11 @@ func TestTheScrubYieldsToReadersAndStillEndsWithinThirtyDays(t *testing.T) {
 		if pass < c.shortest || pass > c.longest || float64(took) > c.share*float64(step) {
 			t.Errorf("%+v: a pass takes %v, and %v of each %v", c, pass, took, step)
 		}
-		if period := pass + restAfterScrub(pass); period > 30*day {
+		if period := pass + restAfterScrub(pass, false); period > 30*day {
 			t.Errorf("%+v: passes begin %v apart", c, period)
+		}
+		if period := pass + restAfterScrub(pass/4, true); period > 30*day {
+			t.Errorf("%+v: with a late restart, passes begin %v apart", c, period)
 		}
 	}
 }
