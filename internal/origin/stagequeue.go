@@ -215,7 +215,11 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if _, suspended := errors.AsType[*control.RetryError](err); suspended {
 		return err
 	}
-	if err := cmp.Or(err, g.stages.CheckRoom(g.name, len(g.revisions)+1)); err != nil {
+	takesOut, checkRoom := a.Intent != nil && a.Intent.TakesOut, g.stages.CheckRoom
+	if takesOut {
+		checkRoom = g.stages.CheckSpareRoom
+	}
+	if err := cmp.Or(err, checkRoom(g.name, len(g.revisions)+1)); err != nil {
 		return commit.Refusal{Err: err}
 	}
 	// A preview's entries get the head's own stamp, so that the next takedown covers them.
@@ -248,7 +252,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	g.note(a.draft.unsentContent...)
 	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
 	effect.Borrows = g.borrows(a)
-	effect.TakesOut = a.Intent != nil && a.Intent.TakesOut
+	effect.TakesOut = takesOut
 	if a.Intent == nil || !a.Intent.SpreadOnly {
 		effect.Asked = a.draft.judge
 	}

@@ -17,8 +17,8 @@ import (
 // waits here, until the leader has put it in the index that the record's tree has. The state can't read that index. So
 // the leader looks there for a name that [requests.Spent] may have, and its verdict says how far the record had come.
 
-// maxUnindexed bounds each of the two queues, for when no segment can be written. A landing settles up to [MaxRevisions] at once.
-const maxUnindexed = MaxRevisions + 2*MaxRequests
+// maxUnindexed bounds each of the two queues, for when no segment can be written. A landing may settle every revision at once.
+const maxUnindexed = MaxRevisions + spareRevisions + 2*MaxRequests
 
 // oldIDs are the named requests that are older than the latest decisions.
 type oldIDs struct {

@@ -22,7 +22,7 @@ func (all Stages) Restore(stage Stage) (_ Stages, name string, _ error) {
 		suffix := fmt.Sprint(".recovered-", n)
 		name = fmt.Sprintf("%.*s%s", control.MaxStageName-len(suffix), stage.Name, suffix)
 	}
-	if err := all.CheckRoom(name, len(stage.Revisions)); err != nil {
+	if err := all.CheckSpareRoom(name, len(stage.Revisions)); err != nil {
 		return all, "", err
 	}
 	stage.Name = name

@@ -17,6 +17,8 @@ import (
 const (
 	// MaxRevisions is how many all stages together may hold, at about 280 bytes each in a snapshot.
 	MaxRevisions = 200_000
+	// spareRevisions more may take files out, since a full stage with a file that can't land could otherwise only be dropped.
+	spareRevisions = 10_000
 	// maxEndedStages is how many names keep their last revision after their stages have ended, and how many landings are kept.
 	maxEndedStages = 1000
 )
@@ -156,11 +158,20 @@ func (all Stages) with(stage Stage) Stages {
 
 // CheckRoom says why a stage can't take so many more revisions.
 func (all Stages) CheckRoom(name string, more int) error {
+	return all.checkRoom(name, more, MaxRevisions)
+}
+
+// CheckSpareRoom is CheckRoom for revisions that take files out, or that a stage had before a recovery.
+func (all Stages) CheckSpareRoom(name string, more int) error {
+	return all.checkRoom(name, more, MaxRevisions+spareRevisions)
+}
+
+func (all Stages) checkRoom(name string, more, limit int) error {
 	if _, open := all.search(name); !open && len(all.Open) >= checkpoint.MaxStages {
 		return fail.As(fail.ErrUsage, "nothing was staged: the origin has %d stages, which is the limit; land or drop one", len(all.Open))
 	}
-	if all.Revisions()+more > MaxRevisions {
-		return fail.As(fail.ErrUsage, "nothing was staged: the stages hold %d revisions, which is the limit; land or drop some", MaxRevisions)
+	if all.Revisions()+more > limit {
+		return fail.As(fail.ErrUsage, "nothing was staged: the stages hold %d revisions, which is the limit; land or drop some", limit)
 	}
 	return nil
 }

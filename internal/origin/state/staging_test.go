@@ -22,6 +22,21 @@ func (f *fixture) stageJobs(name string, count int) {
 	}
 }
 
+func TestAFullStageCanLoseAFileAndIsThenRestored(t *testing.T) {
+	full := Stage{Name: "full", Revisions: make([]Revision, MaxRevisions)}
+	all := Stages{}.with(full)
+	if all.CheckRoom("full", 1) == nil {
+		t.Error("it takes another addition")
+	}
+	if err := all.CheckSpareRoom("full", 1); err != nil {
+		t.Error(err)
+	}
+	full.Revisions = append(full.Revisions, Revision{})
+	if _, _, err := (Stages{}).Restore(full); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryJobOfAHundredThousandKeepsItsOutcome(t *testing.T) {
 	const jobs = 100_000
 	f := newFixture(t)
