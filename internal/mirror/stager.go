@@ -230,7 +230,7 @@ func (s *stager) fetchAll(ctx context.Context, stages []checkpoint.Stage, spent 
 				return err
 			}
 			s.update(stage.Name, func(p *fleet.StageProgress) {
-				*p = fleet.StageProgress{Held: p.Held, Unprepared: p.Unprepared, Left: left[stage.Name], Rate: p.Rate}
+				*p = fleet.StageProgress{Held: p.Held, Unprepared: p.Unprepared, Stamp: p.Stamp, Left: left[stage.Name], Rate: p.Rate}
 			})
 		}
 		return nil
@@ -357,8 +357,8 @@ func (s *stager) warnIf(err error) {
 func (s *stager) noteHeld(stage checkpoint.Stage) {
 	var news bool
 	s.update(stage.Name, func(p *fleet.StageProgress) {
-		held := fleet.StageProgress{Held: stage.Revision, Unprepared: !stage.Prepared}
-		news = p.Held != held.Held || p.Unprepared != held.Unprepared
+		held := fleet.StageProgress{Held: stage.Revision, Unprepared: !stage.Prepared, Stamp: stage.Stamp}
+		news = p.Held != held.Held || p.Unprepared != held.Unprepared || p.Stamp != held.Stamp
 		*p = held
 	})
 	if news && s.fleet != nil {

@@ -19,6 +19,8 @@ type Stage struct {
 	Content  object.ID `json:"-"`
 	Size     uint64    `json:"size"`
 	Prepared bool      `json:"prepared,omitempty"`
+	// Stamp is that of the prepared entries. A preparation with another has none of this one's nodes.
+	Stamp int64 `json:"stamp,omitempty"`
 }
 
 // SetStages replaces the stages that are spreading. They share one record, so one that ends leaves nothing behind.
@@ -27,7 +29,7 @@ func (d *Draft) SetStages(spreading []Stage) {
 	for _, s := range spreading {
 		fields := binary.AppendUvarint(binary.AppendUvarint(appendBytes(nil, s.Name), s.Revision), s.Size)
 		if fields = append(fields, s.Content[:]...); s.Prepared {
-			fields = append(fields, 1)
+			fields = binary.AppendUvarint(append(fields, 1), uint64(s.Stamp))
 		}
 		data = appendBytes(data, fields)
 	}
@@ -56,6 +58,10 @@ func (c *Checkpoint) Stages() (spreading []Stage, _ error) {
 		s := Stage{Name: string(in.bytes()), Revision: in.number(), Size: in.number()}
 		in.fill(s.Content[:])
 		s.Prepared = len(in.data) > 0 && in.data[0] == 1
+		if s.Prepared {
+			stamp, _ := binary.Uvarint(in.data[1:])
+			s.Stamp = int64(stamp)
+		}
 		if in.err != nil || len(spreading) == MaxStages {
 			return nil, fmt.Errorf("the checkpoint's stages: %w", errMalformed)
 		}

@@ -16,6 +16,8 @@ type StageProgress struct {
 	Held uint64 `json:"held,omitempty"`
 	// Unprepared says that it had that revision without its landing's manifests.
 	Unprepared bool `json:"unprepared,omitempty"`
+	// Stamp is otherwise the [checkpoint.Stage.Stamp] of those that it had. Release 0.7.0 says neither.
+	Stamp int64 `json:"stamp,omitempty"`
 	// Left is how many bytes it lacks of a later one, and Rate how fast they come.
 	Left   uint64     `json:"left,omitempty"`
 	Rate   units.Rate `json:"rate,omitempty"`
@@ -69,7 +71,8 @@ func (v View) WithStages(spreading []checkpoint.Stage, preparing map[string]time
 
 // Holds reports whether the mirror has all that is spreading of a stage.
 func (p StageProgress) Holds(stage checkpoint.Stage) bool {
-	return p.Held >= stage.Revision && (!stage.Prepared || !p.Unprepared)
+	hasLanding := !p.Unprepared && (p.Stamp == 0 || p.Stamp == stage.Stamp)
+	return p.Held >= stage.Revision && (!stage.Prepared || hasLanding)
 }
 
 // WidelyHeld returns the last revision of a stage that at least half of the listed mirrors hold, or 0.

@@ -195,9 +195,14 @@ func (all Stages) Trees() (trees []object.ID) {
 // Spreading returns the stages that the checkpoint names.
 func (all Stages) Spreading() (spreading []checkpoint.Stage) {
 	for _, stage := range all.Open {
-		if stage.Spreading {
-			spreading = append(spreading, checkpoint.Stage{Name: stage.Name, Revision: stage.Last, Content: stage.Content, Size: stage.Size(), Prepared: stage.IsPrepared()})
+		if !stage.Spreading {
+			continue
 		}
+		named := checkpoint.Stage{Name: stage.Name, Revision: stage.Last, Content: stage.Content, Size: stage.Size()}
+		if stage.IsPrepared() {
+			named.Prepared, named.Stamp = true, stage.Prepared.Stamp
+		}
+		spreading = append(spreading, named)
 	}
 	return spreading
 }
