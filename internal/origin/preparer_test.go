@@ -15,7 +15,9 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -97,6 +99,27 @@ func TestAPreparationOutlastsFixesAdditionsAndItsLeader(t *testing.T) {
 	})
 }
 
+func TestOnlyALandingsOwnFilesArePatched(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		edited := func(seed byte) string { return string(testindex.Touch([]byte(noise(seed, 400_000)), 50)) }
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"staged": noise(1, 400_000), "own": noise(2, 400_000)})
+		testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"staged": edited(1)}}.Send(t.Context(), client))
+		at := spreadRebuild(t, c, files{})
+		c.Publish(files{"fix": "1"})
+		landed := testrepo.Must(change{Request: request{FromStage: at, Overwrite: true}, Files: files{"own": edited(2)}}.Send(t.Context(), client)).Version
+		for _, node := range c.Nodes {
+			reply := testrepo.Must(node.Reader().Patches(t.Context(), wire.PatchQuery{After: landed - 1, Through: landed, Wait: wire.MaxWait}))
+			if len(reply.Notes) != 1 {
+				t.Fatalf("%s has %d patches", node.URL, len(reply.Notes))
+			}
+			if patch := testrepo.Must(testrepo.Must(c.Repo.Chain()).OpenPatch(reply.Notes[0])); len(patch.Files) != 1 {
+				t.Errorf("%s patches %d files", node.URL, len(patch.Files))
+			}
+		}
+	})
+}
+
 func TestAPreparedFileIsNewerThanOneThatCameAndWent(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})
@@ -107,6 +130,25 @@ func TestAPreparedFileIsNewerThanOneThatCameAndWent(t *testing.T) {
 		landed := testrepo.Must(landStage(t, c.Client(c.AdminKey), at))
 		if was, is := modified(t, c, between, "f"), modified(t, c, landed.Version, "f"); !is.After(was) {
 			t.Errorf("its time went from %v to %v", was, is)
+		}
+	})
+}
+
+func TestMirrorsCanTellANewPreparationFromTheLast(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		at := spreadRebuild(t, c, files{"f": "staged"})
+		held := fleet.StageProgress{Held: at.Revision, Stamp: awaitPrepared(t, c, at).Stamp}
+		c.Publish(files{"fix": "1"})
+		time.Sleep(11 * time.Minute) // for the same one to be spread on the new head
+		if !held.Holds(awaitPrepared(t, c, at)) {
+			t.Error("a fix elsewhere has left a mirror behind")
+		}
+		c.Publish(files{"f": "passing"})
+		c.Publish(nil, "f")
+		time.Sleep(11 * time.Minute)
+		if held.Holds(awaitPrepared(t, c, at)) {
+			t.Error("a mirror with the old nodes counts as ready")
 		}
 	})
 }

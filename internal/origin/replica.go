@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/priority"
 	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/replication"
+	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -261,6 +262,7 @@ func (r *replica) reconcile() (err error) {
 	head := r.state.Head()
 	chain := r.state.Chain()
 	signed := r.state.Checkpoint()
+	stages := r.state.Staged
 	r.mu.RUnlock()
 
 	r.store.Disclose(head.Tree) // before anyone hears of it
@@ -283,6 +285,9 @@ func (r *replica) reconcile() (err error) {
 			return fmt.Errorf("announce version %d: %w", head.Version, err)
 		}
 	}
+	r.patches.SetSpread(func(ctx context.Context) []object.ID { // only now, since the head may have ended a stage
+		return stage.Objects{Store: r.store}.PreparedLandings(ctx, stages)
+	})
 
 	lacking, extra := compareVersions(roots, r.store.VersionNumbers())
 	err = r.commit(lacking)

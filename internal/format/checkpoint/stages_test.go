@@ -18,7 +18,7 @@ func FuzzStages(f *testing.F) {
 	decode := func(value string) ([]Stage, error) {
 		return (&Checkpoint{records: (*node)(nil).with([]record{newRecord(stages.key(), 1, value)})}).Stages()
 	}
-	sample := []Stage{{"a", 1, object.Sum(nil), 2, true}, {"b", 300, object.ID{}, 1 << 40, false}}
+	sample := []Stage{{"a", 1, object.Sum(nil), 2, true, 1_800_000_000}, {"b", 300, object.ID{}, 1 << 40, false, 0}}
 	if got, err := decode(encode(sample)); err != nil || !slices.Equal(got, sample) {
 		f.Fatalf("got %v: %v", got, err)
 	}

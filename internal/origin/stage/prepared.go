@@ -65,6 +65,19 @@ func (o Objects) withPrepared(ctx context.Context, trees state.StageTrees, folde
 	return trees, err
 }
 
+// PreparedLandings returns the trees that mirrors have been given to land the stages, but for any that can't be read.
+func (o Objects) PreparedLandings(ctx context.Context, stages state.Stages) (trees []object.ID) {
+	for _, stage := range stages.Open {
+		if !stage.Spreading || stage.Prepared == (state.Preparation{}) {
+			continue
+		}
+		if landing, _ := (manifest.Tree{Nodes: o.Store.Nodes(), Root: stage.Content}).Find(ctx, preparedLanding); landing.Kind == manifest.Dir {
+			trees = append(trees, landing.Tree)
+		}
+	}
+	return trees
+}
+
 // ListSize returns the bytes in which a stage lists its changes, at about 100 for each.
 func (o Objects) ListSize(ctx context.Context, stage state.Stage) (uint64, error) {
 	folder, err := manifest.Tree{Nodes: o.nodes(), Root: stage.Tree}.Find(ctx, changesDir)

@@ -51,13 +51,15 @@ type Maker struct {
 
 	forecasts chan Forecast
 
-	mu   sync.Mutex
-	jobs []*job
+	mu     sync.Mutex
+	jobs   []*job
+	spread Spread
 }
 
 // A job is the work on the patch between two trees.
 type job struct {
 	from, to  object.ID
+	spread    Spread
 	cancel    context.CancelFunc
 	landed    chan struct{} // unless nil, holds up the making until it is committed
 	planned   chan struct{} // closed once plan is set
@@ -76,6 +78,7 @@ func NewMaker(s *store.Store, board *bulletin.Board, lease func() (release func(
 	}
 	m := &Maker{patchStore: patches, log: log, lease: lease, forecasts: make(chan Forecast, 1), turn: semaphore.NewWeighted(1)}
 	m.slowPlanning, m.slowMaking = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	m.spread = func(context.Context) []object.ID { return nil }
 	m.slow = newSlowSupply(patches, m.runSlow)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
@@ -140,7 +143,7 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	j := &job{from: from, to: to, cancel: cancel, planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
+	j := &job{from: from, to: to, spread: m.spread, cancel: cancel, planned: make(chan struct{}), made: make(chan struct{}), expiry: time.AfterFunc(commitWait, cancel)}
 	if !committed && runtime.GOMAXPROCS(0) == 1 { // the commit needs the core
 		j.landed = make(chan struct{})
 	}
@@ -161,7 +164,7 @@ func (m *Maker) work(ctx context.Context, j *job) {
 	ctx, end := m.board.BeginTransfer(ctx)
 	defer end()
 	var err error
-	j.plan, err = planPatch(ctx, m.store, j.from, j.to)
+	j.plan, err = planPatch(ctx, m.store, j.from, j.to, j.spread(ctx)...)
 	close(j.planned)
 	if err == nil {
 		m.forecast(j)

@@ -65,8 +65,8 @@ func (p *plan) describe(note trust.Patch, root trust.Root) trust.Patch {
 }
 
 // planPatch reads the manifests that differ between two trees, and a few chunks.
-func planPatch(ctx context.Context, s *store.Store, from, to object.ID) (plan, error) {
-	candidates, changed, err := findCandidates(ctx, s, from, to)
+func planPatch(ctx context.Context, s *store.Store, from, to object.ID, spread ...object.ID) (plan, error) {
+	candidates, changed, err := findCandidates(ctx, s, from, to, spread...)
 	enough := max(minSaving, changed/minShare)
 	if err != nil {
 		return plan{}, err
@@ -154,13 +154,13 @@ func estimate(ctx context.Context, objects object.Getter, candidates []candidate
 }
 
 // findCandidates also returns the new bytes in all changed files, with a counterpart or without.
-func findCandidates(ctx context.Context, s *store.Store, from, to object.ID) (candidates []candidate, changed uint64, _ error) {
+func findCandidates(ctx context.Context, s *store.Store, from, to object.ID, spread ...object.ID) (candidates []candidate, changed uint64, _ error) {
 	nodes := s.Nodes()
 	older := newCounterparts(manifest.Tree{Nodes: nodes, Root: from})
 	paired := map[object.ID]bool{}     // one content may have several paths, as with apt's by-hash
 	unpaired := map[object.ID]uint64{} // sizes
 	var paths, chunks int
-	for change, err := range manifest.Diff(ctx, nodes, from, to) {
+	for change, err := range unspreadChanges(ctx, nodes, from, to, spread) {
 		if err != nil {
 			return nil, 0, err
 		}
