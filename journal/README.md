@@ -172,6 +172,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [reading](reading.md) | What did fresh readings of the code find, and what stopped a newcomer? |
 | | [reading-servers](reading-servers.md) | Does a mirror keep to its memory and its download limit, and is the faster store sound? |
 | | [newcomer](newcomer.md) | Where does the manual lead a new reader astray? |
+| | [crossing-push-and-uploads](crossing-push-and-uploads.md) | Do the push, far uploads, full stages and the scrub outlast faults? |
 | | [crossing-volunteer-features](crossing-volunteer-features.md) | Do caches, quotas, HTTPS and peers survive faults, used from the manual? |
 | | [manual-by-depth](manual-by-depth.md) | How does the manual stay short for a newcomer, and lose no rule? |
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
