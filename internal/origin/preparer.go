@@ -23,6 +23,9 @@ const (
 	afterFailedSpread         = 5 * time.Second
 	// respreadEvery is how often mirrors get a prepared tree on the newest version. The last one keeps an older version's files.
 	respreadEvery = 10 * time.Minute
+	// A landing makes a few nodes for each version since then. So they also get one after respreadVersions, though not within respreadGap.
+	respreadVersions = 16
+	respreadGap      = 5 * time.Second
 )
 
 // The preparer does the work of landing each large stage while that spreads. It keeps a rehearsal on the newest
@@ -45,10 +48,16 @@ type preparation struct {
 	restsUntil time.Time
 	overtaken  bool // the stage grew meanwhile
 	spreadAt   time.Time
+	spreadOn   uint64 // the version
 	dueSince   time.Time
 
 	trying   state.Preparation
 	finished chan struct{} // closed when the try under way has its rehearsal; nil if there is none
+}
+
+func (p preparation) needsRespread(r *rehearsal) bool {
+	age := time.Since(p.spreadAt)
+	return age >= respreadEvery || (age >= respreadGap && r.version >= p.spreadOn+respreadVersions)
 }
 
 // awaitsLanding reports whether a stage spreads in order to land. That of --when-spread only carries content.
@@ -112,7 +121,7 @@ func (p *preparer) review(ctx context.Context, found state.Stage) error {
 		if !r.IsOn(head.Head) {
 			r = p.follow(ctx, found, r)
 		}
-		if r == nil || (found.Prepared == r.Preparation && time.Since(known.spreadAt) < respreadEvery) {
+		if r == nil || (found.Prepared == r.Preparation && !known.needsRespread(r)) {
 			return nil
 		}
 		return p.spread(found, r)
@@ -216,7 +225,7 @@ func (p *preparer) spread(found state.Stage, r *rehearsal) error {
 	}
 	err := g.prepare(ctx, found.Opened, r)
 	if err == nil && r != nil {
-		p.update(found.Name, func(known *preparation) { known.spreadAt = time.Now() })
+		p.update(found.Name, func(known *preparation) { known.spreadAt, known.spreadOn = time.Now(), r.version })
 	}
 	return err
 }

@@ -134,6 +134,21 @@ func TestAPreparedFileIsNewerThanOneThatCameAndWent(t *testing.T) {
 	})
 }
 
+func TestAPreparedTreeIsSpreadAgainAfterManyFixes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		at := spreadRebuild(t, c, files{})
+		first := awaitPrepared(t, c, at)
+		for fix := 1; fix <= 16; fix++ {
+			c.Publish(files{fmt.Sprint("fix", fix): "1"})
+			time.Sleep(time.Second)
+			if now := awaitPrepared(t, c, at); (now.Content != first.Content) != (fix == 16) || now.Stamp != first.Stamp {
+				t.Errorf("after %d fixes mirrors are given %+v, in place of %+v", fix, now, first)
+			}
+		}
+	})
+}
+
 func TestMirrorsCanTellANewPreparationFromTheLast(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})
