@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // Renaming or copying a directory gives everything in it a new stamp, and so new
@@ -41,9 +42,10 @@ type copyFinder struct {
 
 // rebuildCopies stores the nodes of those large, new directories of a tree that
 // are copies, or nearly, of directories in the newest held version.
+// It passes over stages: a prepared one has that version itself in a new directory, with its stamps.
 func (s fetcher) rebuildCopies(ctx context.Context, tree object.ID) error {
 	newest, _ := s.store.Newest()
-	if newest.Count < manifest.MinCopy {
+	if newest.Count < manifest.MinCopy || s.priority == fetch.Staging {
 		return nil
 	}
 	f := &copyFinder{fetcher: s, held: manifest.Tree{Nodes: s.store.Nodes(), Root: newest.Tree}}

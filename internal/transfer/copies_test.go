@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
+	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
 // packages returns the files of a directory that is both wide and deep.
@@ -48,5 +49,31 @@ func TestACopiedDirectoryIsRebuiltAndNotFetched(t *testing.T) {
 				t.Errorf("it took %d objects, want at most %d", asked, test.most)
 			}
 		})
+	}
+}
+
+func TestAPreparedStageIsNotTakenForACopyOfTheHead(t *testing.T) {
+	const count = 1000
+	l, s := newLibrary(t), openStore(t, t.TempDir())
+	publishIn := func(dir string) {
+		l.publish(1, packages(dir+"pool/old", count))
+		newer := map[string][]byte{}
+		for i := range count {
+			newer[fmt.Sprintf("%spool/new/%d/%[2]d", dir, i)] = []byte{1}
+		}
+		l.publish(2, newer)
+	}
+	publishIn("")
+	check(t, Sync(t.Context(), s, l.pool(), l.head, SyncOptions{}))
+	root, err := testrepo.NewSigner().SignRoot(trust.Root{Repository: "r", Version: 1, Stamp: 2, Tree: l.head, Count: 4*count + 3})
+	check(t, err)
+	check(t, s.Commit(root))
+	publishIn("landing/")
+	l.publish(3, map[string][]byte{"landing/pool/staged": {1}})
+
+	before := s.Stats().Objects
+	check(t, Sync(t.Context(), s, l.pool(), l.head, SyncOptions{Priority: fetch.Staging}))
+	if added := s.Stats().Objects - before; added > 10 {
+		t.Errorf("one staged file added %d objects", added)
 	}
 }
