@@ -78,7 +78,6 @@ func NewMaker(s *store.Store, board *bulletin.Board, lease func() (release func(
 	}
 	m := &Maker{patchStore: patches, log: log, lease: lease, forecasts: make(chan Forecast, 1), turn: semaphore.NewWeighted(1)}
 	m.slowPlanning, m.slowMaking = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	m.spread = func(context.Context) []object.ID { return nil }
 	m.slow = newSlowSupply(patches, m.runSlow)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
@@ -163,8 +162,12 @@ func (m *Maker) jobFor(from, to object.ID, committed bool) *job {
 func (m *Maker) work(ctx context.Context, j *job) {
 	ctx, end := m.board.BeginTransfer(ctx)
 	defer end()
+	var spread []object.ID
+	if j.spread != nil {
+		spread = j.spread(ctx)
+	}
 	var err error
-	j.plan, err = planPatch(ctx, m.store, j.from, j.to, j.spread(ctx)...)
+	j.plan, err = planPatch(ctx, m.store, j.from, j.to, spread...)
 	close(j.planned)
 	if err == nil {
 		m.forecast(j)
