@@ -59,10 +59,22 @@ The reading, the rehearsal and its spread were built together, and weren't timed
 
 A landing of 100,000 jobs with ids also puts those in the checkpoint, while the log waits. Merging them into the filter a block at a time took that from 1.1 s of CPU to 0.5 s.
 
+## A landing's own index
+
+A new list of 200,000 records can't be checked ahead. These are single runs of `slipway-lab landing --files 200000 --size 15GB --staged-size 15GB --versions 0 --jobs 200 --index`, with three nodes and a mirror on three cores of a busy machine.
+
+| Change | What it gains in the leader's profile | Acknowledged | Served |
+|---|---|---|---|
+| None | | 9.2 s | 10.0 s |
+| A record needs no lookup if the rehearsal brought a file of that path, size and hash, and nothing has changed it since | 3.0 s of CPU became 0.9 | | |
+| The list of paths is the rehearsal's, with the landing's own merged in | 2.1 s became 0.8 | 3.8 s | 8.6 s |
+| No patch is looked for among prepared files, and [the wait for a plan counts from the commit](patch-windows.md#the-second-round) | 3.4 s on each node | 2.5 and 3.3 s | 4.4 s, twice |
+
+The target is 3 s. In the last one or two seconds the three nodes fill the three cores, and the leader is making the patch for the list itself. It wasn't run on quiet cores.
+
 ## What is left
 
 - A symlink to a folder that changes in every version ends each rehearsal. The landing then takes the old path.
 - `--when-spread` takes it too, since it sends its changes again and lands no stage.
-- A landing's own index is parsed and checked when it arrives, and its list of paths is then made by comparing the trees. With 200,000 new records that took 5 s.
-- After the landing, each node spends over 3 s of CPU on looking for a patch among files that mirrors hold already. The mirror doesn't wait for it.
+- A landing's own index still misses 3 s on three cores, as above.
 - At full size the mirror took 1.8 s after the acknowledgement, while a compiler shared its cores. In a smaller run it used little CPU, so we guess at reads of a cold index.

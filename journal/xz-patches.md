@@ -45,7 +45,7 @@ One run of zstd had not finished after six minutes, while other runs took its or
 It now waits for a quarter of the time that the whole files would take.
 
 That wasn't the whole cause. A later run took 736 s and 89 MB, and left no log. A repeat showed a mirror that had just started assuming 10 Mbit/s, and so allowing 18 s, of which the patch took 11 beside the package.
-Its limits now grow if the link proves slower meanwhile.
+Its limits now grow if the link proves slower meanwhile. One run since took 90 s.
 
 ## The origin's check
 Ten xz lists reached a gigabit mirror after 8 s on three cores, where 0.7.0 took 0.9. The leader unpacks each once, [to judge the tree](resulting-tree.md), and that was nearly all of its CPU. No slow patch competes, since none is made until a slow mirror asks.
