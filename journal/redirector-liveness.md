@@ -63,3 +63,29 @@ apt 2.6 hangs when a redirect joins a host's queue that holds only delayed retri
 Only a queue for each package would avoid it, and apt has one for each host name. So the window is now about a round trip, and can't be closed.
 
 The test therefore has two rows for apt, each with three packages. With default settings, the later requests reach the redirectors just after the death, which is the part of the race that a server decides. With no delay between retries, nothing is ordered.
+
+## Ten thousand installs
+
+`slipway-lab one-url` ran with stock apt, dnf, pacman and micromamba, on four cores of a busy machine. The code changed between runs, as faults were found.
+
+| Entries | Seed | Installs | Failed | Mixed: alone; shared | Went back | From mirrors |
+|---|---|---|---|---|---|---|
+| Two names, each with all three redirectors | 801 | 3,175 | 4 | 0; 0 | 0 | 97.9% |
+| | 802 | 2,891 | 0 | 0; 0 | 0 | 98.1% |
+| | 803 | 3,863 | 5 | 0; 1 | 0 | 97.9% |
+| | 807 | 1,454 | 1 | 0; 0 | 0 | 97.6% |
+| **Those four** | | **11,383** | **10 (0.088%)** | 0; 1 | 0 | |
+| One | 806 | 809 | 7 | 0; 0 | 0 | 97.0% |
+| Two names that share no redirector | 804 | 2,661 | 5 | 0; 12 | 0 | 98.1% |
+| The same, for pacman alone, after [the fix for those mixes](visits.md#wrong-guesses) | 804 | 463 | 0 | 0; 0 | 0 | 98.6% |
+| Two-pass rsync and nginx, with two names | 805 | 788 | 91 | 6; 4 | 52 | |
+
+The target is under 0.1%, and ten failures can't tell 0.088% from that. With the 3,975 installs of earlier runs it is 0.104%.
+
+Nine of the ten were pacman's, when both names led it to the frozen redirector. The kernel still accepts its connections, so pacman tries no other address.
+A freeze here lasts 22 s and pacman waits for 20, so a longer one would fail about one in nine of pacman's commands.
+
+The tenth was apt's. Its mirror was killed, and came back 5 s later. apt had by then gone to its second entry, at a redirector which sent it to the same mirror, now alive. But apt never tries an address again that has refused it.
+So for a minute a server that has been down is apt's last choice.
+
+**A wrong guess** was that every client should have two names that share no redirector. pacman then failed in none of 1,345 installs. But with three redirectors one name has only one, and when that was killed, four of apt's five machines hung and the fifth failed once. So that advice is for pacman alone.

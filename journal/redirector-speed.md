@@ -1,7 +1,7 @@
 # What a redirect costs
 
 **The problem.** The target is 25,000 redirects a second on two cores with a p99 of 10 ms, in 1 GiB, for 600 mirrors, 2 million files and 100,000 clients. That allows 80 µs of CPU each, and they took about 100.
-A model profiled, built and measured this with `BenchmarkRedirects`, whose 64 connections each ask again as soon as they are answered. So its p99 is that of a saturated server.
+A model profiled, built and measured this with `BenchmarkRedirects`. At first its 64 connections each asked again as soon as they were answered, which hid the slowest requests: see [At a steady rate](#at-a-steady-rate).
 
 ## The roofline
 
@@ -29,6 +29,70 @@ A fuzz test compares the two. The handler is the same, so the limits, the log an
 
 What remains is flat: the kernel 19%, lookups 19%, probes 8%. The slowest requests are probably the collector's, which spends about 100 ms on each cycle; the largest thing that it must follow is the disk cache's list of 166,000 nodes.
 An index by path would save most of the lookups, but needs its own upkeep for each version and for symlinks. It wasn't built.
+
+## At a steady rate
+
+The load now comes at random times, 25,000 a second over 1,000 connections, and each request is timed from when it was due. One in a hundred is for an index, most of the 100,000 clients have a visit, and every answer is checked.
+A client that waits for its answer stops asking during a pause, so the old load's p99 of 7 ms stood for a server that takes a second at this rate.
+
+These ran side by side on a quiet machine with 32 cores, each redirector on two: one of the old code, and three of the new.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Steady, for 40 s: p50 | 367 ms | 1.6, 2.2, 3.9 ms | |
+| The same: p99 | 962 ms | 64, 68, 105 ms | 10 ms: **missed** |
+| The first 10 s after a restart: p99 | 2,948 ms, and still 2,729 at their end | 370, 603, 804 ms, and 26 to 49 at their end | |
+| The port is closed by a restart for | 1.0 s | 3.3 to 3.6 s | |
+| From an empty disk, at 8,000 a second: p99 | 34 s | 1.6, 3.4, 3.6 s | |
+| Saturated by 64 connections | 43,700 a second, p99 7.1 ms | 40,000 to 41,300, p99 5.7 to 6.2 ms | |
+| Peak memory | 859 MiB | 912 to 925 MiB | 1 GiB |
+
+### Where the time goes
+
+These are from a busy machine, where a request costs 58 µs of CPU against a limit of about 20. Two cores are then 73% busy.
+
+| The typical request | Share of CPU |
+|---|---|
+| The kernel's read and write, with loopback's delivery | 20% |
+| Finding the path, in one or two versions | 16% |
+| Probes and polls of 600 mirrors | 13% |
+| Parsing, and telling the file's and the client's kind | 8% |
+| Fair shares of connections | 6% |
+| The rest, in parts of under 5% each | 37% |
+
+The slowest 1% wait for the garbage collector. A goroutine that allocates while it marks must first do 64 kB of its work, so with a thousand connections the requests do all of it at once: a pause in all but name.
+With 64 connections they don't, which is the other reason why the old load missed it. The queue from a pause takes three times as long to drain.
+
+### Each change
+
+Each row adds to the one above. They are single runs of 20 to 40 s on the busy machine, where the same build's p99 varied by a factor of three. The collector's figures are steadier.
+
+| | A mark takes | Every | p99 |
+|---|---|---|---|
+| Before, with no visits | 140 ms | 4.5 s | 115 to 160 ms |
+| The cache's list of 166,000 objects has no pointers | 50 ms | 4 s | 44 ms |
+| A third less garbage: no timer or context for a lookup in memory, and no copies of entries | 52 ms | 6 s | 42 ms |
+| The heap may grow to four times what is live, within the same limit | 52 ms | 10 s | 40 and 138 ms |
+| (The load gains 80,000 visits) | 95 ms | 9 s | 89 ms |
+| The visits and the retry table have no pointers | 52 ms | 10 s | 139 ms, on a far busier machine |
+| A near mirror's next probe waits until its answer is nearly too old | 50 ms | 11 s | 39 and 104 ms. Probes fell from 15% of the CPU to 11%. |
+
+Polls also end at random times now. All 600 had ended together, and p99 rose every 5 s. One run showed no such rhythm afterwards, but its gain is within the noise.
+
+| The start | Before | After |
+|---|---|---|
+| The manifest is read from disk before the port opens | p50 of 1.5 to 0.8 s for the first 12 s | 0.26 s in the first second, and 1 ms in the third |
+| Beyond 16 fetches at once, misses gather for 10 ms. The pool's scheduler had taken half of the CPU, since each event looks at every fetch. | From an empty disk, p50 27 s | 1.2 s |
+| Stale mirrors' manifests are fetched in the background | Readers fetched 20,000 nodes one by one, for 17% of the CPU | Steady p99 on the quiet machine fell from 186 to 467 ms to the figures above, with the two changes to probes and polls |
+
+Saving the node table in one file would open the port in about half a second. It needs a format of its own, and wasn't built.
+
+**A wrong guess** was that 1,000 connections cost more each than 64, since the quiet machine fell behind at 25,000 and yet gave 40,000 when saturated. A profile of each showed the stale mirrors' manifests instead: the saturated run had come last.
+
+### What stands in the way
+
+A mark still takes 75 ms of CPU. Half of that is the stacks of 4,300 goroutines, five for each mirror, which are net/http's. At 45 MB of garbage a second, a pause and its queue cover about 2% of the time.
+Under 1% needs both fewer goroutines, by a client of our own for polls and probes, and about a quarter less CPU for each request. Even between collections, the busy machine's p99 was 8 to 12 ms. A third core would be the simpler cure; it wasn't tried.
 
 ## 100 packages at 80 ms
 
