@@ -88,4 +88,4 @@ A freeze here lasts 22 s and pacman waits for 20, so a longer one would fail abo
 The tenth was apt's. Its mirror was killed, and came back 5 s later. apt had by then gone to its second entry, at a redirector which sent it to the same mirror, now alive. But apt never tries an address again that has refused it.
 So for a minute a server that has been down is apt's last choice.
 
-**A wrong guess** was that every client should have two names that share no redirector. pacman then failed in none of 1,345 installs. But with three redirectors one name has only one, and when that was killed, four of apt's five machines hung and the fifth failed once. So that advice is for pacman alone.
+**A wrong guess** was that every client should have two names that share no redirector. pacman then failed in none of 1,345 installs. But with three redirectors one name has only one, and when that was killed, four of apt's five machines hung, and one update failed. So that advice is for pacman alone.
