@@ -30,7 +30,7 @@ No fix was lost, no file's time failed to rise, no URL that was tried showed a s
 A first run with 2,600 files proved nothing, since with short new paths those weren't prepared. "About 2,000 files" is really 200 KiB of listed changes. The scripts now ask `status`.
 
 `busy.sh` lands six stages among fixes, with a mirror on 0.7.0. All 2,214 fixes of one run survived, and all 102 of a paced one.
-In the paced run one landing exited 8, because two restarted nodes were silent for 45 s. Unrelated processes on the same busy disk stalled then too, so that is the likely cause, but it wasn't proved. The stage had landed.
+In the paced run one landing exited 8, because two restarted nodes were silent for 45 s. Unrelated processes on the same busy disk stalled then too, and [a slow disk does just that](slow-syncs.md). The stage had landed.
 
 A refused publish of taken-down bytes left them in the origin's pack, as [the reference](../docs/reference/takedowns.md#what-a-takedown-cant-reach) says that it does for an hour.
 

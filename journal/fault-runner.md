@@ -281,9 +281,42 @@ A revert searches its texts for the names of deleted files, and did so afresh wh
 
 Seeds 8201 to 8208 ran one at a time. None had a stall excused, and the longest wait was 2.7 s.
 
-**Seed 57112 is not explained.** It had [failed before](far-publish.md#not-explained), and was run to trace that. This time the waits came in the 9 s after the lead was handed to the publishers' nearest node, with every node up.
+**Seed 57112 was not explained then,** but [has been since](#seed-57112). It had [failed before](far-publish.md#one-stall), and was run to trace that. This time the waits came in the 9 s after the lead was handed to the publishers' nearest node, with every node up.
 The new leader held none of those three requests for as long as 1 s, so the time went before their last calls. In the first failure the lead also moved, but at the end of the wait.
 No follower waited the full 4 s for pushed objects, which was the guess.
 
 **A run in CI** on a machine with a load of 230 had 14 stalls, and a gap of 35 s. For 67 s the recorder itself was stopped for 70% of the time, `GET /latest` took up to 5 s, and the nodes lost each other with no fault on.
 Once the load lifted, the waiting publishes ended within a second, and later ones took 0.1 s.
+
+## Seed 57112
+
+A build that timed each call of publishers and nodes ran `--far --afar --uploads --seed 57112`. Alone on four cores it waited 2.0 and 2.5 s. Two at a time, as when it had failed, left the cores 0.8% idle, and three of six runs failed.
+The traces show two causes. The earlier histories were not kept, so that these were theirs is inferred from the symptoms.
+
+**An import waited 6 s while other publishes took one.** The guess of the 4 s for pushed objects was right, and the killed follower had nothing to do with it.
+
+1. The importer uploads a patch of a few kilobytes, which waits for more to fill a push.
+2. An admin takes some other file down. Every takedown erases the loose patches, since one may hold any file's bytes.
+3. The leader can't read the patch, and dropped the rest of that push with it. But it had told the followers that all was on its way.
+4. A follower gives up after a second in which nothing arrives. Other publishes kept arriving, so it waited the whole 4 s, and then fetched over cold connections.
+
+The leader now pushes the rest. Whenever an object turns out not to be coming, also because lanes have failed, it replaces the request with one that doesn't name it as pushed.
+`TestFarFollowersDoNotWaitForAPatchThatATakedownHasErased` took 5.2 s, and takes under 1.5.
+
+**Publishes waited in the seconds after a handover.** The new leader opened 288 lanes to each of four followers, and its successor as many to two or three more. Two followers were both 120 ms away, on the edge between two classes of distance.
+So they took turns as successor about once a second, and each turn closed and opened 576 lanes. TLS handshakes were 13.5% of all CPU over 12 s. A rebase of 2,200 changes took 0.9 s, and one publisher's handshake with the leader beside it timed out.
+
+| Change | Test, seen to fail without it |
+|---|---|
+| A far successor stays until another is 20 ms nearer. | `TestFollowersThatAreAboutAsFarDoNotTakeTurnsAsSuccessor` |
+| Spare lanes open one at a time while handshakes are late. | `TestSpareLanesMakeWayWhileHandshakesAreLate` |
+| The node that is about to get the lead is the successor, and so opens lanes beforehand. | `TestTheNodeThatPublishersHaveChosenIsTheSuccessorBeforeTheLeadMoves` |
+
+| Two at a time on four cores | Each run's longest wait, s; those in bold failed | Hiccups, s |
+|---|---|---|
+| Before | 6.1, **10.0**, 6.2, 4.3, **8.5**, **9.1** | 10 to 12 |
+| With the push's fix and the first change | **6.6**, **6.8** | 9 to 10 |
+| With the second too | **6.7**, 6.1 | 8 |
+FINAL57112
+
+**What is left** is that the first large upload after a handover opens the lanes that it needs all at once: 85 to each follower for 2 MB. On cores with nothing to spare, that still costs the other publishes seconds.

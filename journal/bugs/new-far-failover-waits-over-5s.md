@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (on a quiet host the limit is [still missed](../failover.md#the-fourth-round) after most nodes have restarted)
+State: partly fixed (the limit is [still missed narrowly](#the-catch-up-with-a-list) after most nodes have restarted)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -57,3 +57,24 @@ On seed 2 the judge's search for an order once gave up after a minute; the 517 a
 
 By the code, such a publisher has no ticket from the old leader, so it can't ask about a recovery during the election. And an absence counts as recent for only 3 s, which this failover outlasted.
 Lengthening that would weaken the guard. The followers now say whom to ask. That and eight other causes were mended in [a second round](../failover.md#the-second-round).
+
+## The catch-up with a list
+
+With `--far --stages --seed 4411`, two of three nodes restarted and the third was down. The follower then took 2.0 s over six trees, a level at a time.
+It now asks the leader which nodes are new, and fetches those together and then their files. `TestAFarFollowerThatIsNeededCatchesUpWithinAPublishsTime`, with 30 levels, took 6.3 s and was an expected failure. It now passes.
+A first version listed up to 1,024 nodes for any number of trees, and made a catch-up of 150 entries take 26 round trips in place of 18. So the list is only for up to 24 trees, and fits in one round trip.
+
+The next trace had publishers calling the new leader through a follower, since its port had been closed a moment before. That adds a hop to every call and rules out lanes. They now stop that once the leader answers (`TestALeaderThatIsBackIsNotCalledThroughAFollower`).
+
+| Step, in that trace | s |
+|---|---|
+| From the nodes' start to a leader | 1.1 |
+| Finding where the follower's log ends | 0.2 |
+| The list, the nodes and the files, on cold connections | 1.3 |
+| The first commit, and reading a clock | 0.3 |
+| A landing among a dozen other publishes, with no lanes open yet, and through a follower | 2.3 |
+
+FINAL4411
+
+**A frozen mirror** made one publish of that seed take 5.5 s with no fault at the origin. A tree with no record reads the head, and asks mirrors first. The others were behind or down.
+In the next run the same read took 1.05 s for the root and 2.4 s for one node. By the code, the silent mirror stays ahead of the origin for objects too. That is not fixed.
