@@ -87,7 +87,79 @@ Such a node now asks its peers when they last missed nobody.
 
 `faults --uploads --far --afar --for 14s`, seeds 57107 to 57124, ran alternately on both builds, six at a time on 32 cores. The old one broke the limit of 5 s in four seeds, at up to 6.3 s. The new one broke no promise, and waited 4.6 s at most.
 
-## Not explained
+## One stall
 
-`faults --uploads --far --afar`, seed 57112, for the full 20 s on a busy host, failed on the new build: a follower of five was killed during an import, which then waited 6.2 s while other publishes took one. A traced run was too starved to tell why.
-A guess is the 4 s for which a follower waits for pushed objects.
+In `faults --uploads --far --afar`, seed 57112, an import waited 6.2 s while other publishes took one. Followers were waiting for [a push that a takedown had cut short](fault-runner.md#seed-57112).
+
+## Where the time goes
+
+A model timed each step with a throwaway trace, before the changes below. Each row is one real publish: the median of its 20, or the worst. There were 8 for the slow link, and 12 restarts.
+The nodes and the publisher shared four cores, with one more farm. The floors are [those above](#the-floor). For the slow link it is one copy, and then two.
+
+| Seconds | | Confirm the leader | Upload | Relay and commit | In all | Floor |
+|---|---|---|---|---|---|---|
+| 20 kB | Median | 0.18 | 0.00 | 0.09 | 0.27 | 0.27 |
+| | Worst | 0.18 | 0.00 | 0.11 | 0.29 | |
+| 10 MB | Median | 0.18 | 0.10 | 0.37 | 0.66 | 0.5 |
+| | Worst | 0.18 | 0.21 | 0.51 | 0.91 | |
+| Near node dead | Median | 0.33 | 0.76 | 0.32 | 1.41 | 1.2 |
+| | Worst | 0.33 | 0.87 | 0.36 | 1.56 | |
+| Nodes on 100 Mbit/s | Median | 0.18 | 1.95 | 0.39 | 2.52 | 1.25; 2.05 |
+| | Worst | 0.18 | 1.27 | 1.68 | 3.13 | |
+
+| Seconds | | Until the loss is noticed | Election | Until it takes callers | Upload | Relay and commit | In all | Floor |
+|---|---|---|---|---|---|---|---|---|
+| Leader killed | Median | 0.61 | 0.28 | 0.51 | 0.32 | 0.09 | 1.80 | 1.6 |
+| | Worst | 0.28 | 0.33 | 0.12 | 0.86 | **1.28** | 2.87 | |
+| Leader frozen | Median | 0.77 | 0.34 | 0.12 | 0.55 | 0.37 | 2.15 | 2.1 |
+| | Worst | 0.58 | 0.49 | 0.12 | 1.03 | 0.31 | 2.52 | |
+| Two restart | Median | 0.56 | 0.42 | 1.49 | 0.00 | 0.00 | 2.48 | About 1.9 |
+| | Worst | 0.42 | 0.62 | 0.16 | 0.01 | **3.16** | 4.36 | |
+
+Nearly all of it is waiting for round trips. Only the 0.1 s of an upload beside the leader is computing and storing, and only the slow link is ever full. Syncs cost nothing, as the data was in memory.
+The medians are within a third of the floors. The worst were last for these reasons:
+
+- **Killed.** A publisher asks a new leader about its whole upload, and the leader forwarded again what it had just been sent. That counted as 18 MB, past the 16 that take the lanes, so the rest was fetched over cold connections.
+- **Two restart.** The same; or the restarted leader had yet to time a call to its followers, so took them for near, and pushed nothing.
+- **No fault.** The first publish of an origin, whose lanes were still opening.
+- **100 Mbit/s.** 576 lanes overran a queue of 50 ms. Pieces took five round trips, 24 MB were sent for 20, and the upload's acknowledgements queued behind them. No publisher sends to every node, so that was not the cause.
+
+## The tails
+
+| Change | Row | Without: median; worst | With |
+|---|---|---|---|
+| The kernel's round trip counts before any call has been timed | Two restart, 16 strikes and 20 | 2.66; 7.19 | 2.35; 3.97 |
+| A new leader pushes no object twice | The same | 2.30; 3.15 | The same run |
+| Fewer lanes are busy while pieces are late, down to 48 | 100 Mbit/s, 10 publishes | 2.55; 2.86 | 2.00; 2.25 |
+| No pause before a call to a successor that is known | Not timed; the trace had 0.08 s of it | | |
+
+So the second change shows no gain by itself in that row: its case needs a strike within about 50 ms. Its test counts the bytes. The 7.19 s was a first strike, and wasn't traced.
+On slow uplinks nothing changed. From afar, 1 MB took 13.2 s before and 13.4 after at 1 Mbit/s, and 4.0 and 4.4 at 4 Mbit/s, with one in four taking 13 to 14 s on both. At 20 Mbit/s 10 MB took 6.0 and 6.1 s.
+
+Each figure below is one run of 20, on four cores of a busy machine, two farms at a time. The middle column is a traced build with the changes above, and the last is the plain one, with [those for the fault runs](fault-runner.md#seed-57112) too.
+
+| Seconds: median; worst | Before | Traced | `21cf0341` | Target for the worst |
+|---|---|---|---|---|
+| Side by side, killed | | | 0.24; 0.63 | 0.7 |
+| Side by side, frozen | | | 0.69; 1.15 | 1.2 |
+| No fault | 0.66; 0.92 | 0.64; 0.80 | 0.65; 0.84 | 0.55, **missed** |
+| 20 kB | 0.28; 0.30 | | 0.28; 0.34 | 0.25, **missed** |
+| Near node dead | 1.41; 1.57 | 1.38; 1.46, of 12 | 1.42; 1.59 | 1.0, **missed** |
+| Leader killed | 1.81; 2.89 | 1.74; 1.99 | 1.75; 2.29 | 2, **missed** in one run of two |
+| Leader frozen | 2.15; 2.54 | 2.17; 2.41 | 2.17; 2.74 | 2.5, **missed** in one run of two |
+| Two restart | 2.47; 4.37, of 12 | 2.18; 2.66 | 2.35; 3.97 | 4 |
+| Nodes on 100 Mbit/s, of 10 | 2.55; 2.86 | 2.00; 2.25 | 1.97; 2.48 | A median of 2.2 |
+
+### What stands in the way
+
+- **Confirming the leader** takes two round trips to a follower, and no content may leave before. That is 0.18 s of every publish, and puts 0.25 s out of reach.
+- **A cold connection carries 12, 24 and then 36 kB a round trip.** Nearly all pieces of 48 kB took two. Lost pieces then add 0.15 to 0.2 s, which only parity would save.
+- **More lanes for publishers** took the dead node's row from 1.38 s to 1.26, with 192 or with 288. It stays at 96, since slow uplinks and starved leaders pay for each handshake.
+- **A new leader takes no upload until its first commit,** which waits 0.12 to 0.5 s for the farther follower. Until then it may not know of a revoked key.
+- **After a failover the batches in flight go first,** and those that the old leader had acknowledged afterwards. Together they would save about 0.2 s. That was not built.
+- **On a slow link both followers share it.** The nearer first would commit in about 1.3 s, but on a fast link that would delay the far region's mirrors.
+
+## Stages beside a paused node
+
+An addition to a stage still waits 4 s there, and that was left so. A plain publish may skip the wait because [what left-behind nodes acknowledge comes back](recovery-watch.md#the-returning-stage) after a recovery.
+They give back only versions. A revision of a stage would be lost with no word, and the recovered stage could land without it. So the wait can go only once revisions come back too. Builders wait side by side, so it costs a farm 4 s for each addition that one builder makes in turn.
