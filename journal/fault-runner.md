@@ -317,6 +317,8 @@ So they took turns as successor about once a second, and each turn closed and op
 | Before | 6.1, **10.0**, 6.2, 4.3, **8.5**, **9.1** | 10 to 12 |
 | With the push's fix and the first change | **6.6**, **6.8** | 9 to 10 |
 | With the second too | **6.7**, 6.1 | 8 |
-FINAL57112
+| With all, in a plain build | 4.4, 4.3, 5.6, 4.4 | 8 to 10 |
+
+The 5.6 s was excused by its hiccups. The last of those runs **failed** for another reason: [a mount refused a restored file](bugs/mount-refuses-a-file-just-restored.md). Alone, the seed waited 3.2 s.
 
 **What is left** is that the first large upload after a handover opens the lanes that it needs all at once: 85 to each follower for 2 MB. On cores with nothing to spare, that still costs the other publishes seconds.

@@ -74,7 +74,12 @@ The next trace had publishers calling the new leader through a follower, since i
 | The first commit, and reading a clock | 0.3 |
 | A landing among a dozen other publishes, with no lanes open yet, and through a follower | 2.3 |
 
-FINAL4411
+| Each run's longest wait, s; those in bold failed | Before | With the list | With both |
+|---|---|---|---|
+| `--far --stages --seed 4411` | **5.5**, for the mirror below; 5.0 after the restart | **5.2** | 4.8, 4.4 |
+| `--far --afar --stages --seed 910041` | 3.8 | 5.0 | 4.3 |
+
+Three passes so near the limit don't show that it is always met.
 
 **A frozen mirror** made one publish of that seed take 5.5 s with no fault at the origin. A tree with no record reads the head, and asks mirrors first. The others were behind or down.
 In the next run the same read took 1.05 s for the root and 2.4 s for one node. By the code, the silent mirror stays ahead of the origin for objects too. That is not fixed.
