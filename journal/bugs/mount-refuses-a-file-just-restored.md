@@ -8,7 +8,8 @@ State: open
 Another mount read it there 0.25 s later, and the first did in a later version, 2.5 s later.
 
 **Cause.** Not traced. The refusal took 0.3 ms, so it came from the orders that the mount held. The mark that a takedown is restored is a log entry of its own, so a guess is that the mount had the version before it had those orders.
+The code allows that: `Session.CheckOrders` asks for a missed lift only if the entry is newer than the order, and an old path's isn't. A mount then hears of it from a reply's header, or by listening every 5 s.
 
-**Fix.** None.
+**Fix.** None. To ask whenever the version is newer than the order would cost each refusal a round trip.
 
 **Test.** None.
