@@ -8,7 +8,7 @@ import (
 
 // Before 0.6.0, these folders have roots and no checkpoint.
 func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
-	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"} {
+	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"} {
 		for _, from := range []string{"origin", "mirror"} {
 			t.Run(release+" "+from, func(t *testing.T) {
 				need(t, "tar", "curl")
@@ -21,6 +21,9 @@ func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
 					a.serve("slipway mirror --config mirror.toml --repo here.toml --listen %s", a.mirrorAddr)
 					a.awaitOutput("line", "curl -fs http://%s/v/3/index", a.mirrorAddr)
 					flags = "--mirror http://" + a.mirrorAddr
+					if release >= "0.8.0" {
+						flags += " --without two" // a second mirror, which is gone
+					}
 				}
 				said := a.sh("slipway recover --config origin-0.toml --data origin --repo repo.toml %s", flags)
 				keepsIDs := from == "origin" || release >= "0.5.0"

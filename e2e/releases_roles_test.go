@@ -21,7 +21,6 @@ func (a archive) recordStagesAndTags() {
 	a.sh("slipway tag kept 1 --key admin.key; slipway tag deleted 2 --key admin.key; slipway tag --delete deleted --key admin.key")
 	a.sh("slipway grant publisher gone --add-only --ttl 3650d -o gone.key --key admin.key; slipway revoke gone --key admin.key")
 	a.awaitOutput("is a line", "curl -fs http://%s/v/kept/index", a.mirrorAddr)
-	a.sh("%s >record.json; { %s; } >lists", printRecord, printLists)
 }
 
 func (a archive) startCache(source string) (addr string, stop func()) {

@@ -26,7 +26,7 @@ import (
 // must carry on from each of them. Add one for a release that changes a format,
 // and never rewrite one that has shipped:
 //
-//	go test ./e2e -run TestRecordThisRelease -release 0.4.0
+//	go test ./e2e -run TestRecordThisRelease -release 0.8.0
 var release = flag.String("release", "", "record what this code writes, as testdata/releases/`NAME`.tar.gz")
 
 // recordedOrigin is the address in an archive. Tests listen elsewhere.
@@ -85,7 +85,7 @@ func TestRecordThisRelease(t *testing.T) {
 	stopOrigin := a.startOrigin()
 	a.sh("slipway grant publisher builder -o builder.key --key admin.key; slipway grant mirror one -o mirror.key --key admin.key")
 	a.write("mirror.toml", "repo = 'repo.toml'\ndata = 'mirror'\nlisten = ':8080'\nkey = 'mirror.key'\nno_relay = true\n"+
-		"download_limit = '50Mbit'\nupload_limit = '20MB/s'\ndisk_limit = '600GB'\n")
+		"download_limit = '50Mbit'\nupload_limit = '20MB/s'\ndisk_limit = '600GB'\nmonthly_limit = '5TB'\n")
 	stopMirror := a.startMirror()
 
 	// Enough for a split directory, a chunk list and both codecs.
@@ -103,6 +103,8 @@ func TestRecordThisRelease(t *testing.T) {
 	a.awaitLatest(a.mirrorAddr, 3)
 	a.recordTakedownAndPatch()
 	a.recordStagesAndTags()
+	a.recordDeclarations()
+	a.sh("%s >record.json; { %s; } >lists", printRecord, printLists)
 	a.recordOtherRoles()
 	stopMirror()
 	stopOrigin()
@@ -136,7 +138,6 @@ func (a archive) recordTakedownAndPatch() {
 	a.awaitLatest(a.mirrorAddr, 6)
 	a.wantTakedownAndPatch(a.originAddr)
 	a.wantTakedownAndPatch(a.mirrorAddr)
-	a.sh("%s >record.json", printRecord)
 }
 
 // wantTakedownAndPatch checks what a server makes of the versions from recordTakedownAndPatch.
@@ -228,6 +229,10 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			if hasStages {
 				a.wantStagesAndTags()
 			}
+			hasDeclarations := filepath.Base(path) >= "0.8.0"
+			if hasDeclarations {
+				a.wantDeclarations()
+			}
 			a.want(fmt.Sprint(head), "slipway publish tree --key builder.key")
 			a.want(fmt.Sprint(head+1), "rm tree/noise; echo again >>tree/index; slipway publish tree --key builder.key") // needs the record
 			a.want("3", publishNamed)
@@ -236,6 +241,9 @@ func TestCarryOnFromEarlierReleases(t *testing.T) {
 			a.sh("slipway get --mirror http://%s -o last; diff -r --no-dereference -x .slipway-copy tree last; test ! -e last/.slipway-copy", a.mirrorAddr)
 			if hasStages {
 				a.carryOnWithStages(head + 1)
+			}
+			if hasDeclarations {
+				a.carryOnWithDeclarations()
 			}
 		})
 	}

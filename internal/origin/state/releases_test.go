@@ -23,7 +23,7 @@ import (
 // Nodes sign their checkpoints again at each replay, so a later release that made anything else of
 // them would look forked to its own mirrors. Add one for each cluster version, and never rewrite one:
 //
-//	go test ./internal/origin/state -run TestRecordThisRelease -release 0.6.0
+//	go test ./internal/origin/state -run TestRecordThisRelease -release 0.8.0
 var release = flag.String("release", "", "record what this code makes of a log, as testdata/`NAME`.json")
 
 type recordedLog struct {
@@ -128,6 +128,20 @@ func (r *recorder) addTakedown(content string) {
 	r.add(Command{By: admin, Takedown: &Takedown{Order: order, Path: "bad", Head: r.Head().Version}})
 }
 
+// addJob has a job stage a revision with a key that then expires.
+func (r *recorder) addJob(day string) {
+	maker := r.addGrant(control.Grant{Name: day + "-ci", Role: credential.Publisher})
+	job := control.Grant{Name: maker.Name + "/job", Role: credential.Publisher, Key: object.Sum([]byte(day + " job")).String(), TTL: 60}
+	r.add(Command{By: maker, Grant: &job})
+	r.addRevision(day+"-farm", credential.Identity{Role: job.Role, Name: job.Name, Key: job.Key, Maker: maker.Key}, day+"-built")
+}
+
+func (r *recorder) addCache(day string) {
+	cache := r.addGrant(control.Grant{Name: day + "-cache", Role: credential.Mirror})
+	r.add(Command{By: cache, MarkCache: new(true)})
+	r.add(Command{By: admin, Listing: &control.Listing{Names: []string{cache.Name}, Unlisted: true}})
+}
+
 // addDay adds the commands of ordinary use, with names that begin with day.
 func (r *recorder) addDay(day string) {
 	limited := r.addGrant(control.Grant{Name: day + "-limited", Role: credential.Publisher, Prefixes: []control.Path{"a"}, AddOnly: true})
@@ -167,6 +181,8 @@ func (r *recorder) addDay(day string) {
 	r.try(Command{By: admin, Drop: &control.StageDrop{Name: first.Name, Through: first.Revision}}) // which has landed
 
 	r.add(Command{By: admin, OpenStage: &OpenName{Name: day + "-farm"}})
+	r.addJob(day)
+	r.addCache(day)
 	r.add(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*." + day}, Head: r.Head().Version}})
 	deletion := r.change(admin, "")
 	deletion.Publish.Next.Tombstones = []checkpoint.Tombstone{{Path: checkpoint.HashPath("a." + day), Sum: object.Sum([]byte(day))}}
@@ -218,6 +234,9 @@ func (r *recorder) addRecovery() {
 		if c.Takedown != nil {
 			c.Takedown.Head = r.Head().Version
 		}
+		r.add(c)
+	}
+	for _, c := range r.LatePaths(lost.contents().Paths) {
 		r.add(c)
 	}
 	stage := r.Staged.Open[0]
