@@ -27,6 +27,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [warrants](warrants.md) | How does a true takedown outlast its key? |
 | | [disclosure-tables](disclosure-tables.md) | Which calls and commands can give a file's bytes? |
 | | [restart-rule](restart-rule.md) | When may a node that could be on an old disk count again? |
+| | [slow-syncs](slow-syncs.md) | Why was a restarted origin silent for 45 s? |
 | | [restart-proofs](restart-proofs.md) | What proves its store, and how does publishing resume with a member missing? |
 | | [old-evidence](old-evidence.md) | What must end a proof, why did witnesses go, and what can't be told from a restart? |
 | | [old-disks](old-disks.md) | Whose word lets an old or empty disk count? |
@@ -104,6 +105,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [cold-fleet](cold-fleet.md) | How does a fleet's first copy keep from waiting behind its weak relays? |
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [coded-push](coded-push.md) | Does pushing a change with parity beat pulling it? |
+| | [pushed-mirror-cost](pushed-mirror-cost.md) | What does a pushed mirror's CPU go to? |
 | | [giving-up-a-push](giving-up-a-push.md) | When is asking quicker than a push that is slow? |
 | | [where-the-time-goes](where-the-time-goes.md) | In which phase, and on what, do 600 real mirrors spend a publish? Why are the last ones last? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |

@@ -30,6 +30,7 @@ With 600 mirrors on real machines the frozen p99 was then 2.55 s, or 1.39 times 
 
 A liar, a trickler and a withholder among 20 real mirrors gave a p99 of 8.5 and 10.9 s, and before these changes 11.5 s and two versions that had not come by the run's end. The four cores were overloaded, and the cause wasn't traced.
 A mirror that is short of CPU waits up to 6 s for its push, which may explain it.
+With 24 mirrors on 12 calmer cores the same three gave 3.9 s, and 3.9 s on 0.7.0, in one run each. Two mirrors were late, both in `asia`, which had a single gigabit relay. The others stayed under 1.7 s.
 
 ## What failed
 
