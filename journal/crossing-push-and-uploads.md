@@ -10,6 +10,7 @@ A model that wrote none of these features used them from the manual, with the bu
 | A crash sent the scrub of a quiet store back to its first pack. Only a checkpoint saved its place, and only writes or a stop made one. | Two thirds into a pass, a node that was stopped needed 13 s more, and a mirror that was killed 77 s. | Fixed: each hundredth of a pass calls for a checkpoint |
 | A restart late in a pass of 20 days could put the passes 45 days apart. The rest was reckoned from the resumed part alone. | By reading | Fixed: the shortest rest follows such a pass |
 | At 200,000 revisions `stage remove` was refused, since it makes one. A stage with a taken-down file in its first revision could then only be dropped. | By reading | Fixed: 10,000 more may take files out |
+| After a landing had been prepared anew, `status` counted a mirror with the old preparation as ready | It then served the landing after 29 s | [Fixed](landing-ahead.md#at-full-size-on-three-nodes) |
 
 No byte of a change that didn't land was found in a lane, or on a mirror. No acknowledged publish was lost, and no taken-down file was served again.
 
@@ -34,6 +35,23 @@ So all three disks had the bytes of a conflict, a dropped stage and a killed pub
 A removed leader that went on running, and was restarted, got none of the later embargoed or public files, even from a publisher with the old `repo.toml`.
 
 **The scrub** read 300 MB in 72 s, which is its 4 MiB a second, and rot in the first and last packs was found and repaired. Its only sign of progress is the time of its last whole pass.
+
+## A stage at the limit
+
+Three nodes held 200,000 revisions in at most 906 MiB each. They shared three cores with other work, so these times are several times too long.
+A fix took 0.1 s, and an addition after a fix that made one of the stage's folders 0.09 s. But whatever reads every revision is slow:
+
+| | Seconds |
+|---|---|
+| Refusing a file that another stage has under embargo | About 40 |
+| A takedown in the stage | 34 |
+| `stage remove`; `stage drop --revoked` | 87; 50 |
+| A second `stage remove`, and `stage spread` | Each gave up after 30, as the lead had moved |
+| The first fix after all nodes were killed | 25 |
+| The landing, which was therefore neither spread nor prepared | 113 |
+
+The origin then listed all 402,722 files of the jobs and fixes. The mirror had not fetched the landing a minute later, when the script stopped it, so its two checks there printed `WRONG` and prove nothing.
+The slowest fix beside the builders took 9.8 s.
 
 ## What wasn't
 

@@ -33,7 +33,7 @@ Using the head's own stamp fails when the stage replaces what the last version b
 
 The prepared tree is a folder of the stage's own tree. Replication, refs, disclosure, backups and the mirrors' stager then need nothing new, and a mirror on 0.7.0 fetches it too. At the landing a mirror finds all but a few nodes sealed.
 We first gave mirrors the numbered files beside it. They then counted each byte twice, and one with room for the stage would have refused it.
-That tree keeps an older head's files, so it is replaced every ten minutes, for a few nodes a fix.
+That tree keeps an older head's files, so it is replaced every ten minutes or sixteen versions, for a few nodes a fix.
 
 The verdict stays in the leader's memory. The log has only the base version and the stamp, from which a new leader, or the same one after an addition, makes the same nodes again. That costs it seconds, and the mirrors only what differs.
 A stage that keeps growing is prepared for a tenth of the time.
@@ -72,9 +72,31 @@ A new list of 200,000 records can't be checked ahead. These are single runs of `
 
 The target is 3 s. In the last one or two seconds the three nodes fill the three cores, and the leader is making the patch for the list itself. It wasn't run on quiet cores.
 
+## At full size, on three nodes
+
+The lab's state was made once, and restored for each run: 2 million files, 100,000 versions, and 250 GB logical in 200,000 staged files. Three nodes, a mirror and the fixes shared three cores of a busy machine, and the page cache was emptied.
+These builds skipped the hashing of the stage and its reading ahead, to save an hour. After each restart the leader prepared the landing anew. Each row adds a change, and all but the last are single runs with Go's tracer on, so only the large differences mean anything.
+
+| Seconds | Acknowledged | Served | Slowest fix, served | What the trace showed |
+|---|---|---|---|---|
+| Before | 1.12 | 29.3 | 28.9 | `status` counted the mirror as ready, though it held the nodes of the last preparation |
+| Mirrors say which preparation they hold | 0.46 | 1.42 | 1.10 | Each node spent up to 2.7 s of CPU on planning a patch. The announcement waited 0.39 s for that, the bundle its whole 2 s, and the mirror 0.37 s for the bundle. |
+| No patch is sought among prepared files | 2.30 | 3.71 | 1.36 | Not read. Some 250 fixes had come while the stage spread, against 140. |
+| The tree is spread again after 16 versions | 0.93 | 1.89 | 1.91 | The patch's decision took 0.13 s. The mirror was restamping its whole tree, having taken the prepared one for a renamed folder. |
+| Stages aren't searched for copies; two runs | 0.31, 0.46 | 0.50, 1.24 | 0.42, 1.22 | No trace |
+
+The limit is about 0.12 s for the landing and 0.18 s for a fix behind it: a lone fix takes 0.06 s here, and a landing is a fix with a second round of cold reads. That is an estimate. The lab's first fix on the cold cache, which it doesn't count, took 0.3 to 1.8 s.
+So the 3 s are met, and the 0.5 s for a fix in only one run of two. With 4 GB of real bytes in 3,200 files, and nothing skipped, the landing was served after 0.34 s and the slowest fix after 0.10 s. 20 GB were not run.
+
+**Wrong guesses.** We had written that the mirror doesn't wait for the search for a patch, and had blamed its cold index. In the second row its sync read from the disk for 0.2 s.
+The first cure for `status` compared the stage's whole tree. Every mirror would then have counted as behind after each new spread, so it compares the preparation's stamp.
+
+**The cost.** A mirror that lacks a prepared stage when it lands now gets no patch for its files.
+
 ## What is left
 
 - A symlink to a folder that changes in every version ends each rehearsal. The landing then takes the old path.
 - `--when-spread` takes it too, since it sends its changes again and lands no stage.
 - A landing's own index still misses 3 s on three cores, as above.
-- At full size the mirror took 1.8 s after the acknowledgement, while a compiler shared its cores. In a smaller run it used little CPU, so we guess at reads of a cold index.
+- A fix that comes just behind a landing was acknowledged after 1.1 s in two runs, which is 0.2 and 0.65 s after the landing. What it waits for wasn't found.
+- After a restart on copies of their disks, the full-sized nodes took 38 to 55 s to acknowledge a first fix. That wasn't looked into.

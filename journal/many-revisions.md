@@ -44,4 +44,5 @@ Between 70,000 and 80,000 the live heap was 356 MB. Every root is [still in each
 
 ## What remains
 
-The preview is made again after a change of leader, in the background. It is also made again, while additions wait, if a fix makes or deletes a folder that the stage names, or changes a file that the stage has with the head's own bytes.
+The preview is made again after a change of leader, in the background. It is also made again, while additions wait, if a fix deletes a folder that the stage names, or changes a file that the stage has with the head's own bytes.
+A fix that makes such a folder no longer has that effect, unless the stage's is empty: the next addition took 0.09 s at 199,000 revisions.

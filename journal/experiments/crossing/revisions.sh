@@ -20,6 +20,6 @@ say the landing, killed and run again, beside a full follower; fill o2; timeout 
 one fix5; time slipway publish fix5; await --wait $(slipway pin --origin); peaks; count() { slipway ls -R | grep -c '64\.bin'; }; landed=$(count); echo "$landed files of jobs"
 add first; is "stolen, bad, hush, first" "$(for f in stolen bad hush first; do code $(at $M)/$f; echo; done | xargs)" "404 404 404 200"; apt_at $(at $M)/debian; apt_gets 1
 say a recovery from the backup that has the stage; crash o0 o1 o2 m1; rm -r o?/d
-time slipway recover --config keys/origin-0.toml --data o0/d --backup bk --without 127.0.0.1:7010 --without 127.0.0.1:7020 --without silent-mirrors --watch 0; origin 0; time slipway stage
+time slipway recover --config keys/origin-0.toml --data o0/d --backup bk --without 127.0.0.1:7010 --without 127.0.0.1:7020 --without silent-mirrors --without acknowledged-versions --watch 0; origin 0; time slipway stage
 slipway stage resume farm; add a; time slipway publish --from-stage farm --timeout 5m; is "files of jobs" $(count) $landed; peaks
-say done; sleep ${LINGER:-0}
+say done
