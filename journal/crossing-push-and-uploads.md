@@ -53,6 +53,8 @@ A fix took 0.1 s, and an addition after a fix that made one of the stage's folde
 The origin then listed all 402,722 files of the jobs and fixes. The mirror had not fetched the landing a minute later, when the script stopped it, so its two checks there printed `WRONG` and prove nothing.
 The slowest fix beside the builders took 9.8 s.
 
+The recovery was run afterwards, on idle cores, from a backup of the full stage. It took 22 s, and the landing then 29 s. The mirror served that 7 s later, with the same files, and without the taken-down, revoked or embargoed ones.
+
 ## What wasn't
 
 - A pass of days, or a store large enough for the faster pace. The runs cut the wait before a first pass from ten minutes to 3 s.

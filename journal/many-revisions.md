@@ -15,7 +15,16 @@ The runs below shared three cores of a busy machine with their load, so CPU time
 A lone job's CPU time includes the clean-up after the crowd that went before it, and in the last row varied from 6.6 to 16 ms with no trend. In the crowd a job cost 3.4 ms at the start and 3.3 at the end.
 
 A last run, with every change, was noisier. Its lone jobs took 237 ms at the start, 10 to 23 ms up to 80,000, and then 150 and 79 ms; other programs' syncs on that disk are the likely cause, which was not checked. A job after 45 idle seconds took 16 ms.
-Its crowd cost 3.8 ms a job at the start and 3.1 at the end, and it peaked at 732 MiB. So the wall time at 100,000 has yet to be taken on a quiet machine.
+Its crowd cost 3.8 ms a job at the start and 3.1 at the end, and it peaked at 732 MiB.
+
+Two later runs had three cores to themselves, and **missed the target** of 1.5 times the first job. The second shared its disk, and its machine grew busy towards the end.
+
+| | Lone job at the start | At 50,000 | At 100,000 | One job after 45 idle seconds | Peak memory |
+|---|---|---|---|---|---|
+| In memory, so with no wait for syncs | 3.3 ms | 4.4 | 5.4, or 1.6 times | 8.1 | 741 MiB |
+| On a disk | 5.0 ms | 6.0 | 12.0, or 2.4 times | 12.4 | 744 MiB |
+
+In the crowd a job's CPU time rose from 1.8 to 3.1 ms, and from 2.1 to 3.8. What grows wasn't profiled.
 
 On eight idle AMD EPYC cores, in three alternating runs to 12,000 jobs, a lone job went from 6.2 to 7.5 ms, 7.6 to 8.1, and 7.1 to 7.4. Before, it went from 6.5 to 22.9 ms, and two of those runs didn't end in their 42 s.
 
