@@ -42,7 +42,7 @@ start() { # PORT
   SLIPWAY_KEY='' "$slipway" "${args[@]}" --data "$work/$1" --listen ":$1" >>"$root/trace/$1.log" 2>&1 </dev/null &
   echo $! >"$root/running/$1"
 }
-grant() { "$slipway" grant mirror "$name-$1-$at" -o "$work/$1.key" --timeout "$2" >/dev/null; }
+grant() { "$slipway" grant mirror "$name-$1-$at" -o "$work/$1.key" --timeout "$2" >/dev/null || ! rm "$work/$1.key"; }
 start_watched() {
   start "$1"
   "$lab" watch --mirror "http://127.0.0.1:$1" --pid-file "$root/running/$1" ${node:+--peer "$(paste -sd, <<<"$origins")"} >>"$root/trace/watch.log" 2>&1 </dev/null &
