@@ -152,7 +152,8 @@ One run each, on the second table's machines.
 | Another tenth of the relays frozen for 4 s in each of 12 publishes | 3.33 | **2.55**, or 1.39 times routine | 1.15 times: **missed** |
 | The leader and a tenth frozen for 20 s in mid-upload, three times | 3.9, 5.2, 5.5 | **2.7, 3.8, 3.4** | 2.2: **missed** |
 | The three publishes after each | 2.8 to 4.5 | **1.73 to 2.20** | 1.6: **missed** |
-FARROWS
+| The origin in three regions, with 2,000 files: 12 publishes | Void | **2.59**, with a p50 of 1.93 | 1.7: **missed** |
+| Its leader killed in mid-upload, twice; frozen, twice | Void | **3.29, 3.28; 5.48, 5.43** | 2.5; 3: **missed** |
 | The origin's copies: routine; a cold start | 5.05 | **5.11**; 4.4 | 5: **missed**; met |
 | The most open files at an origin node: quiet; on release day | 2,195; 3,788 | 2,269; 5,907 | |
 
@@ -188,7 +189,7 @@ The leader held 2,650 sockets, and 3,400 in the cold start, against 3,000. In th
 | **A mirror on a slow host is slow.** | Nine tenths of the slowest 1% had lost over 15% of their time, and half on average. | Only less CPU, and most of it is the tunnel's |
 | **A thawed relay stays demoted** for 15 s, or a minute the second time. | After a minute of freezes `asia` had 16 of its 24 gigabit relays at work, and its median had gone from 1.49 s to 2.27. | Trusting a relay again as soon as it is heard |
 | **A region waits for its own origin node.** | `asia`'s has the tree about 0.45 s after the leader. When the host of `us`'s lost 60% of its time, that region's median was 3.8 s and `eu`'s 1.7. | Lanes at the leader too, which would cost it up to two more copies |
-| **A far publisher confirms the leader first,** and a lost leader costs an election and a new upload. | 0.2 s; and 2.4 to 4.4 s until the acknowledgement | See [failover](failover.md). |
+| **A far publisher confirms the leader first,** and a lost leader costs an election and a new upload. | 0.2 s; and 2.4 to 4.5 s until the acknowledgement | See [failover](failover.md). |
 | **A first copy of many small files waits.** | 200,000 files took about 90 s, at 3 MB/s, with a third of the cores busy. It wasn't traced. | |
 
 ## Our mistakes

@@ -1012,6 +1012,7 @@ Those that had no page above.
 | [A staged index lands after its package is taken out](staged-index-lands-after-its-package-is-taken-out.md) | fixed |
 | [A staged Sources is refused after a move to main](staged-sources-refused-after-a-move-to-main.md) | fixed |
 | [An origin that is short of CPU keeps changing leaders](starved-origin-changes-leaders.md) | open |
+| [A crowd of mirrors with no working key starves a new fleet](keyless-crowd-starves-a-cold-fleet.md) | open |
 | [A take-out after a second staging deletes the published file](take-out-after-a-restage-deletes-the-published-file.md) | fixed |
 | [A take-out that is run twice deletes the published file](take-out-run-twice-deletes-the-published-file.md) | fixed |
 | [A backup's file that the user might not read was called damaged](unreadable-backup-is-called-damaged.md) | fixed |
