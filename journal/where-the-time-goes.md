@@ -157,7 +157,17 @@ One run each, on the second table's machines.
 | The origin's copies: routine; a cold start | 5.05 | **5.11**; 4.4 | 5: **missed**; met |
 | The most open files at an origin node: quiet; on release day | 2,195; 3,788 | 2,269; 5,907 | |
 
-TURNS
+0.7.0 took turns with it on the same machines, each with its own tree of 2,000 files. A turn has 8 routine publishes, 4 s apart, soon after a restart. Only 0.8.0 had the trace.
+
+| Three turns each | 0.7.0 | 0.8.0 |
+|---|---|---|
+| p50, s | 2.55, 1.73, 1.90 | 1.45, 1.43, 1.45 |
+| p99, s | 3.46, 2.36, 2.96 | **1.75, 1.94, 2.21** |
+| The origin's copies | 3.7 to 4.2 | 5.4 to 5.5 |
+| CPU a publish, s: gigabit relay; leaf | 0.33; 0.17 | 0.58; 0.26 |
+| Memory, MiB: gigabit relay; leaf | 95 to 106; 65 to 68 | 140 to 157; 113 to 124 |
+
+In 0.7.0's first turn acknowledgements took 1.3 s, against 0.4 in its others. We don't know why.
 
 | Release day, p99 in s | Killed, `7ad798f1` | Killed | Frozen | Target |
 |---|---|---|---|---|
