@@ -83,7 +83,7 @@ On fewer cores, or with smaller files, that is more of the whole: the next secti
 
 ## Growth
 
-From here to the fleet, the rows ran side by side on one VM, each on its own cores, for 11.5 minutes. That was not enough for every third run. The build was `9d858a87`, and the seeds 8141 to 8143.
+The rows of this section and the next two ran side by side on one VM, each on its own cores, for 11.5 minutes. That was not enough for every third run. The build was `9d858a87`, and the seeds 8141 to 8143.
 
 Files average 100 bytes, and come as a tar stream. Each run had eight cores, and small changes are medians of 21.
 
@@ -140,7 +140,7 @@ The bytes are the same. A gzipped index is acknowledged a quarter of a second la
 The last two rows are served 0.2 to 0.3 s later, which was not traced.
 
 **An earlier run lost its patches.** On two busy cores, `634be6e4` sent about 8 MB for most `go`, `pigz` and `libdeflate` edits, where 0.7.0 sent a whole file once in about 30 edits. There a patch took as long to make as the file took to fetch, so the mirror gave up.
-Decoding was then made twice as fast, and patches are made on every core. The runs above came after that, but had four quiet cores. On two busy ones, before that change, a `new-names` edit also went whole.
+Decoding was then made twice as fast, and patches are made on every core. On two cores those three rows were then back to 55, 19 and 35 kB. A `new-names` edit had also gone whole on two busy cores, and was run again only on the four quiet ones above.
 
 ## Downloads
 
@@ -168,3 +168,35 @@ Whole sessions were timed by [`sessions.sh`](experiments/releases/sessions.sh). 
 | `unchanged` | 2,467 (4,551), 2,055 (5,013), 2,647 (4,864) | 2,161 (4,856), 2,507 (3,918) |
 | `catalog` | 242 (552), 229 (473), 293 (478) | 253 (468), 291 (370) |
 | `index` | 84 (204), 98 (180), 89 (184) | 76 (179), 85 (157) |
+
+## The fleet
+
+The Internet fleet's three variations ran side by side, on 10 or 11 cores each, with Reno. The standard fleet then had the whole VM. The first figure in each cell is from `cc2cbd97` on another VM, with 20 and 8 publishes.
+The three after it are from `1eacfe32`, with 15 and 5 publishes and seeds 8151 to 8153. No session failed in any.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| The Internet fleet: p50, s | 1.08; 1.11, 1.08, 1.08 | 1.05; 1.04, 1.02, 1.01 |
+| p99 | 1.50; 1.59, 1.55, 1.48 | 1.23; 1.25, 1.22, 1.18 |
+| p99 with `--loss 4` | 7.94; 2.36, 2.55, 2.19 | 1.69; 1.75, 1.66, 1.71 |
+| p99 with `--busy` | 2.54; 2.66, 1.68, 2.61 | 1.73; 1.56, 1.63, 1.69 |
+| The origin's copies | 3.1; 3.1, 3.1, 3.1 | **4.0; 4.0, 4.0, 4.0** |
+| Copies that a fast mirror receives | 1.04; 1.05, 1.04, 1.04 | **1.28; 1.26, 1.27, 1.26** |
+| CPU a publish, ms: gigabit relay | 240; 221, 223, 235 | **351; 332, 318, 309** |
+| Leaf | 115; 111, 104, 114 | **195; 187, 172, 178** |
+| Peak MiB: gigabit relay | 101; 87, 100, 92 | **190; 160, 151, 169** |
+| Origin node | 139; 130, 129, 125 | **240; 190, 194, 189** |
+| Packets that the lab delivered over 10 ms late, % | 3; 1, 2, 2 | 16; 15, 12, 13 |
+| The standard fleet of 600: p50, s | 2.07; 1.87, 1.94, 1.99 | **2.82; 3.32, 3.18, 3.35** |
+| p99 | 2.28; 2.05, 2.20, 2.14 | **4.05; 3.89, 3.88, 4.23** |
+| The origin's copies | 3.7; 3.4, 3.5, 3.4 | **5.3; 4.5, 5.5, 4.9** |
+| Its copies in the cold start | 7.6; 7.1, 7.7, 8.1 | 8.1; 7.9, 7.5, 5.0 |
+| CPU a publish, ms: gigabit relay | 218; 213, 221, 223 | **347; 401, 383, 394** |
+| Leaf | 97; 88, 94, 95 | **145; 160, 158, 156** |
+| Cores busy, on average | 16; 17, 16, 16 | 21; 26, 26, 25 |
+
+The push takes a fifth to two fifths off the tail on lossy paths, and costs half as much CPU and memory again, or more. The standard fleet is bound by CPU, so there it is 80% slower, which is far past the 15%.
+[A profile](pushed-mirror-cost.md) found nothing cheap to gain. We keep it since [600 real mirrors](where-the-time-goes.md) gain.
+
+The first version can't keep that schedule, so it had five publishes 8 s apart on the Internet fleet, in three runs side by side. Its p50 was 4.5, 6.6 and 5.7 s, and 10, 7 and 6 of the 85 pairs were still unserved when the runs ended,
+two of them at a limit of 90 s. The origin sent 20 copies. It was not run with more loss, with busy hosts or with 600 mirrors, where [it once took 85 s](baseline.md#the-fleet), nor for growth, edits or downloads.
