@@ -145,8 +145,10 @@ These runs had two to four cores of a machine whose load was 35 to over 120. No 
 | 9450 | `9fefc35b` | Storms, orders, on slow links | 632 | 1 | Passed, but landed no release |
 | 9451 | `9fefc35b` | Upgrade from 0.7.0, then landings, commits | 495 | 0 | The recorder, which gave 0.7.0's redirectors `--peer`. It now upgrades them first, as the changelog says. |
 | 9452, 9453 | `9fefc35b` | Landings with real reboots; recoveries, disks | 1,386 | 2 | Passed |
+| 9460 | `b72c00e4` | Landings, blackouts, commits, 40 ms | 469 | 1 | The recorder, which reverted the first release after its folders had gained fixes. The conflict was right. |
+| 9461 | `b72c00e4` | Upgrade from 0.7.0, then landings, 40 ms | 425 | 0 | Passed |
 
-Faults struck 31 releases. None of those runs showed a lost publish, a leak, wrong bytes, a mixed update or a step back.
+Faults struck 31 releases up to 9453. None of those runs showed a lost publish, a leak, wrong bytes, a mixed update or a step back.
 
 | Lab | Commit | Acknowledged | Result |
 |---|---|---|---|
@@ -157,7 +159,7 @@ Faults struck 31 releases. None of those runs showed a lost publish, a leak, wro
 
 ### The cases that couldn't set up
 
-Sixteen scripts for earlier faults had stopped running. Nine only needed dnf 5, Prometheus, xh or Wget2. [A patch](experiments/promises/cases-for-0.8.0.patch) adapts the other seven. Each of the sixteen is right on `634be6e4`, and shows its own fault on the release that had it.
+Sixteen scripts for earlier faults had stopped running. Nine only needed dnf 5, Prometheus, xh or Wget2. [A patch](experiments/promises/cases-for-0.8.0.patch) adapts the other seven. Another model read the edits, and found each as strict. Each of the sixteen is right on `634be6e4`, and shows its own fault on the release that had it.
 
 | Case | Edit | Fails on |
 |---|---|---|
@@ -167,6 +169,34 @@ Sixteen scripts for earlier faults had stopped running. Nine only needed dnf 5, 
 | taken-down-staged-index-cant-be-replaced | The list that its `Release` names is staged too | 0.6.0 |
 | upload-across-a-recovery-is-lost | `recover --watch=0`, since the watch would outlast the upload. It waits for any 300 kB at the leader, since chunks now come in any order. | 0.6.0 |
 | id-refused-after-20000, an eighth, which failed to set up only on a busy machine | Its client reads past `102 Processing`, as the API asks | 0.4.0 |
+
+### After the last fix
+
+The promises were checked on `b63efb00`, with three cores for each run. All passed.
+
+| Seed | Faults | Acknowledged | Reads |
+|---|---|---|---|
+| 9500 | Landings on ext4, with a recovery | 827 | 16,838 |
+| 9501 | Storms, commits, 40 ms | 655 | 10,488 |
+| 9502 | Two recoveries on XFS | 517 | 14,103 |
+| 9503 | Lasting | 955 | 21,076 |
+| 9504 | Mild, 40 ms, with the limits of 5 and 10 s | 506 | 14,497 |
+| 9505 | Plain, disks, power | 782 | 12,545 |
+| Lab 95060, 95061 | Random, with stages. A wait of 5.3 s was excused by 0.8 s of hiccups. | 219 | 155,466 |
+| Lab 95060, 95061 | Far uploads, with a longest wait of 4.8 s | 122 | 252,034 |
+| Lab 95060 | Upgrade from 0.7.0 | 159 | 166,072 |
+| Lab 95070 | Nine drills of the fourteen, with stages | 2,895 | 396,755 |
+
+All 563 cases ran on `b91bc044`, which has the same product code: 558 were right, 4 showed a fault, and 1 could not set up.
+
+| Case | Outcome |
+|---|---|
+| starved-fleet-floods-origin | **A fault:** the origin sent 11.9 copies, against a limit of 8. The runs above were loading the other cores. |
+| unpinned-mixes, rsyncd-beside-container-mixes, skipped-mirror-cant-give-unchanged-file | Faults, and known limits |
+| left-behind-nodes-still-acknowledge | Not set up: a node that it had frozen answered `recover` with a quorum, so something had woken it. That didn't recur in 60 tries of those steps, and the case was right when run again. |
+
+An earlier pass, on `900bd504` with four cores at a load of over 100, was stopped at 549 right. In it registrar-stalls-publishing waited 5.4 s, against 5; on calmer cores that was 0.6 and 1.0 s, and 0.5 on `634be6e4`.
+backup-fails-for-good-after-many-rotations ran out of time. In restore-orphans-volunteers-keys `recover` failed once, with its message lost, and not in 121 more runs. That was not traced.
 
 ## 0.6.0
 
