@@ -191,7 +191,7 @@ All 563 cases ran on `b91bc044`, which has the same product code: 558 were right
 
 | Case | Outcome |
 |---|---|
-| starved-fleet-floods-origin | **A fault:** the origin sent 11.9 copies, against a limit of 8. The runs above were loading the other cores. |
+| starved-fleet-floods-origin | **A fault:** the origin sent 11.9 copies, against a limit of 8. The runs above shared its cores, and the change took 75 s. Once more on idle cores it took 22 s and 4.2 copies, beside 4.5 for `634be6e4`. So the limit fails when mirrors are starved further than the case means. That is not fixed or traced. |
 | unpinned-mixes, rsyncd-beside-container-mixes, skipped-mirror-cant-give-unchanged-file | Faults, and known limits |
 | left-behind-nodes-still-acknowledge | Not set up: a node that it had frozen answered `recover` with a quorum, so something had woken it. That didn't recur in 60 tries of those steps, and the case was right when run again. |
 
