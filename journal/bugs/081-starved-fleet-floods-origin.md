@@ -100,3 +100,7 @@ failed, and none of 2,056 once `--mirror-nice 19` let the clients and the origin
 
 The wait for a skipped target is bounded, so it stays. To insist at once would add copies, and to skip at once could cost a slow mirror a day's target for one object.
 Nor does the bound rest on targets expiring: with 10 minutes of retention, 75 mirrors on four cores all finished, on 6.5 copies, and none of 4,960 sessions failed.
+
+**On 0.8.0** the case of 90 mirrors on one core failed once, with 11.9 copies against its limit of 8. Other fault runs were sharing its cores, and the change took 75 s. The cause wasn't traced.
+On idle cores it took 4.2 copies, and six builds from along the last changes to the push took 4.2 to 6.1, so none of those is to blame by itself. With 130 mirrors, in two runs each,
+0.8.0 took 5.0 and 6.7 copies, the push before those changes 9.3 twice, and 0.7.0 6.8 and 6.9.
