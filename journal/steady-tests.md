@@ -155,3 +155,9 @@ The first form of the stricter judge was itself wrong, and failed a drill. Once 
 
 `TestARerunThatQueuesBehindItsRevertDoesNotUndoIt` failed once in CI, at a load of 230: its three nodes started 13 and 20 s apart, and never heard each other in three minutes. It runs on the real clock, but was marked parallel.
 Under the race detector a process has one thread while any test simulates time, so its cluster shared that thread with every busy simulation. `testnet.Bubble` already forbids that, and no other test of the origin did it. It now runs apart, with the same steps and limits.
+
+## A limit that timed an election
+
+`TestAMirrorThatFallsSilentAfterAnsweringRestartedNodesCostsNothing` failed once in CI: publishing resumed after 2.97 s, against 2.5. Its log shows three rounds of votes, and a leader after 2.5 s. The limit included the election, whose length is random:
+in 240 runs it took 0.7 to 1.9 s, and about a sixth needed a second round. The test is about the wait for a mirror afterwards, so it now allows 0.5 s from when there is a healthy leader, where the old form allowed up to 1.8, and the promised 5 s in all.
+A second model accepted that, and named what is lost: the election, proofs and catch-up are no longer held to 2.5 s, and the publish no longer begins while there is no leader. In 224 runs the wait was 0.15 s, and with the early survey's answers ignored it was 2.2 s in all six.

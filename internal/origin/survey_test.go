@@ -145,9 +145,11 @@ func TestAMirrorThatFallsSilentAfterAnsweringRestartedNodesCostsNothing(t *testi
 		}
 		began := time.Now()
 		silentFrom.Store(new(began.Add(time.Second)))
+		c.Leader() // which takes one round of votes, or by chance several
+		elected := time.Now()
 		begin(t, c.Client(c.AdminKey))
-		if took := time.Since(began); took > 2500*time.Millisecond {
-			t.Errorf("publishing resumed after %v", took)
+		if took := time.Since(elected); took > 500*time.Millisecond || time.Since(began) > 5*time.Second {
+			t.Errorf("publishing resumed %v after the election, and %v after the start", took, time.Since(began))
 		}
 	})
 }
