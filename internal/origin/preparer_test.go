@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -297,4 +298,32 @@ func TestALandingSkipsOnlyWhatWasReadLatelyAndMirrorsHold(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBuildersGoOnAddingToAPreparedStage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		spreadRebuild(t, c, files{})
+		for _, n := range c.Nodes {
+			n.Delay(10 * time.Millisecond)
+		}
+		client, added := c.Client(c.AdminKey), files{}
+		var builders sync.WaitGroup
+		for builder := range 12 {
+			paths := []string{fmt.Sprint("a", builder), fmt.Sprint("b", builder), fmt.Sprint("c", builder)}
+			for _, path := range paths {
+				added[path] = path
+			}
+			builders.Go(func() {
+				for _, path := range paths {
+					began := time.Now()
+					if _, err := (change{Request: request{Stage: "s"}, Files: files{path: path}}).Send(t.Context(), client); err != nil || time.Since(began) > time.Second {
+						t.Errorf("adding %s took %v, and gave %v", path, time.Since(began), err)
+					}
+				}
+			})
+		}
+		builders.Wait()
+		wantFiles(t, c.Leader(), testrepo.Must(landStage(t, client, control.StageRevision{Name: "s"})).Version, added)
+	})
 }

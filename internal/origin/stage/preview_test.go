@@ -29,7 +29,7 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 		return o.Store.Put(stored)
 	}
 	changes := testrepo.Must(buildFile(func(w io.Writer) error {
-		return control.WriteChanges(w, listed([]manifest.Change{link("a/b/c/d", "staged"), link("kept", "first")}))
+		return control.WriteChanges(w, listed([]manifest.Change{link("a/b/c/d", "staged"), link("kept", "first"), link("replaced", "staged")}))
 	}, put))
 	var stage state.Stage
 	stage.StageTrees = testrepo.Must(o.Extend(ctx, stage, []Revision{{changes: changes}}, put))
@@ -37,11 +37,20 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 
 	var head commit.Head
 	var preview Preview
-	publish := func(c manifest.Change) {
+	publish := func(changes ...manifest.Change) {
 		head.Stamp++
-		next, err := manifest.Tree{Nodes: o.nodes(), Root: head.Tree}.Apply(ctx, listed([]manifest.Change{c}), manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put})
+		next, err := manifest.Tree{Nodes: o.nodes(), Root: head.Tree}.Apply(ctx, listed(changes), manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put})
 		head.Tree, puts = testrepo.Must(next, err).Root.Tree, 0
-		preview = testrepo.Must(o.Preview(ctx, stage, head, preview, put))
+		var held []object.Object // as the origin's writer holds them
+		preview = testrepo.Must(o.Preview(ctx, stage, head, preview, func(node object.Object) error {
+			held = append(held, node)
+			return nil
+		}))
+		for _, node := range held {
+			if err := put(node); err != nil {
+				t.Fatal(err)
+			}
+		}
 		if err := o.Store.Seal(ctx, preview.Root.Tree); err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +61,7 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 			t.Errorf("the preview has %q at %s", got.Target, path)
 		}
 	}
-	publish(link("kept", "first"))
+	publish(link("kept", "first"), link("replaced", "first"))
 	publish(link("fix", "fix"))
 	if puts != 1 {
 		t.Errorf("a version elsewhere made %d nodes again", puts)
@@ -65,6 +74,9 @@ func TestAPreviewIsCarriedToANewHeadUnlessTheStageNamesWhatChanged(t *testing.T)
 	stage.Tree = object.ID{} // so the preview can't be made again
 	publish(link("a/b/fix", "beside"))
 	publish(link("a/b/next", "beside"))
+	publish(link("index", "fixed"), link("replaced", "fixed"))
+	want("replaced", "staged")
+	want("index", "fixed")
 	want("a/b/fix", "beside")
 	want("a/b/c/d", "staged")
 }
