@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // The adminService answers the calls that need the admin's credential, a registrar's or an auditor's.
@@ -71,11 +70,6 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, need co
 func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrant); err != nil {
 		return control.None{}, err
-	}
-	if from.Role == credential.Publisher {
-		if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
-			return control.None{}, err
-		}
 	}
 	release, err := s.keyChanges.acquire(ctx, from.Identity)
 	if err != nil {

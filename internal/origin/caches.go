@@ -32,9 +32,6 @@ func (r *registrar) markKey(leader *leaderState, from control.Caller, grant cont
 	if grant.Cache == cache {
 		return nil
 	}
-	if err := view(r.replica, (*state.State).RequireVersion8); err != nil {
-		return err
-	}
 	if leader.register.Running(grant.Name, time.Now()) {
 		return fail.As(fail.ErrConflict, `a mirror and a cache can't both use the key of %q: stop the other, or run "slipway grant mirror" for a second key`, grant.Name)
 	}

@@ -31,9 +31,6 @@ func (s *publishService) openStage(ctx context.Context, from control.Caller, mar
 	if err := control.CheckStageName(mark.Name); err != nil {
 		return none, err
 	}
-	if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
-		return none, control.Decided{Err: err}
-	}
 	return none, s.gateway.propose(state.Command{By: from.Identity, OpenStage: &state.OpenName{Name: mark.Name, Close: mark.Close}}).Err
 }
 

@@ -130,9 +130,6 @@ func (s *adminService) setListing(ctx context.Context, from control.Caller, list
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
-	if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
-		return control.None{}, err
-	}
 	release, err := s.keyChanges.acquire(ctx, from.Identity)
 	if err != nil {
 		return control.None{}, err

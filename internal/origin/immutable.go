@@ -35,9 +35,6 @@ func (s *adminService) declareImmutable(ctx context.Context, from control.Caller
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return none, err
 	}
-	if err := view(s.replica, (*state.State).RequireVersion8); err != nil {
-		return none, control.Decided{Err: err}
-	}
 	defer s.activity.begin()()
 	defer s.activity.reportTo(from)()
 	return none, s.gateway.declare(ctx, from.Identity, patterns)

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/replication"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
 )
@@ -34,7 +33,7 @@ type changedPaths struct {
 // listFewPaths lists what a draft changes, unless that needs [draft.listManyPaths]. One that has only been carried
 // over to another head keeps its long list, which may then name a folder that the head has made meanwhile.
 func (d *draft) listFewPaths(ctx context.Context) error {
-	if !d.paths.list.IsZero() || d.paths.packed != nil || d.replica.clusterVersion() < state.Version8 {
+	if !d.paths.list.IsZero() || d.paths.packed != nil {
 		return nil
 	}
 	if d.result.IsOnlyRehearsed() && !d.rehearsal.list.IsZero() {

@@ -149,7 +149,7 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	defer a.replica.leases.Drop(archiving)
 	defer a.replica.leases.Use(archiving)()
 	tree, err := a.append(ctx, current, count, ids)
-	if record.IsDamage(err) && a.isDamaged(current.Tree) && a.replica.clusterVersion() >= state.Version8 {
+	if record.IsDamage(err) && a.isDamaged(current.Tree) {
 		a.replica.log.Warn("the audit log is damaged, and goes on in a new volume", "error", err)
 		current.Tree, archive.NewVolume = object.ID{}, true
 		tree, err = a.append(ctx, current, count, ids)

@@ -36,7 +36,7 @@ func (r *rehearsal) isOf(found state.Stage) bool {
 // isWorthRehearsing reports whether a stage is large. The caller keeps its tree.
 func (s *publishService) isWorthRehearsing(ctx context.Context, found state.Stage) bool {
 	size, err := s.stageObjects().ListSize(ctx, found)
-	return err == nil && size >= rehearsedFrom && s.replica.clusterVersion() >= state.Version8
+	return err == nil && size >= rehearsedFrom
 }
 
 // rehearse applies the request's stage to the head. If it can, it starts from the same version and

@@ -68,7 +68,7 @@ func (p *publication) undoneFolders() []control.Path {
 // takeDigest works out the digest of what the request asks for. That leaves out what a job may work out afresh when
 // it is run again: its base, its message, its files' times and what it expects their paths to hold.
 func (p *publication) takeDigest(ctx context.Context) error {
-	if p.digest != "" || p.replica.clusterVersion() < state.Version7 {
+	if p.digest != "" {
 		return nil
 	}
 	hash := sha256.New()

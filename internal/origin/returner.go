@@ -211,7 +211,7 @@ func (r *returner) consider(offer mirrorOffer) (done bool) {
 func (r *returner) wants(version uint64) bool {
 	return view(r.replica, func(s *state.State) bool {
 		keys := s.Chain().Latest()
-		return s.AtVersion8() && trust.Epoch(version) < keys.Epoch() && missed.MayBeWanted(trust.Epoch(version), keys, s.Checkpoint())
+		return trust.Epoch(version) < keys.Epoch() && missed.MayBeWanted(trust.Epoch(version), keys, s.Checkpoint())
 	})
 }
 

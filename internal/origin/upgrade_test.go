@@ -16,8 +16,8 @@ func TestTheClusterVersionWaitsForEveryMember(t *testing.T) {
 		want  state.ClusterVersion
 	}{
 		"upgraded":           {on(state.NewestVersion), state.NewestVersion},
-		"silent":             {memberAnswer{}, state.Version7},
-		"on release 0.7.0":   {on(state.Version7), state.Version7},
+		"silent":             {memberAnswer{}, state.Version8},
+		"on release 0.8.0":   {on(state.Version8), state.Version8},
 		"on a later release": {on(state.NewestVersion + 1), state.NewestVersion},
 	} {
 		if got := commonVersion([]memberAnswer{on(state.NewestVersion), c.other}); got != c.want {

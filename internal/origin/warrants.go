@@ -17,9 +17,6 @@ func (s *adminService) countersign(ctx context.Context, from control.Caller, war
 	if len(warrants) > control.MaxWarrants {
 		return none, fail.As(fail.ErrUsage, "send at most %d warrants at a time", control.MaxWarrants)
 	}
-	if s.replica.clusterVersion() < state.Version8 {
-		return none, nil
-	}
 	release, err := s.keyChanges.acquire(ctx, from.Identity)
 	if err != nil {
 		return none, err

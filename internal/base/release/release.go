@@ -3,4 +3,4 @@ package release
 
 // Version is in the source, not taken from a git tag, so that a build from a
 // shallow clone or an archive says it too. It matches the top of CHANGELOG.md.
-const Version = "0.8.0"
+const Version = "0.9.0"

@@ -23,10 +23,12 @@ const (
 	Version7 ClusterVersion = 5
 	// Version8 is release 0.8.0's.
 	Version8 ClusterVersion = 6
+	// Version9 is release 0.9.0's.
+	Version9 ClusterVersion = 7
 	// OldestVersion is the lowest at which a leader serves. Earlier ones are only replayed.
-	OldestVersion = Version7
+	OldestVersion = Version8
 	// NewestVersion is this release's.
-	NewestVersion = Version8
+	NewestVersion = Version9
 )
 
 // AtVersion7 gates all that release 0.7.0 changes in the effect of a command. Every node signs the checkpoints,
@@ -36,12 +38,20 @@ func (s *State) AtVersion7() bool { return s.ClusterVersion() >= Version7 }
 // AtVersion8 is the same gate for release 0.8.0.
 func (s *State) AtVersion8() bool { return s.ClusterVersion() >= Version8 }
 
-// RequireVersion8 refuses what a member may not be able to follow.
-func (s *State) RequireVersion8() error {
-	if s.AtVersion8() {
+// AtVersion9 is the same gate for release 0.9.0.
+func (s *State) AtVersion9() bool { return s.ClusterVersion() >= Version9 }
+
+// RequireVersion9 refuses what a member may not be able to follow.
+func (s *State) RequireVersion9() error { return s.require(Version9, "0.9.0") }
+
+// RequireVersion8 is the same for the entries that release 0.8.0 left.
+func (s *State) RequireVersion8() error { return s.require(Version8, "0.8.0") }
+
+func (s *State) require(version ClusterVersion, release string) error {
+	if s.ClusterVersion() >= version {
 		return nil
 	}
-	return fail.As(fail.ErrUnavailable, "this needs release 0.8.0 on every origin node: start every member on it, or remove the others")
+	return fail.As(fail.ErrUnavailable, "this needs release %s on every origin node: start every member on it, or remove the others", release)
 }
 
 // ClusterVersion returns what every member can follow. It never falls.
