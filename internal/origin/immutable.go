@@ -66,7 +66,7 @@ func (g *gateway) declare(ctx context.Context, by credential.Identity, patterns 
 	}
 }
 
-// begin checks the patterns, and reviews the record.
+// begin checks the patterns, and reviews the past.
 func (d *declaration) begin(ctx context.Context, patterns []string) error {
 	paths := view(d.replica, (*state.State).Checkpoint).Paths()
 	d.patterns = slices.DeleteFunc(patterns, func(pattern string) bool {
@@ -84,23 +84,36 @@ func (d *declaration) begin(ctx context.Context, patterns []string) error {
 		return err
 	}
 	d.added, d.review = added, writeonce.NewReview(added, settled, paths)
-	current := d.replica.record()
-	release, err := d.replica.recordRefs.Keep(current.Tree)
-	defer release()
+	logged, err := d.reviewLog(ctx)
 	if err == nil {
-		_, err = record.EachPath(ctx, d.replica.store, current, d.review.Recorded) // what it has lost isn't known
+		err = d.reviewVersions(ctx, logged)
 	}
-	if errors.Is(err, fail.ErrCorrupt) {
-		return awaitRepair(err)
+	if err == nil {
+		err = d.review.EndLog(ctx)
 	}
 	return err
 }
 
-// command reviews the versions that have come since the last call, and returns the command for the newest.
-func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) {
+// reviewLog reviews the audit log, as far as that isn't lost. It returns a version up to which the log goes.
+func (d *declaration) reviewLog(ctx context.Context) (through uint64, _ error) {
+	through = d.replica.head().Version
+	current := d.replica.record()
+	release, err := d.replica.recordRefs.Keep(current.Tree)
+	defer release()
+	if err == nil {
+		err = record.EachChange(ctx, d.replica.store, current, through, d.review.Logged)
+	}
+	if errors.Is(err, fail.ErrCorrupt) {
+		err = awaitRepair(err)
+	}
+	return through, err
+}
+
+// reviewVersions reviews the retained versions that have come since the last call, up to one.
+func (d *declaration) reviewVersions(ctx context.Context, through uint64) error {
 	nodes := commit.Retained(d.replica.store.Nodes())
 	for _, root := range view(d.replica, (*state.State).Roots) {
-		if root.Version <= d.reviewed.Version {
+		if root.Version <= d.reviewed.Version || root.Version > through {
 			continue
 		}
 		_, release, err := d.replica.store.Acquire(root.Version)
@@ -108,13 +121,21 @@ func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) 
 			continue
 		}
 		if err != nil {
-			return nil, awaitRepair(err)
+			return awaitRepair(err)
 		}
 		d.releases = append(d.releases, release)
 		if err := d.review.Retained(ctx, nodes, root.Tree); err != nil {
-			return nil, err
+			return err
 		}
 		d.reviewed = root
+	}
+	return nil
+}
+
+// command reviews the newest versions, and returns the command for the head.
+func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) {
+	if err := d.reviewVersions(ctx, math.MaxUint64); err != nil {
+		return nil, err
 	}
 	if err := d.spareIndexes(ctx); err != nil {
 		return nil, err

@@ -93,7 +93,7 @@ func formatOfName(base string) Format {
 
 // ArchiveRoot returns the folder that holds the "dists" above a file, if there is one. The top folder is ".".
 func ArchiveRoot(name string) (root string, inDists bool) {
-	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+	for dir := path.Dir(name); dir != "." && dir != "/"; dir = path.Dir(dir) {
 		if path.Base(dir) == "dists" {
 			return path.Dir(dir), true
 		}

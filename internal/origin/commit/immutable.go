@@ -38,15 +38,15 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 			if err == nil {
 				err = ledger.Add(ctx, t.before, c)
 			}
-			if rewrite, ok := errors.AsType[*writeonce.RewriteError](err); ok {
-				return refuseRewrite(rewrite)
-			}
 			if err != nil {
-				return err
+				return refuseRewrite(err)
 			}
 			if isLeaf(c.New) && patterns.Binds(c.Path) {
 				added = append(added, checkpoint.Tombstone{Path: checkpoint.HashPath(c.Path), Sum: c.New.Sum})
 			}
+		}
+		if err := ledger.CheckLinks(ctx, t.after); err != nil {
+			return refuseRewrite(err)
 		}
 		t.result.Tombstones = ledger.Tombstones(t.Paths.Size(), t.result.Stamp)
 		return nil
@@ -70,7 +70,7 @@ func (t *transaction) onlyRehearsedAreBound(ctx context.Context, patterns writeo
 	}
 	for c, err := range manifest.Diff(ctx, t.nodes, t.withStaged.Root, t.after.Root) {
 		isLink := c.Old.Kind == manifest.Symlink || c.New.Kind == manifest.Symlink
-		if err != nil || isLink || patterns.Binds(c.Path) {
+		if err != nil || isLink || c.Old.Kind == manifest.Dir || patterns.Binds(c.Path) {
 			return false, err
 		}
 	}
@@ -85,7 +85,16 @@ func (t *transaction) published(ctx context.Context, c manifest.Change) (manifes
 	return manifest.Tree{Nodes: t.nodes, Root: t.Published}.Find(ctx, c.Path)
 }
 
-func refuseRewrite(e *writeonce.RewriteError) error {
+// refuseRewrite explains a [writeonce.RewriteError], and passes any other on.
+func refuseRewrite(err error) error {
+	e, ok := errors.AsType[*writeonce.RewriteError](err)
+	if !ok {
+		return err
+	}
+	if e.Through != "" {
+		return refuse(fail.ErrUsage, "nothing was published: %q is immutable, and the symlink %q would lead it to other bytes; "+
+			"give the symlink another name (slipway immutable lists the patterns)", e.Path, e.Through)
+	}
 	instead := "other bytes"
 	if e.Symlink {
 		instead = "a symlink"

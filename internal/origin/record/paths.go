@@ -33,6 +33,38 @@ func EachPath(ctx context.Context, s *store.Store, record state.Record, visit fu
 	return complete, nil
 }
 
+// manyPaths is more than any act has that makes no version.
+const manyPaths = 1 << 16
+
+// EachChange visits a path once for each version, up to through, that is known to have changed it.
+func EachChange(ctx context.Context, s *store.Store, record state.Record, through uint64, visit func(path string)) error {
+	var held []control.Path // an act's paths come before it
+	flush := func() {
+		for _, path := range held {
+			visit(string(path))
+		}
+	}
+	for l, err := range readLines(func(w io.Writer) error { return WriteAll(ctx, w, s, record) }) {
+		switch {
+		case err != nil:
+			return err
+		case l.act == nil && len(held) < manyPaths:
+			held = append(held, l.path)
+		case l.act == nil:
+			flush()
+			held = append(held[:0], l.path)
+		case l.act.Version > through:
+			return nil
+		default:
+			if l.act.Version > 0 {
+				flush()
+			}
+			held = held[:0]
+		}
+	}
+	return nil
+}
+
 // WriteAll writes the whole record as one segment.
 func WriteAll(ctx context.Context, w io.Writer, s *store.Store, record state.Record) error {
 	for number := range record.Segments + 1 {

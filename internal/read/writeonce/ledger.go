@@ -2,30 +2,18 @@ package writeonce
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
-)
-
-const (
-	// A checkpoint takes tombstones of files until it is filesSize large, and doubts about single paths until doubtsSize.
-	// After that there is one doubt about the whole tree. So no deletion is refused for want of room.
-	filesSize  = checkpoint.MaxSize / 4
-	doubtsSize = checkpoint.MaxSize * 5 / 16
-	// maxAtOnce keeps one version's tombstones, at 160 bytes of JSON each, well within a log entry.
-	maxAtOnce = 10_000
 )
 
 // A RewriteError is a change that gives a write-once path other bytes.
 type RewriteError struct {
 	Path    string
-	Symlink bool // a symlink takes the file's place
+	Symlink bool   // a symlink takes the file's place
+	Through string // a symlink above it that leads to the other bytes, if any
 }
 
 func (e *RewriteError) Error() string {
@@ -40,13 +28,17 @@ type Ledger struct {
 	patterns Patterns
 	past     Tombstones
 	deleted  map[string]object.ID
-	// doubted are the paths at and beneath which no later file is known to be the first.
-	doubted map[string]bool
+	// doubted are the paths at and beneath which no file is known to be the first, each with the oldest stamp that is there.
+	doubted doubts
+	// suspects are doubted if there is room.
+	suspects []string
+	folders  []string // those that are deleted, without the ones in them
+	links    []string // the new symlinks
 }
 
 // NewLedger returns a ledger with no changes.
 func NewLedger(patterns Patterns, past Tombstones) *Ledger {
-	return &Ledger{patterns: patterns, past: past, deleted: map[string]object.ID{}, doubted: map[string]bool{}}
+	return &Ledger{patterns: patterns, past: past, deleted: map[string]object.ID{}, doubted: doubts{}}
 }
 
 // Add takes in a change to a tree. It fails with a [RewriteError], or if the tree can't be read.
@@ -57,6 +49,7 @@ func (l *Ledger) Add(ctx context.Context, before manifest.Tree, c manifest.Chang
 			return err
 		}
 	}
+	l.noteShape(c)
 	if !matches {
 		return nil
 	}
@@ -67,11 +60,23 @@ func (l *Ledger) Add(ctx context.Context, before manifest.Tree, c manifest.Chang
 	switch {
 	case !wasFile:
 	case c.New.Kind == manifest.Symlink, c.New.Kind == manifest.File && c.New.Sum != sum:
-		return &RewriteError{c.Path, c.New.Kind == manifest.Symlink}
+		return &RewriteError{Path: c.Path, Symlink: c.New.Kind == manifest.Symlink}
 	case c.New.Kind != manifest.File:
 		l.deleted[c.Path] = sum
 	}
 	return nil
+}
+
+func (l *Ledger) noteShape(c manifest.Change) {
+	if _, doubted := l.doubted[c.Path]; doubted && c.New.Kind != manifest.Absent {
+		l.doubted.add(c.Path, c.New.Stamp)
+	}
+	if c.New.Kind == manifest.Symlink {
+		l.links = append(l.links, c.Path)
+	}
+	if last := len(l.folders) - 1; c.Old.Kind == manifest.Dir && (last < 0 || !manifest.Within(c.Path, l.folders[last])) {
+		l.folders = append(l.folders, c.Path)
+	}
 }
 
 // AddLost takes in the changes of a version that a recovery has lost. Its files count as deleted.
@@ -89,12 +94,12 @@ func (l *Ledger) AddLost(changes iter.Seq2[manifest.Change, error]) error {
 
 // addSymlink notes a symlink through which a path that matches may have been read.
 func (l *Ledger) addSymlink(ctx context.Context, before manifest.Tree, path string, matches bool) error {
-	_, target, err := before.Resolve(ctx, path)
-	if _, dangles := errors.AsType[*manifest.NoPathError](err); err != nil && !dangles {
+	_, target, err := resolve(ctx, before, path)
+	if err != nil {
 		return err
 	}
 	if matches || target.Kind != manifest.File {
-		l.doubted[path] = true
+		l.doubted.add(path, never)
 	}
 	return nil
 }
@@ -104,61 +109,4 @@ func (l *Ledger) tombstone(path string) (object.ID, bool) {
 		return sum, true
 	}
 	return l.past.Tombstone(path)
-}
-
-// Tombstones returns what a checkpoint of some size must gain, given the stamp that later files will have at least.
-// If the deleted files don't fit, it has doubts about their folders instead, or about the folders above those.
-func (l *Ledger) Tombstones(size uint64, stamp int64) (all []checkpoint.Tombstone) {
-	doubts := map[string]int64{}
-	for path := range l.doubted {
-		doubts[path] = 0
-	}
-	exact := fits(len(l.deleted), size, filesSize)
-	for _, path := range slices.Sorted(maps.Keys(l.deleted)) {
-		if sum, known := l.past.Tombstone(path); known {
-			if sum != l.deleted[path] { // the name was used again before a lost version came back
-				doubts[path] = 0
-			}
-			continue
-		}
-		if exact {
-			all = append(all, checkpoint.Tombstone{Path: checkpoint.HashPath(path), Sum: l.deleted[path]})
-		} else {
-			lower(doubts, manifest.Parent(path), stamp)
-		}
-	}
-	for {
-		maps.DeleteFunc(doubts, func(path string, since int64) bool {
-			known, found := doubtAt(l.past, path)
-			return found && known <= since
-		})
-		_, top := doubts[""]
-		if fits(len(doubts), size, doubtsSize) || top && len(doubts) == 1 {
-			break
-		}
-		doubts = widen(doubts, stamp)
-	}
-	for _, path := range slices.Sorted(maps.Keys(doubts)) {
-		all = append(all, doubt(path, doubts[path]))
-	}
-	return all
-}
-
-func fits(count int, size, limit uint64) bool {
-	return count == 0 || count <= maxAtOnce && size+uint64(count)*checkpoint.PathRecordSize <= limit
-}
-
-func lower(doubts map[string]int64, path string, since int64) {
-	if known, found := doubts[path]; !found || since < known {
-		doubts[path] = since
-	}
-}
-
-// widen moves each doubt up a folder, where it spares the files that are there already.
-func widen(doubts map[string]int64, stamp int64) map[string]int64 {
-	wider := map[string]int64{}
-	for path := range doubts {
-		wider[manifest.Parent(path)] = stamp
-	}
-	return wider
 }

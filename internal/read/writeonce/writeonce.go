@@ -3,6 +3,7 @@
 // An admin declares patterns. When a file that matches is deleted, the checkpoint gets a tombstone with its hash, and
 // the path may only ever hold that file again. A tombstone can also be a doubt: a time from which new files at or
 // beneath a path may have had other bytes. A symlink leaves one, and so do deletions for which there is no more room.
+// A deleted folder leaves a mark, so that a symlink which takes its name is checked against the tombstones beneath it.
 package writeonce
 
 import (

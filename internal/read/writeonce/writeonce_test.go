@@ -1,6 +1,7 @@
 package writeonce
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,6 +36,9 @@ func (a *archive) publish(files testrepo.Files) error {
 		if err := ledger.Add(a.t.Context(), before, testrepo.Must(c, err)); err != nil {
 			return err
 		}
+	}
+	if err := ledger.CheckLinks(a.t.Context(), a.Tree(a.Head)); err != nil {
+		return err
 	}
 	a.past = a.past.With(ledger.Tombstones(a.size, a.Head.Stamp), nil)
 	return nil
@@ -96,17 +100,85 @@ func TestAReviewFindsChangesThatOnlyTheRecordHas(t *testing.T) {
 		review := NewReview(isos, Patterns{}, a.past)
 		for path, changes := range map[string]int{"once.iso": 1, "twice.iso": 2, "reverted.iso": 3, "restored.iso": 3, "deleted.iso": 2} {
 			for range changes {
-				review.Recorded(path)
+				review.Logged(path)
 			}
 		}
 		for _, next := range []testrepo.Files{nil, {"restored.iso": testrepo.Deleted}, {"restored.iso": "s"}} {
 			tree := a.Tree(a.Publish(next))
 			testrepo.Must(0, review.Retained(a.t.Context(), tree.Nodes, tree.Root))
 		}
+		testrepo.Must(0, review.EndLog(a.t.Context()))
 		if got := testrepo.Must(review.Rewritten(a.t.Context())); !slices.Equal(got, []string{"twice.iso"}) {
 			t.Errorf("it finds %q", got)
 		}
 		a.past = a.past.With(review.Tombstones(0, a.Head.Stamp+1), nil)
 		a.wantHolding(map[string]bool{"once.iso": true, "restored.iso": true, "reverted.iso": false})
 	})
+}
+
+// declare reviews an archive whose only retained version is its head, given how often the audit log has each path.
+func (a *archive) declare(logged map[string]int) {
+	review := NewReview(isos, Patterns{}, a.past)
+	for path, changes := range logged {
+		for range changes {
+			review.Logged(path)
+		}
+	}
+	head := a.Tree(a.Head)
+	testrepo.Must(0, review.Retained(a.t.Context(), head.Nodes, head.Root))
+	testrepo.Must(0, review.EndLog(a.t.Context()))
+	if rewritten := testrepo.Must(review.Rewritten(a.t.Context())); len(rewritten) > 0 {
+		a.t.Fatalf("it refuses %q", rewritten)
+	}
+	a.past = a.past.With(review.Tombstones(a.size, a.Head.Stamp+1), nil)
+}
+
+func TestNoNameWhosePastHasExpiredIsWriteOnce(t *testing.T) {
+	simulate(t, testrepo.Files{"current/net.iso": "2", "43/a.iso": "a"}, func(a *archive) {
+		a.declare(map[string]int{"current": 2, "current/net.iso": 1, "43": 1, "43/a.iso": 1, "43/deleted.iso": 2, "latest": 2})
+		testrepo.Must(0, a.publish(testrepo.Files{"43/deleted.iso": "2", "43/new.iso": "n", "latest/net.iso": "2"}))
+		a.wantHolding(map[string]bool{"current/net.iso": false, "43/deleted.iso": false, "latest/net.iso": false, "43/a.iso": true, "43/new.iso": true})
+	})
+}
+
+func TestTooManyDoubtsStillCoverTheFilesThatAreThere(t *testing.T) {
+	for size, sound := range map[uint64]bool{0: true, doubtsSize: false} {
+		simulate(t, testrepo.Files{"pool/reverted.iso": "r", "pool/sound.iso": "s", "current/net.iso": "2"}, func(a *archive) {
+			logged := map[string]int{"pool/reverted.iso": 3, "pool/sound.iso": 1, "current": 2}
+			for i := range 2 * maxAtOnce {
+				logged[fmt.Sprintf("pool/%d.iso", i)] = 2
+			}
+			a.size = size
+			a.declare(logged)
+			testrepo.Must(0, a.publish(testrepo.Files{"pool/7.iso": "again"}))
+			a.wantHolding(map[string]bool{"pool/reverted.iso": false, "current/net.iso": false, "pool/7.iso": false, "pool/sound.iso": sound})
+		})
+	}
+}
+
+func TestASymlinkInAFoldersPlaceLeadsNoPathToOtherBytes(t *testing.T) {
+	const gone = testrepo.Deleted
+	for name, c := range map[string]struct {
+		versions []testrepo.Files
+		refused  bool // the last
+	}{
+		"at once":            {[]testrepo.Files{{"43": "-> 44"}}, true},
+		"later":              {[]testrepo.Files{{"43": gone}, {"43": "-> 44"}}, true},
+		"after the file":     {[]testrepo.Files{{"43/x/net.iso": gone}, {"43": "-> 44"}}, true},
+		"further down":       {[]testrepo.Files{{"43": gone}, {"43/x": "-> ../44/x"}}, true},
+		"repointed":          {[]testrepo.Files{{"43": "-> same"}, {"43": "-> 44"}}, true},
+		"filled afterwards":  {[]testrepo.Files{{"43": "-> empty"}, {"empty/x/net.iso": "2"}}, true},
+		"to the same bytes":  {[]testrepo.Files{{"43": "-> same"}}, false},
+		"to other names":     {[]testrepo.Files{{"43": "-> empty"}, {"empty/x/respin.iso": "2"}}, false},
+		"under another name": {[]testrepo.Files{{"43": gone}, {"current": "-> 44"}}, false},
+	} {
+		simulate(t, testrepo.Files{"43/x/net.iso": "1", "43/x/README": "", "44/x/net.iso": "2", "same/x/net.iso": "1", "empty/README": ""}, func(a *archive) {
+			for i, files := range c.versions {
+				err := a.publish(files)
+				if _, refused := errors.AsType[*RewriteError](err); refused != (c.refused && i == len(c.versions)-1) || !refused && err != nil {
+					t.Errorf("%s: version %d gives %v", name, i+1, err)
+				}
+			}
+		})
+	}
 }
