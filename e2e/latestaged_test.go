@@ -32,6 +32,8 @@ func TestALateTakedownOfAStagedFileIsRecordedUnderItsPath(t *testing.T) {
 			if out := d.sh("slipway log --all --path pool/evil"); !strings.Contains(out, "takedown") {
 				t.Errorf("the record of its path is %s", out)
 			}
+			d.sh("slipway takedown --confirm 1")
+			d.awaitOutput(`is in force: "late"`, "slipway takedown")
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/admin"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 func init() { register(newTakedownCommand) }
@@ -25,10 +26,10 @@ not reached: CDNs, backups until their next run, and tars of dropped versions ou
 
 func newTakedownCommand() *cobra.Command {
 	var request control.Takedown
-	var lift uint64
+	var lift, confirm uint64
 	var version, stage string
 	cmd := &cobra.Command{
-		Use:   "takedown [PATH --reason TEXT | --lift ID]",
+		Use:   "takedown [PATH --reason TEXT | --lift ID | --confirm ID]",
 		Short: "Withdraw a file's bytes from every version and server",
 		Long: `Withdraw the bytes that PATH has, under every name and from every version.
 Servers erase them and answer 451 with the reason, and publishing them again is
@@ -44,9 +45,10 @@ With no arguments it lists the orders, and who has complied.`,
 	cmd.Flags().StringVar(&version, "version", "", "look PATH up in version `N` (default: the newest)")
 	cmd.Flags().Uint64Var(&lift, "lift", 0, "end the takedown with this `ID`")
 	cmd.Flags().StringVar(&stage, "stage", "", "look PATH up in this `stage`, given as NAME or NAME@REVISION")
-	refuseRepeats(cmd, "lift")
-	cmd.MarkFlagsMutuallyExclusive("lift", "reason")
-	cmd.MarkFlagsMutuallyExclusive("lift", "version", "stage")
+	cmd.Flags().Uint64Var(&confirm, "confirm", 0, "sign the takedown with this `ID` with the admin's key, so that no recovery can undo it")
+	refuseRepeats(cmd, "lift", "confirm")
+	cmd.MarkFlagsMutuallyExclusive("lift", "confirm", "reason")
+	cmd.MarkFlagsMutuallyExclusive("lift", "confirm", "version", "stage")
 	cmd.RunE = asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 		hasPath := len(args) == 1
 		switch {
@@ -63,7 +65,17 @@ With no arguments it lists the orders, and who has complied.`,
 				return err
 			}
 			request.Path = control.Path(args[0])
-			return runTakedown(cmd, a, request)
+			dir, _ := session.StateDir(stateDir()) // a user with no home has none
+			return a.RunTakedown(cmd.Context(), dir, request, func(order trust.Order) error { return reportTakedown(cmd, a, order) })
+		case cmd.Flags().Changed("confirm"):
+			if confirm == 0 {
+				return fail.As(fail.ErrUsage, "takedowns are numbered from 1")
+			}
+			order, err := a.TakeDown(cmd.Context(), control.Takedown{Confirm: confirm})
+			if err != nil {
+				return err
+			}
+			return reportTakedown(cmd, a, order)
 		case cmd.Flags().Changed("lift"):
 			if err := a.Lift(cmd.Context(), lift); err != nil {
 				return err
@@ -96,11 +108,7 @@ func takedownVersion(cmd *cobra.Command, text string) (uint64, error) {
 	return version, nil
 }
 
-func runTakedown(cmd *cobra.Command, a *admin.Admin, request control.Takedown) error {
-	order, err := a.TakeDown(cmd.Context(), request)
-	if err != nil {
-		return err
-	}
+func reportTakedown(cmd *cobra.Command, a *admin.Admin, order trust.Order) error {
 	report, err := a.Compliance(cmd.Context(), complianceWait)
 	if err != nil {
 		return fmt.Errorf("takedown %d is in force, but there is no report on it: %w", order.ID, err)
@@ -146,7 +154,7 @@ func describeOrder(order trust.Order, report control.Compliance) string {
 	case order.Lifted:
 		standing = "lifted"
 	case slices.Contains(report.Unconfirmed, order.ID):
-		standing = `in force, but not erased: only a retired key signed it, so take its path down again (see "slipway log --all"), or lift it`
+		standing = fmt.Sprintf(`in force, but not erased: only a retired key signed it, so run "slipway takedown --confirm %d", or lift it`, order.ID)
 	case slices.Contains(report.Contained, order.ID):
 		standing = "in force, but not erased: another file contains all of it, and it goes when that does"
 	}

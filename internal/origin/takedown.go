@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -12,16 +11,13 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
-	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filefinder"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/store"
 )
 
 // takeDown draws up an order and commits it.
@@ -29,12 +25,18 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return trust.Order{}, err
 	}
+	defer s.activity.reportTo(from)()
+	defer s.activity.begin()()
+	if request.Confirm != 0 {
+		return s.confirmOrder(ctx, from.Identity, request.Confirm)
+	}
 	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > trust.MaxReason {
 		return trust.Order{}, fail.As(fail.ErrUsage, "the reason must have 1 to %d bytes", trust.MaxReason)
 	}
-	defer s.activity.reportTo(from)()
-	defer s.activity.begin()()
 	path, file, err := s.findNamed(ctx, request)
+	if err == nil && request.Newest {
+		err = s.refuseMended(ctx, request, file)
+	}
 	if err != nil {
 		return trust.Order{}, err
 	}
@@ -51,6 +53,27 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 		return trust.Order{}, err
 	}
 	order, _ := s.replica.takedowns().Latest(file.Sum)
+	return order, nil
+}
+
+// confirmOrder gives again, on the admin's word, an order that rests only on a retired key's. It returns any other as it is.
+func (s *adminService) confirmOrder(ctx context.Context, by credential.Identity, id uint64) (trust.Order, error) {
+	orders := s.replica.takedowns()
+	if id > uint64(len(orders.Orders)) {
+		return trust.Order{}, fail.As(fail.ErrNotFound, "there is no takedown %d", id)
+	}
+	order, _ := orders.Latest(orders.Orders[id-1].File) // which has replaced it, if the call is being repeated
+	if order.Lifted {
+		return trust.Order{}, fail.As(fail.ErrConflict, "takedown %d has been lifted", id)
+	}
+	if !order.Unconfirmed() {
+		return order, nil
+	}
+	again := state.Takedown{Order: trust.Order{File: order.File, Reason: order.Reason}, Replaces: order.ID}
+	if err := s.gateway.giveOrder(ctx, by, again); err != nil {
+		return trust.Order{}, err
+	}
+	order, _ = s.replica.takedowns().Latest(order.File)
 	return order, nil
 }
 
@@ -110,42 +133,6 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 func (g *gateway) keepOrdersComplete(ctx context.Context) {
 	warn := warnOnce(g.replica.log, "can't bring the takedown orders up to date")
 	delay.Every(ctx, time.Minute, func() { warn(ctx, errors.Join(g.replaceEmptyOrders(ctx), g.restoreRepublished(ctx))) })
-}
-
-func (s *adminService) findNamed(ctx context.Context, request control.Takedown) (path string, file manifest.Entry, err error) {
-	path = string(request.Path)
-	if request.Stage.Name == "" {
-		return s.findFile(ctx, path, request.Version)
-	}
-	file, err = s.publishes.findStagedFile(ctx, request.Stage, path)
-	return path, file, err
-}
-
-// findFile returns the file that a path leads to in a version, or in the newest, and its real path.
-func (s *adminService) findFile(ctx context.Context, path string, version uint64) (resolved string, file manifest.Entry, err error) {
-	head := s.replica.head().Version
-	version = cmp.Or(version, head)
-	if version == 0 || version > head {
-		return "", file, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head)
-	}
-	root, release, err := s.replica.store.Acquire(version)
-	if _, retained := s.replica.root(version); retained && errors.Is(err, store.ErrNotHeld) {
-		err = &control.RetryError{Reason: fmt.Sprint("the leader is still storing version ", version)}
-	}
-	if err != nil {
-		return "", file, err
-	}
-	defer release()
-	resolved, file, err = manifest.Tree{Nodes: commit.Retained(s.replica.store.Nodes()), Root: root.Tree}.Resolve(ctx, path)
-	switch {
-	case err != nil:
-		err = fmt.Errorf("version %d: %w", version, err)
-	case file.Kind != manifest.File:
-		err = fail.As(fail.ErrUsage, "%q is a folder: take its files down one at a time", path)
-	case file.Size == 0:
-		err = fail.As(fail.ErrUsage, "%q is empty, so it has no bytes to withdraw: publish its deletion", path)
-	}
-	return resolved, file, err
 }
 
 // readTakedowns reports the orders, and who has complied with them.

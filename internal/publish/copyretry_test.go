@@ -64,3 +64,22 @@ func TestAnInterruptedBuildersIDIsKnownAfterARevert(t *testing.T) {
 		t.Errorf("the rerun got %v, and was taken for a repeat: %v", err, outcome.Repeated)
 	}
 }
+
+func TestAnInterruptedCopyFromABaseStandsThoughItsSourceHasChanged(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	w := control.NewCopyWriter()
+	check(t, w.Add(control.Copy{Source: "b", Dest: "e"}))
+	list, err := w.Finish()
+	check(t, err)
+	copying := func(p *Publisher) {
+		p.Copies, p.Request.Base, p.Request.Overwrite = &control.Copies{List: list}, 1, true
+	}
+	u.mustTar("b/x=1")
+	_, err = u.tar(makeTar(t), copying, failing(loseReply))
+	wantUnknown(t, err)
+	u.mustTar("b/y=2")
+	if outcome, err := u.tar(makeTar(t), copying); err != nil || outcome.Version != 2 {
+		t.Errorf("got version %d and %v, want the first run's", outcome.Version, err)
+	}
+}

@@ -74,7 +74,7 @@ func (p *Publisher) headHas(ctx context.Context, d *draft, from control.StageRev
 	}
 	var intent *control.Intent
 	if d.dependsOnExclusions() || p.Copies != nil {
-		intent = d.request.Intent
+		intent = withSourcesAt(d.request.Intent, d.request.Base)
 	}
 	outcome, err := p.Origin.Publish(ctx, control.Request{
 		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent, Stage: d.request.Stage, FromStage: from,
@@ -84,6 +84,22 @@ func (p *Publisher) headHas(ctx context.Context, d *draft, from control.StageRev
 		return true, nil
 	}
 	return outcome.Added+outcome.Changed+outcome.Deleted == 0, err
+}
+
+// withSourcesAt returns an intent whose copies come from the request's base, for a dry run that has none. A move's
+// source is in no version after its own, so those are left to the head.
+func withSourcesAt(intent *control.Intent, base uint64) *control.Intent {
+	if intent.Copies == nil || intent.Copies.Version != 0 {
+		return intent
+	}
+	for c, err := range intent.Copies.All() {
+		if c.Move || err != nil {
+			return intent
+		}
+	}
+	pinned, copies := *intent, *intent.Copies
+	copies.Version, pinned.Copies = base, &copies
+	return &pinned
 }
 
 // revertStands reports whether the head still has what an earlier run's revert restored. A revert

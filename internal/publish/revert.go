@@ -29,6 +29,7 @@ type Reversal struct {
 	AmendIn string
 
 	overwrite bool // as the request had it at first
+	ofID      bool // Version is what a job made, so to ask again is only to run that job again
 }
 
 // Revert undoes changes in a new version.
@@ -61,7 +62,7 @@ func (p *Publisher) revert(ctx context.Context, r Reversal) error {
 	if r.Since || prefix != "" {
 		p.revertKey += fmt.Sprintf(" %v %q", r.Since, prefix)
 	}
-	p.Request.AllowUndo = p.Request.AllowUndo || p.revertedBefore()
+	p.Request.AllowUndo = p.Request.AllowUndo || (!r.ofID && p.revertedBefore())
 	box, err := p.newReceiptOutbox()
 	if err != nil {
 		return err

@@ -87,3 +87,25 @@ func TestAnOverwriteWinsOnlyOverWhatItHasCompared(t *testing.T) {
 		t.Errorf("got %v, and the head holds %q", err, u.head())
 	}
 }
+
+func TestAJobThatRevertsItsIDAgainSparesALaterVersion(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	job, maintainer := r.user(t), r.user(t)
+	job.mustTar("other=1")
+	_, err := job.tar(makeTar(t, "conf=new"), named("build-7"))
+	check(t, err)
+	undo := func() (control.Outcome, error) {
+		return job.run(nil, func(p *Publisher) error { return p.RevertNamed(t.Context(), "build-7", Reversal{}) })
+	}
+	undone, err := undo()
+	check(t, err)
+	if again, err := undo(); err != nil || again.Made {
+		t.Errorf("while the revert stood, its repeat gave %+v, %v", again, err)
+	}
+	_, err = maintainer.revert(undone.Version)
+	check(t, err)
+	if _, err := undo(); err == nil || job.head()["conf"] != file("new") {
+		t.Errorf("got %v, and the head holds %q", err, job.head())
+	}
+}

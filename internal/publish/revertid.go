@@ -22,6 +22,6 @@ func (p *Publisher) RevertNamed(ctx context.Context, name string, r Reversal) er
 		p.Logger.Warn("that request changed nothing, so there is nothing to undo")
 		return p.runOnce(ctx, source{})
 	}
-	r.Version = ticket.Named.Version
+	r.Version, r.ofID = ticket.Named.Version, true
 	return p.revert(ctx, r)
 }

@@ -1,10 +1,7 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,35 +16,35 @@ const compliancePoll = 250 * time.Millisecond
 
 // TakeDown withdraws a file's bytes. Asked again about the same version or revision, it returns the same order.
 func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.Order, error) {
-	if err := a.origin.FindTrueOrigin(ctx); err != nil {
+	request, err := a.Resolve(ctx, request)
+	if err != nil {
 		return trust.Order{}, err
 	}
-	// A call whose reply is lost is made again, and by then the path may have a mended file.
-	if request.Stage.Name != "" {
-		stage, err := a.origin.FindStage(ctx, request.Stage.Name) // an origin without stages would look in the head instead
-		if err != nil {
-			return trust.Order{}, err
-		}
-		request.Stage.Revision = cmp.Or(request.Stage.Revision, stage.Revision)
-	} else if request.Version == 0 {
-		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
-		if err != nil {
-			return trust.Order{}, err
-		}
-		request.Version = report.Head
-	}
 	order, err := control.TakeDown.Do(ctx, a.origin, request)
-	if err == nil {
-		a.noteOrders(ctx)
-		err = a.countersign(ctx, checkpoint.OrderSubject(order))
-	}
-	if !errors.Is(err, fail.ErrUnavailable) && !errors.Is(err, fail.ErrUnknownOutcome) {
+	if err != nil {
 		return order, err
 	}
-	if request.Stage.Name != "" {
-		return order, fmt.Errorf("%w; the takedown may be in force, so to try again give --stage %s", err, request.Stage)
+	a.noteOrders(ctx)
+	return order, a.countersign(ctx, checkpoint.OrderSubject(order))
+}
+
+// Resolve gives a request the newest version or revision, unless it has one. A call whose
+// reply is lost is made again, and by then the path may have a mended file.
+func (a *Admin) Resolve(ctx context.Context, request control.Takedown) (control.Takedown, error) {
+	if err := a.origin.FindTrueOrigin(ctx); err != nil {
+		return request, err
 	}
-	return order, fmt.Errorf("%w; the takedown may be in force, so to try again add --version %d", err, request.Version)
+	switch {
+	case request.Confirm != 0, request.Version != 0, request.Stage.Revision != 0:
+		return request, nil
+	case request.Stage.Name != "":
+		stage, err := a.origin.FindStage(ctx, request.Stage.Name)
+		request.Stage.Revision, request.Newest = stage.Revision, true
+		return request, err
+	}
+	report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
+	request.Version, request.Newest = report.Head, true
+	return request, err
 }
 
 // Lift lets an order's bytes be published again.

@@ -1,6 +1,10 @@
 package control
 
-import "github.com/harborline/slipway/internal/format/trust"
+import (
+	"strconv"
+
+	"github.com/harborline/slipway/internal/format/trust"
+)
 
 // The admin's calls for takedowns.
 const (
@@ -16,6 +20,18 @@ type Takedown struct {
 	Reason  string `json:"reason"`
 	// Stage, if set, has the file, in place of a version.
 	Stage StageRevision `json:"stage,omitzero"`
+	// Newest says that the admin named no version or revision, and so may be repeating a takedown of what the path had earlier.
+	Newest bool `json:"newest,omitempty"`
+	// Confirm, if set, is the ID of an order in force to give again. It takes the place of all the other fields.
+	Confirm uint64 `json:"confirm,omitempty"`
+}
+
+// Flag returns the command's flag that names the request's version or revision.
+func (t Takedown) Flag() string {
+	if t.Stage.Name != "" {
+		return "--stage " + t.Stage.String()
+	}
+	return "--version " + strconv.FormatUint(t.Version, 10)
 }
 
 // Compliance is the orders, and how far each server has got with them.

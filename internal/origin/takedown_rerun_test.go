@@ -1,0 +1,79 @@
+package origin_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestATakedownThatIsRunAgainSparesAMendedFile(t *testing.T) {
+	for _, stage := range []string{"", "s"} {
+		t.Run("stage "+stage, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				c.Publish(files{"first": "version"})
+				put := func(content string) control.Outcome {
+					return testrepo.Must(change{Request: request{Stage: stage, Overwrite: true}, Files: files{"iso": content}}.Send(t.Context(), c.Client(c.AdminKey)))
+				}
+				asked := control.Takedown{Path: "iso", Reason: "backdoor", Stage: control.StageRevision{Name: stage}}
+				run := func(stateDir string, reportErr error) (order trust.Order, _ error) {
+					err := c.Admin.RunTakedown(t.Context(), stateDir, asked, func(given trust.Order) error {
+						order = given
+						return reportErr
+					})
+					return order, err
+				}
+				own, flag := t.TempDir(), "--version 2"
+				if stage != "" {
+					flag = "--stage s@1"
+				}
+				put("bad")
+				if _, err := run(own, fail.As(fail.ErrUnavailable, "no report")); !errors.Is(err, fail.ErrUnavailable) || !strings.HasSuffix(err.Error(), flag) {
+					t.Fatalf("the first run gave %v", err)
+				}
+				mended := put("mended")
+				if order, err := run(own, nil); err != nil || order.ID != 1 {
+					t.Errorf("the second run gave order %d, and %v", order.ID, err)
+				}
+				for _, stateDir := range []string{own, t.TempDir(), ""} {
+					_, err := run(stateDir, nil)
+					wantError(t, err, fail.ErrConflict)
+				}
+				if stage == "" {
+					asked.Version = mended.Version
+				} else {
+					asked.Stage = *mended.Staged
+				}
+				if order, err := run(own, nil); err != nil || order.ID != 2 {
+					t.Errorf("naming the new file gave order %d, and %v", order.ID, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOrderIsSignedByItsID(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"iso": "bad"})
+		old := testrepo.Must(control.TakeDown.Do(t.Context(), c.Client(c.AdminKey), control.Takedown{Path: "iso", Reason: "backdoor"}))
+		mended := c.Publish(files{"iso": "mended"})
+		if order := testrepo.Must(c.Admin.TakeDown(t.Context(), control.Takedown{Confirm: old.ID})); order.ID != old.ID {
+			t.Errorf("it gave order %d", order.ID)
+		}
+		signed := testrepo.Must(c.Leader().Reader().Checkpoint(t.Context(), testrepo.Must(c.Repo.Chain()), nil))
+		if _, found := signed.Warrant(checkpoint.OrderSubject(old)); !found {
+			t.Error("the order has no warrant")
+		}
+		wantFiles(t, c.Leader(), mended, files{"iso": "mended"})
+		_, err := c.Admin.TakeDown(t.Context(), control.Takedown{Confirm: 2})
+		wantError(t, err, fail.ErrNotFound)
+		check(t, c.Admin.Lift(t.Context(), old.ID))
+		_, err = c.Admin.TakeDown(t.Context(), control.Takedown{Confirm: old.ID})
+		wantError(t, err, fail.ErrConflict)
+	})
+}

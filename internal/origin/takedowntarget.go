@@ -1,0 +1,100 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/store"
+)
+
+// This file finds the file that a takedown names.
+
+func (s *adminService) findNamed(ctx context.Context, request control.Takedown) (path string, file manifest.Entry, err error) {
+	path = string(request.Path)
+	if request.Stage.Name == "" {
+		return s.findFile(ctx, path, request.Version)
+	}
+	file, err = s.publishes.findStagedFile(ctx, request.Stage, path)
+	return path, file, err
+}
+
+// findFile returns the file that a path leads to in a version, or in the newest, and its real path.
+func (s *adminService) findFile(ctx context.Context, path string, version uint64) (resolved string, file manifest.Entry, err error) {
+	head := s.replica.head().Version
+	version = cmp.Or(version, head)
+	if version == 0 || version > head {
+		return "", file, fail.As(fail.ErrNotFound, "there is no version %d: the newest is %d", version, head)
+	}
+	root, release, err := s.replica.store.Acquire(version)
+	if _, retained := s.replica.root(version); retained && errors.Is(err, store.ErrNotHeld) {
+		err = &control.RetryError{Reason: fmt.Sprint("the leader is still storing version ", version)}
+	}
+	if err != nil {
+		return "", file, err
+	}
+	defer release()
+	resolved, file, err = manifest.Tree{Nodes: commit.Retained(s.replica.store.Nodes()), Root: root.Tree}.Resolve(ctx, path)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("version %d: %w", version, err)
+	case file.Kind != manifest.File:
+		err = fail.As(fail.ErrUsage, "%q is a folder: take its files down one at a time", path)
+	case file.Size == 0:
+		err = fail.As(fail.ErrUsage, "%q is empty, so it has no bytes to withdraw: publish its deletion", path)
+	}
+	return resolved, file, err
+}
+
+// refuseMended refuses a bare path whose file has replaced one that is taken down. Erasing can't be undone,
+// and that is just what a command finds when it is run again after the file was mended.
+func (s *adminService) refuseMended(ctx context.Context, request control.Takedown, file manifest.Entry) error {
+	orders := s.replica.takedowns()
+	if orders.Check(file.Sum) != nil {
+		return nil
+	}
+	inForce := map[object.ID]uint64{}
+	var lastStamp int64
+	for _, order := range orders.Orders {
+		if !order.Lifted {
+			inForce[order.File], lastStamp = order.ID, max(lastStamp, order.Stamp)
+		}
+	}
+	if len(inForce) == 0 {
+		return nil
+	}
+	refuseAny := func(earlier object.ID) error {
+		if inForce[earlier] == 0 {
+			return ctx.Err()
+		}
+		return fail.As(fail.ErrConflict, "conflict: nothing was taken down, because takedown %d is in force against what %q had earlier, "+
+			"and it may have a mended file now; to take that down too, give %s", inForce[earlier], request.Path, request.Flag())
+	}
+	if request.Stage.Name != "" {
+		found, release, err := s.replica.acquireStage(request.Stage)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return s.publishes.stageObjects().EachFileAt(ctx, found, string(request.Path), refuseAny)
+	}
+	for _, root := range slices.Backward(view(s.replica, (*state.State).Roots)) {
+		if root.Stamp > lastStamp {
+			continue
+		}
+		// A version that lacks the path, or has just expired, has no file there.
+		_, earlier, _ := manifest.Tree{Nodes: s.replica.store.Nodes(), Root: root.Tree}.Resolve(ctx, string(request.Path))
+		if err := refuseAny(earlier.Sum); err != nil {
+			return err
+		}
+	}
+	return nil
+}
