@@ -32,8 +32,10 @@ func TestALateTakedownOfAStagedFileIsRecordedUnderItsPath(t *testing.T) {
 			if out := d.sh("slipway log --all --path pool/evil"); !strings.Contains(out, "takedown") {
 				t.Errorf("the record of its path is %s", out)
 			}
-			d.sh("slipway takedown --confirm 1")
-			d.awaitOutput(`is in force: "late"`, "slipway takedown")
+			d.sh("slipway takedown --confirm 2")
+			if out := d.sh("slipway takedown"); !strings.Contains(out, `is in force: "late`) {
+				t.Errorf("after the confirmation the list has %s", out)
+			}
 		})
 	}
 }
