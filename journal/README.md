@@ -34,6 +34,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [stuck-nodes](stuck-nodes.md) | How does a node that is behind, full or hung obey orders, make room and give way? |
 | | [retained-versions](retained-versions.md) | What makes a restart, a rejoin and memory grow with the versions kept? |
 | | [recovery](recovery.md) | What does a recovery keep, and what stops the nodes that it left behind? |
+| | [returns](returns.md) | How does all that a recovery missed come back, and when may a server let go of it? |
 | | [recovery-plan](recovery-plan.md) | How is a recovery decided with no I/O, and what must it still ask? |
 | | [checkpoint](checkpoint.md) | How does all of the origin's state reach mirrors, in under 2 kB a publish? |
 | | [backup](backup.md) | How is a running origin backed up in files that never change? |

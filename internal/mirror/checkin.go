@@ -162,8 +162,8 @@ func (m *Mirror) checkIns(ctx context.Context) {
 			next = jitter(max(advice.Next, time.Second) * 4 / 5) // never later than advised
 			m.applyAdvice(advice)
 			_ = m.board.PostHeartbeat(advice.Heartbeat) // one under a new key comes again
-			if advice.Returned {
-				m.missed.returned.Store(report.Missed)
+			if m.missed.noteAnswer(report.Missed, advice) {
+				m.log.Info("the origin has taken a version that its recovery had missed", "version", report.Missed)
 			}
 			f.newest.Store(advice.Newest)
 			m.checkpoints.advised.Store(&advice.Checkpoint)
@@ -260,7 +260,8 @@ func (m *Mirror) report() fleet.Report {
 	}
 	report.Checkpoint = state.Checkpoint.Signed().Note
 	report.Displaced = state.Displaced.Last().Signed().Note
-	report.Recovery, report.Missed = m.proofOfRecovery(), m.missed.version.Load()
+	report.Recovery = m.proofOfRecovery()
+	report.Missed, report.MissedRoot = m.missed.next()
 	report.Stages = m.stager.report()
 	if m.complied(state) > 0 {
 		report.Erased, report.ErasedNote = state.Erasure()

@@ -54,7 +54,7 @@ type Mirror struct {
 	lease   *lease
 	stager  *stager
 	fence   *fence.Notice
-	missed  missedOffer
+	missed  missedOffers
 	health  *health
 	floor   *floor
 	fleet   *membership // nil without a key

@@ -95,7 +95,7 @@ func TestAMirrorSavesAllThatIsSoundOfWhatARecoveryMissed(t *testing.T) {
 // rotInPacks flips a bit of an object that a store's folder has.
 func rotInPacks(t *testing.T, dir string, stored []byte) {
 	t.Helper()
-	for _, name := range must(filepath.Glob(filepath.Join(dir, "packs", "*.pack"))) {
+	for _, name := range must(filepath.Glob(filepath.Join(dir, "*", "*.pack"))) {
 		pack := must(os.ReadFile(name))
 		if at := bytes.Index(pack, stored); at >= 0 {
 			pack[at+len(stored)/2] ^= 1

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/indexguard"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -15,7 +16,8 @@ import (
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
 	return commit.New(commitStore{p}, commit.Request{
 		Request: p.Request, Grant: p.grant, Unguarded: control.SmallDeletion, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
-		Changes: func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
+		Returned: p.staged != nil && view(p.replica, func(s *state.State) bool { return s.IsReturned(p.FromStage.Name) }),
+		Changes:  func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})
 }
 

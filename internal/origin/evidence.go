@@ -144,8 +144,8 @@ func (r *replica) saveLostKeys(list trust.KeyList, note, root []byte) error {
 		}
 	}
 	latest := *r.lostKeys.Load()
-	saved, _ := r.first.OpenRootUnder(latest, readLossProofs(r.store).Root) // or none
-	theirs, _ := r.first.OpenRootUnder(latest, root)
+	saved, _ := r.first.Under(latest).OpenRoot(readLossProofs(r.store).Root) // or none
+	theirs, _ := r.first.Under(latest).OpenRoot(root)
 	if theirs.Version <= saved.Version {
 		return nil
 	}

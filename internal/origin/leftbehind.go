@@ -2,9 +2,13 @@ package origin
 
 import (
 	"context"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -16,7 +20,11 @@ import (
 // leftBehindCall stops a node of an earlier epoch, and lists up to versionsListed of its versions.
 const leftBehindCall control.Call[leftBehindQuery, []missed.Version] = "/v1/left-behind"
 
-const versionsListed = 256
+const (
+	versionsListed = 256
+	// uncalledAfter is twice the longest that a recovered origin waits between calls.
+	uncalledAfter = 2 * retryReturnAfter
+)
 
 type leftBehindQuery struct {
 	// KeyList is the recovered origin's newest, and Permit its online key's word for the caller.
@@ -27,27 +35,83 @@ type leftBehindQuery struct {
 	Release *fence.Release `json:"release,omitempty"`
 }
 
-func (n *node) serveLeftBehind(_ context.Context, from control.Caller, query leftBehindQuery) (versions []missed.Version, _ error) {
+func (n *node) serveLeftBehind(_ context.Context, from control.Caller, query leftBehindQuery) ([]missed.Version, error) {
 	n.fence.Observe(query.KeyList)
 	if !n.fence.Permits(query.Permit, from.Key) {
 		return nil, fail.As(control.ErrDenied, "only the origin that has left this node behind may ask that")
 	}
+	n.calledAt.Store(new(time.Now()))
 	if query.Release != nil {
 		n.fence.Release(*query.Release)
 	}
+	return n.versionsBefore(query.Before)
+}
+
+// versionsBefore lists up to versionsListed, from the newest down.
+func (n *node) versionsBefore(before uint64) (versions []missed.Version, _ error) {
 	add := func(v missed.Version) {
-		if v.Number < query.Before && len(versions) < versionsListed {
-			versions, query.Before = append(versions, v), v.Number
+		if v.Number < before && len(versions) < versionsListed {
+			versions, before = append(versions, v), v.Number
 		}
 	}
 	inLog, err := n.versionsInLog()
 	for _, v := range slices.Backward(inLog) {
 		add(v)
 	}
-	for _, root := range n.replica.store.VersionsBefore(query.Before, versionsListed) {
+	for _, root := range n.replica.store.VersionsBefore(before, versionsListed) {
 		add(missed.VersionOf(root.Root))
 	}
 	return versions, err
+}
+
+// rescueIfUncalled saves what a recovery lacks as a tar, if the recovered origin doesn't call.
+// That may not know this node's address, or may have it itself.
+func (n *node) rescueIfUncalled(ctx context.Context, dataDir string) {
+	warn := warnOnce(n.log, "can't save the versions that a recovery lacks, so keep this node's folder")
+	n.calledAt.Store(new(time.Now()))
+	for delay.For(ctx, askOldNodesEvery) {
+		if n.fence.Check() == nil || n.fence.IsReleased() {
+			n.calledAt.Store(new(time.Now()))
+		} else if time.Since(*n.calledAt.Load()) >= uncalledAfter {
+			warn(ctx, n.rescue(ctx, dataDir))
+			n.calledAt.Store(new(time.Now()))
+		}
+	}
+}
+
+func (n *node) rescue(ctx context.Context, dataDir string) error {
+	versions, err := n.versionsBefore(math.MaxUint64)
+	if err != nil || len(versions) == 0 {
+		return err
+	}
+	head, stored := n.replica.root(versions[0].Number)
+	if !stored {
+		head.Version, head.Tree = versions[0].Number, versions[0].Tree
+	}
+	keys, latest := n.fence.Recovered(ctx)
+	lost, found := dropped.FindMissed(n.replica.store, missed.History{Keys: keys, Checkpoint: latest}, head)
+	// Without a checkpoint it goes by the keys' ranges, which can cover versions that were missed. So that releases nothing.
+	if latest == nil && (!found || slices.Contains(dropped.Tars(dataDir), lost.File(dataDir))) {
+		return nil
+	}
+	if !found {
+		n.fence.Release(fence.Release{})
+		return nil
+	}
+	contents, err := latest.Contents()
+	if err != nil {
+		return err
+	}
+	skipped, err := lost.Rescue(ctx, dataDir, slices.Concat(n.replica.takedowns().Orders, contents.Takedowns.Orders))
+	if err != nil {
+		return err
+	}
+	n.log.Warn("the recovered origin doesn't call this node, so the changes that it lacks have been saved: publish them, and then delete them",
+		"version", head.Version, "changes", lost.File(dataDir), "list", lost.File(dataDir)+lost.ListSuffix(), "damaged_files", skipped)
+	if latest != nil {
+		n.fence.Release(fence.Release{Tar: lost.File(dataDir), LeftOut: skipped})
+	}
+	return nil
 }
 
 // versionsInLog returns the versions above the store's newest, oldest first. The last may not be known

@@ -45,6 +45,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -105,6 +106,8 @@ type node struct {
 	toPeers       http.Handler  // the other nodes' own reader, which the public can't crowd
 	toUnconfirmed http.Handler  // the same without private objects, for a node that may have been removed
 	toBackups     *serve.Server // which gives private objects too
+	// calledAt is when a recovered origin last called this node, or when it had no need to.
+	calledAt atomic.Pointer[time.Time]
 	// background is the work on uploads that outlasts their calls.
 	background sync.WaitGroup
 }
@@ -173,6 +176,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		n.housekeeper.compactLog,
 		n.succession.WatchDisk,
 		func(ctx context.Context) { n.fence.Watch(ctx, warnOnce(r.log, "this node has stopped working")) },
+		func(ctx context.Context) { n.rescueIfUncalled(ctx, host.Dir) },
 		n.gateway.clock.run,
 		n.orders.run,
 		func(ctx context.Context) { health.Watch(ctx, objects) },

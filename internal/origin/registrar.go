@@ -127,7 +127,9 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	}
 	advice, err := leader.register.CheckIn(grant.Name, report, time.Now())
 	advice.Heartbeat = r.replica.board.State().HeartbeatNote
-	advice.Returned = err == nil && r.returner.consider(mirrorOffer{name: grant.Name, url: report.URL, version: report.Missed})
+	if err == nil {
+		r.returner.answer(grant.Name, report, &advice)
+	}
 	advice.Newest = r.replica.board.State().Newest.Version
 	advice.Takedowns = r.replica.board.State().Takedowns.Serial
 	advice.Checkpoint = r.replica.board.State().Checkpoint.Position()

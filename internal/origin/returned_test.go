@@ -1,9 +1,13 @@
 package origin_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +16,9 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/operate/backup"
+	"github.com/harborline/slipway/internal/operate/recovery"
+	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -94,7 +101,7 @@ func TestWhatOldNodesAcknowledgedReturnsOnceAsASuspendedStage(t *testing.T) {
 		}
 		awaitProblem(t, recovered, `stage "returned-4"`)
 		for _, n := range c.Nodes[1:] {
-			awaitProblem(t, n, `now in stage "returned-4": stop it`)
+			awaitProblem(t, n, `now in stage "returned-4": once that has landed`)
 		}
 		wantFiles(t, recovered, trust.EpochSize+1, files{"changed": "one", "new/big": ""})
 		_, err := landStage(t, client, returned.StageRevision)
@@ -433,5 +440,69 @@ func TestARecoveryFromATheftAsksNothingOfTheNodesThatItGaveUp(t *testing.T) {
 		c.Publish(files{"f": "the thief's"})
 		meet(c.Nodes[0])
 		wantStages(t, clientOf(c, c.Nodes[0]))
+	})
+}
+
+func TestAReturnStartsFromTheKeptVersionAndNotFromAnOlderTag(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Retention: time.Minute}, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		tagged := c.Publish(files{"kept": "one"})
+		testrepo.Must(control.Tag.Do(t.Context(), c.Client(c.AdminKey), control.Tagging{Name: "release", Version: tagged}))
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c, files{"package": "lost"})
+		meet(c.Nodes[1:]...)
+		time.Sleep(10 * time.Minute)
+		meet(recovered)
+		wantReturned(t, c, recovered, "returned-4", files{"kept": "one", "package": "lost", "deleted": ""})
+	})
+}
+
+// backUpAndLose recovers a node from a backup that it has just made.
+func backUpAndLose(t *testing.T, c *cluster, n *testcluster.Node, meanwhile func()) {
+	dir := t.TempDir()
+	testrepo.Must(backup.Update(t.Context(), dir, backup.Options{Repo: c.Repo, Origin: clientOf(c, n), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}))
+	meanwhile()
+	n.Wipe()
+	source := testrepo.Must(backup.Open(dir, slog.New(slog.DiscardHandler)))
+	defer source.Close()
+	options := recoveryOf(c, n)
+	options.Sources, options.Without = []recovery.Source{source}, append(options.Without, n.Address)
+	testrepo.Must(options.Run(t.Context()))
+}
+
+func TestASecondRecoveryStillAsksTheFirstOnesOldNodes(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c, files{"package": "lost"})
+		meet(recovered)
+		backUpAndLose(t, c, recovered, func() {})
+		meet(recovered, c.Nodes[1])
+		wantReturned(t, c, recovered, "returned-3", files{"package": "lost", "deleted": ""})
+	})
+}
+
+func TestAnOldNodeThatNobodyCallsWritesATar(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		recovered, old := c.Nodes[0], c.NewNode()
+		c.Nodes = c.Nodes[:1]
+		c.Publish(files{"kept": "one", "deleted": "one"})
+		backUpAndLose(t, c, recovered, func() {
+			c.Publish(files{"package": "lost"}, "deleted")
+			recovered.Stop()
+			check(t, errors.Join(os.Rename(recovered.Dir, old.Dir), os.WriteFile(old.ConfigFile, testrepo.Must(os.ReadFile(recovered.ConfigFile)), 0o600)))
+		})
+		meet(recovered, old)
+		time.Sleep(time.Minute)
+		tars := dropped.Tars(old.Dir)
+		if len(tars) != 1 {
+			t.Fatalf("it wrote %q, and says %q", tars, problemsOf(t, old))
+		}
+		awaitProblem(t, old, tars[0])
+		archive, deleted := testrepo.Must(os.ReadFile(tars[0])), testrepo.Must(os.ReadFile(tars[0]+dropped.DeletedSuffix))
+		if !bytes.Contains(archive, []byte("package")) || bytes.Contains(archive, []byte("kept")) || string(deleted) != "deleted\x00" {
+			t.Errorf("it lists %q as deleted, beside the tar %q", deleted, bytes.ReplaceAll(archive, []byte{0}, nil))
+		}
 	})
 }

@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/read/writeonce"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -33,79 +36,125 @@ const (
 // returnedBy stands for the publisher of such a revision.
 var returnedBy = credential.Identity{Role: credential.Admin, Name: "recover"}
 
-// bringBack stages what one server has and the origin lacks. It returns the return that has the server's newest version, if any does.
-func (s *publishService) bringBack(leader *leaderState, server string, list missed.Lister, from *fetch.Pool) (none state.Return, _ error) {
-	g := &stageGroup{publishService: s, leader: leader}
+// bringBack stages what one server has and the origin lacks.
+func (s *publishService) bringBack(leader *leaderState, server string, list missed.Lister, from *fetch.Pool) error {
+	defer s.replica.leases.Use(returning + server)()
+	for {
+		err := (&stageGroup{publishService: s, leader: leader}).tryReturn(server, list, from)
+		if !errors.Is(err, errOtherReturn) {
+			return err
+		}
+	}
+}
+
+// errOtherReturn says that another server has given something meanwhile, which a return must follow.
+var errOtherReturn = errors.New("another return came first")
+
+func (g *stageGroup) tryReturn(server string, list missed.Lister, from *fetch.Pool) error {
 	ctx, end := g.begin()
 	defer end()
-	defer s.replica.leases.Use(returning + server)()
-	known, err := s.knownHistory()
-	if err != nil {
-		return none, err
-	}
+	known := g.replica.knownHistory()
 	gap, err := missed.Find(ctx, list, known.Has)
 	if err != nil {
-		return none, err
+		return err
 	}
-	steps := known.Steps(gap)
-	if len(steps) == 0 {
-		earlier, _ := known.ReturnOf(gap.Base)
-		return earlier, nil
+	plan := known.Plan(gap)
+	if len(plan.Steps) == 0 {
+		return nil
 	}
 
 	g.read()
+	fetcher := missed.NewFetcher(g.replica.store, from, g.head.Takedowns)
+	if err := g.followEarlier(ctx, &plan, known, fetcher); err != nil {
+		return err
+	}
 	patterns, err := writeonce.InForce(g.head.Paths.Immutable(), math.MaxUint64)
 	if err != nil {
-		return none, err
+		return err
 	}
 	names := writeonce.NewLedger(patterns, g.head.Paths)
-	back, err := g.replayAll(ctx, steps, missed.NewFetcher(s.replica.store, from, g.head.Takedowns), names)
+	back, err := g.replayAll(ctx, plan, fetcher, names)
 	if err != nil {
-		return none, err
+		return err
 	}
 	// Readers may have had those files, whether or not the stage ever lands.
-	tombstones := names.Tombstones(g.head.Paths.Size(), view(s.replica, (*state.State).Checkpoint).RecoveredAt(g.replica.head().Version))
-	if err := s.gateway.restorePaths(ctx, checkpoint.PathRules{Tombstones: tombstones}); err != nil {
-		return none, err
+	tombstones := names.Tombstones(g.head.Paths.Size(), known.Checkpoint.RecoveredAt(g.replica.head().Version))
+	if err := g.gateway.restorePaths(ctx, checkpoint.PathRules{Tombstones: tombstones}); err != nil {
+		return err
 	}
-	// Another server may have given the same meanwhile.
-	unlock, err := leader.stages.changing.Lock(ctx, returning)
+	if earlier, found := known.ReturnOf(plan.Steps[len(plan.Steps)-1].To); found && earlier.LeftOut <= back.LeftOut {
+		return nil
+	}
+
+	unlock, err := g.leader.stages.changing.Lock(ctx, returning)
 	if err != nil {
-		return none, err
+		return err
 	}
 	defer unlock()
-	if known, err = s.knownHistory(); err != nil {
-		return none, err
-	}
-	newest := steps[len(steps)-1].To
-	if earlier, found := known.ReturnOf(newest); (found && earlier.LeftOut <= back.LeftOut) || (len(gap.Versions) > 0 && known.Has(newest)) {
-		return earlier, nil
+	if !slices.Equal(g.replica.knownHistory().Returns, known.Returns) {
+		return errOtherReturn
 	}
 	if err := g.commitReturn(ctx, &back, known.Returns); err != nil {
-		return none, err
+		return err
 	}
-	s.replica.leases.Drop(returning + server)
+	g.replica.leases.Drop(returning + server)
 	if back.Stage != "" {
-		s.replica.log.Warn(describeReturn(back), "from", server)
+		g.replica.log.Warn(describeReturn(back), "from", server)
 	}
-	return back, nil
+	return nil
 }
 
-func (s *publishService) knownHistory() (missed.Known, error) {
-	s.replica.mu.RLock()
-	current := s.replica.state
-	known := missed.Known{Keys: current.Chain().Latest(), Roots: current.Roots(), Returns: slices.Clone(current.Returns)}
-	signed := current.Checkpoint()
-	s.replica.mu.RUnlock()
-	contents, err := signed.Contents()
-	known.Recent = contents.Versions
-	return known, err
+func (r *replica) knownHistory() missed.Known {
+	return view(r, func(s *state.State) missed.Known {
+		history := missed.History{Keys: s.Chain().Latest(), Checkpoint: s.Checkpoint()}
+		return missed.Known{History: history, Roots: s.Roots(), Returns: s.Returns, Stages: s.Stages()}
+	})
+}
+
+// followEarlier makes a plan start where the earlier returns end. Their changes are in their stages, or in the versions that landed those.
+func (g *stageGroup) followEarlier(ctx context.Context, plan *missed.Plan, known missed.Known, fetcher *missed.Fetcher) (err error) {
+	start := &plan.Steps[0].From
+	for _, back := range plan.Earlier {
+		before, hasBefore := known.Root(back.LandedIn - 1)
+		after, hasAfter := known.Root(back.LandedIn)
+		switch {
+		case hasBefore && hasAfter:
+			*start, err = fetcher.Advance(ctx, *start, manifest.Diff(ctx, g.replica.store.Nodes(), before.Tree, after.Tree))
+		case back.IsOpen(known.Stages):
+			var open state.Stage
+			var release func()
+			if open, release, err = g.replica.acquireStage(control.StageRevision{Name: back.Stage}); err != nil {
+				return err
+			}
+			*start, err = fetcher.Advance(ctx, *start, g.stageObjects().Changes(ctx, open))
+			plan.Inexact = plan.Inexact || open.Revisions[0].Number != open.Opened
+			release()
+		case back.Stage != "":
+			plan.Inexact = true
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expectingContent lets changes land on the content that they replace, whichever version brought that.
+func expectingContent(changes missed.Changes) missed.Changes {
+	return func(yield func(manifest.Change, error) bool) {
+		for c, err := range changes {
+			if c.Old.Stamp = 0; !yield(c, err) {
+				return
+			}
+		}
+	}
 }
 
 // replayAll makes a revision of each step that has any change to keep, and tells names of its files.
-func (g *stageGroup) replayAll(ctx context.Context, steps []missed.Step, fetcher *missed.Fetcher, names *writeonce.Ledger) (back state.Return, _ error) {
+func (g *stageGroup) replayAll(ctx context.Context, plan missed.Plan, fetcher *missed.Fetcher, names *writeonce.Ledger) (back state.Return, _ error) {
 	pathsRoom := maxStageGroupBytes
-	for _, step := range steps {
+	back.Inexact = plan.Inexact
+	for _, step := range plan.Steps {
 		back.Version, back.Tree = step.To.Number, step.To.Tree
 		if !step.To.ID.IsZero() {
 			back.Committed = step.To.Number
@@ -118,6 +167,9 @@ func (g *stageGroup) replayAll(ctx context.Context, steps []missed.Step, fetcher
 			}
 			if err := names.AddLost(changes); err != nil {
 				return object.ID{}, err
+			}
+			if plan.FollowsReturn {
+				changes = expectingContent(changes)
 			}
 			w := g.newWriter(ctx, func(object.Object) error { return nil })
 			revision, err = g.stageObjects().Replay(ctx, changes, g.head, w.Put)
@@ -180,7 +232,10 @@ func (g *stageGroup) commitReturn(ctx context.Context, back *state.Return, earli
 func describeReturn(back state.Return) string {
 	text := fmt.Sprintf("the recovery lacked versions up to %d, whose changes are now in stage %q", back.Version, back.Stage)
 	if back.LeftOut > 0 {
-		text += fmt.Sprintf(", but for %d damaged files or folders that another old node may have", back.LeftOut)
+		text += fmt.Sprintf(", but for %d damaged files or folders that another server may have", back.LeftOut)
+	}
+	if back.Inexact {
+		text += ", perhaps without some deletions and reverts, since nobody has the version that they followed"
 	}
 	return text + fmt.Sprintf(`: check "slipway stage show %s", and then resume and land it, or drop it`, back.Stage)
 }

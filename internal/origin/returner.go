@@ -32,6 +32,8 @@ const (
 	askOldNodesEvery = 2 * time.Second
 	// retryReturnAfter keeps a return that fails, as on a full disk, from being fetched all the time.
 	retryReturnAfter = 15 * time.Second
+	// showFailureFor outlasts the wait for the next try, which never comes once a server has written its tar or been stopped.
+	showFailureFor = 2 * time.Minute
 	// mirrorsAtOnce keeps one mirror that stalls from holding up the others' versions.
 	mirrorsAtOnce = 4
 )
@@ -48,28 +50,30 @@ type returner struct {
 	ownKey     string
 
 	offers chan mirrorOffer
-	taken  sync.Map // by a mirror's name, the newest version that it has given or is giving
 
 	mu       sync.Mutex
-	failures map[string]error // by server
+	offered  map[string]*offerState // by a mirror's name and its version's epoch
+	failures map[string]failure     // by server
 }
 
-// A mirrorOffer is a mirror's word that a recovery has missed its version.
-type mirrorOffer struct {
-	name, url string
-	version   uint64
-	done      bool
+// A failure keeps the origin from having all that a server has.
+type failure struct {
+	err error
+	at  time.Time
 }
 
 func newReturner(s *publishService, late *lateReader) *returner {
-	return &returner{publishes: s, replica: s.replica, members: s.members, late: late, offers: make(chan mirrorOffer, mirrorsAtOnce), failures: map[string]error{}}
+	return &returner{
+		publishes: s, replica: s.replica, members: s.members, late: late, offers: make(chan mirrorOffer, mirrorsAtOnce),
+		offered: map[string]*offerState{}, failures: map[string]failure{},
+	}
 }
 
 // run does the leader's part until its term ends.
 func (r *returner) run(leader *leaderState) {
 	ctx := leader.ctx
 	var asking sync.WaitGroup
-	defer r.forgetFailures()
+	defer r.forget()
 	defer asking.Wait()
 	for range mirrorsAtOnce {
 		asking.Go(func() { r.takeOffers(leader) })
@@ -110,15 +114,26 @@ func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.
 			return err
 		}
 	}
-	if len(newest) > 0 && r.mayLack(node, newest[0]) {
-		outcome, err := r.publishes.bringBack(leader, node.Address, node.list, pool)
-		if err != nil {
+	var release fence.Release
+	if len(newest) > 0 && (!node.Heard || r.wants(newest[0].Number)) { // or else the recovery has seen them, and turned them down
+		if err := r.publishes.bringBack(leader, node.Address, node.list, pool); err != nil {
 			return err
 		}
-		node.taken, node.release = newest[0], fence.Release{Stage: outcome.Stage, LeftOut: outcome.LeftOut}
+		outcome := r.replica.knownHistory().OutcomeOf(newest[0])
+		release = fence.Release{Stage: outcome.Stage, LeftOut: outcome.LeftOut, Inexact: outcome.Inexact}
 	}
-	_, err := node.call(leader.ctx, leftBehindQuery{Release: &node.release})
-	return err
+	if _, err := node.call(leader.ctx, leftBehindQuery{Release: &release}); err != nil {
+		return err
+	}
+	return checkNoneLeftOut(release.LeftOut)
+}
+
+// checkNoneLeftOut has a server asked again, since its damage may pass.
+func checkNoneLeftOut(count int) error {
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("it could not give %d files or folders", count)
 }
 
 // readCheckpoint has an old node's revocations and takedowns come into force, as a mirror's do.
@@ -129,12 +144,6 @@ func (r *returner) readCheckpoint(ctx context.Context, url string) {
 	defer client.CloseIdleConnections()
 	note, _ := wire.NewClient(url, client).CheckpointNote(ctx) // asked again next time
 	r.late.consider(url, evidence{checkpoint: note})
-}
-
-// mayLack is false if a node's newest version has been taken, or the recovery has seen its versions and turned some down.
-func (r *returner) mayLack(node *oldNode, newest missed.Version) bool {
-	taken := node.taken.Number == newest.Number && node.taken.Tree == newest.Tree
-	return !taken && (!node.Heard || r.wants(newest.Number))
 }
 
 func poolOf(source fetch.Source) *fetch.Pool {
@@ -149,9 +158,6 @@ type oldNode struct {
 	returner  *returner
 	transport *http.Transport
 	control   *control.Client
-
-	taken   missed.Version // its newest, once that has come back
-	release fence.Release
 }
 
 func (r *returner) dial(old state.LeftNode) *oldNode {
@@ -189,71 +195,8 @@ func (n *oldNode) reader() *wire.Client {
 	return peer.PermittedReader(config.ControlAddr(n.Address), n.transport, permit)
 }
 
-// consider has a mirror's missed version fetched, and reports whether it has been. It doesn't
-// block: an offer that there is no room for comes again.
-func (r *returner) consider(offer mirrorOffer) (done bool) {
-	if offer.version == 0 || offer.url == "" || !r.wants(offer.version) {
-		return false
-	}
-	last, _ := r.taken.Load(offer.name)
-	if last, found := last.(mirrorOffer); found && (!last.done || last.version == offer.version) {
-		return last.done
-	}
-	r.taken.Store(offer.name, offer)
-	select {
-	case r.offers <- offer:
-	default:
-		r.taken.Delete(offer.name)
-	}
-	return false
-}
-
 func (r *returner) wants(version uint64) bool {
-	return view(r.replica, func(s *state.State) bool {
-		keys := s.Chain().Latest()
-		return trust.Epoch(version) < keys.Epoch() && missed.MayBeWanted(trust.Epoch(version), keys, s.Checkpoint())
-	})
-}
-
-func (r *returner) takeOffers(leader *leaderState) {
-	for {
-		select {
-		case offer := <-r.offers:
-			err := r.takeOffer(leader, offer)
-			if r.report("mirror "+offer.name, err); err != nil {
-				delay.For(leader.ctx, retryReturnAfter)
-				r.taken.Delete(offer.name)
-				r.report("mirror "+offer.name, nil) // it tells its own operator, if this goes on
-				continue
-			}
-			offer.done = true
-			r.taken.Store(offer.name, offer)
-		case <-leader.ctx.Done():
-			return
-		}
-	}
-}
-
-func (r *returner) takeOffer(leader *leaderState, offer mirrorOffer) error {
-	client := r.replica.peers.Public(r.publishes.fence.MemberURLs())
-	defer client.CloseIdleConnections()
-	mirror := wire.NewClient(offer.url, client)
-	list := func(ctx context.Context, before uint64) (versions []missed.Version, _ error) {
-		notes, err := mirror.RootsBefore(ctx, min(before, offer.version+1))
-		for _, note := range notes {
-			if _, err := r.replica.keys().OpenRoot(note); err != nil && !errors.Is(err, trust.ErrAbandoned) {
-				return nil, err
-			}
-			root, _ := trust.ParseRoot(note) // it has just been opened
-			if root.Version > offer.version {
-				return nil, fmt.Errorf("it gave version %d for one up to %d", root.Version, offer.version)
-			}
-			versions = append(versions, missed.VersionOf(root.Root))
-		}
-		return versions, err
-	}
-	_, err := r.publishes.bringBack(leader, "mirror "+offer.name, list, poolOf(mirror))
-	return err
+	return view(r.replica, (*state.State).AtVersion8) && r.replica.knownHistory().Wants(trust.Epoch(version))
 }
 
 func (r *returner) report(server string, err error) {
@@ -263,23 +206,24 @@ func (r *returner) report(server string, err error) {
 		delete(r.failures, server)
 		return
 	}
-	if r.failures[server] == nil && !errors.Is(err, context.Canceled) {
+	if r.failures[server].err == nil && !errors.Is(err, context.Canceled) {
 		r.replica.log.Warn("can't get what the recovery may lack", "from", server, "error", err)
 	}
-	r.failures[server] = err
+	r.failures[server] = failure{err, time.Now()}
 }
 
-func (r *returner) forgetFailures() {
+func (r *returner) forget() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.failures)
+	clear(r.offered)
 }
 
 // problems are those of the leader's status.
 func (r *returner) problems() []string {
 	problems := view(r.replica, func(s *state.State) (waiting []string) {
 		for _, back := range s.Returns {
-			if len(s.Stages().Find(back.Stage).Revisions) > 0 {
+			if back.IsOpen(s.Stages()) {
 				waiting = append(waiting, describeReturn(back))
 			}
 		}
@@ -287,8 +231,9 @@ func (r *returner) problems() []string {
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	maps.DeleteFunc(r.failures, func(_ string, f failure) bool { return time.Since(f.at) > showFailureFor })
 	for _, server := range slices.Sorted(maps.Keys(r.failures)) {
-		problems = append(problems, fmt.Sprintf("can't get what the recovery may lack from %s, so keep its folder: %v", server, r.failures[server]))
+		problems = append(problems, fmt.Sprintf("can't get what the recovery may lack from %s, so keep its folder: %v", server, r.failures[server].err))
 	}
 	return problems
 }

@@ -93,7 +93,7 @@ func TestContentsComeBack(t *testing.T) {
 		},
 		Cluster:    Cluster{Name: "c", Members: []Member{{4, "a:1"}, {5, "b:2"}}, Removed: []uint64{1, 2}},
 		Takedowns:  must(k.online.SignTakedowns(trust.Takedowns{Repository: "harborline", Serial: 1, Orders: []trust.Order{order}})),
-		Recoveries: []Recovery{{1, 1234, 1, true, false}},
+		Recoveries: []Recovery{{1, 1234, 1, true, false, 0, false}, {3, 1300, 2, false, false, 7, true}},
 	}
 	signed := k.next(nil, func(d *Draft) { d.Add(want) })
 	opened := must(Open(k.chain, nil, signed.Encode(0)))

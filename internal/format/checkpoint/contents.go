@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/harborline/slipway/internal/format/object"
@@ -86,6 +87,21 @@ func readVersion(in *reader) Version {
 	v := Version{Number: in.number()}
 	in.fill(v.Root[:])
 	return v
+}
+
+// RootOf returns the ID of the root with a number, if that is among [Contents.Versions].
+func (c *Checkpoint) RootOf(number uint64) (root object.ID, named bool) {
+	table := c.table()
+	count := asNumber(table.get(versions.key()))
+	kept := min(count, Recent)
+	nth := func(i int) Version {
+		return readVersion(&reader{data: []byte(table.get(versions.numbered((count - kept + uint64(i)) % Recent)))})
+	}
+	at, named := sort.Find(int(kept), func(i int) int { return cmp.Compare(number, nth(i).Number) })
+	if !named {
+		return object.ID{}, false
+	}
+	return nth(at).Root, true
 }
 
 // NameSize is the length of the digest of a publisher's name and an id.
@@ -199,51 +215,6 @@ func readCluster(in *reader) Cluster {
 	in.list(func() { c.Members = append(c.Members, Member{in.number(), string(in.bytes())}) })
 	in.list(func() { c.Removed = append(c.Removed, in.number()) })
 	return c
-}
-
-// A Recovery gives the stamp of the first version of an epoch.
-type Recovery struct {
-	Epoch uint64
-	Stamp int64
-	// HeedsFrom is the first of the retired key lists whose checkpoints count if they turn up after it, or 0 if none does.
-	HeedsFrom uint64
-	// LostIDs says that it kept versions whose ids no log or checkpoint gave.
-	LostIDs bool
-	// WantsMissed says that it turned no version down. So any that it lacks is one that it didn't find.
-	WantsMissed bool
-}
-
-func (r Recovery) encode() []byte {
-	value := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Stamp)), r.HeedsFrom)
-	value = append(value, 0)
-	if r.LostIDs {
-		value[len(value)-1] = 1
-	}
-	if r.WantsMissed {
-		value = append(value, 1)
-	}
-	return value
-}
-
-func readRecovery(epoch uint64, in *reader) Recovery {
-	r := Recovery{Epoch: epoch, Stamp: int64(in.number()), HeedsFrom: in.number(), LostIDs: in.number() != 0}
-	r.WantsMissed = len(in.data) > 0 && in.number() != 0
-	return r
-}
-
-// WantsMissed returns [Recovery.WantsMissed] of the recovery that began an epoch.
-func (c *Checkpoint) WantsMissed(epoch uint64) bool {
-	return readRecovery(epoch, &reader{data: []byte(c.table().get(recoveries.numbered(epoch)))}).WantsMissed
-}
-
-// RecoveredAt returns the stamp of the first version of a version's epoch.
-// It is 0 in the first epoch, and if the checkpoint doesn't say.
-func (c *Checkpoint) RecoveredAt(version uint64) int64 {
-	epoch := trust.Epoch(version)
-	if epoch == 0 {
-		return 0
-	}
-	return int64(asNumber(c.table().get(recoveries.numbered(epoch))))
 }
 
 // TakedownsAfter returns the signed takedown orders, if they changed after checkpoint number seq.

@@ -35,17 +35,14 @@ func (c *Chain) OpenKeyList(signed []byte) (KeyList, error) {
 	return list, err
 }
 
-// OpenRootUnder verifies a root by a list from [Chain.OpenKeyList], which the chain need not reach.
-func (c *Chain) OpenRootUnder(list KeyList, signed []byte) (SignedRoot, error) {
-	alone := Chain{repository: c.repository, latest: list}
+// Under returns a chain that verifies notes by a list from [Chain.OpenKeyList], which c need not reach. It has no notes of its own.
+func (c *Chain) Under(list KeyList) *Chain {
+	alone := &Chain{repository: c.repository, root: c.root, latest: list, notes: make([][]byte, list.Seq)}
 	for _, key := range list.Keys {
-		verifier, err := note.NewVerifier(key.Key)
-		if err != nil {
-			return SignedRoot{}, err
-		}
+		verifier, _ := note.NewVerifier(key.Key) // the list has been validated
 		alone.online = append(alone.online, verifier)
 	}
-	return alone.OpenRoot(signed)
+	return alone
 }
 
 func (c *Chain) openKeyList(signed []byte) (KeyList, *note.Note, error) {

@@ -45,6 +45,8 @@ type Request struct {
 	Expansion *Expansion
 	// Staged is FromStage, or nil.
 	Staged Stage
+	// Returned says that the stage has versions that a recovery missed.
+	Returned bool
 }
 
 // A Head is what a request is applied to. It need not be a version.

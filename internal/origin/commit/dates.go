@@ -26,6 +26,9 @@ func (t *transaction) checkDates(ctx context.Context, step *indexguard.Step, kno
 		if err != nil && next != nil && !isKnown && !t.AllowOlderIndex {
 			return nil, Damaged(err)
 		}
+		if t.Returned && isKnown && next != nil && next.Unix < remembered && (highest == nil || highest.Unix <= next.Unix) {
+			continue // the later date is of another missed version, which may follow
+		}
 		if isKnown && !suite.Hidden && (highest == nil || remembered > highest.Unix) {
 			highest = &control.IndexDate{Unix: remembered}
 		}

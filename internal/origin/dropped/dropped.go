@@ -1,5 +1,5 @@
 // Package dropped saves the changes of a history that a recovery didn't keep, so that they can be published again.
-// That is for the other side of a fork, and for a mirror that the origin can't reach. Package missed has the rest come back by itself.
+// That is for the other side of a fork, and for a server that the origin can't reach. Package missed has the rest come back by itself.
 package dropped
 
 import (

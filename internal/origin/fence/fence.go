@@ -151,7 +151,11 @@ func (f *Fence) Watch(ctx context.Context, warn func(context.Context, error)) {
 	for delay.For(ctx, askWhileAbsent) {
 		if f.Check() == nil && (f.MissesMember() || time.Since(asked) >= askOtherwise) {
 			asked = time.Now()
-			f.Ask(ctx, slices.Concat(f.serversToAsk()))
+			origins, mirrors := f.serversToAsk()
+			if members := f.MemberURLs(); len(members) == 1 { // a recovery on another machine may have taken its address over
+				origins = members
+			}
+			f.Ask(ctx, slices.Concat(origins, mirrors))
 		}
 		if err := f.Check(); err != nil {
 			warn(ctx, err)

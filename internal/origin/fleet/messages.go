@@ -53,8 +53,9 @@ type Report struct {
 	Displaced  []byte `json:"displaced,omitempty"`
 	// Recovery is a key list from after the latest recovery that it knows of. It stops the nodes which that has replaced.
 	Recovery []byte `json:"recovery,omitempty"`
-	// Missed, unless 0, is a version that it holds and that a recovery has missed.
-	Missed uint64 `json:"missed,omitempty"`
+	// Missed, unless 0, is a version that it holds and that a recovery has missed. MissedRoot is that version's ID.
+	Missed     uint64    `json:"missed,omitempty"`
+	MissedRoot object.ID `json:"missed_root,omitzero"`
 	// Erased is the serial of the last takedown orders that it has carried out.
 	Erased uint64 `json:"erased,omitempty"`
 	// ErasedNote is the hash of their note.
@@ -131,7 +132,9 @@ type Advice struct {
 	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
 	// Heartbeat is the origin's latest, by which a recovery can tell that it works. The register leaves it to its caller.
 	Heartbeat []byte `json:"heartbeat,omitempty"`
-	// Returned says that the origin has taken [Report.Missed]. The register leaves it to its caller.
+	// Staged says that stages have all of [Report.Missed], and Returned that those have landed or been dropped, by version Newest.
+	// The register leaves both to its caller.
+	Staged   bool `json:"staged,omitempty"`
 	Returned bool `json:"returned,omitempty"`
 	// Next is the longest that it should wait before checking in again.
 	Next time.Duration `json:"next"`

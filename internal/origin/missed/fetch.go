@@ -47,6 +47,13 @@ type Step struct {
 	KeepAbsent bool
 }
 
+// Advance returns a tree with the changes of an earlier return. It has only the listings.
+func (f *Fetcher) Advance(ctx context.Context, tree object.ID, changes Changes) (object.ID, error) {
+	options := manifest.ApplyOptions{Stamp: 1, Overwrite: true, KeepFilled: true, Put: f.store.Put}
+	result, err := manifest.Tree{Nodes: fetchingLoader{f}, Root: tree}.Apply(ctx, changes, options)
+	return result.Root.Tree, err
+}
+
 // Changes can be read any number of times, and are in tree order.
 type Changes = iter.Seq2[manifest.Change, error]
 

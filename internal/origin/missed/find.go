@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 )
@@ -34,14 +33,15 @@ func VersionOf(root trust.Root) Version {
 // A Lister returns some of a server's versions below a number, from the newest down. It returns none if there are none.
 type Lister func(ctx context.Context, before uint64) ([]Version, error)
 
-// A Gap is what one server has, and the recovered origin lacks.
+// A Gap is what one server has of one epoch, and the recovered origin lacks.
 type Gap struct {
 	Versions []Version // oldest first
 	// Base is the server's newest version that the origin has. It is zero if the server has none such.
 	Base Version
 }
 
-// Find goes down a server's versions until it meets one that the origin has.
+// Find goes down a server's versions until it meets one that the origin has. It passes over
+// those of earlier epochs than the newest, which either led to that or are a gap of their own.
 func Find(ctx context.Context, list Lister, has func(Version) bool) (gap Gap, _ error) {
 	for before := uint64(math.MaxUint64); ; {
 		page, err := list(ctx, before)
@@ -57,7 +57,7 @@ func Find(ctx context.Context, list Lister, has func(Version) bool) (gap Gap, _ 
 				gap.Base = v
 				break
 			}
-			if len(gap.Versions) < MaxVersions {
+			if n := len(gap.Versions); n == 0 || (n < MaxVersions && trust.Epoch(v.Number) == trust.Epoch(gap.Versions[0].Number)) {
 				gap.Versions = append(gap.Versions, v)
 			}
 		}
@@ -67,26 +67,3 @@ func Find(ctx context.Context, list Lister, has func(Version) bool) (gap Gap, _ 
 		}
 	}
 }
-
-// MayBeWanted reports whether no recovery is known to have turned an epoch's last versions down.
-// That is for those up to the first which the head descends from. Later ones judged later versions.
-func MayBeWanted(epoch uint64, keys trust.KeyList, held *checkpoint.Checkpoint) bool {
-	if held == nil { // a source on release 0.5.0 gives none
-		return true
-	}
-	for next := epoch + 1; next <= keys.Epoch(); next++ {
-		if held.RecoveredAt(FirstOf(next)) == 0 {
-			continue
-		}
-		if !held.WantsMissed(next) {
-			return false
-		}
-		if keys.Before(FirstOf(next+1)) >= FirstOf(next) {
-			break
-		}
-	}
-	return true
-}
-
-// FirstOf returns the first number of an epoch.
-func FirstOf(epoch uint64) uint64 { return epoch*trust.EpochSize + 1 }

@@ -31,6 +31,9 @@ type Restart struct {
 	LostIDs bool `json:"lost_ids,omitempty"`
 	// WantsMissed is its [checkpoint.Recovery.WantsMissed].
 	WantsMissed bool `json:"wants_missed,omitempty"`
+	// LacksFrom and Pruned are its own too. They need [Version9].
+	LacksFrom uint64 `json:"lacks_from,omitempty"`
+	Pruned    bool   `json:"pruned,omitempty"`
 	// Recoveries are the earlier ones.
 	Recoveries []checkpoint.Recovery `json:"recoveries,omitempty"`
 	// Cluster is the new one. The first leader corrects it.
@@ -55,6 +58,7 @@ func (s *State) restartCheckpoints(r Restart) error {
 	s.Late.KeySeq, s.Late.Since, s.Late.Running = r.HeedsFrom, s.Head().Stamp, false
 	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{
 		Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs, WantsMissed: r.WantsMissed,
+		LacksFrom: r.LacksFrom, Pruned: r.Pruned,
 	})
 	s.noteLostIDs(r.Recoveries)
 	return s.signFirst(r)

@@ -112,8 +112,8 @@ func (s *State) recover(r Recover, now time.Time) error {
 	s.beginOldIDs()
 	logHead, logged := s.Head().Version, s.Record
 	s.Halt = ""
-	s.noteLeftBehind(r.LeftBehind)
 	s.restoreUnmirrored(r.Unmirrored)
+	s.noteLeftBehind(r.LeftBehind)
 	s.restoreVersions(r)
 	if s.AtVersion7() {
 		s.restoreTagOnly(r.Checkpoint.Tags, r.Certain, now)

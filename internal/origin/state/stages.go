@@ -298,6 +298,7 @@ func (s Stage) CheckResumed() error {
 }
 
 func (s *State) land(l Landing) {
+	s.noteReturnLanded(l)
 	stage := s.Staged.Find(l.Name)
 	for _, r := range stage.Revisions[:l.Count] {
 		s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version})

@@ -8,6 +8,9 @@ type Unmirrored struct {
 	Stages Stages `json:"stages,omitzero"`
 	// Unlisted are the hashes of the keys that the admin has unlisted, sorted.
 	Unlisted []string `json:"unlisted,omitempty"`
+	// LeftBehind and Returns are the state's. A recovery restores them from [Version9] on.
+	LeftBehind []LeftNode `json:"left_behind,omitempty"`
+	Returns    []Return   `json:"returns,omitempty"`
 }
 
 // UnmirroredKinds are the kinds of its refs, as an operator knows them.
@@ -15,12 +18,15 @@ var UnmirroredKinds = map[refs.Kind]string{refs.Record: "the audit log", refs.St
 
 // Unmirrored returns that part. Later commands leave it alone.
 func (s *State) Unmirrored() Unmirrored {
-	return Unmirrored{Record: s.RecordSoFar(), Stages: s.Staged, Unlisted: s.unlistedKeys()}
+	return Unmirrored{Record: s.RecordSoFar(), Stages: s.Staged, Unlisted: s.unlistedKeys(), LeftBehind: s.LeftBehind, Returns: s.Returns}
 }
 
 func (s *State) restoreUnmirrored(u Unmirrored) {
 	s.Record = u.Record
 	s.restoreStages(u.Stages)
+	if s.AtVersion9() {
+		s.LeftBehind, s.Returns = u.LeftBehind, u.Returns
+	}
 }
 
 // Refs returns the trees that it needs.

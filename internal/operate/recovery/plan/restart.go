@@ -18,6 +18,7 @@ func (d *decision) describeFirstCheckpoint() {
 			first.Versions = append(first.Versions, v)
 		}
 	}
+	first.LacksFrom, first.Pruned = last(first.Versions).Number+1, p.Pruned
 	if p.IDsUnknown > 0 {
 		first.IDsFrom = (trust.Epoch(p.Content.Version) + 1) * trust.EpochSize
 	}

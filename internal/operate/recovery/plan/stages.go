@@ -61,6 +61,7 @@ func (d *decision) mergeStages(chosen, newest Account) (questions []Question) {
 			}
 		}
 	}
+	d.mergeReturns(all, ended)
 	for _, e := range newest.Endings {
 		delete(kept, e.Revision)
 	}
