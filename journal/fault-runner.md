@@ -319,6 +319,6 @@ So they took turns as successor about once a second, and each turn closed and op
 | With the second too | **6.7**, 6.1 | 8 |
 | With all, in a plain build | 4.4, 4.3, 5.6, 4.4 | 8 to 10 |
 
-The 5.6 s was excused by its hiccups. The last of those runs **failed** for another reason: [a mount refused a restored file](bugs/mount-refuses-a-file-just-restored.md). Alone, the seed waited 3.2 s.
+The 5.6 s was excused by its hiccups. The last of those runs **failed** for another reason: [a mount refused a restored file](bugs/mount-refuses-a-file-that-has-been-restored.md). Alone, the seed waited 3.2 s.
 
 **What is left** is that the first large upload after a handover opens the lanes that it needs all at once: 85 to each follower for 2 MB. On cores with nothing to spare, that still costs the other publishes seconds.

@@ -42,14 +42,26 @@ func newHookCommand() *cobra.Command {
 	}, newDnf4HookCommand())
 	libalpm := &cobra.Command{Use: "libalpm SOURCES", Short: "Serve pacman's sources on the socket that systemd passes", Args: cobra.ExactArgs(1)}
 	config := libalpm.Flags().String("config", setup.PacmanConfigFile, "pacman's config `file`")
+	listen := libalpm.Flags().Bool("listen", false, "open the port itself and keep running, under another init than systemd")
 	libalpm.RunE = func(cmd *cobra.Command, args []string) error {
-		const firstSocket = 3
-		listener, err := net.FileListener(os.NewFile(firstSocket, "systemd's socket"))
+		listener, err := libalpmListener(*listen)
 		if err != nil {
-			return fmt.Errorf("only slipway-pacman.socket starts this command: %w", err)
+			return err
 		}
-		return newRun(cmd).Libalpm(cmd.Context(), args[0], *config, listener)
+		return newRun(cmd).Libalpm(cmd.Context(), args[0], *config, listener, !*listen)
 	}
 	cmd.AddCommand(libalpm)
 	return cmd
+}
+
+func libalpmListener(own bool) (net.Listener, error) {
+	if own {
+		return net.Listen("tcp", setup.PacmanServiceAddr)
+	}
+	const firstSocket = 3
+	listener, err := net.FileListener(os.NewFile(firstSocket, "systemd's socket"))
+	if err != nil {
+		return nil, fmt.Errorf("without slipway-pacman.socket, give --listen: %w", err)
+	}
+	return listener, nil
 }

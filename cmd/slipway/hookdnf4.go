@@ -3,11 +3,13 @@ package main
 import (
 	"encoding/json"
 	"os"
+	"path"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // newDnf4HookCommand takes the flags of "slipway pin" that a repository's slipway_flags may have.
@@ -18,11 +20,12 @@ func newDnf4HookCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
 	cmd.Flags().BoolVar(&o.origin, "origin", false, "ask the origin for its head")
 	cmd.Flags().StringVar(&o.at, "at", "", "pin the version that was the head at this `time`")
+	beside := cmd.Flags().StringArray("beside", nil, "the `folder` of another repository that this command will load from the same version")
 	var downloads pin.DnfDownloads
 	cmd.Flags().IntVar(&downloads.Parallel, "downloads", 0, "dnf's max_parallel_downloads")
 	cmd.Flags().IntVar(&downloads.PerEntry, "downloads-per-mirror", 0, "dnf's max_downloads_per_mirror")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dirs, err := cleanArgs("--path", []string{o.dir})
+		dirs, err := cleanArgs("--path", append([]string{o.dir}, *beside...))
 		if err != nil {
 			return err
 		}
@@ -40,6 +43,13 @@ func newDnf4HookCommand() *cobra.Command {
 			return err
 		}
 		defer folder.Close()
+		if choice == nil {
+			var needs session.Needs
+			for _, dir := range dirs {
+				needs.Paths = append(needs.Paths, path.Join(dir, pinlist.DnfIndex))
+			}
+			choice = folder.Newest(needs)
+		}
 		list, err := folder.List(cmd.Context(), choice)
 		if err != nil {
 			return err

@@ -111,6 +111,7 @@ func (o *pinOptions) run(cmd *cobra.Command) error {
 	return printResult(cmd, versionResult{list.Version, list.URLs}, text)
 }
 
+// choice returns nil if the flags name no version.
 func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 	switch {
 	case o.origin:
@@ -125,7 +126,7 @@ func (o *pinOptions) choice(cmd *cobra.Command) (pin.Choice, error) {
 			return r.At(ctx, version, expected)
 		}, err
 	case !cmd.Flags().Changed("version"):
-		return o.newest, nil
+		return nil, nil
 	}
 	version, _, err := o.chosen(cmd)
 	return pin.At(version), err
@@ -142,21 +143,12 @@ func parseTime(text string) (time.Time, error) {
 	return at, nil
 }
 
-// newest is the choice when no version is named.
-func (o *pinOptions) newest(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
-	floor, err := r.Floor()
-	if err != nil {
-		return nil, err
-	}
-	// A list that was written with another state folder may be ahead of the mirrors, and can't be lowered.
-	listed, _, _ := pinlist.Read(o.write) // any fault shows when it is replaced
-	if o.tool == "" || listed > floor.Version {
-		return r.Pin(ctx, expected)
-	}
-	return pin.Newest(ctx, r, expected)
-}
-
 func (o *pinOptions) pinVersion(cmd *cobra.Command, r *session.Reader, choose pin.Choice) error {
+	if choose == nil {
+		choose = func(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
+			return r.Pin(ctx, expected)
+		}
+	}
 	s, err := choose(cmd.Context(), r, "")
 	if o.origin && errors.Is(err, session.ErrNothingPublished) { // 0 is the first publish's base
 		fmt.Fprintln(cmd.ErrOrStderr(), err)
@@ -184,6 +176,11 @@ func (o *pinOptions) list(cmd *cobra.Command, tool pinlist.Tool, choice pin.Choi
 	}
 	defer folder.Close()
 	folder.EndLive = tool == pinlist.Apt
+	if choice == nil {
+		// A list that was written with another state folder may be ahead of the mirrors, and can't be lowered.
+		listed, _, _ := pinlist.Read(o.write) // any fault shows when it is replaced
+		choice = folder.Newest(session.Needs{AtLeast: listed})
+	}
 	switch {
 	case o.write == "":
 		return folder.List(cmd.Context(), choice)

@@ -460,7 +460,7 @@ Those that had no page above.
 | [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed (with 70% of 45 relays trickling, a change still takes about 15 s) |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed, and in no release |
 | [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed |
-| [A mount refuses a file that has just been restored](mount-refuses-a-file-just-restored.md) | open |
+| [A mount refuses a file that has just been restored](mount-refuses-a-file-that-has-been-restored.md) | fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed, and in no release |
 | [A recovery drops one of two stages with one name, and doesn't say so](recovery-drops-stage-unnamed.md) | fixed |

@@ -1,6 +1,6 @@
 # `pacman --sysroot` refreshes without moving the pin
 
-State: fixed; with no systemd, programs that go round the wrapper still need a `pacman -Sy`
+State: fixed
 
 **Found by** a model that listed the limits in the manual.
 
@@ -28,3 +28,5 @@ A model later tried two more with the real `/usr/bin/pacman`:
 |---|---|
 | `/latest/` in the list of servers | Servers answer 400, since they give no file without a version. |
 | Moving the pin from outside, as a timer would | `-Sy` saw version 2. But once the pin had moved to 3, installing from that database got 404 for a retained package. That trades an old but whole version for a mixed session. |
+
+**Without systemd.** The service took its socket only from systemd. In 0.9.0 `--listen` lets any init run it (`TestPacmansServiceRunsWithoutSystemd`). A container that runs no service still needs a `pacman -Sy`.

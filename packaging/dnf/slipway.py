@@ -37,7 +37,7 @@ import libdnf.conf
 DESCRIPTORS = range(200, 1000)
 
 # Copies may come from several releases. Raise this with each release that changes the plugin.
-REVISION = 3
+REVISION = 4
 dnf.repo.Repo.slipway_revision = max(REVISION, getattr(dnf.repo.Repo, "slipway_revision", 0))
 # The copy of 0.6.0 has no revision, and passes over a repository that has this attribute.
 dnf.repo.Repo.slipway_pins = True
@@ -135,6 +135,11 @@ class Slipway(dnf.Plugin):
 
         repo.load = pin_and_load
 
+    def paths_of(self, key):
+        """Returns the folders of the enabled repositories that share a root key, and so a version."""
+        files = ((repo, self.setting(repo, "slipway_repo")) for repo in self.base.repos.iter_enabled())
+        return [self.setting(repo, "slipway_path") or "." for repo, file in files if os.access(file, os.R_OK) and root_key(file) == key]
+
     def pin(self, repo):
         """Returns a Metalink with the URLs of a repository in the pinned version, and the hash of its index."""
         repo_file = self.setting(repo, "slipway_repo")
@@ -152,6 +157,8 @@ class Slipway(dnf.Plugin):
             key = root_key(repo_file)
             if key in self.versions:
                 command += ["--version", str(self.versions[key])]
+            else:
+                command += ["--beside=" + path for path in self.paths_of(key)]
             pinned = json.loads(subprocess.check_output(command, env=environment(repo)))
         except (OSError, subprocess.CalledProcessError) as error:
             raise dnf.exceptions.RepoError("Failed to pin a version for repo '%s': %s" % (repo.id, error))

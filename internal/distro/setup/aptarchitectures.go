@@ -18,6 +18,23 @@ const leftOutField = "Architectures-Remove"
 // AptSourcesName is the name of a source's file in sources.list.d.
 func AptSourcesName(source string) string { return "slipway-" + source + ".sources" }
 
+// AptSuites returns the folder of each suite that a source's file names.
+func AptSuites(source Source, file string) (folders []string) {
+	text, _ := os.ReadFile(file) // a file that apt can't read names none
+	for entry := range strings.SplitAfterSeq(string(text), "\n\n") {
+		if ReleaseField([]byte(entry), "Enabled") == "no" {
+			continue
+		}
+		for suite := range strings.FieldsSeq(ReleaseField([]byte(entry), "Suites")) {
+			if !strings.HasSuffix(suite, "/") { // else it is a flat repository's own folder
+				suite = "dists/" + suite
+			}
+			folders = append(folders, path.Join(source.Path, suite))
+		}
+	}
+	return folders
+}
+
 // AdmitArchitectures makes a source's file stop leaving out those architectures that a version has, and returns them.
 func AdmitArchitectures(ctx context.Context, s *session.Session, source Source, file string) (admitted []string, _ error) {
 	text, _ := os.ReadFile(file) // a file that apt can't read leaves nothing out

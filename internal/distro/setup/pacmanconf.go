@@ -96,7 +96,7 @@ func (c *PacmanConfig) read(file string, depth int) error {
 // isOurServer tells the service and the wrapper's pins from a server that the user has chosen.
 func isOurServer(url string) bool {
 	isPin := pinlist.NamesVersion(url) && strings.HasSuffix(url, pinlist.WrapperSuffix)
-	return isPin || strings.HasPrefix(url, "http://"+pacmanServiceAddr+"/")
+	return isPin || strings.HasPrefix(url, "http://"+PacmanServiceAddr+"/")
 }
 
 func (c *PacmanConfig) readText(file string) (string, error) {

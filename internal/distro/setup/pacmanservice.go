@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// pacmanServiceAddr has a privileged port, so that no other user can listen there in its place.
-	pacmanServiceAddr = "127.0.0.1:914"
+	// PacmanServiceAddr has a privileged port, so that no other user can listen there in its place.
+	PacmanServiceAddr = "127.0.0.1:914"
 	pacmanSocket      = "slipway-pacman.socket"
 	pacmanService     = "slipway-pacman.service"
 	unitDir           = "/etc/systemd/system/"
@@ -16,7 +16,7 @@ const pacmanSocketUnit = `[Unit]
 Description=Slipway's repositories, for programs that use libalpm
 
 [Socket]
-ListenStream=` + pacmanServiceAddr + `
+ListenStream=` + PacmanServiceAddr + `
 
 [Install]
 WantedBy=sockets.target
@@ -41,7 +41,7 @@ func serviceURL(s Source) string {
 	if strings.Contains(s.Path, "$arch") {
 		architecture = "$arch"
 	}
-	return "http://" + pacmanServiceAddr + "/" + s.Name + "/" + architecture
+	return "http://" + PacmanServiceAddr + "/" + s.Name + "/" + architecture
 }
 
 func (p *plan) runsSystemd() bool { return p.root == "/" && p.exists("/run/systemd/system") }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // A Request says how to set a source up.
@@ -179,16 +181,42 @@ func (s System) inspect(ctx context.Context, r *Request) error {
 		return err
 	}
 	defer folder.Close()
-	list, err := folder.List(ctx, pin.Newest)
+	return s.readNewest(ctx, folder, r)
+}
+
+// readNewest fills a request in from the newest version, since what setup decides is for good. If the
+// mirrors' older version would have it decide otherwise, the tool is kept from taking that one.
+func (s System) readNewest(ctx context.Context, folder *pin.Folder, r *Request) error {
+	list, err := folder.List(ctx, folder.Newest(session.Needs{}))
 	if err != nil {
 		return err
 	}
-	version, err := folder.Reader.At(ctx, list.Version)
+	pinned, err := folder.Reader.At(ctx, list.Version)
 	if err != nil {
 		return err
 	}
-	defer version.Close()
-	t := tree{version}
+	defer pinned.Close()
+	newer := folder.Reader.NewerVersion(ctx, pinned)
+	if newer == 0 {
+		return s.read(ctx, pinned, r)
+	}
+	newest, err := folder.Reader.Peek(ctx, newer)
+	if err != nil {
+		return err
+	}
+	defer newest.Close()
+	older := *r
+	olderErr := s.read(ctx, pinned, &older)
+	if err := s.read(ctx, newest, r); err != nil {
+		return err
+	}
+	if olderErr != nil || !reflect.DeepEqual(older, *r) {
+		_, err = folder.List(ctx, pin.At(newer))
+	}
+	return err
+}
+
+func (s System) read(ctx context.Context, version *session.Session, r *Request) error {
 	if r.KeyInTree != "" {
 		text, err := ReadStart(ctx, version, r.KeyInTree, maxKeySize+1)
 		if err != nil {
@@ -198,7 +226,7 @@ func (s System) inspect(ctx context.Context, r *Request) error {
 			return fail.As(fail.ErrUsage, "--signing-key-in-tree: %w", err)
 		}
 	}
-	return s.manager.inspect(ctx, t, r)
+	return s.manager.inspect(ctx, tree{version}, r)
 }
 
 // Remove undoes Install. The client's memory of the versions that it has seen stays.

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"io"
 	"path"
-	"regexp"
-	"strings"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/distro/setup/pin"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/read/session"
 )
@@ -56,39 +55,10 @@ func ReadStart(ctx context.Context, s *session.Session, path string, limit uint6
 	return io.ReadAll(io.NewSectionReader(file, 0, int64(min(item.Size, limit))))
 }
 
-// toolVariable matches a variable of dnf or pacman, once regexp.QuoteMeta has escaped it.
-var toolVariable = regexp.MustCompile(`\\\$(\\\{[^}]*\}|\w+)`)
-
 // hasAny reports whether there is something at a path beneath dir, for any values of the variables in it.
 func (t tree) hasAny(ctx context.Context, dir, pattern string) (bool, error) {
-	item, err := t.Resolve(ctx, dir)
-	if errors.Is(err, fail.ErrNotFound) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	if pattern == "" || item.Kind != manifest.Dir {
-		return pattern == "", nil
-	}
-	name, rest, _ := strings.Cut(pattern, "/")
-	if !strings.Contains(name, "$") {
-		return t.hasAny(ctx, path.Join(dir, name), rest)
-	}
-	names, err := regexp.Compile("^" + toolVariable.ReplaceAllString(regexp.QuoteMeta(name), ".*") + "$")
-	if err != nil {
-		return false, err
-	}
-	for entry, err := range t.List(ctx, item) {
-		if err != nil {
-			return false, err
-		}
-		if !names.MatchString(entry.Name) {
-			continue
-		}
-		if found, err := t.hasAny(ctx, path.Join(dir, entry.Name), rest); found || err != nil {
-			return found, err
-		}
+	for _, err := range pin.Matches(ctx, t.Session, dir, pattern) {
+		return err == nil, err
 	}
 	return false, nil
 }

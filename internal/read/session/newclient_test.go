@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -121,7 +122,7 @@ func TestAStockToolIsGivenTheMirrorsVersionForTenMinutes(t *testing.T) {
 				if c.floor > 0 {
 					_ = must(r.At(t.Context(), c.floor)).Close()
 				}
-				s := must(r.PinOnMirrors(t.Context(), c.folder))
+				s := must(r.PinOnMirrors(t.Context(), Needs{Paths: []string{c.folder}}))
 				defer s.Close()
 				if got, floor := s.Root().Version, must(r.Floor()).Version; got != c.want || floor != c.want {
 					t.Fatalf("pinned version %d with the floor at %d, want %d", got, floor, c.want)
@@ -144,7 +145,7 @@ func TestAStockToolIsGivenTheNewestVersionOnceAMirrorHasIt(t *testing.T) {
 			honest.ServeHTTP(w, r)
 		})
 		repo.List(behind, current)
-		s := must(open(t, repo).PinOnMirrors(t.Context(), "dir"))
+		s := must(open(t, repo).PinOnMirrors(t.Context(), Needs{Paths: []string{"dir"}}))
 		defer s.Close()
 		if s.Root().Version != 2 {
 			t.Errorf("pinned version %d", s.Root().Version)
@@ -161,7 +162,7 @@ func TestASilentOriginCostsAStockToolOneSecondWhileMirrorsAreBehind(t *testing.T
 		repo.Config.Mirrors = []string{mirror.URL}
 		repo.Origin.Break(hang)
 		began := time.Now()
-		s := must(open(t, repo).PinOnMirrors(t.Context(), "dir"))
+		s := must(open(t, repo).PinOnMirrors(t.Context(), Needs{Paths: []string{"dir"}}))
 		defer s.Close()
 		if took := time.Since(began); s.Root().Version != 1 || took != time.Second {
 			t.Errorf("pinned version %d in %v", s.Root().Version, took)
@@ -203,4 +204,33 @@ func (plain withoutTLS) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.URL.Scheme = "http"
 	return plain.RoundTripper.RoundTrip(r)
+}
+
+func TestTheMirrorsVersionIsTakenOnlyIfItMeetsAllNeeds(t *testing.T) {
+	lacks := func(context.Context, *Session, *Session) bool { return true }
+	for name, c := range map[string]struct {
+		needs Needs
+		want  uint64
+	}{
+		"it does":              {Needs{Paths: []string{"dir", "dir/f"}, AtLeast: 1}, 1},
+		"a second folder":      {Needs{Paths: []string{"dir", "new"}}, 2},
+		"a pin is ahead":       {Needs{Paths: []string{"dir"}, AtLeast: 2}, 2},
+		"the caller finds one": {Needs{Paths: []string{"dir"}, Lacks: lacks}, 2},
+	} {
+		for _, frozen := range []bool{false, true} {
+			testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+				mirror, other := behindMirror(repo, files{"new/f": "2"}), repo.NewMirror()
+				if frozen {
+					other.Break(hang)
+					repo.List(mirror, other)
+				}
+				r := open(t, repo)
+				s := must(r.PinOnMirrors(t.Context(), c.needs))
+				defer s.Close()
+				if got, floor := s.Root().Version, must(r.Floor()).Version; got != c.want || floor != c.want {
+					t.Errorf("%s, with a frozen mirror %v: pinned version %d with the floor at %d, want %d", name, frozen, got, floor, c.want)
+				}
+			})
+		}
+	}
 }

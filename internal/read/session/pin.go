@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session/hedge"
@@ -61,22 +60,6 @@ func (o offer) fresh() bool { return time.Since(o.newestAt()) < staleAfter }
 // round trip or more and has no bearing on the version chosen.
 func (r *Reader) Pin(ctx context.Context, expected ...string) (*Session, error) {
 	return r.pinOffered(ctx, newestOffered, expected)
-}
-
-// PinOnMirrors is Pin for a stock tool, which can read a folder only from servers that hold all of its version. While only the
-// origin has the newest, it takes the mirrors' version and logs that, if that has the folder and was superseded within ten minutes.
-func (r *Reader) PinOnMirrors(ctx context.Context, folder string) (*Session, error) {
-	s, err := r.pinOffered(ctx, newestOnMirrors, []string{folder})
-	if err != nil || s.passedOver == 0 {
-		return s, err
-	}
-	if item, err := s.Resolve(ctx, folder); err != nil || item.Kind != manifest.Dir {
-		_ = s.Close() // never fails
-		return r.At(ctx, s.passedOver, folder)
-	}
-	r.opts.Logger.Warn("the mirrors don't have the newest version yet, so this uses theirs; slipway pin --origin takes the newest",
-		"version", s.root.Version, "newest", s.passedOver)
-	return s, nil
 }
 
 // A goal is the version that a pin seeks.
@@ -243,10 +226,10 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 	hoping, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	began := time.Now()
-	superseded := func(offer) bool { return false }
+	superseded, originsVersion := func(offer) bool { return false }, func() uint64 { return 0 }
 	// With no floor, the client may follow a job on another machine that has read a newer version.
 	if floor.Version == 0 && !linearizable && !r.shunsOrigin(set) {
-		originsVersion := r.askOriginsVersion(hoping, set.Origins)
+		originsVersion = r.askOriginsVersion(hoping, set.Origins)
 		superseded = func(o offer) bool { return o.behind || o.root.Version < originsVersion() }
 	}
 	enough := func(o offer) bool {
@@ -279,6 +262,8 @@ func (r *Reader) pin(ctx context.Context, set serverset.Set, waves [][]*wire.Cli
 		if older, mirrors := r.mirrorsOffer(ctx, set, replies, best, holders); len(mirrors) > 0 {
 			passedOver = best.root.Version
 			best, holders = older, mirrors
+		} else if newest := originsVersion(); newest > best.root.Version { // a silent mirror has used up the time to ask it
+			passedOver = newest
 		}
 	}
 	best.lists = listOffers(replies)
@@ -342,6 +327,15 @@ func (r *Reader) askHead(ctx context.Context, c *wire.Client, linearizable bool)
 // At opens a session on the version named, which may be below the floor. It
 // takes expected paths as Pin does.
 func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*Session, error) {
+	return r.open(ctx, version, true, expected)
+}
+
+// Peek is At for a caller that gives nothing of the version to anyone. It leaves the floor where it is.
+func (r *Reader) Peek(ctx context.Context, version uint64) (*Session, error) {
+	return r.open(ctx, version, false, nil)
+}
+
+func (r *Reader) open(ctx context.Context, version uint64, raises bool, expected []string) (*Session, error) {
 	if version == 0 {
 		return nil, fail.As(fail.ErrNotFound, "there is no version 0")
 	}
@@ -356,10 +350,10 @@ func (r *Reader) At(ctx context.Context, version uint64, expected ...string) (*S
 			// its content. This client has the root if it has pinned it before.
 			root, holders, err = r.savedRoot(version, err)
 		}
-		if err != nil {
-			return nil, err
+		if err == nil && raises {
+			_, err = r.raise(root)
 		}
-		if _, err := r.raise(root); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		return r.newSession(offer{root: root}, set, holders, confirmed, early), nil

@@ -61,3 +61,25 @@ func TestOnlyAServerThatHoldsTheVersionShowsThatALiftedFileIsErased(t *testing.T
 		want(fail.ErrTakenDown)
 	})
 }
+
+func TestAReaderThatMissedALiftAsksBeforeItRefuses(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		repo.Publish(files{"pkg": "content"})
+		s := pin(t, open(t, repo), 1)
+		item := must(s.Resolve(t.Context(), "pkg"))
+		repo.TakeDown("content", false)
+		s.Listen(t.Context())
+		if err := s.CheckOrders(t.Context(), item.Entry); !errors.Is(err, fail.ErrTakenDown) {
+			t.Fatalf("under the order: %v", err)
+		}
+		repo.Origin.Break(hang)
+		if err := s.CheckOrders(t.Context(), item.Entry); !errors.Is(err, fail.ErrTakenDown) {
+			t.Fatalf("with a silent server: %v", err)
+		}
+		repo.Origin.Break(nil)
+		repo.TakeDown("content", true)
+		if err := s.CheckOrders(t.Context(), item.Entry); err != nil {
+			t.Errorf("after the lift: %v", err)
+		}
+	})
+}

@@ -290,11 +290,14 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 	if !found || order.Lifted {
 		return nil
 	}
-	if file.Stamp <= order.Stamp {
-		return order.Err()
+	// This reader may have missed a lift. Only an entry that is newer than the order makes that likely.
+	likely := file.Stamp > order.Stamp
+	if !likely {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.patience)
+		defer cancel()
 	}
-	// The entry is newer than the order, so this reader may have missed a lift.
-	if err := s.askForLift(ctx, file); err != nil && !errors.Is(err, errNoNewerOrders) {
+	if err := s.askForLift(ctx, file); likely && err != nil && !errors.Is(err, errNoNewerOrders) {
 		return fail.As(fail.ErrUnavailable, "no server can say whether takedown %d has been lifted: %v", order.ID, err)
 	}
 	return s.reader.KnownTakedowns().Check(file.Sum)

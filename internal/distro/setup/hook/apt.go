@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // aptMethod serves slipway://NAME/PATH. apt starts one for each of its commands.
@@ -176,7 +177,7 @@ func (m *aptMethod) pin(ctx context.Context, name string, pinned *aptPin) error 
 	if pinned.folder, err = m.open(source, pinlist.Apt, pin.AptProxy(m.config)); err != nil {
 		return err
 	}
-	file := filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
+	file := m.pinFile(source)
 	choose := m.renew
 	if pinned.updating {
 		choose = m.update
@@ -191,13 +192,29 @@ func (m *aptMethod) pin(ctx context.Context, name string, pinned *aptPin) error 
 	return m.admitArchitectures(ctx, source, pinned.search)
 }
 
+func (m *aptMethod) pinFile(source setup.Source) string {
+	return filepath.Join(m.config.listsDir(), setup.AptPinDir, source.PinName())
+}
+
+func (m *aptMethod) sourcesFile(source setup.Source) string {
+	return filepath.Join(m.config.sourcesDir(), setup.AptSourcesName(source.Name))
+}
+
+// wants covers every source, since apt has yet to ask for most.
+func (m *aptMethod) wants() (wants []want) {
+	for _, source := range loadSources(m.sourcesDir) {
+		wants = append(wants, want{source, setup.AptSuites(source, m.sourcesFile(source)), m.pinFile(source)})
+	}
+	return wants
+}
+
 // admitArchitectures lets apt have those that setup left out, once the tree has them. apt has read its sources already.
 func (m *aptMethod) admitArchitectures(ctx context.Context, source setup.Source, search *pinSearch) error {
 	s, err := search.session(ctx, search.list.Version)
 	if err != nil {
 		return err
 	}
-	admitted, err := setup.AdmitArchitectures(ctx, s, source, filepath.Join(m.config.sourcesDir(), setup.AptSourcesName(source.Name)))
+	admitted, err := setup.AdmitArchitectures(ctx, s, source, m.sourcesFile(source))
 	if len(admitted) > 0 {
 		err = fmt.Errorf("the repository now has %s; to get those packages, run again: %s", strings.Join(admitted, ", "), pinlist.Apt.UpdateCommand())
 	}
@@ -212,7 +229,7 @@ func (m *aptMethod) update(ctx context.Context, source setup.Source, folder *pin
 	if err != nil {
 		return pin.List{}, err
 	}
-	list, err := m.newest(ctx, source, folder)
+	list, err := m.newest(ctx, source, folder, m.wants())
 	if err != nil {
 		return pin.List{}, err
 	}
@@ -234,7 +251,7 @@ func (m *aptMethod) renew(ctx context.Context, source setup.Source, folder *pin.
 	if err != nil {
 		return pin.List{}, err
 	}
-	list, changed, err := folder.Renewal(ctx, file, pin.Newest, m.notices)
+	list, changed, err := folder.Renewal(ctx, file, folder.Newest(session.Needs{}), m.notices)
 	// Only an update moves the file past a recovery or to another folder, since those are its signs to drop lists.
 	sameHistory := trust.Epoch(list.Version) == trust.Epoch(old.Version) && folder.IsListedIn(file)
 	writable := unix.Access(filepath.Dir(file), unix.W_OK) == nil // any user may run "apt-get download"

@@ -23,7 +23,7 @@ func TestAptsWaitingPackagesAreLookedUpTogether(t *testing.T) {
 		}
 		repo.Publish(files)
 		folder := testrepo.Must(pin.Open(session.Options{Repo: repo.Config, StateDir: t.TempDir(), HTTPClient: repo.HTTPClient}, pinlist.Apt, ""))
-		install := testrepo.Must(newPinSearch(folder, "", t.TempDir()+"/pin", testrepo.Must(folder.List(t.Context(), pin.Newest))))
+		install := testrepo.Must(newPinSearch(folder, "", t.TempDir()+"/pin", testrepo.Must(folder.List(t.Context(), folder.Newest(session.Needs{})))))
 		m := &aptMethod{out: io.Discard, pins: map[string]aptPin{"h": {folder: folder, search: install}}}
 		defer m.close()
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // Dnf is run by dnf 5's actions plugin once the repositories are configured. It gives each source
@@ -26,26 +28,37 @@ func (r *Run) Dnf(ctx context.Context, sourcesDir string, in io.Reader, out io.W
 	if err != nil {
 		return err
 	}
+	var wants []want
 	for _, dir := range dirs {
-		if err := r.pinForDnf(ctx, dnf, filepath.Join(sourcesDir, dir.Name())); err != nil {
+		source, enabled, err := dnfSource(dnf, filepath.Join(sourcesDir, dir.Name()))
+		if err != nil {
 			r.warn(dir.Name(), err)
+		} else if enabled {
+			wants = append(wants, want{source: source, paths: []string{path.Join(source.Path, pinlist.DnfIndex)}})
+		}
+	}
+	for _, w := range wants {
+		if err := r.pinForDnf(ctx, dnf, w.source, wants); err != nil {
+			r.warn(w.source.Name, err)
 		}
 	}
 	return dnf.err
 }
 
-func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error {
+// dnfSource returns the source whose settings are in a folder, with its path as dnf has filled that in.
+func dnfSource(dnf *dnfProcess, dir string) (_ setup.Source, enabled bool, _ error) {
 	name := filepath.Base(dir)
-	path, ours := strings.CutPrefix(dnf.option(name+".baseurl"), "slipway://"+name+"/")
+	folder, ours := strings.CutPrefix(dnf.option(name+".baseurl"), "slipway://"+name+"/")
 	if !ours || dnf.option(name+".enabled") != "1" {
-		return nil
+		return setup.Source{}, false, nil
 	}
 	source, err := setup.Load(dir)
-	if err != nil {
-		return err
-	}
-	source.Path = strings.TrimSuffix(unescape(path), "/")
+	source.Path = strings.TrimSuffix(unescape(folder), "/")
+	return source, true, err
+}
 
+func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, wants []want) error {
+	name := source.Name
 	variable := "slipway_" + shortSum([]byte(name+"\n"+source.RepoID()+"\n"+source.Path))
 	cache := dnfCache{dir: dnf.option("system_cachedir"), repo: name, variable: variable}
 	if dir := dnf.option("cachedir"); dir != cache.dir {
@@ -68,7 +81,7 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 		}
 	}
 	if dnf.option("cacheonly") != "all" { // which needs only the Metalink in the cache
-		metalink, err := r.metalinkForDnf(ctx, dnf, source, folder, cache)
+		metalink, err := r.metalinkForDnf(ctx, dnf, source, folder, cache, wants)
 		if err != nil {
 			return err
 		}
@@ -86,20 +99,20 @@ func (r *Run) pinForDnf(ctx context.Context, dnf *dnfProcess, dir string) error 
 }
 
 // metalinkForDnf returns the Metalink of the index that dnf will use.
-func (r *Run) metalinkForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, folder *pin.Folder, cache dnfCache) (string, error) {
+func (r *Run) metalinkForDnf(ctx context.Context, dnf *dnfProcess, source setup.Source, folder *pin.Folder, cache dnfCache, wants []want) (string, error) {
 	downloads := pin.DnfDownloads{
 		Parallel: slices.Max(dnf.numbers("max_parallel_downloads")),
 		PerEntry: slices.Min(dnf.numbers("max_downloads_per_mirror")),
 	}
 	if index, err := cache.folder().Index(); err == nil && !index.IsZero() && dnf.option("cacheonly") == "metadata" {
-		list, _, err := folder.Renewal(ctx, cache.folder().Pin(), pin.Newest, r.notices)
+		list, _, err := folder.Renewal(ctx, cache.folder().Pin(), folder.Newest(session.Needs{}), r.notices)
 		return folder.Metalink(list, index, downloads), err
 	}
 	dnf.setOption(source.Name+".metadata_expire", "0")
 	if err := cache.expire(); err != nil {
 		return "", err
 	}
-	list, err := r.newest(ctx, source, folder)
+	list, err := r.newest(ctx, source, folder, wants)
 	if err != nil {
 		return "", err
 	}

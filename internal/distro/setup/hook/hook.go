@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // A Run is one command of a package manager. All its sources of one repository get one version.
@@ -44,9 +45,23 @@ func (r *Run) open(source setup.Source, tool pinlist.Tool, proxy pin.Proxy) (*pi
 	return pin.Open(options, tool, source.Path)
 }
 
-// newest lists a source in the newest version, or in the one that an earlier source of its repository got.
-func (r *Run) newest(ctx context.Context, source setup.Source, folder *pin.Folder) (pin.List, error) {
-	choice := pin.Choice(pin.Newest)
+// A want is what one of a command's sources requires of a version.
+type want struct {
+	source  setup.Source
+	paths   []string
+	pinFile string
+}
+
+// newest lists a source in the version that an earlier source of its repository got. The first gets the newest that suits them all.
+func (r *Run) newest(ctx context.Context, source setup.Source, folder *pin.Folder, wants []want) (pin.List, error) {
+	var needs session.Needs
+	for _, w := range wants {
+		if w.source.RepoID() == source.RepoID() {
+			pinned, _, _ := pinlist.Read(w.pinFile) // any fault shows when it is replaced
+			needs.Paths, needs.AtLeast = append(needs.Paths, w.paths...), max(needs.AtLeast, pinned)
+		}
+	}
+	choice := folder.Newest(needs)
 	if version, chosen := r.chosen[source.RepoID()]; chosen {
 		choice = pin.At(version)
 	}
@@ -56,6 +71,17 @@ func (r *Run) newest(ctx context.Context, source setup.Source, folder *pin.Folde
 	}
 	r.chosen[source.RepoID()] = list.Version
 	return list, nil
+}
+
+// loadSources returns those of a tool's sources that can be read. The others fail when they are used.
+func loadSources(sourcesDir string) (sources []setup.Source) {
+	dirs, _ := os.ReadDir(sourcesDir)
+	for _, dir := range dirs {
+		if source, err := setup.Load(filepath.Join(sourcesDir, dir.Name())); err == nil {
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 func (r *Run) warn(source string, err error) {

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,13 +20,13 @@ import (
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 const (
-	// libalpmIdleLimit is how long the service waits for another request. systemd starts it again.
-	libalpmIdleLimit = time.Minute
-	// commandPause is the longest pause between two requests of one refresh.
-	commandPause = 5 * time.Second
+	// renewEvery is how long the version of the system's database is believed without another look.
+	renewEvery    = time.Minute
+	headerTimeout = 5 * time.Second
 )
 
 // libalpmServer is the only server of a source for programs that go round pacman's wrapper.
@@ -35,19 +37,18 @@ type libalpmServer struct {
 	dbPath string
 	idle   *time.Timer
 
-	mu      sync.Mutex
-	run     *Run
-	sources map[string]*libalpmSource
-	active  int
-	lastEnd time.Time
+	mu        sync.Mutex
+	run       *Run
+	sources   map[string]*libalpmSource
+	refreshes map[string]*refreshes // by Source.RepoID
+	active    int
 }
 
 type libalpmSource struct {
 	setup.Source
 	folder *pin.Folder
-	// refreshed is the version of the database that was sent last, and inRun says that the present refresh has had it.
+	// refreshed is the version of the database that was sent last.
 	refreshed uint64
-	inRun     bool
 	// installed is the version of the system's database, as found for its hash at some time.
 	installed struct {
 		version uint64
@@ -56,26 +57,43 @@ type libalpmSource struct {
 	}
 }
 
-// Libalpm serves /SOURCE/ARCHITECTURE/FILE until it has been idle for a while.
-func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listener net.Listener) error {
+// sentKey is that of a connection's sent in its requests' contexts.
+type sentKey struct{}
+
+// sent has the version of each database that a connection was given, by source. Its signature must be of the same.
+type sent map[string]uint64
+
+func withSent(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, sentKey{}, sent{})
+}
+
+// Libalpm serves /SOURCE/ARCHITECTURE/FILE. If it is started on demand, it ends once it has been idle for a while.
+func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listener net.Listener, onDemand bool) error {
 	config, err := setup.ReadPacmanConfig("/", configFile)
 	if err != nil {
 		return err
 	}
 	s := newLibalpmServer(r, sourcesDir, config.PinDir("", ""))
-	server := &http.Server{Handler: s.routes(), ReadHeaderTimeout: commandPause}
+	server := &http.Server{Handler: s.routes(), ReadHeaderTimeout: headerTimeout, ConnContext: withSent}
+	var idle <-chan time.Time
+	if onDemand {
+		idle = s.idle.C
+	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
 	case err = <-failed:
 	case <-ctx.Done():
-	case <-s.idle.C:
+	case <-idle:
 	}
 	return errors.Join(err, server.Shutdown(ctx))
 }
 
 func newLibalpmServer(r *Run, sourcesDir, dbPath string) *libalpmServer {
-	return &libalpmServer{sourcesDir: sourcesDir, dbPath: dbPath, idle: time.NewTimer(libalpmIdleLimit), run: r, sources: map[string]*libalpmSource{}}
+	return &libalpmServer{
+		sourcesDir: sourcesDir, dbPath: dbPath, idle: time.NewTimer(longestRefresh),
+		run: r, sources: map[string]*libalpmSource{}, refreshes: map[string]*refreshes{},
+	}
 }
 
 func (s *libalpmServer) routes() http.Handler {
@@ -105,26 +123,14 @@ func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
 func (s *libalpmServer) begin() (end func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.active == 0 && time.Since(s.lastEnd) > commandPause {
-		s.newRefresh()
-	}
 	s.active++
 	s.idle.Stop()
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.lastEnd = time.Now()
 		if s.active--; s.active == 0 {
-			s.idle.Reset(libalpmIdleLimit)
+			s.idle.Reset(longestRefresh)
 		}
-	}
-}
-
-// newRefresh lets the next database be of a newer version than the last.
-func (s *libalpmServer) newRefresh() {
-	clear(s.run.chosen)
-	for _, source := range s.sources {
-		source.inRun = false
 	}
 }
 
@@ -154,10 +160,26 @@ func (s *libalpmServer) sendFrom(w http.ResponseWriter, r *http.Request, source 
 	}
 	for _, version := range versions {
 		if err = sendFile(w, r, source.folder, version, db, name); !isAbsent(err) {
-			break
+			return err
 		}
 	}
-	return err
+	if !strings.Contains(name, ".pkg.tar") {
+		return err
+	}
+	// A program with a database folder of its own may have refreshed under an earlier pin.
+	earlier, readErr := earlierPins(db.pinFile())
+	for _, version := range earlier {
+		if slices.Contains(versions, version) || trust.Epoch(version) != trust.Epoch(versions[0]) {
+			continue
+		}
+		switch sendErr := sendFile(w, r, source.folder, version, db, name); {
+		case errors.Is(sendErr, fail.ErrExpired):
+			return err
+		case !isAbsent(sendErr):
+			return sendErr
+		}
+	}
+	return cmp.Or(readErr, err)
 }
 
 func (s *libalpmServer) source(name string) (*libalpmSource, error) {
@@ -186,23 +208,21 @@ func (s *libalpmServer) source(name string) (*libalpmSource, error) {
 func (s *libalpmServer) versionsFor(ctx context.Context, source *libalpmSource, db pacmanDB, name string) ([]uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	given := ctx.Value(sentKey{}).(sent)
 	switch {
 	case name == source.Name+packagesDB:
-		if source.inRun {
-			s.newRefresh()
-		}
-		list, err := s.run.newest(ctx, source.Source, source.folder)
+		list, err := s.refresh(ctx, source, db)
 		if err != nil {
 			return nil, err
 		}
-		source.refreshed, source.inRun = list.Version, true
+		source.refreshed, given[source.Name] = list.Version, list.Version
 		return []uint64{list.Version}, movePin(source.Source, source.folder, db.pinFile(), list)
 	case name == source.Name+packagesDB+signature && source.refreshed != 0:
-		return []uint64{source.refreshed}, nil
+		return []uint64{cmp.Or(given[source.Name], source.refreshed)}, nil
 	}
 	installed := &source.installed
 	sum, _ := sumOf(db.file(packagesDB)) // renew reports why it can't be read
-	if sum != installed.sum || time.Since(installed.at) > libalpmIdleLimit {
+	if sum != installed.sum || time.Since(installed.at) > renewEvery {
 		list, err := db.renew(ctx, source.folder, s.run.notices)
 		if list.Version == 0 {
 			return nil, err
@@ -214,6 +234,26 @@ func (s *libalpmServer) versionsFor(ctx context.Context, source *libalpmSource, 
 	}
 	pinned, err := source.folder.Read(db.pinFile())
 	return []uint64{installed.version, max(pinned.Version, installed.version)}, err
+}
+
+// refresh lists a source in the version for a request for its database.
+func (s *libalpmServer) refresh(ctx context.Context, source *libalpmSource, db pacmanDB) (pin.List, error) {
+	repo := source.RepoID()
+	var names []string
+	var wants []want
+	for _, other := range loadSources(s.sourcesDir) {
+		if other.RepoID() == repo {
+			names = append(names, other.Name)
+			wants = append(wants, pacmanDB{other, db.dir, db.architecture}.want())
+		}
+	}
+	if s.refreshes[repo] == nil {
+		s.refreshes[repo] = &refreshes{}
+	}
+	if s.refreshes[repo].ask(source.Name, names, time.Now()) {
+		delete(s.run.chosen, repo)
+	}
+	return s.run.newest(ctx, source.Source, source.folder, wants)
 }
 
 // sendFile gives no time, or pacman would keep a database that is dated later.

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,7 +20,11 @@ func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, 
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		s := newLibalpmServer(NewRun(io.Discard, nil), t.TempDir(), t.TempDir())
 		for _, name := range []string{"core", "extra"} {
-			source := setup.Source{Name: name, Repo: repo.Config, Path: "$repo/$arch"}
+			dir := filepath.Join(s.sourcesDir, name)
+			testrepo.Must(0, os.Mkdir(dir, 0o755))
+			testrepo.Must(0, os.WriteFile(dir+"/source.toml", []byte(`path = "$repo/$arch"`), 0o644))
+			testrepo.Must(0, os.WriteFile(dir+"/repo.toml", testrepo.Must(repo.Config.Marshal()), 0o644))
+			source := testrepo.Must(setup.Load(dir))
 			options := source.ReaderOptions()
 			options.StateDir, options.HTTPClient = t.TempDir(), repo.HTTPClient
 			folder := testrepo.Must(pin.Open(options, pinlist.PacmanWrapper, source.Path))
@@ -27,7 +33,7 @@ func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, 
 		}
 		test(t, repo, func(path string) (int, string) {
 			reply := httptest.NewRecorder()
-			s.routes().ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+			s.routes().ServeHTTP(reply, httptest.NewRequestWithContext(withSent(t.Context(), nil), http.MethodGet, path, nil))
 			return reply.Code, reply.Body.String()
 		})
 	})
@@ -52,8 +58,44 @@ func TestOneRefreshThroughTheServiceGetsOneVersion(t *testing.T) {
 		want("1", "/core/x/core.db.sig", "/extra/x/extra.db")
 		want("2", "/core/x/core.db")
 		release("3")
-		time.Sleep(2 * commandPause)
-		want("3", "/extra/x/extra.db")
+		time.Sleep(longestRefresh - time.Minute) // for another server's database
+		want("2", "/extra/x/extra.db")
+
+		// Two programs at once.
+		want("3", "/core/x/core.db")
+		release("4")
+		want("3", "/core/x/core.db", "/extra/x/extra.db", "/extra/x/extra.db")
+		want("4", "/core/x/core.db")
+
+		// That one is never finished, and then a program polls one source.
+		release("5")
+		time.Sleep(longestRefresh + time.Second)
+		want("5", "/extra/x/extra.db")
+		release("6")
+		for range 2 {
+			time.Sleep(longestRefresh / 2)
+			want("5", "/extra/x/extra.db")
+		}
+		time.Sleep(time.Second)
+		want("6", "/extra/x/extra.db")
+	})
+}
+
+func TestTheServiceGivesThePackagesOfEveryDatabaseThatItGave(t *testing.T) {
+	simulateLibalpm(t, func(t *testing.T, repo *testrepo.Repo, get func(string) (int, string)) {
+		for _, version := range []string{"1", "2", "3"} {
+			repo.Publish(testrepo.Files{"core": testrepo.Deleted})
+			repo.Publish(testrepo.Files{"core/x/core.db": version, "core/x/a-" + version + ".pkg.tar.zst": version, "extra/x/extra.db": ""})
+			get("/core/x/core.db")
+			get("/extra/x/extra.db")
+		}
+		repo.Origin.Expire(1)
+		repo.Origin.Expire(2)
+		for version, want := range map[string]int{"1": 404, "2": 200, "3": 200, "4": 404} {
+			if got, body := get("/core/x/a-" + version + ".pkg.tar.zst"); got != want {
+				t.Errorf("package %s gives %d: %s", version, got, body)
+			}
+		}
 	})
 }
 

@@ -49,13 +49,19 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 	if unix.Access(args.local(dir), unix.W_OK) != nil && !args.onlyPrints() { // then pacman can neither refresh nor install
 		pins = nil
 	}
+	var dbs []pacmanDB
+	var wants []want
 	for _, included := range pins {
 		source, err := setup.Load(included.SourceDir)
 		if err != nil {
 			return "", err
 		}
 		db := pacmanDB{source: source, dir: args.local(dir), architecture: cmp.Or(args.arch, config.Architecture)}
-		list, err := r.listForPacman(ctx, db, args.refreshed())
+		dbs, wants = append(dbs, db), append(wants, db.want())
+	}
+	for i, included := range pins {
+		source := dbs[i].source
+		list, err := r.listForPacman(ctx, dbs[i], args.refreshed(), wants)
 		if err != nil {
 			if args.refreshed() != "" {
 				return "", fmt.Errorf("%s: %w", source.Name, err)
@@ -78,7 +84,7 @@ func (r *Run) pinForPacman(ctx context.Context, args pacmanArgs) (configFile str
 }
 
 // listForPacman refreshes the database with an extension, unless that is "". It returns the best list that it has, even with an error.
-func (r *Run) listForPacman(ctx context.Context, db pacmanDB, extension string) (pin.List, error) {
+func (r *Run) listForPacman(ctx context.Context, db pacmanDB, extension string, wants []want) (pin.List, error) {
 	folder, err := r.open(db.source, pinlist.PacmanWrapper, pin.EnvironmentProxy)
 	if err != nil {
 		version, servers, _ := pinlist.Read(db.pinFile()) // none, if it can't be read
@@ -87,7 +93,7 @@ func (r *Run) listForPacman(ctx context.Context, db pacmanDB, extension string) 
 	defer folder.Close()
 	var list pin.List
 	if extension == packagesDB {
-		if list, err = r.newest(ctx, db.source, folder); err == nil {
+		if list, err = r.newest(ctx, db.source, folder, wants); err == nil {
 			err = movePin(db.source, folder, db.pinFile(), list)
 		}
 	} else {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"path/filepath"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // A pacmanDB is a source's database under one DBPath, with its pin.
@@ -43,6 +45,10 @@ func (db pacmanDB) treePath() string {
 	return strings.NewReplacer("$repo", db.source.Name, "$arch", arch).Replace(db.source.Path)
 }
 
+func (db pacmanDB) want() want {
+	return want{db.source, []string{path.Join(db.treePath(), db.source.Name+packagesDB)}, db.pinFile()}
+}
+
 // renew returns the list of the version that the database came from. With an error it returns the pin's.
 func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Writer) (pin.List, error) {
 	old, err := folder.Read(db.pinFile())
@@ -51,9 +57,9 @@ func (db pacmanDB) renew(ctx context.Context, folder *pin.Folder, notices io.Wri
 	}
 	var list pin.List
 	if folder.IsListedIn(db.pinFile()) && unix.Access(db.dir, unix.W_OK) == nil {
-		list, err = folder.Renew(ctx, db.pinFile(), pin.Newest, notices)
+		list, err = folder.Renew(ctx, db.pinFile(), folder.Newest(session.Needs{}), notices)
 	} else { // only a refresh moves the file to another folder
-		list, _, err = folder.Renewal(ctx, db.pinFile(), pin.Newest, notices)
+		list, _, err = folder.Renewal(ctx, db.pinFile(), folder.Newest(session.Needs{}), notices)
 	}
 	if err != nil {
 		return folder.StillAllowed(db.pinFile()), err

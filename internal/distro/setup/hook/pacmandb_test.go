@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/pinlist"
 	"github.com/harborline/slipway/internal/distro/setup"
 	"github.com/harborline/slipway/internal/distro/setup/pin"
+	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -20,7 +21,7 @@ func TestPacmanWaitsOnceWhenOffline(t *testing.T) {
 		options.StateDir, options.HTTPClient = t.TempDir(), repo.HTTPClient
 		folder := testrepo.Must(pin.Open(options, pinlist.PacmanWrapper, ""))
 		defer folder.Close()
-		testrepo.Must(0, movePin(db.source, folder, db.pinFile(), testrepo.Must(folder.List(t.Context(), pin.Newest))))
+		testrepo.Must(0, movePin(db.source, folder, db.pinFile(), testrepo.Must(folder.List(t.Context(), folder.Newest(session.Needs{})))))
 		testrepo.Must(0, pinlist.MakeFolder(db.file(".db")))
 		testrepo.Must(0, os.WriteFile(db.file(".db"), []byte("1"), 0o644))
 

@@ -53,9 +53,16 @@ func (f *Folder) Close() error { return f.Reader.Close() }
 // A Choice opens the version to list. The caller will read the expected folder.
 type Choice func(ctx context.Context, r *session.Reader, expected string) (*session.Session, error)
 
-// Newest chooses the newest version that a stock tool should read: the mirrors', while they are only just behind the origin.
-func Newest(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
-	return r.PinOnMirrors(ctx, expected)
+// Newest chooses the newest version that a stock tool should read. That is the mirrors', while they are only just
+// behind the origin, if it has the folder and all else that the tool's command needs.
+func (f *Folder) Newest(needs session.Needs) Choice {
+	return func(ctx context.Context, r *session.Reader, expected string) (*session.Session, error) {
+		all := session.Needs{Paths: append([]string{expected}, needs.Paths...), AtLeast: needs.AtLeast}
+		if len(needs.Paths) == 0 && expected != f.path {
+			all.Lacks = lacksAMatch(f.path)
+		}
+		return r.PinOnMirrors(ctx, all)
+	}
 }
 
 // OriginsHead chooses the newest version that has been published.

@@ -26,7 +26,7 @@ func TestRenewalKeepsToItsTimeoutWhenServersAreSilent(t *testing.T) {
 		defer folder.Close()
 
 		began := time.Now()
-		list, err := folder.Renew(t.Context(), file, Newest, io.Discard)
+		list, err := folder.Renew(t.Context(), file, folder.Newest(session.Needs{}), io.Discard)
 		if took := time.Since(began); took > options.Timeout {
 			t.Errorf("it waited %v", took)
 		}
