@@ -32,11 +32,6 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("nothing can be restored: %w", err)
 	}
-	if p.FromStage.Name != "" {
-		if err := p.openLanding(ctx); err != nil {
-			return err
-		}
-	}
 	var base *object.ID
 	if p.Base != 0 {
 		root, err := p.acquire(ctx, p.Base)
@@ -47,6 +42,11 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	}
 	if err := p.receiveChanges(ctx, body); err != nil {
 		return err
+	}
+	if p.FromStage.Name != "" { // whose rehearsal needs the intent
+		if err := p.openLanding(ctx); err != nil {
+			return err
+		}
 	}
 	if err := p.expandCopies(ctx); err != nil {
 		return err

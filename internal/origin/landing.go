@@ -6,9 +6,10 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
-	"github.com/harborline/slipway/internal/origin/stage"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -24,7 +25,7 @@ func (p *publication) updateLanding(ctx context.Context) error {
 	if p.overwritesStaged() || p.rehearsal != nil { // which any revert of its paths would end
 		return nil
 	}
-	reverted, err := p.readReverts(ctx, p.staged)
+	reverted, err := p.readPast(ctx)
 	p.draft.outdated = p.draft.outdated || reverted
 	return err
 }
@@ -50,14 +51,14 @@ func (p *publication) readTakeOuts(ctx context.Context) error {
 	return err
 }
 
-func (p *publication) readReverts(ctx context.Context, staged stage.Landing) (reverted bool, _ error) {
+func (p *publication) readPast(ctx context.Context) (reverted bool, _ error) {
 	current := p.replica.record()
 	release, err := p.replica.recordRefs.Keep(current.Tree)
 	defer release()
 	if err != nil {
 		return false, err
 	}
-	reverted, err = staged.ReadReverts(ctx, current)
+	reverted, err = p.staged.ReadPast(ctx, current, func() []trust.SignedRoot { return view(p.replica, (*state.State).Roots) })
 	if errors.Is(err, fail.ErrCorrupt) {
 		return false, awaitRepair(err)
 	}

@@ -45,7 +45,7 @@ func (p *publication) rehearse(ctx context.Context, found state.Stage) (*rehears
 	defer p.activity.begin()()
 	head := p.gateway.sequencer.Committed()
 	if !p.overwritesStaged() {
-		if _, err := p.readReverts(ctx, p.staged); err != nil {
+		if _, err := p.readPast(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -87,6 +87,7 @@ type stageGroup struct {
 
 	stages  state.Stages
 	head    commit.Head
+	version uint64        // the head's
 	preview stage.Preview // with the revisions so far
 
 	// embargoes are the others, as read for the first revision.
@@ -169,8 +170,9 @@ func failAll(additions []*addition, err error) (none []*addition) {
 func (g *stageGroup) read() {
 	g.replica.mu.RLock()
 	g.stages = g.replica.state.Stages()
-	g.head = headOf(g.replica.state).Head
+	head := headOf(g.replica.state)
 	g.replica.mu.RUnlock()
+	g.head, g.version = head.Head, head.Version
 	g.head.Stamp = max(g.head.Stamp, 1)
 	for _, tree := range []object.ID{g.head.Tree, g.stages.Find(g.name).Tree} {
 		_, _ = g.replica.store.Whole(tree) // so that the lease keeps it; reading it tells of any failure
@@ -252,7 +254,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	g.note(a.draft.unsentContent...)
 	effect := stage.Effect{Head: g.head, Before: on.Tree, After: result.Root.Tree, Base: a.draft.judge.BaseTree, Preview: &g.preview}
 	effect.Borrows = g.borrows(a)
-	effect.TakesOut = takesOut
+	effect.TakesOut, effect.AddOnly = takesOut, a.grant.AddOnly
 	if a.Intent == nil || !a.Intent.SpreadOnly {
 		effect.Asked = a.draft.judge
 	}
@@ -269,7 +271,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	if verdict.Paths, err = record.Staged(manifest.Diff(a.ctx, commit.Retained(g.replica.store.Nodes()), on.Tree, result.Root.Tree)); err != nil {
 		return err
 	}
-	verdict.Made = true
+	verdict.Made, verdict.Base, verdict.TakesOut = true, a.Base, takesOut || revision.MayTakeOut()
 	verdict.Size = revision.Size()
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
 	g.revisions = append(g.revisions, revision)
@@ -300,6 +302,10 @@ func (g *stageGroup) nextTrees(ctx context.Context, current state.Stage, put fun
 func (g *stageGroup) propose(ctx context.Context) state.Result {
 	current := g.stages.Find(g.name)
 	staging := state.Staging{Stage: g.name, Last: current.Last, From: current.Tree, Takedowns: g.head.Takedowns.Serial, Additions: g.verdicts, Return: g.returned}
+	staging.Before = g.version + 1
+	if g.returned != nil { // whose publishers saw none of this history's later versions
+		staging.Before = g.returned.Version + 1
+	}
 	if len(g.verdicts) == 0 {
 		sizes, err := g.stageObjects().Sizes(ctx, current)
 		if err != nil {

@@ -1,9 +1,12 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -21,12 +24,32 @@ type Stage interface {
 	Conditions(context.Context) iter.Seq2[Condition, error]
 	// Copies yields the files and symlinks that revisions have copied from the head.
 	Copies(context.Context) iter.Seq2[Copied, error]
-	// RevertedSince returns a revert that has changed a path since the stage last named it, or 0. An overwrite is told of none.
-	RevertedSince(path string) (version uint64)
-	// Naming returns the last revision that names a path, or 0, and whether the path is among the changes.
-	Naming(ctx context.Context, path string) (last uint64, held bool, _ error)
+	// Unseen tells of the path that Changes has just yielded.
+	Unseen() Unseen
+	// Naming returns the zero value for a path that no revision names.
+	Naming(ctx context.Context, path string) (Naming, error)
 	// TakenOutLater tells of the revisions that stay staged, and take a file or symlink out.
 	TakenOutLater(path string) TakeOut
+}
+
+// Unseen is what versions have done to a staged path since its publishers last accepted the head's, and that no stamp shows.
+type Unseen struct {
+	// Revert is the last that has changed it, or 0. With Unsure, nothing says whether that version was a revert.
+	Revert uint64
+	Unsure bool
+	// Change says that a version has changed it, other than a landing of this stage.
+	Change bool
+	// Lost says that versions of which nothing is known may have done either.
+	Lost bool
+}
+
+// A Naming says which revisions name a path.
+type Naming struct {
+	// Held says that the path is among the stage's changes. It has been since HeldFrom, or else was from then until it was taken out.
+	Held     bool
+	HeldFrom uint64
+	// Last is the last to name it, and Changed the last that did more than repeat what the stage had.
+	Last, Changed uint64
 }
 
 // A TakeOut is the last revision that takes a path out of its stage, or 0.
@@ -47,6 +70,9 @@ type Condition struct {
 	Seen   object.ID    `json:"seen,omitzero"`
 	// EarlierEnded says that a revision which it was judged on may since have landed or been dropped.
 	EarlierEnded bool `json:"-"`
+
+	// later are the conditions that speak for it, but for what their sources exclude.
+	later []Condition
 }
 
 // A ConditionKind says which changes to the folder break a condition.
@@ -79,10 +105,17 @@ func (c *Commit) ConditionOn(ctx context.Context, head object.ID) (_ *Condition,
 	return condition, err
 }
 
-// replaces reports whether a later condition speaks for all that an earlier one did.
-func (c Condition) replaces(earlier Condition) bool {
+// covers reports whether a later condition speaks for all that an earlier one did, unless its source excludes that.
+func (c Condition) covers(earlier Condition) bool {
 	seesAll := c.Kind == synced || c.Kind == checked || (c.Kind == listed && earlier.Kind == listed)
 	return seesAll && manifest.Within(string(earlier.Folder), string(c.Folder))
+}
+
+// excludesNoMoreThan may err towards no.
+func (c Condition) excludesNoMoreThan(earlier Condition) bool {
+	own, other := cmp.Or(c.Exclusions, new(control.Exclusions)), cmp.Or(earlier.Exclusions, new(control.Exclusions))
+	return len(own.Patterns)+len(own.Files) == 0 ||
+		(c.Scope == earlier.Scope && slices.Equal(own.Patterns, other.Patterns) && slices.Equal(own.Files, other.Files))
 }
 
 func (c Condition) isBrokenBy(change manifest.Change) bool {
@@ -162,7 +195,9 @@ func (t *transaction) checkConditions(ctx context.Context, inForce conditionsByF
 		folder := string(c.Folder)
 		counts := c.Kind != indexed && (c.Kind != wholeSet || t.overwrittenIn[folder])
 		for later := range inForce.over(folder) {
-			counts = counts && !later.replaces(c)
+			if later.covers(c) {
+				counts, c.later = counts && !later.excludesNoMoreThan(c), append(c.later, later)
+			}
 		}
 		if !counts {
 			continue
@@ -221,9 +256,26 @@ func (t *transaction) changesSince(ctx context.Context, c Condition) Changes {
 	}
 }
 
+// speaksFor returns a test of whether a change is to a path that a condition's source has, and no later one's.
+func (t *transaction) speaksFor(c Condition) changeTest {
+	var sources []*transaction
+	for _, of := range slices.Concat([]Condition{c}, c.later) {
+		source := &transaction{Commit: New(t.store, Request{Request: control.Request{Scope: of.Scope, Intent: &control.Intent{Exclusions: of.Exclusions}}})}
+		source.exclusions.transaction = source
+		sources = append(sources, source)
+	}
+	return func(ctx context.Context, change manifest.Change) (bool, error) {
+		for i, source := range sources {
+			if matters, err := source.mattersToSource(ctx, change); err != nil || matters != (i == 0) {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+}
+
 func (t *transaction) checkCondition(ctx context.Context, c Condition, changes Changes) error {
-	source := &transaction{Commit: New(t.store, Request{Request: control.Request{Scope: c.Scope, Intent: &control.Intent{Exclusions: c.Exclusions}}})}
-	source.exclusions.transaction = source
+	speaksFor := t.speaksFor(c)
 	for change, err := range changes {
 		if err != nil {
 			return err
@@ -231,18 +283,19 @@ func (t *transaction) checkCondition(ctx context.Context, c Condition, changes C
 		if !manifest.Within(change.Path, string(c.Folder)) || !c.isBrokenBy(change) {
 			continue
 		}
-		matters, err := source.mattersToSource(ctx, change)
+		matters, err := speaksFor(ctx, change)
 		if err != nil {
 			return err
 		}
 		if !matters {
 			continue
 		}
-		last, held, err := t.Staged.Naming(ctx, change.Path)
+		named, err := t.Staged.Naming(ctx, change.Path)
 		if err != nil {
 			return err
 		}
-		if !held && last <= c.Revision {
+		takenOutSince := named.HeldFrom <= c.Revision && c.Revision < named.Last
+		if !named.Held && !takenOutSince {
 			return c.refusal(change.Path)
 		}
 	}
@@ -251,26 +304,32 @@ func (t *transaction) checkCondition(ctx context.Context, c Condition, changes C
 
 // checkStagedCopies refuses to land a copy whose source has changed or gone, unless a later revision or the head has dealt with its destination.
 func (t *transaction) checkStagedCopies(ctx context.Context) error {
+	dests := map[uint64]bool{} // of later copies, by hash
 	for copied, err := range t.Staged.Copies(ctx) {
 		if err != nil {
 			return err
 		}
+		dest := maphash.String(readSeed, copied.Dest)
+		if dests[dest] {
+			continue
+		}
+		dests[dest] = true
 		t.reads.add(copied.Source.Path, false)
 		source, sourceErr := t.before.Find(ctx, copied.Source.Path)
-		dest, destErr := t.before.Find(ctx, copied.Dest)
+		held, destErr := t.before.Find(ctx, copied.Dest)
 		if err := errors.Join(sourceErr, destErr); err != nil {
 			return err
 		}
-		if source.Same(copied.Source.Entry) || dest.Same(copied.Source.Entry) {
+		if source.Same(copied.Source.Entry) || held.Same(copied.Source.Entry) {
 			continue
 		}
-		last, _, err := t.Staged.Naming(ctx, copied.Dest)
+		named, err := t.Staged.Naming(ctx, copied.Dest)
 		if err != nil {
 			return err
 		}
-		if last == copied.Revision {
+		if named.Changed <= copied.Revision {
 			return refuse(fail.ErrConflict, "conflict: nothing was published, because a version has changed or deleted %q since revision %d copied it; "+
-				"take %q out with stage remove, or copy it again with publish --stage %s --overwrite", copied.Source.Path, last, copied.Dest, t.FromStage.Name)
+				"take %q out with stage remove, or copy it again with publish --stage %s --overwrite", copied.Source.Path, copied.Revision, copied.Dest, t.FromStage.Name)
 		}
 	}
 	return nil

@@ -51,14 +51,14 @@ func (s *listedStage) Copies(context.Context) iter.Seq2[Copied, error] {
 	return func(func(Copied, error) bool) {}
 }
 
-func (s *listedStage) RevertedSince(string) uint64  { return 0 }
+func (s *listedStage) Unseen() Unseen               { return Unseen{} }
 func (s *listedStage) TakenOutLater(string) TakeOut { return TakeOut{} }
 
-func (s *listedStage) Naming(_ context.Context, path string) (uint64, bool, error) {
+func (s *listedStage) Naming(_ context.Context, path string) (Naming, error) {
 	if slices.ContainsFunc(s.changes, func(c manifest.Change) bool { return c.Path == path }) {
-		return 1, true, nil
+		return Naming{Held: true, HeldFrom: 1, Last: 1, Changed: 1}, nil
 	}
-	return 0, false, nil
+	return Naming{}, nil
 }
 
 func (m *memory) landing(base Head, s Stage, own, flags string) *Commit {

@@ -29,11 +29,15 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 	})
 	t.overwrittenIn = pathSet{}
 	missed := t.refuseMissedDeletions(&t.before)
+	var doubt error // comes last, since the way on would win any other conflict too
 	changes := func(yield func(manifest.Change, error) bool) {
 		for c, err := range t.Staged.Changes(ctx) {
 			if err == nil {
 				t.result.Asked++
-				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseTakenOut(ctx, c), t.refuseReverted(ctx, c))
+				err = cmp.Or(t.checkStaged(c), missed(ctx, c), t.refuseTakenOut(ctx, c))
+			}
+			if unseen := t.Staged.Unseen(); err == nil && unseen != (Unseen{}) && !t.overwritesStaged() {
+				c.Old, err = t.heedUnseen(ctx, c, unseen, &doubt)
 			}
 			if err == nil {
 				c.Old, err = t.expectedBy(ctx, c)
@@ -49,7 +53,7 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 		})
 		return err
 	})
-	return result, err
+	return result, cmp.Or(err, doubt)
 }
 
 // refuseTakenOut refuses to land a file without the revision that takes it out of the stage, which would then have no effect.
@@ -74,18 +78,28 @@ func (t *transaction) refuseTakenOut(ctx context.Context, c manifest.Change) err
 		"land %s@%d or later instead", c.Path, t.FromStage.Name, later.Revision)
 }
 
-// refuseReverted refuses to bring back a file that a revert has taken away since it was staged.
-func (t *transaction) refuseReverted(ctx context.Context, c manifest.Change) error {
-	revert := t.Staged.RevertedSince(c.Path)
-	if revert == 0 || !isLeaf(c.New) {
-		return nil
-	}
+// heedUnseen refuses to bring back a file that a revert has taken away since it was staged. It returns what a change may expect:
+// nothing, if the head's entry has changed there and back. It sets doubt if either may have happened.
+func (t *transaction) heedUnseen(ctx context.Context, c manifest.Change, unseen Unseen, doubt *error) (manifest.Entry, error) {
 	held, err := t.before.Find(ctx, c.Path)
-	if err != nil || held.Kind != manifest.Absent {
-		return err
+	bringsBack := held.Kind == manifest.Absent && isLeaf(c.New)
+	replaces := isLeaf(held) && held.Same(c.Old) && !held.Same(c.New)
+	switch {
+	case err != nil:
+	case bringsBack && unseen.Revert != 0:
+		did := "has reverted"
+		if unseen.Unsure {
+			did = "may have reverted"
+		}
+		err = refuse(fail.ErrConflict, "conflict: nothing was published, because version %d %s %q since it was staged; take it out with stage remove, "+
+			"or to bring it back stage it again with the newest --base, or land with --overwrite", unseen.Revert, did, c.Path)
+	case replaces && unseen.Change:
+		return manifest.Entry{}, nil
+	case (bringsBack || replaces) && unseen.Lost && *doubt == nil:
+		*doubt = refuse(fail.ErrConflict, "conflict: nothing was published, because damage or a recovery has lost the record of some versions, which may have reverted "+
+			`a staged file such as %q; the stage has no other conflict, so check "slipway stage show %s", and land with --overwrite`, c.Path, t.FromStage.Name)
 	}
-	return refuse(fail.ErrConflict, "conflict: nothing was published, because version %d has reverted %q since it was staged; "+
-		"take it out with stage remove, or stage it again with publish --stage %s --overwrite, or land with --overwrite", revert, c.Path, t.FromStage.Name)
+	return c.Old, err
 }
 
 func (t *transaction) overwritesStaged() bool { return t.Overwrite || t.intent.OverwriteStaged }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"io"
 	"iter"
-	"slices"
 
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -41,29 +40,6 @@ func FindVersion(ctx context.Context, s *store.Store, record state.Record, versi
 		}
 	}
 	return nil, nil
-}
-
-// Backward yields every act, newest first, whether or not it made a version.
-func Backward(ctx context.Context, s *store.Store, record state.Record) iter.Seq2[Version, error] {
-	return func(yield func(Version, error) bool) {
-		for _, entry := range slices.Backward(record.Pending) {
-			if !yield(Version{entry.Act, pathsOf(ctx, s, s.Nodes(), record, entry)}, nil) {
-				return
-			}
-		}
-		for number := record.Segments; number > 0; number-- {
-			acts, err := actsOf(ctx, s, record, number)
-			if err != nil {
-				yield(Version{}, err)
-				return
-			}
-			for _, act := range slices.Backward(acts) {
-				if !yield(act, nil) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func actsOf(ctx context.Context, s *store.Store, record state.Record, number uint64) (acts []Version, _ error) {

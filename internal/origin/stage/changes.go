@@ -33,7 +33,7 @@ func (o Objects) OwnFiles(ctx context.Context, stage state.Stage) commit.Changes
 func (o Objects) changesWhere(ctx context.Context, stage state.Stage, wanted func(history) bool) commit.Changes {
 	return func(yield func(manifest.Change, error) bool) {
 		for h, err := range o.histories(ctx, stage) {
-			if ((h.held && wanted(h)) || err != nil) && !yield(h.Change, err) {
+			if ((h.Held && wanted(h)) || err != nil) && !yield(h.Change, err) {
 				return
 			}
 		}

@@ -16,6 +16,8 @@ type Effect struct {
 	Asked *commit.Commit
 	// TakesOut is as in [control.Intent].
 	TakesOut bool
+	// AddOnly says that the publisher may replace nothing.
+	AddOnly bool
 	// Borrows, unless nil, reports whether another stage has a change's file under embargo.
 	Borrows func(manifest.Change) bool
 	// Base is the tree of the request's base, or nil.

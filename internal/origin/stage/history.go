@@ -2,75 +2,117 @@ package stage
 
 import (
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
 // A history adds up what a stage's revisions say of one path, while the head moves beneath them.
 type history struct {
 	manifest.Change
-	// held is false if the stage says nothing of the path any more.
-	held bool
-	last uint64 // the last revision that names the path
+	commit.Naming
+	// accepted says which versions' changes to the path its publishers have taken into account.
+	accepted acceptance
+	// undated says that Old is what an ended revision brought, so that no step knows its stamp.
+	undated bool
 	// isNew says that no publisher has meant to replace anything of the head's. A deletion then only takes the path out of the stage.
 	isNew    bool
 	takenOut bool
 	// borrowed is as in each of the steps that have brought New.
 	borrowed bool
-	// overtaken, unless nil, is what the head had before earlier revisions landed. A step that saw the same
-	// may precede that landing too, though its revision was never told of it.
+	// followsEnded says that revisions which have ended may have named the path.
+	followsEnded bool
+	// overtaken, unless nil, is what the head had before earlier revisions landed. A step that saw the same may precede that landing too.
 	overtaken *manifest.Entry
 }
 
+// An acceptance covers the versions below one. Release 0.8.0 kept none with a revision, so that goes by its place in the audit log.
+type acceptance struct{ before, revision uint64 }
+
+func acceptanceOf(r state.Revision) acceptance { return acceptance{r.Before, r.Number} }
+
+func (a acceptance) precedes(m moment) bool {
+	if a.before != 0 {
+		return a.before <= m.version
+	}
+	return a.revision < m.nextRevision
+}
+
 func (h *history) add(s step, r state.Revision, stage state.Stage) {
+	if !h.Held && h.Last != r.Number {
+		h.HeldFrom = r.Number
+	}
+	if !s.Old.Same(s.New) {
+		h.Changed = r.Number
+	}
 	if !s.has(recorded) {
 		h.addUnrecorded(s, r, stage)
 		return
 	}
-	if h.last == r.Number { // the assertion that follows a change
-		h.held = !h.takenOut
+	if h.Last == r.Number { // the assertion that follows a change
+		h.Held = !h.takenOut
 		return
 	}
-	if h.last == 0 && s.has(restsOnStage) && (r.Follows != 0 || r.Number > stage.ValidFrom) {
-		h.overtaken = new(s.published)
+	if h.Last == 0 && s.has(restsOnStage) {
+		h.followsEnded = true
+		if r.Follows != 0 || r.Number > stage.ValidFrom {
+			h.overtaken = new(s.published)
+		}
 	}
-	outdated := s.restsOnLanded(r) || (h.overtaken != nil && h.overtaken.Same(s.published) && h.overtaken.Stamp == s.published.Stamp)
+	// A landing may have given the path an earlier revision's entry, since the step looked at the head.
+	onLanded := h.followsEnded && s.has(restsOnStage) && r.Follows != 0
 	asserts := s.Old.Same(s.New)
-	h.borrowed = s.has(borrowed) && (h.borrowed || !h.held || h.New.Sum != s.New.Sum)
-	switch {
-	case !h.held:
-		h.Path, h.Old = s.Path, s.expected(r, stage, h.last == 0)
-		h.isNew = asserts && s.Old.Stamp == 0 && !s.restsOnLanded(r)
-	case !outdated && s.acceptsHead(h.Old):
-		h.Old = s.published
+	h.borrowed = s.has(borrowed) && (h.borrowed || !h.Held || h.New.Sum != s.New.Sum)
+	if !h.Held {
+		h.begin(s, r, stage, onLanded)
+		h.isNew = asserts && s.Old.Stamp == 0 && !onLanded
+	} else if accepted, accepts := h.acceptedBy(s, r); accepts {
+		h.accepted = accepted
+		if !onLanded && !h.mayPrecedeLanding(s, r, stage) {
+			h.Old, h.undated = s.published, false
+		}
 	}
-	h.last, h.New = r.Number, s.New
+	h.Last, h.New = r.Number, s.New
 	h.takenOut = (h.isNew && s.mayTakeOut()) || s.has(takesOut)
 	h.isNew = h.Old.Kind == manifest.Absent || (h.isNew && h.Old.Same(h.New) && !s.knewItExists())
-	h.held = !h.takenOut && (asserts || !h.Old.Same(h.New))
+	h.Held = !h.takenOut && (asserts || !h.Old.Same(h.New))
 }
 
-// restsOnLanded reports whether a landing may have given the path an earlier revision's entry, since the step looked at the head.
-func (s step) restsOnLanded(r state.Revision) bool { return s.has(restsOnStage) && r.Follows != 0 }
+// mayPrecedeLanding is for a revision that may not have been told of one: under release 0.8.0, or before a recovery.
+func (h *history) mayPrecedeLanding(s step, r state.Revision, stage state.Stage) bool {
+	untold := r.Before == 0 || trust.Epoch(r.Number) < trust.Epoch(stage.Last)
+	return untold && h.overtaken != nil && h.overtaken.Same(s.published) && h.overtaken.Stamp == s.published.Stamp
+}
 
-// expected returns what the head must have for a step that no held change precedes. If the stage has no
+// begin sets what the head must have for a step that no held change precedes. If the stage has no
 // earlier step at all, any revision that it rests on has ended.
-func (s step) expected(r state.Revision, stage state.Stage, isFirst bool) manifest.Entry {
-	switch {
-	case s.restsOnLanded(r):
-		s.Old.Stamp = r.Follows
-	case !s.has(restsOnStage), !isFirst && s.Old.Same(s.published), r.Number < stage.ValidFrom && s.has(knewContent):
-		return s.published
-	default:
-		s.Old.Stamp = 0
+func (h *history) begin(s step, r state.Revision, stage state.Stage, onLanded bool) {
+	h.Path, h.accepted = s.Path, acceptanceOf(r)
+	sawHead := !s.has(restsOnStage) || (h.Last != 0 && s.Old.Same(s.published)) || (r.Number < stage.ValidFrom && s.has(knewContent))
+	if h.undated = onLanded || !sawHead; !h.undated {
+		h.Old = s.published
+		return
 	}
-	return s.Old
+	h.Old, h.Old.Stamp = s.Old, 0
+	if onLanded {
+		h.Old.Stamp = r.Follows
+	}
 }
 
-// acceptsHead reports whether a later step settles what has happened to the head since the stage came to expect an entry.
-// An overwrite alone doesn't: it was given for what the stage had, which hid the head's.
-func (s step) acceptsHead(expected manifest.Entry) bool {
-	if s.has(knewVersion) || s.published.Same(s.Old) || s.published.Same(s.New) {
-		return true
+// acceptedBy reports whether a later step settles what has happened to the head since the stage came to expect an entry, and up to when.
+// An overwrite alone doesn't: it was given for what the stage had, which hid the head's. Nor does a step that repeats the stage's.
+func (h *history) acceptedBy(s step, r state.Revision) (_ acceptance, accepts bool) {
+	own := acceptanceOf(r)
+	switch {
+	case s.published.Same(s.Old), s.published.Same(s.New):
+		return own, true
+	case s.published.Kind != manifest.Absent: // a working copy knows only content, and so may have missed a revert
+		return own, s.has(knewVersion) || (s.has(knewContent) && r.Base == 0 && !s.published.Same(h.Old))
+	case !s.has(knewVersion): // any source with no base expects nothing there
+		return own, false
+	case r.Before == 0, r.Base+1 == r.Before:
+		return own, true
 	}
-	return s.has(knewContent) && !s.published.Same(expected) // or else it may have missed a revert
+	// An older base may be from before the file existed.
+	return acceptance{before: r.Base + 1}, h.accepted.before != 0 && h.accepted.before <= r.Base
 }

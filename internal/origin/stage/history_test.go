@@ -15,7 +15,7 @@ func TestADeletionOutlastsALandingThatItWasNotToldOf(t *testing.T) {
 		var h history
 		h.add(step{Change: manifest.Change{Path: "f", Old: landed, New: next}, facts: onStage}, state.Revision{Number: 2, Follows: follows}, state.Stage{})
 		h.add(step{Change: manifest.Change{Path: "f", Old: next}, facts: onStage}, state.Revision{Number: 3}, state.Stage{})
-		if !h.held || !h.Old.Same(landed) || h.New.Kind != manifest.Absent {
+		if !h.Held || !h.Old.Same(landed) || h.New.Kind != manifest.Absent {
 			t.Errorf("the stage comes to %+v", h)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -64,34 +65,58 @@ type Landing interface {
 	commit.Stage
 	// ReadLater takes in the revisions that follow, and reports whether one that it hadn't read takes out a file that lands.
 	ReadLater(ctx context.Context, now state.Stage) (takesOut bool, _ error)
-	// ReadReverts takes in the audit log, and reports whether a revert that it hadn't read has changed a path that lands.
-	ReadReverts(ctx context.Context, now state.Record) (reverted bool, _ error)
+	// ReadThrough returns the last revision that it has taken in.
+	ReadThrough() uint64
+	// ReadPast takes in the versions since the stage began, and reports whether one that it hadn't read may have reverted a path that lands.
+	// It calls retained only if the audit log has lost some.
+	ReadPast(ctx context.Context, now state.Record, retained func() []trust.SignedRoot) (reverted bool, _ error)
 }
 
 // Landing returns the one that lands a stage's revisions.
 func (o Objects) Landing(stage state.Stage) Landing {
-	return &landing{objects: o, stage: stage, takenOut: map[pathHash]commit.TakeOut{}, readThrough: stage.Last, reverted: map[pathHash]uint64{}}
+	return &landing{objects: o, stage: stage, takenOut: map[pathHash]commit.TakeOut{}, readThrough: stage.Last, past: newPast(o, stage)}
 }
 
 type landing struct {
 	objects Objects
 	stage   state.Stage
-	// named takes about 40 bytes a path, and is nil until it is first needed.
-	named map[pathHash]naming
+	// named takes about 60 bytes a path, and is nil until it is first needed.
+	named map[pathHash]commit.Naming
 	// takenOut has the last revision, up to readThrough, that takes out each file that lands.
 	takenOut    map[pathHash]commit.TakeOut
 	readThrough uint64
-	// reverted has a revert, up to the version recordRead, for each path that lands and that one has changed since it was staged.
-	reverted   map[pathHash]uint64
-	recordRead uint64
+
+	past *past
+	// yielded is the history of the change that was yielded last.
+	yielded history
 }
 
-type naming struct {
-	last uint64
-	held bool
+func (l *landing) Changes(ctx context.Context) commit.Changes {
+	return l.objects.changesWhere(ctx, l.stage, func(h history) bool {
+		l.yielded = h
+		return true
+	})
 }
 
-func (l *landing) Changes(ctx context.Context) commit.Changes { return l.objects.Changes(ctx, l.stage) }
+func (l *landing) Unseen() commit.Unseen { return l.past.unseenBy(l.yielded) }
+
+func (l *landing) ReadThrough() uint64 { return l.readThrough }
+
+func (l *landing) ReadPast(ctx context.Context, now state.Record, retained func() []trust.SignedRoot) (reverted bool, _ error) {
+	isFirst, read := !l.past.isRead, l.past.through
+	if err := l.past.read(ctx, now, retained); err != nil || isFirst || l.past.lastReverted <= read {
+		return isFirst || l.past.lost.version > read, err
+	}
+	if err := l.readNames(ctx); err != nil {
+		return false, err
+	}
+	for path, revert := range l.past.reverted {
+		if revert.version > read && l.named[path].Held {
+			return true, nil
+		}
+	}
+	return l.past.lost.version > read, nil
+}
 
 func (l *landing) Conditions(ctx context.Context) iter.Seq2[commit.Condition, error] {
 	return readEach(ctx, l, conditionsDir, func(in *bufio.Reader, revision uint64) (commit.Condition, error) {
@@ -142,19 +167,24 @@ func readEach[T any](ctx context.Context, l *landing, folder string, read func(*
 	}
 }
 
-func (l *landing) Naming(ctx context.Context, path string) (last uint64, held bool, _ error) {
-	if l.named == nil {
-		named := map[pathHash]naming{}
-		for h, err := range l.objects.histories(ctx, l.stage) {
-			if err != nil {
-				return 0, false, err
-			}
-			named[hashOf(h.Path)] = naming{h.last, h.held}
-		}
-		l.named = named
+func (l *landing) Naming(ctx context.Context, path string) (commit.Naming, error) {
+	err := l.readNames(ctx)
+	return l.named[hashOf(path)], err
+}
+
+func (l *landing) readNames(ctx context.Context) error {
+	if l.named != nil {
+		return nil
 	}
-	found := l.named[hashOf(path)]
-	return found.last, found.held, nil
+	named := map[pathHash]commit.Naming{}
+	for h, err := range l.objects.histories(ctx, l.stage) {
+		if err != nil {
+			return err
+		}
+		named[hashOf(h.Path)] = h.Naming
+	}
+	l.named = named
+	return nil
 }
 
 func (l *landing) TakenOutLater(path string) commit.TakeOut { return l.takenOut[hashOf(path)] }
@@ -168,8 +198,8 @@ func (l *landing) ReadLater(ctx context.Context, now state.Stage) (found bool, _
 			if !isLeaf(s.Old) || !s.mayTakeOut() {
 				return nil
 			}
-			_, lands, err := l.Naming(ctx, s.Path)
-			if lands {
+			named, err := l.Naming(ctx, s.Path)
+			if named.Held {
 				declared := s.has(takesOut) || l.TakenOutLater(s.Path).Declared
 				l.takenOut[hashOf(s.Path)], found = commit.TakeOut{Revision: r.Number, Declared: declared}, true
 			}

@@ -14,8 +14,9 @@ import (
 // addUnrecorded adds a step as release 0.6.0 meant it.
 func (h *history) addUnrecorded(s step, r state.Revision, stage state.Stage) {
 	asserts := s.Old.Same(s.New)
-	if !h.held {
-		h.Path, h.Old = s.Path, s.Old
+	h.followsEnded = true
+	if !h.Held {
+		h.Path, h.Old, h.accepted = s.Path, s.Old, acceptanceOf(r)
 		h.isNew = asserts && s.Old.Stamp == 0
 		if stage.Revisions[0].Number != stage.Opened { // the stamp may be a preview's
 			h.Old.Stamp = 0
@@ -24,9 +25,9 @@ func (h *history) addUnrecorded(s step, r state.Revision, stage state.Stage) {
 			h.Old = manifest.Entry{}
 		}
 	}
-	h.last, h.New = r.Number, s.New
+	h.Last, h.New = r.Number, s.New
 	h.isNew = h.Old.Kind == manifest.Absent || (h.isNew && asserts)
-	h.held = asserts || !h.Old.Same(h.New)
+	h.Held = asserts || !h.Old.Same(h.New)
 }
 
 // WouldLoseChanges reports whether a takedown of a file would erase one of a stage's lists of changes too.

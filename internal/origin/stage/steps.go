@@ -107,6 +107,9 @@ func (e Effect) stepOf(ctx context.Context, nodes manifest.Loader, c manifest.Ch
 	if !s.published.Same(c.Old) || e.Preview.quiet.has(c.Path) {
 		s.facts |= restsOnStage
 	}
+	if e.AddOnly && s.published.Kind != manifest.Absent && !s.published.Same(c.New) { // whatever it knew, it can't accept that
+		return s, nil
+	}
 	if e.Base == nil {
 		if right, expects := e.expected[hashOf(c.Path)]; right || (!expects && s.published.Kind == manifest.Absent) {
 			s.facts |= knewContent
@@ -181,17 +184,18 @@ func (o Objects) EachFileAt(ctx context.Context, found state.Stage, path string,
 	return nil
 }
 
-// writeFacts also tells the preview of each step.
-func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer) (err error) {
+// writeFacts also tells the preview of each step, and reports whether one may take a file out.
+func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer) (mayTakeOut bool, err error) {
 	if e.expected, err = e.rightlyExpected(ctx, nodes); err != nil {
-		return err
+		return false, err
 	}
 	out := bufio.NewWriter(to)
 	quiet := pathSet{}
 	for s, err := range e.steps(ctx, nodes) {
 		if err != nil {
-			return err
+			return false, err
 		}
+		mayTakeOut = mayTakeOut || s.mayTakeOut()
 		if s.published.Same(s.New) {
 			quiet.add(s.Path)
 		}
@@ -199,11 +203,11 @@ func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Wri
 			e.Preview.Outdated = true
 		}
 		if _, err := out.Write(appendFacts(out.AvailableBuffer(), s)); err != nil {
-			return err
+			return false, err
 		}
 	}
 	maps.Copy(e.Preview.quiet, quiet)
-	return out.Flush()
+	return mayTakeOut, out.Flush()
 }
 
 // rightlyExpected says, of each path at which a request with no base expects something, whether the head has that.

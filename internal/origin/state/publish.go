@@ -69,7 +69,7 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 	head := s.Head()
 	otherBasis := p.Basis != nil && *p.Basis != Basis{head.Tree, head.Stamp}
 	otherOrders := p.Takedowns != s.takedowns.Serial || p.Patterns != len(s.checkpoint.Immutable())
-	if p.Head != head.Version || otherBasis || otherOrders || s.missedOldID(by, p.ID, p.Name, p.Segments) {
+	if p.Head != head.Version || otherBasis || otherOrders || s.missedOldID(by, p.ID, p.Name, p.Segments) || s.missedTakeOut(p.Landing) {
 		return Result{Err: ErrStale}
 	}
 	err := cmp.Or(s.MayPublish(by), s.CheckLanding(p.Landing))

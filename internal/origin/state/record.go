@@ -24,6 +24,9 @@ type Record struct {
 	Lists    []PathList `json:"lists,omitempty"`
 }
 
+// FromStage begins the subject of a landing's act.
+const FromStage = "from stage "
+
 // An Entry is an act that has yet to be archived.
 type Entry struct {
 	control.Act
@@ -140,7 +143,7 @@ func (s *State) describeVersion(entry *Entry, c Command, before uint64) {
 			s.Record.Lists[i].Index = 0
 		}
 	case c.Publish.Landing != nil:
-		entry.Subject = "from stage " + c.Publish.Landing.String()
+		entry.Subject = FromStage + c.Publish.Landing.String()
 	case c.Publish.Undoes != "":
 		entry.Action = control.Reverted
 		entry.Subject = c.Publish.Undoes

@@ -108,6 +108,11 @@ type Revision struct {
 	Size    uint64              `json:"size,omitempty"`
 	// Follows is the head's stamp when earlier revisions last landed without this one, or 0.
 	Follows int64 `json:"follows,omitempty"`
+	// Before is above every version that it was judged after, and Base is its request's, or 0. These and TakesOut are kept from [Version9] on.
+	Before uint64 `json:"before,omitempty"`
+	Base   uint64 `json:"base,omitempty"`
+	// TakesOut says that it may take a file out of the stage.
+	TakesOut bool `json:"takes_out,omitempty"`
 }
 
 // Stages returns them as they are now.
@@ -260,11 +265,13 @@ func (s *State) Describe(stage Stage) control.Stage {
 type Landing struct {
 	control.StageRevision
 	Count int `json:"count"` // of the revisions
+	// Read is the last of those that stay staged in which the leader has looked for take-outs. It counts from [Version9].
+	Read uint64 `json:"read,omitempty"`
 }
 
 // Landing returns that of all the stage's revisions.
 func (s Stage) Landing() *Landing {
-	return &Landing{control.StageRevision{Name: s.Name, Revision: s.Last}, len(s.Revisions)}
+	return &Landing{StageRevision: control.StageRevision{Name: s.Name, Revision: s.Last}, Count: len(s.Revisions)}
 }
 
 // CheckLanding says why those revisions can't land now. There may be none.
@@ -286,6 +293,19 @@ func (s *State) CheckLanding(l *Landing) error {
 		}
 	}
 	return stage.CheckResumed()
+}
+
+// missedTakeOut reports whether a revision that the leader hadn't read may take out a file of the landing.
+func (s *State) missedTakeOut(l *Landing) bool {
+	if l == nil || l.Read == 0 {
+		return false
+	}
+	for _, r := range slices.Backward(s.Staged.Find(l.Name).Revisions) {
+		if r.Number <= l.Read || r.TakesOut {
+			return r.Number > l.Read
+		}
+	}
+	return false
 }
 
 // CheckResumed refuses a stage that is suspended.

@@ -17,6 +17,8 @@ type Staging struct {
 	Last      uint64    `json:"last"`
 	From      object.ID `json:"from,omitzero"`
 	Takedowns uint64    `json:"takedowns,omitempty"`
+	// Before is as in [Revision].
+	Before uint64 `json:"before,omitempty"`
 
 	// To has the new revisions too, and none that has ended. It is zero if the tree stays.
 	To        StageTrees `json:"to,omitzero"`
@@ -43,6 +45,9 @@ type Addition struct {
 	Counts Counts `json:"counts,omitzero"`
 	// Paths are its act's [control.Act.Staged].
 	Paths []control.Path `json:"paths,omitempty"`
+	// These are as in [Revision].
+	Base     uint64 `json:"base,omitempty"`
+	TakesOut bool   `json:"takes_out,omitempty"`
 }
 
 // SetSizes gives a stage's revisions new sizes, by number, in a form that fits a log entry however many they are.
@@ -86,6 +91,9 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			return Result{Err: ErrStale}
 		}
 	}
+	if s.AtVersion9() && !s.Staged.hasRoomFor(g) {
+		return Result{Err: ErrStale}
+	}
 
 	if s.AtVersion7() {
 		stage.Revisions = g.resized(stage.Revisions)
@@ -101,6 +109,12 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size}
 			if a.Name != "" {
 				made.Name = digest(a.By.Name, "name", a.Name)
+			}
+			if s.AtVersion9() {
+				made.Before, made.Base, made.TakesOut = g.Before, a.Base, a.TakesOut
+				if s.Staged.hasLandedSince(g.Stage, g.Before) {
+					made.Follows = s.Head().Stamp
+				}
 			}
 			stage.Revisions = append(stage.Revisions, made) // in place, since a copy of the stage ends before it
 		}
@@ -122,6 +136,34 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		s.noteReturn(g)
 	}
 	return all
+}
+
+// hasLandedSince reports whether some of a stage's revisions have landed in a version, or a later one.
+func (all Stages) hasLandedSince(name string, version uint64) bool {
+	for _, l := range slices.Backward(all.Landed) {
+		if l.Version < version || l.Name == name {
+			return l.Version >= version
+		}
+	}
+	return false
+}
+
+// hasRoomFor checks the limits again, since other stages' groups are judged side by side.
+func (all Stages) hasRoomFor(g Staging) bool {
+	made := 0
+	for _, a := range g.Additions {
+		if !a.Made {
+			continue
+		}
+		check := all.CheckRoom
+		if a.TakesOut {
+			check = all.CheckSpareRoom
+		}
+		if made++; check(g.Stage, made) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // stageActs returns the audit log's acts for a command that has turned the stages from before into the present ones.
